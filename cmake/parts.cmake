@@ -1,0 +1,19 @@
+# neap_part(NAME [USES library...] [TESTS_USE library...])
+#
+# Builds the current folder as the library neap_NAME, and tests/NAME/*.cc as the program NAME_test.
+function(neap_part name)
+  cmake_parse_arguments(arg "" "" "USES;TESTS_USE" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(neap_${name} STATIC ${sources})
+  target_include_directories(neap_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(neap_${name} PUBLIC ${arg_USES})
+
+  file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
+  if(NEAP_TESTS AND tests)
+    add_executable(${name}_test ${tests})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${name}_test neap_${name} ${arg_TESTS_USE} GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  endif()
+endfunction()

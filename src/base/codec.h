@@ -1,0 +1,209 @@
+// base/codec.h: the binary form of plain structs, for messages, log records and the catalog.
+//
+// A struct is its number of fields and then each field, so a later version may add fields at the
+// end and still read what an earlier one wrote. Integers are varints. Strings and vectors start
+// with their length; optionals and variants with a tag. Decoding is safe on any input.
+#pragma once
+
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <concepts>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace neap {
+
+template <class T>
+concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T>;
+
+class Encoder {
+ public:
+  explicit Encoder(std::string& out) : out_(out) {}
+
+  template <std::unsigned_integral T>
+  void Put(T number) {
+    std::uint64_t rest = number;
+    for (; rest >= 0x80; rest >>= 7) out_.push_back(static_cast<char>(rest | 0x80));
+    out_.push_back(static_cast<char>(rest));
+  }
+  template <std::signed_integral T>
+  void Put(T number) {
+    const auto bits = static_cast<std::uint64_t>(number) << 1;
+    Put(number < 0 ? ~bits : bits);
+  }
+  template <class T>
+    requires std::is_enum_v<T>
+  void Put(T value) {
+    Put(static_cast<std::underlying_type_t<T>>(value));
+  }
+  void Put(double number) { Put(std::bit_cast<std::uint64_t>(number)); }
+  template <class Rep, class Period>
+  void Put(std::chrono::duration<Rep, Period> duration) {
+    Put(duration.count());
+  }
+  template <class Clock, class Unit>
+  void Put(std::chrono::time_point<Clock, Unit> time) {
+    Put(time.time_since_epoch());
+  }
+  void Put(std::string_view text) {
+    Put(text.size());
+    out_.append(text);
+  }
+  void Put(const Bytes& bytes) { Put(bytes.view()); }
+  template <class T>
+  void Put(const std::vector<T>& items) {
+    Put(items.size());
+    for (const T& item : items) Put(item);
+  }
+  template <class T>
+  void Put(const std::optional<T>& maybe) {
+    Put(maybe.has_value());
+    if (maybe) Put(*maybe);
+  }
+  template <class... T>
+  void Put(const std::variant<T...>& choice) {
+    Put(choice.index());
+    std::visit([this](const auto& chosen) { this->Put(chosen); }, choice);
+  }
+  template <PlainStruct T>
+  void Put(const T& record) {
+    Put(boost::pfr::tuple_size_v<T>);
+    boost::pfr::for_each_field(record, [this](const auto& field) { this->Put(field); });
+  }
+
+ private:
+  std::string& out_;
+};
+
+// Decoded Bytes share the input, and decoded string_views point into it.
+// After a failure every further value is zero or empty.
+class Decoder {
+ public:
+  explicit Decoder(const Bytes& input) : input_(input), rest_(input.view()) {}
+  explicit Decoder(Bytes&&) = delete;
+
+  [[nodiscard]] bool failed() const { return failed_; }
+  [[nodiscard]] std::string_view rest() const { return rest_; }
+
+  template <std::unsigned_integral T>
+  void Get(T& number) {
+    const std::uint64_t wide = Varint();
+    number = static_cast<T>(wide);
+    Require(number == wide);
+  }
+  template <std::signed_integral T>
+  void Get(T& number) {
+    const std::uint64_t bits = Varint();
+    number = static_cast<T>((bits & 1) != 0 ? ~(bits >> 1) : bits >> 1);
+  }
+  template <class T>
+    requires std::is_enum_v<T>
+  void Get(T& value) {
+    value = static_cast<T>(Take<std::underlying_type_t<T>>());
+  }
+  void Get(double& number) { number = std::bit_cast<double>(Varint()); }
+  template <class Rep, class Period>
+  void Get(std::chrono::duration<Rep, Period>& duration) {
+    duration = std::chrono::duration<Rep, Period>(Take<Rep>());
+  }
+  template <class Clock, class Unit>
+  void Get(std::chrono::time_point<Clock, Unit>& time) {
+    time = std::chrono::time_point<Clock, Unit>(Take<Unit>());
+  }
+  void Get(std::string_view& text) {
+    const std::size_t size = Length();
+    text = rest_.substr(0, size);
+    rest_.remove_prefix(size);
+  }
+  void Get(std::string& text) { text = Take<std::string_view>(); }
+  void Get(Bytes& bytes) { bytes = input_.Share(Take<std::string_view>()); }
+  template <class T>
+  void Get(std::vector<T>& items) {
+    items.clear();
+    for (std::size_t left = Length(); left > 0 && !failed_; --left) items.push_back(Take<T>());
+  }
+  template <class T>
+  void Get(std::optional<T>& maybe) {
+    maybe.reset();
+    if (Take<bool>()) maybe = Take<T>();
+  }
+  template <class... T>
+  void Get(std::variant<T...>& choice) {
+    const std::uint64_t tag = Varint();
+    std::uint64_t index = 0;
+    Require(((index++ == tag && (choice = Take<T>(), true)) || ...));
+  }
+  template <PlainStruct T>
+  void Get(T& record) {
+    const std::uint64_t fields = Varint();
+    Require(fields <= boost::pfr::tuple_size_v<T>);
+    boost::pfr::for_each_field(record, [&](auto& field, std::size_t index) {
+      if (index < fields) this->Get(field);
+    });
+  }
+
+  template <class T>
+  T Take() {
+    T value{};
+    Get(value);
+    return value;
+  }
+
+ private:
+  bool Require(bool condition) {
+    if (!condition) {
+      failed_ = true;
+      rest_ = {};
+    }
+    return condition;
+  }
+
+  std::uint64_t Varint() {
+    std::uint64_t number = 0;
+    for (int shift = 0; Require(shift < 64 && !rest_.empty()); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      number |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return number;
+    }
+    return 0;
+  }
+
+  // Every item takes a byte or more, so no honest length exceeds the rest of the input.
+  std::size_t Length() {
+    const std::uint64_t length = Varint();
+    return Require(length <= rest_.size()) ? length : 0;
+  }
+
+  const Bytes& input_;
+  std::string_view rest_;
+  bool failed_ = false;
+};
+
+template <class T>
+[[nodiscard]] std::string Encode(const T& value) {
+  std::string out;
+  Encoder(out).Put(value);
+  return out;
+}
+
+template <class T>
+[[nodiscard]] Result<T> Decode(const Bytes& input) {
+  Decoder decoder(input);
+  auto value = decoder.Take<T>();
+  if (decoder.failed() || !decoder.rest().empty()) {
+    return Fail(ErrorKind::kDamaged, "a record is malformed, or from a later version of Neap");
+  }
+  return value;
+}
+
+}  // namespace neap

@@ -1,0 +1,87 @@
+// catalog/records.h: what the catalog holds.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "engine/settings.h"
+
+namespace neap::catalog {
+
+// Changed only by the database's replicas.
+struct Config {
+  std::uint64_t epoch = 0;  // Each has one primary, which leads it once. Zero: never led.
+  NodeName primary;
+  // Each has every committed entry, unless its disk has failed it. Empty until the first commit.
+  std::vector<NodeName> in_sync;
+
+  bool operator==(const Config&) const = default;
+};
+
+// A host that may have some of a database's data. It leaves the list itself, once it has none.
+struct Holder {
+  NodeName host;
+  Instant purged_through{};  // A time that it is known to have reached, for when it can't be asked.
+
+  bool operator==(const Holder&) const = default;
+};
+
+struct PasswordHash {
+  std::string salt;
+  std::string digest;
+  std::optional<Instant> until;  // Set on an old password, for the overlap.
+
+  bool operator==(const PasswordHash&) const = default;
+};
+
+// Where a new database's first primary gets its data.
+struct Origin {
+  std::optional<DbId> source;  // Another database's primary; if absent, an uploaded backup.
+
+  bool operator==(const Origin&) const = default;
+};
+
+struct Database {
+  DbId id{};
+  std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
+  std::string name;
+  Instant created{};
+  engine::Settings settings;
+  std::vector<PasswordHash> passwords;
+  std::optional<Origin> origin;
+
+  // Where its replicas should be, the preferred primary first. The replicas move there themselves.
+  // With one name, a write needs one copy; otherwise two or more.
+  std::vector<NodeName> wanted;
+  Config config;
+  // An operator's override: this host may lead the next epoch with whatever it has.
+  std::optional<NodeName> accept_loss_on;
+  // Every member, and every former member that has yet to erase its replica.
+  std::vector<Holder> holders;
+  bool dropped = false;  // Then it has no members.
+
+  bool operator==(const Database&) const = default;
+};
+
+// The hosts that should keep a replica: the wanted, the in-sync and the primary.
+[[nodiscard]] std::vector<NodeName> Members(const Database& database);
+
+enum class Role : std::uint8_t { kHost, kWorker };
+
+struct Node {
+  NodeName name;
+  Role role = Role::kHost;
+  std::string zone;
+  Address peer;    // For other nodes and for operators' commands.
+  Address client;  // For tenants. Empty on a worker.
+  Address http;
+  bool draining = false;
+
+  bool operator==(const Node&) const = default;
+};
+
+}  // namespace neap::catalog

@@ -1,0 +1,50 @@
+// engine/journal.h: what a primary's engine needs from the replicated log.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/sync.h"
+#include "base/time.h"
+#include "engine/transaction.h"
+
+namespace neap::engine {
+
+struct Edit;
+
+// The engine is destroyed, with its tasks, when the replica stops being primary. So these calls
+// never report that; they wait for as long as it takes.
+class Journal {
+ public:
+  // The database's time. It never decreases, and is never before that of any entry in the log.
+  [[nodiscard]] virtual Instant Now() = 0;
+  // The last entry's time and place. Nothing may be seen to expire later than logged_time().
+  [[nodiscard]] virtual Instant logged_time() const = 0;
+  [[nodiscard]] virtual Mark last() const = 0;
+
+  // Logs encoded writes at Now(), as entry last().index + 1. With none, it only logs the time.
+  // The log keeps the bytes until a flush covers them, so share them rather than copy.
+  virtual LogIndex Append(Bytes writes) = 0;
+
+  // Logs Now() if need be, waits until every entry logged before the call is committed, and returns
+  // that time. Every later entry, under any primary, has that time or a later one. So it is safe to
+  // expire by, and to record as `purged_through` for inputs that hold every write logged so far.
+  virtual Task<Instant> Settle() = 0;
+
+  // Copies new local files to the other replicas, so that Commit has nothing large to wait for.
+  virtual Task<> Ship(std::vector<FileInfo> files) = 0;
+
+  // The manifest changes only inside a Commit, and only the holder of this permit may call that.
+  virtual Task<Semaphore::Permit> LockManifest() = 0;
+
+  // Makes the edit's new files durable on every in-sync replica, logs the edit and waits until it
+  // is committed and applied. After a failure the edit was not logged.
+  virtual Task<Result<>> Commit(Edit edit) = 0;
+
+ protected:
+  ~Journal() = default;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,30 @@
+// engine/settings.h: what an operator chooses for one database.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "schedule/identity.h"
+
+namespace neap::engine {
+
+// Only `families` is fixed. The rest may change while the database runs.
+struct Settings {
+  std::vector<std::string> families;
+  schedule::Identity identity;
+  Duration interval = std::chrono::days(7);
+  std::uint64_t slice_bytes = kGiB;
+  Compression compression = Compression::kLz4;
+  // An erasure request: slices last purged before this are due now.
+  Instant purge_before{};
+  // Zero means no limit.
+  std::uint64_t max_bytes = 0;
+  std::uint64_t max_operations_per_s = 0;
+
+  bool operator==(const Settings&) const = default;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,82 @@
+// engine/transaction.h: a database as commands see it.
+//
+// A transaction reads its own writes, and they take effect together or not at all. Its caller may
+// run it again if another write came between two of its reads, so it must have no other effect.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "base/time.h"
+
+namespace neap::engine {
+
+inline constexpr std::size_t kMaxKeyBytes = 64 * kKiB;
+inline constexpr std::size_t kMaxValueBytes = 16 * kMiB;
+
+// Unix milliseconds, with the whole range that Redis allows.
+using Expiry = std::chrono::sys_time<std::chrono::milliseconds>;
+
+struct Value {
+  Bytes bytes;
+  std::optional<Expiry> expiry;  // The key is gone once the database's time reaches this.
+};
+
+struct KeyRange {
+  std::string start;
+  std::optional<std::string> end;  // Excluded. Absent means no end.
+};
+
+struct Page {
+  struct Item {
+    Bytes key;
+    Bytes value;
+  };
+  std::vector<Item> items;
+  // Where to go on, unless the range is exhausted. A page may be short, or empty, and have this.
+  std::optional<std::string> next;
+};
+
+struct Tally {
+  std::uint64_t keys = 0;
+  std::optional<std::string> next;  // As in Page.
+};
+
+// A moment in one database's history. It means nothing to a later primary, or to another database.
+struct Mark {
+  std::uint64_t epoch = 0;
+  LogIndex index = 0;
+};
+
+class Transaction {
+ public:
+  // The database's time, fixed for the transaction.
+  [[nodiscard]] virtual Instant now() const = 0;
+  [[nodiscard]] virtual Mark mark() const = 0;
+
+  // `key` must stay valid until the task ends.
+  virtual Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) = 0;
+  // Up to `limit` live keys, in order. Each call does a bounded amount of work.
+  virtual Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) = 0;
+  // Counts live keys from `start`. Each call does a bounded amount of work.
+  virtual Task<Result<Tally>> Count(FamilyIndex family, std::string start) = 0;
+  // Whether `key` was written after `mark`. Absent once that is too long ago to tell.
+  virtual std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) = 0;
+
+  virtual void Put(FamilyIndex family, std::string_view key, std::string_view value,
+                   std::optional<Expiry> expiry) = 0;
+  virtual void Delete(FamilyIndex family, std::string_view key) = 0;
+  virtual void DeleteRange(FamilyIndex family, KeyRange range) = 0;
+
+ protected:
+  ~Transaction() = default;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,1 @@
+neap_part(io USES neap_base)

@@ -1,0 +1,50 @@
+// io/consensus.h: the linearizable key-value store under the catalog. In production it is etcd.
+//
+// Every call but Watch ends within a few seconds. A Swap that fails with kUnknown may have been
+// applied, or may be applied later.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace neap::io {
+
+class Consensus {
+ public:
+  using Revision = std::int64_t;
+  using Value = std::optional<std::string>;  // Absent for a key that does not exist.
+
+  struct Item {
+    std::string key;
+    Value value;
+  };
+  struct Listing {
+    Revision revision = 0;
+    std::vector<Item> items;  // Sorted by key.
+  };
+  struct Swapped {
+    bool applied = false;
+    Value found;  // The guard key's value, if not applied.
+  };
+
+  virtual ~Consensus() = default;
+
+  virtual Task<Result<Value>> Get(std::string key) = 0;
+  virtual Task<Result<Listing>> List(std::string prefix) = 0;
+
+  // Makes all of `changes` atomically if `guard` is the case.
+  virtual Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) = 0;
+
+  // Reports each change under `prefix` later than `after`, in order, perhaps late. It rides out
+  // lost connections, and returns only when the caller must List again.
+  virtual Task<Error> Watch(std::string prefix, Revision after,
+                            std::function<void(const Item&)> changed) = 0;
+};
+
+}  // namespace neap::io

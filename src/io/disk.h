@@ -1,0 +1,69 @@
+// io/disk.h: one node's folder. Paths are relative to it.
+//
+// Nothing is durable until it is synced: a file's bytes by Sync, its name or its removal by
+// SyncFolder. An operation whose task is cancelled may still happen. Operations that overlap in
+// time may happen in any order. A missing path is kNotFound, and any other refusal is kSystem.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/task.h"
+
+namespace neap::io {
+
+// Commits have threads of their own, so they never queue behind bulk work.
+enum class Lane : std::uint8_t { kCommit, kRead, kBulk };
+
+// Closed when it is destroyed and its last operation has ended.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer bytes only at the end of the file.
+  virtual Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, Lane lane) = 0;
+  // All the bytes, if they can be had without waiting for the device.
+  virtual std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) = 0;
+
+  virtual Task<Result<>> Write(std::uint64_t offset, Bytes bytes, Lane lane) = 0;
+  // Write, then make all of the file's bytes durable. After a failure, bytes written since the last
+  // sync may be lost even though reads return them and a later sync succeeds.
+  virtual Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, Lane lane) = 0;
+};
+
+struct FolderEntry {
+  std::string name;
+  std::uint64_t size_bytes = 0;
+};
+
+struct DiskSpace {
+  std::uint64_t free_bytes = 0;
+  std::uint64_t total_bytes = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // An empty file, in place of any with that name.
+  virtual Task<Result<std::shared_ptr<File>>> Create(std::string path) = 0;
+  // For reading.
+  virtual Task<Result<std::shared_ptr<File>>> Open(std::string path) = 0;
+  virtual Task<Result<>> Rename(std::string from, std::string to) = 0;
+  virtual Task<Result<>> Remove(std::string path) = 0;
+
+  // Succeeds if the folder exists. Durable on return.
+  virtual Task<Result<>> CreateFolder(std::string path) = 0;
+  virtual Task<Result<>> SyncFolder(std::string path) = 0;
+  // Its files, sorted by name.
+  virtual Task<Result<std::vector<FolderEntry>>> List(std::string path) = 0;
+
+  virtual Task<Result<DiskSpace>> Space() = 0;
+};
+
+}  // namespace neap::io

@@ -1,0 +1,67 @@
+// io/network.h: byte streams between processes. A stream delivers a prefix of what was written.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace neap::io {
+
+// Destroying a stream closes it and ends its callbacks, and may be done from inside one of them.
+// Bytes already written are still sent, for a short while. No method calls back before it returns.
+class Stream {
+ public:
+  class Receiver {
+   public:
+    // `bytes` is valid only during the call.
+    virtual void OnData(std::string_view bytes) = 0;
+    // unsent_bytes() has fallen to zero, after a Write that had to wait for the other side.
+    virtual void OnDrained() {}
+    // The last call: nothing more will arrive. If the other side only stopped sending, it still
+    // gets what is written from now on.
+    virtual void OnClosed(const Error& why) = 0;
+
+   protected:
+    ~Receiver() = default;
+  };
+
+  virtual ~Stream() = default;
+
+  // Nothing is received until this is called.
+  virtual void Start(Receiver& receiver) = 0;
+  virtual void PauseReceiving(bool paused) = 0;
+
+  // Never blocks, and hands the bytes to the kernel at once if it can. The writer bounds
+  // unsent_bytes(), and joins small writes.
+  virtual void Write(Bytes bytes) = 0;
+  [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
+};
+
+// Who may connect. Members have proved that they hold the cluster's credentials.
+enum class Audience : std::uint8_t { kMembers, kTenants };
+
+// Stops listening when destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+class Network {
+ public:
+  using Accept = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> Listen(const Address& address, Audience audience,
+                                                   Accept accept) = 0;
+  // The stream takes writes at once. A failure to connect closes it.
+  virtual std::unique_ptr<Stream> Dial(const Address& address, Audience audience) = 0;
+};
+
+}  // namespace neap::io

@@ -1,0 +1,60 @@
+// redis/backend.h: what a tenant's connection needs from the host that accepted it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "engine/transaction.h"
+
+namespace neap::redis {
+
+// Data commands that run as one transaction: a stretch of a pipeline, or a MULTI block.
+struct Batch {
+  Bytes commands;  // In a form private to this folder. It crosses the wire when forwarded.
+  std::uint32_t operations = 0;
+  bool writes = false;  // If not, running it twice is harmless.
+  bool grows = false;   // It may store more, so quotas and full disks refuse it. Deletes don't.
+};
+
+// Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
+// that result. A failure means that the transaction must be discarded.
+Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out);
+
+// One connection's way to its database.
+class Tenant {
+ public:
+  virtual ~Tenant() = default;
+
+  [[nodiscard]] virtual const std::string& name() const = 0;
+  [[nodiscard]] virtual std::size_t families() const = 0;
+
+  // Executes the batch on the primary, and appends its result to `out` once that is safe to tell.
+  // kUnknown: its writes may take effect. kNotFound: the database was dropped. After any failure
+  // but kUnknown its writes never take effect.
+  virtual Task<Result<>> Run(const Batch& batch, std::string& out) = 0;
+};
+
+// For SENTINEL. These are client addresses.
+struct Whereabouts {
+  Address primary;
+  std::vector<Address> backups;
+};
+
+class Backend {
+ public:
+  // kInvalid if there is no such database or the password is wrong; they look alike.
+  virtual Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database,
+                                                      std::string password) = 0;
+  virtual Task<Result<Whereabouts>> Locate(std::string database) = 0;
+
+ protected:
+  ~Backend() = default;
+};
+
+}  // namespace neap::redis

@@ -1,0 +1,1 @@
+neap_part(rpc USES neap_io)

@@ -1,0 +1,173 @@
+// rpc/channel.h: typed messages and calls, in both directions, over one stream.
+//
+// A message is a plain struct with a `static constexpr rpc::Type kType`. If it also names a `Reply`
+// type it is a call. Messages arrive in the order sent, and each has its effect (its handler runs,
+// or its caller resumes, up to the first wait) before the next. A channel never reconnects.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/sync.h"
+#include "io/network.h"
+#include "io/runtime.h"
+
+namespace neap::rpc {
+
+// Ranges: replication 1-19, storage 20-29, pool 30-49, host 50-79, control 80-99.
+using Type = std::uint8_t;
+
+// The reply to a call that has nothing to say.
+struct Done {};
+
+inline constexpr std::size_t kMaxMessageBytes = kGiB;
+
+class Channel;
+
+// What to do with each type of message. It must outlive the channels that use it.
+class Handlers {
+ public:
+  // `handle(Channel&, Message)`. For a call it returns Task<Result<Message::Reply>>, which is
+  // cancelled if the channel closes, and which must not own the channel.
+  template <class Message, class Handle>
+  void On(Handle handle);
+
+ private:
+  friend class Channel;
+  using Raw = std::function<Result<>(Channel&, std::uint64_t call, const Bytes& body)>;
+
+  std::map<Type, Raw> by_type_;
+};
+
+class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::Receiver {
+ public:
+  // Create with make_shared. It closes when its last owner lets go. `handlers` may be null.
+  Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers);
+  ~Channel();
+
+  // Messages sent in one turn of the loop leave together. Does nothing on a closed channel.
+  template <class Message>
+  void Send(const Message& message) {
+    Write({Kind::kRequest, Message::kType, 0}, message);
+  }
+
+  // Sends at once. Fails with the handler's error; with kUnavailable if the channel was closed
+  // already; or with kUnknown if it closes, or `limit` passes, before the reply comes.
+  template <class Message>
+  Task<Result<typename Message::Reply>> Call(const Message& message, Duration limit) {
+    auto pending = Expect(limit);
+    Write({Kind::kRequest, Message::kType, pending->call}, message);
+    return Await<typename Message::Reply>(std::move(pending));
+  }
+
+  // Waits to hear from the other side. Until then, not sending is the way to know what it got.
+  Task<Result<>> Greeted(Duration limit);
+
+  void Close(const Error& why);
+  [[nodiscard]] bool closed() const { return stream_ == nullptr; }
+  // Called once, from the loop, after the channel closes, unless it is destroyed first.
+  void OnClose(std::function<void(const Error&)> closed) { on_close_ = std::move(closed); }
+
+  // Bytes that the other side has yet to take.
+  [[nodiscard]] std::size_t unsent_bytes() const;
+  [[nodiscard]] std::uint64_t received_bytes() const { return received_bytes_; }
+
+ private:
+  friend class Handlers;
+
+  enum class Kind : std::uint8_t { kRequest, kReply, kFailure };
+  struct Header {
+    Kind kind{};
+    Type type = 0;
+    std::uint64_t call = 0;  // Zero if no reply is wanted.
+  };
+  struct Pending {
+    Pending(io::Runtime& runtime, std::uint64_t id) : call(id), timer(runtime) {}
+    ~Pending();
+    void Finish(Result<Bytes> result);
+
+    std::uint64_t call;
+    Channel* channel = nullptr;  // While it lists this call.
+    io::Timer timer;
+    std::optional<Result<Bytes>> reply;
+    Signal finished;
+  };
+
+  template <class Body>
+  void Write(const Header& header, const Body& body) {
+    if (closed()) return;
+    const std::size_t start = BeginFrame(header);
+    Encoder(out_).Put(body);
+    EndFrame(start);
+  }
+
+  template <class Reply>
+  static Task<Result<Reply>> Await(std::unique_ptr<Pending> pending) {
+    while (!pending->reply) co_await pending->finished.Wait();
+    NEAP_CO_LET(const Bytes body, std::move(*pending->reply));
+    Result<Reply> reply = Decode<Reply>(body);
+    if (!reply) reply.error().kind = ErrorKind::kUnknown;
+    co_return reply;
+  }
+
+  template <class Message, class Handle>
+  Task<> Answer(std::uint64_t call, Message message, const Handle& handle) {
+    const Result<typename Message::Reply> reply = co_await handle(*this, std::move(message));
+    if (reply) {
+      Write({Kind::kReply, Message::kType, call}, *reply);
+    } else {
+      Write({Kind::kFailure, Message::kType, call}, reply.error());
+    }
+  }
+
+  std::unique_ptr<Pending> Expect(Duration limit);
+  std::size_t BeginFrame(const Header& header);
+  void EndFrame(std::size_t start);
+  void Flush();
+  void Disconnect(const Error& why);
+
+  void OnData(std::string_view bytes) override;
+  void OnClosed(const Error& why) override { Close(why); }
+  Result<> Consume(std::string_view& bytes);
+  Result<> Dispatch(const Bytes& frame);
+
+  io::Runtime& runtime_;
+  std::unique_ptr<io::Stream> stream_;
+  const Handlers* handlers_;
+  std::function<void(const Error&)> on_close_;
+  std::string why_closed_;
+
+  std::string out_;
+  io::Timer flush_;
+
+  bool greeted_ = false;
+  Signal greeted_or_closed_;
+  std::string prefix_;  // As much of the greeting, or of a frame's prefix, as has come.
+  std::string frame_;
+  std::uint64_t received_bytes_ = 0;
+
+  std::uint64_t last_call_ = 0;
+  std::map<std::uint64_t, Pending*> pending_;
+  Scope answers_;
+};
+
+template <class Message, class Handle>
+void Handlers::On(Handle handle) {
+  by_type_[Message::kType] = [handle = std::move(handle)](Channel& channel, std::uint64_t call,
+                                                          const Bytes& body) -> Result<> {
+    NEAP_LET(auto message, Decode<Message>(body));
+    if constexpr (requires { typename Message::Reply; }) {
+      channel.answers_.Spawn(channel.Answer(call, std::move(message), handle));
+    } else {
+      handle(channel, std::move(message));
+    }
+    return {};
+  };
+}
+
+}  // namespace neap::rpc
