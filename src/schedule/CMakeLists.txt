@@ -1,0 +1,1 @@
+neap_part(schedule USES neap_base)
