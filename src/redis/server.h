@@ -1,0 +1,54 @@
+// redis/server.h: accepts tenants' connections and answers them in the Redis protocol.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "redis/backend.h"
+
+namespace neap::redis {
+
+class Lobby;
+
+// All but `connections` and `buffered_bytes` count from the start of the process.
+struct Counters {
+  std::uint64_t connections = 0;
+  std::uint64_t buffered_bytes = 0;  // Unfinished requests, open transactions and unread replies.
+  std::uint64_t accepted_connections = 0;
+  std::uint64_t commands = 0;
+  std::uint64_t batches = 0;
+  std::uint64_t refused_batches = 0;  // Surely not done.
+  std::uint64_t unknown_batches = 0;  // Writes whose outcome the client could not be told.
+  std::uint64_t failed_logins = 0;
+  std::uint64_t limit_refusals = 0;  // Requests and connections that were past a limit.
+};
+
+// Destroying it closes every connection and cancels their calls, so declare it after the backend.
+class Server {
+ public:
+  // One tenant may take up to half of what the other tenants leave of each.
+  struct Options {
+    std::size_t max_connections = 32768;
+    std::size_t max_buffered_bytes = 512 * kMiB;
+  };
+
+  Server(io::Runtime& runtime, Backend& backend, Options options);
+  ~Server();
+
+  Result<> Listen(io::Network& network, const Address& address);
+
+  // Stops listening, answers the requests that have arrived, and closes each connection between
+  // two of them. Returns when all are closed, which takes a couple of seconds at most.
+  Task<> Drain();
+
+  [[nodiscard]] const Counters& counters() const;
+
+ private:
+  std::unique_ptr<Lobby> lobby_;
+  std::unique_ptr<io::Listener> listener_;
+};
+
+}  // namespace neap::redis
