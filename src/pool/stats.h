@@ -1,0 +1,37 @@
+// pool/stats.h: what a worker reports about itself.
+#pragma once
+
+#include <cstdint>
+
+#include "rpc/channel.h"
+#include "schedule/load.h"
+
+namespace neap::pool {
+
+struct WorkerStats {
+  // Now.
+  std::uint64_t slots = 0;
+  std::uint64_t running = 0;
+  std::uint64_t queued = 0;
+  std::uint64_t rate_bytes_per_s = 0;  // Zero means no cap.
+  schedule::Load load;
+  bool draining = false;
+
+  // Since the worker started. Shares are those of schedule::Claim.
+  std::uint64_t merges_finished = 0;
+  std::uint64_t rewrites_finished = 0;
+  std::uint64_t jobs_refused = 0;
+  std::uint64_t jobs_failed = 0;  // Or abandoned by their hosts.
+  // Bytes of run files, whatever it took to carry them.
+  std::uint64_t merge_input_bytes = 0;
+  std::uint64_t rewrite_input_bytes = 0;
+  std::uint64_t output_bytes = 0;
+};
+
+// Any member may call this at a worker's peer address.
+struct GetStats {
+  static constexpr rpc::Type kType = 30;
+  using Reply = WorkerStats;
+};
+
+}  // namespace neap::pool

@@ -1,0 +1,38 @@
+// pool/worker.h: admits or refuses jobs, and runs them. It keeps nothing on disk.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "pool/stats.h"
+#include "schedule/admission.h"
+
+namespace neap::pool {
+
+// It may be destroyed at any moment.
+class Worker {
+ public:
+  struct Options {
+    Address address;
+    // A running job keeps up to one core busy, so give it as many slots as Runtime::Compute has
+    // threads.
+    schedule::Admission::Limits limits;
+    std::uint64_t rate_bytes_per_s = 0;
+  };
+
+  Worker(io::Runtime& runtime, io::Network& network, Options options);
+
+  // Serves. Returns only if it cannot listen.
+  Task<Result<>> Run();
+  // Refuses queued and new jobs, and waits for the running ones. Any that are left after `limit`
+  // are returned to their hosts as failed.
+  Task<> Drain(Duration limit);
+
+  // Caps the input bytes taken in each second, running jobs' too. Zero means no cap.
+  void SetRate(std::uint64_t bytes_per_s);
+  [[nodiscard]] WorkerStats stats() const;
+};
+
+}  // namespace neap::pool

@@ -1,0 +1,49 @@
+// table/cursor.h: entries in key order, from a run, a memtable or a merge of several.
+//
+// Moving never waits. A cursor that has run out of loaded bytes is blocked until it is loaded:
+//
+//   for (;; cursor.Next()) {
+//     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
+//     if (cursor.done()) break;
+//     Use(cursor.entry());
+//   }
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "table/entry.h"
+
+namespace neap::table {
+
+class Cursor {
+ public:
+  Cursor() = default;
+  Cursor(const Cursor&) = delete;
+  Cursor& operator=(const Cursor&) = delete;
+  virtual ~Cursor() = default;
+
+  // Exactly one of these holds.
+  [[nodiscard]] bool ready() const { return state_ == State::kReady; }
+  [[nodiscard]] bool blocked() const { return state_ == State::kBlocked; }
+  [[nodiscard]] bool done() const { return state_ == State::kDone; }
+
+  // These three need a ready cursor. The entry is valid until the cursor moves.
+  [[nodiscard]] const Entry& entry() const { return entry_; }
+  virtual void Next() = 0;
+  // Moves on to the first entry at or after `key`, which is greater than the present one.
+  virtual void SkipTo(std::string_view key) = 0;
+
+  // Makes a blocked cursor ready or done. After a failure it can only be destroyed.
+  virtual Task<Result<>> Load() { co_return {}; }
+
+ protected:
+  enum class State : std::uint8_t { kReady, kBlocked, kDone };
+
+  State state_ = State::kBlocked;
+  Entry entry_;
+};
+
+}  // namespace neap::table

@@ -1,0 +1,28 @@
+// table/plan.h: what a compaction is asked to do.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "table/entry.h"
+
+namespace neap::table {
+
+struct Plan {
+  enum class Kind : std::uint8_t {
+    // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
+    // turns expired entries into tombstones.
+    kMerge,
+    // Of all the runs of one or more adjacent slices, into one run for each new slice, or none. No
+    // byte of anything deleted, overwritten or expired is left, and no tombstone.
+    kRewrite,
+  };
+
+  Kind kind = Kind::kMerge;
+  Expiry now{};  // Entries that expire at or before this are gone.
+  Compression compression = Compression::kLz4;
+  // A rewrite's outputs are as few, and as even, as fit this size.
+  std::uint64_t slice_bytes = kGiB;
+};
+
+}  // namespace neap::table

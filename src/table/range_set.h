@@ -1,0 +1,45 @@
+// table/range_set.h: the keys that range tombstones delete.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace neap::table {
+
+struct KeyRange {
+  std::string start;
+  std::optional<std::string> end;  // Excluded. Absent means no end.
+
+  [[nodiscard]] bool empty() const { return end && *end <= start; }
+  [[nodiscard]] bool EndsAfter(std::string_view key) const { return !end || key < *end; }
+  [[nodiscard]] bool Contains(std::string_view key) const { return start <= key && EndsAfter(key); }
+
+  bool operator==(const KeyRange&) const = default;
+};
+
+class RangeSet {
+ public:
+  void Add(KeyRange range);
+  void Add(const RangeSet& other);
+
+  // The first range that ends after `key`, or null.
+  [[nodiscard]] const KeyRange* From(std::string_view key) const;
+  [[nodiscard]] bool Covers(std::string_view key) const { return !empty() && Covers(key, key); }
+  // Whether it has every key from `first` to `last`, both included.
+  [[nodiscard]] bool Covers(std::string_view first, std::string_view last) const;
+  // The part of the set that lies in `bounds`.
+  [[nodiscard]] RangeSet Within(const KeyRange& bounds) const;
+
+  // In order. None is empty, and no two touch.
+  [[nodiscard]] const std::vector<KeyRange>& ranges() const { return ranges_; }
+  [[nodiscard]] bool empty() const { return ranges_.empty(); }
+
+  bool operator==(const RangeSet&) const = default;
+
+ private:
+  std::vector<KeyRange> ranges_;
+};
+
+}  // namespace neap::table

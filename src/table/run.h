@@ -1,0 +1,54 @@
+// table/run.h: reads one run file (docs/formats/run.md). Any damage gives kDamaged.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "table/cache.h"
+#include "table/cursor.h"
+#include "table/source.h"
+#include "table/summary.h"
+
+namespace neap::table {
+
+// A key, hashed once for all the runs that are asked. It points to the key.
+struct Probe {
+  explicit Probe(std::string_view wanted);
+
+  std::string_view key;
+  std::uint64_t hash;
+};
+
+// What one run says about a key.
+struct Found {
+  enum class Kind : std::uint8_t {
+    kNothing,  // Ask the next older run.
+    kDeleted,  // By a tombstone or a range tombstone.
+    kValue,    // Perhaps expired.
+  };
+
+  Kind kind = Kind::kNothing;
+  Bytes value;  // It keeps its whole block in memory.
+  std::optional<Expiry> expiry;
+};
+
+// Holds only its summary; all else is paged through the cache. Used only on the loop.
+class Run : public std::enable_shared_from_this<Run> {
+ public:
+  static Task<Result<std::shared_ptr<Run>>> Open(std::shared_ptr<Source> source, Cache& cache);
+
+  [[nodiscard]] const Summary& summary() const;
+
+  // The answer, if it can be had without waiting. Otherwise, and on any failure, call Get.
+  [[nodiscard]] std::optional<Found> GetCached(const Probe& probe);
+  // The run, and the probe's key, must outlive the task.
+  Task<Result<Found>> Get(Probe probe);
+
+  // Its entries from `start` on. The cursor keeps the run alive, and reads further ahead the longer
+  // it is used. Only the first blocks that it reads enter the cache.
+  [[nodiscard]] std::unique_ptr<Cursor> Scan(std::string_view start = {});
+};
+
+}  // namespace neap::table
