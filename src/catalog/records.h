@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/time.h"
 #include "engine/settings.h"
 
@@ -34,6 +36,7 @@ struct PasswordHash {
   std::string salt;
   std::string digest;
   std::optional<Instant> until;  // Set on an old password, for the overlap.
+  std::uint32_t rounds = 1;
 
   bool operator==(const PasswordHash&) const = default;
 };
@@ -63,12 +66,21 @@ struct Database {
   // Every member, and every former member that has yet to erase its replica.
   std::vector<Holder> holders;
   bool dropped = false;  // Then it has no members.
+  bool pinned = false;   // An operator chose wanted[0], so balancing leaves it there.
 
   bool operator==(const Database&) const = default;
 };
 
 // The hosts that should keep a replica: the wanted, the in-sync and the primary.
 [[nodiscard]] std::vector<NodeName> Members(const Database& database);
+
+[[nodiscard]] bool Holds(const Database& database, const NodeName& host);
+
+// Whether its primary and in-sync set are the wanted ones.
+[[nodiscard]] bool Settled(const Database& database);
+
+// For databases, column families and nodes. `what` names the kind in the error.
+[[nodiscard]] Result<> CheckName(std::string_view what, std::string_view name);
 
 enum class Role : std::uint8_t { kHost, kWorker };
 
@@ -82,6 +94,16 @@ struct Node {
   bool draining = false;
 
   bool operator==(const Node&) const = default;
+};
+
+struct ClusterSettings {
+  engine::Settings defaults;  // For new databases: interval, slice size, compression and limits.
+  std::uint32_t replicas = 3;
+  std::uint64_t worker_bytes_per_s = 0;  // Zero means no cap.
+  bool pool_paused = false;              // Holds back rewrites, not merges.
+  Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
+
+  bool operator==(const ClusterSettings&) const = default;
 };
 
 }  // namespace neap::catalog

@@ -1,0 +1,222 @@
+#include "catalog/catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "catalog/layout.h"
+#include "catalog/mirror.h"
+
+namespace neap::catalog {
+namespace {
+
+using Item = io::Consensus::Item;
+
+Failure NoRecord(DbId id) {
+  return Fail(ErrorKind::kNotFound, "the catalog has no record of database {:016x}",
+              static_cast<std::uint64_t>(id));
+}
+
+Failure NoSuchName(const std::string& name) {
+  return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
+}
+
+void AddMissingHolders(Database& database) {
+  // All that a new member will ever be sent is as clean as the least clean of the old ones.
+  Instant least = database.holders.empty() ? Instant{} : Instant::max();
+  for (const Holder& holder : database.holders) least = std::min(least, holder.purged_through);
+  for (const NodeName& member : Members(database)) {
+    if (!Holds(database, member)) database.holders.push_back({member, least});
+  }
+}
+
+// The record under its own key and under each holder's, and no longer under a former holder's.
+std::vector<Item> Writes(const Database& next, const std::vector<Holder>& former) {
+  const std::string value = layout::ToValue(next);
+  std::vector<Item> writes{{layout::DatabaseKey(next.id), value}};
+  for (const Holder& holder : next.holders) {
+    writes.push_back({layout::CopyKey(holder.host, next.id), value});
+  }
+  for (const Holder& holder : former) {
+    if (!Holds(next, holder.host)) writes.push_back({layout::CopyKey(holder.host, next.id), {}});
+  }
+  return writes;
+}
+
+}  // namespace
+
+template <class Record>
+Task<Result<std::optional<Record>>> Catalog::Read(std::string key) {
+  NEAP_CO_LET(const auto value, co_await consensus_.Get(key));
+  if (!value) co_return std::nullopt;
+  co_return layout::FromValue<Record>(key, *value);
+}
+
+template <class Record>
+Task<Result<>> Catalog::Edit(std::string key, Change<std::optional<Record>> change) {
+  NEAP_CO_LET(auto value, co_await consensus_.Get(key));
+  while (true) {
+    std::optional<Record> record;
+    if (value) {
+      NEAP_CO_LET(record, layout::FromValue<Record>(key, *value));
+    }
+    NEAP_CO_TRY(change(record));
+    std::vector<Item> writes{
+        {key, record ? std::optional(layout::ToValue(*record)) : std::nullopt}};
+    if (writes.front().value == value) co_return {};
+    NEAP_CO_LET(auto swapped, co_await consensus_.Swap({key, value}, std::move(writes)));
+    if (swapped.applied) co_return {};
+    value = std::move(swapped.found);
+  }
+}
+
+Task<Result<Database>> Catalog::Get(DbId id) {
+  NEAP_CO_LET(auto record, co_await Read<Database>(layout::DatabaseKey(id)));
+  if (!record) co_return NoRecord(id);
+  co_return std::move(*record);
+}
+
+Task<Result<Database>> Catalog::Find(std::string name) {
+  NEAP_CO_LET(Database record, co_await FindLatest(name));
+  if (record.dropped) co_return NoSuchName(name);
+  co_return record;
+}
+
+Task<Result<Database>> Catalog::FindLatest(std::string name) {
+  NEAP_CO_LET(const auto id, co_await Read<DbId>(layout::NameKey(name)));
+  if (!id) co_return NoSuchName(name);
+  co_return co_await Get(*id);
+}
+
+Task<Result<std::vector<Database>>> Catalog::List() { return ListUnder(layout::kDatabases); }
+
+Task<Result<std::vector<Database>>> Catalog::ListHeldBy(NodeName host) {
+  return ListUnder(layout::HostPrefix(host));
+}
+
+Task<Result<std::vector<Database>>> Catalog::ListUnder(std::string prefix) {
+  NEAP_CO_LET(const auto listing, co_await consensus_.List(std::move(prefix)));
+  std::vector<Database> records;
+  records.reserve(listing.items.size());
+  for (const Item& item : listing.items) {
+    NEAP_CO_LET(records.emplace_back(),
+                layout::FromValue<Database>(item.key, item.value.value_or("")));
+  }
+  co_return records;
+}
+
+Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
+  ++database.version;
+  AddMissingHolders(database);
+  std::vector<Item> writes = Writes(database, {});
+  // A name outlives its database, so a delayed try can never find it free a second time.
+  // A tombstone, as a rebuild adds, claims no name.
+  Item guard{database.dropped ? layout::DatabaseKey(database.id) : layout::NameKey(database.name),
+             {}};
+  if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
+  while (true) {
+    NEAP_CO_LET(auto swapped, co_await consensus_.Swap(guard, writes));
+    if (swapped.applied) co_return Swapped{true, std::move(database)};
+    guard.value = std::move(swapped.found);
+    if (!guard.value) continue;
+    DbId id = database.id;
+    if (!database.dropped) {
+      NEAP_CO_LET(id, layout::FromValue<DbId>(guard.key, *guard.value));
+    }
+    NEAP_CO_LET(Database owner, co_await Get(id));
+    if (id == database.id || !owner.dropped) co_return Swapped{false, std::move(owner)};
+  }
+}
+
+Task<Result<Catalog::Swapped>> Catalog::Swap(Database current, Database next) {
+  next.version = current.version + 1;
+  AddMissingHolders(next);
+  Item guard{layout::DatabaseKey(current.id), layout::ToValue(current)};
+  while (true) {
+    NEAP_CO_LET(auto swapped, co_await consensus_.Swap(guard, Writes(next, current.holders)));
+    if (swapped.applied) co_return Swapped{true, std::move(next)};
+    if (!swapped.found) co_return NoRecord(current.id);
+    NEAP_CO_LET(Database found, layout::FromValue<Database>(guard.key, *swapped.found));
+    if (found != current) co_return Swapped{false, std::move(found)};
+    // The same record in other bytes: an earlier version of Neap wrote it, with fewer fields.
+    guard.value = std::move(swapped.found);
+  }
+}
+
+Task<Result<Database>> Catalog::Update(DbId id, Change<Database> change) {
+  NEAP_CO_LET(Database current, co_await Get(id));
+  while (true) {
+    Database next = current;
+    NEAP_CO_TRY(change(next));
+    if (next == current) co_return current;
+    NEAP_CO_LET(Swapped swapped, co_await Swap(std::move(current), std::move(next)));
+    if (swapped.applied) co_return std::move(swapped.record);
+    Rare<"catalog: update lost a race">();
+    current = std::move(swapped.record);
+  }
+}
+
+Task<> Catalog::Follow(NodeName host, Changed changed, std::function<void()> listed) {
+  return FollowUnder(layout::HostPrefix(host), std::move(changed), std::move(listed));
+}
+
+Task<> Catalog::FollowAll(Changed changed, std::function<void()> listed) {
+  return FollowUnder(layout::kDatabases, std::move(changed), std::move(listed));
+}
+
+Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<void()> listed) {
+  auto report = [changed = std::move(changed)](const Item& item) {
+    if (!item.value) {
+      if (const auto id = layout::IdInKey(item.key)) changed(*id, nullptr);
+    } else if (const auto record = layout::FromValue<Database>(item.key, *item.value)) {
+      changed(record->id, &*record);
+    } else {
+      spdlog::error("{}", record.error().message);
+    }
+  };
+  return Mirror(runtime_, consensus_, std::move(prefix),
+                {.changed = std::move(report), .listed = std::move(listed)});
+}
+
+Task<Result<>> Catalog::Register(Node node) {
+  NEAP_CO_TRY(CheckName("node", node.name));
+  co_return co_await Edit<Node>(layout::NodeKey(node.name), [&](auto& stored) -> Result<> {
+    if (stored) node.draining = stored->draining;
+    stored = node;
+    return {};
+  });
+}
+
+Task<Result<>> Catalog::SetDraining(NodeName name, bool draining) {
+  co_return co_await Edit<Node>(layout::NodeKey(name), [&](auto& stored) -> Result<> {
+    if (!stored) return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
+    stored->draining = draining;
+    return {};
+  });
+}
+
+Task<Result<>> Catalog::Unregister(NodeName name) {
+  return Edit<Node>(layout::NodeKey(name), [](auto& stored) -> Result<> {
+    stored.reset();
+    return {};
+  });
+}
+
+Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> change) {
+  ClusterSettings settings;
+  NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
+    settings = stored.value_or(ClusterSettings{});
+    NEAP_TRY(change(settings));
+    stored = settings;
+    return {};
+  }));
+  co_return settings;
+}
+
+Task<Result<>> Catalog::ReplaceController(NodeName current, NodeName next) {
+  co_return co_await Edit<NodeName>(layout::kController, [&](auto& stored) -> Result<> {
+    if (stored.value_or("") == current) stored = next;
+    return {};
+  });
+}
+
+}  // namespace neap::catalog

@@ -1,0 +1,85 @@
+// catalog/catalog.h: reads and changes the records in the consensus store.
+//
+// Nothing is cached. A call fails with kUnavailable or kUnknown while the store is out of reach,
+// and a change that failed with kUnknown may yet apply.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "catalog/records.h"
+#include "io/consensus.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+class Catalog {
+ public:
+  struct Swapped {
+    bool applied = false;  // By this very call.
+    Database record;       // As it is now.
+  };
+  // Edits a record in place, or fails to leave it alone. It may be run more than once.
+  template <class Record>
+  using Change = std::function<Result<>(Record&)>;
+  // The record is null if it has left the part of the catalog that is being followed.
+  using Changed = std::function<void(DbId, const Database*)>;
+
+  Catalog(io::Runtime& runtime, io::Consensus& consensus)
+      : runtime_(runtime), consensus_(consensus) {}
+
+  // A dropped database keeps its record for good. So kNotFound from Get or Swap, for an id that
+  // once existed, means that the catalog was lost: it is never a reason to erase anything.
+  Task<Result<Database>> Get(DbId id);
+  // kNotFound if there is no such database, or it was dropped.
+  Task<Result<Database>> Find(std::string name);
+  // The last database to have had this name, even if it was dropped.
+  Task<Result<Database>> FindLatest(std::string name);
+  // Dropped ones too, in no useful order.
+  Task<Result<std::vector<Database>>> List();
+  // Those that `host` is a holder of.
+  Task<Result<std::vector<Database>>> ListHeldBy(NodeName host);
+
+  // Adds the record, with its version raised by one, unless a live database has its name. Then that
+  // one is returned: if its id is the same, an earlier try applied.
+  Task<Result<Swapped>> Create(Database database);
+
+  // One compare-and-swap from `current` to `next`. It sets the version to current.version + 1, and
+  // adds members that are not yet holders. Repeating a call that failed with kUnknown settles it:
+  // once the repeat has an answer the first can no longer apply, and `record` shows whether it did.
+  Task<Result<Swapped>> Swap(Database current, Database next);
+  // Reads, changes and swaps, until that applies or the change changes nothing.
+  Task<Result<Database>> Update(DbId id, Change<Database> change);
+
+  // Reports the databases that `host` holds, calls `listed`, and then reports changes for ever. It
+  // rides out the store's absence, and may list again, so a record may be reported twice. Only a
+  // removal that it watched is reported as null: Get tells what became of one that a listing lacks.
+  Task<> Follow(NodeName host, Changed changed, std::function<void()> listed);
+  // The same for every database.
+  Task<> FollowAll(Changed changed, std::function<void()> listed);
+
+  // Adds the node or renews its addresses. Whether it is draining stays as it was.
+  Task<Result<>> Register(Node node);
+  Task<Result<>> SetDraining(NodeName name, bool draining);
+  Task<Result<>> Unregister(NodeName name);
+
+  // Starts from the defaults if no settings were stored. Returns the new ones.
+  Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);
+
+  // Makes `next` the controller if `current` still is. An empty name is nobody.
+  Task<Result<>> ReplaceController(NodeName current, NodeName next);
+
+ private:
+  template <class Record>
+  Task<Result<std::optional<Record>>> Read(std::string key);
+  template <class Record>
+  Task<Result<>> Edit(std::string key, Change<std::optional<Record>> change);
+  Task<Result<std::vector<Database>>> ListUnder(std::string prefix);
+  Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed);
+
+  io::Runtime& runtime_;
+  io::Consensus& consensus_;
+};
+
+}  // namespace neap::catalog

@@ -1,0 +1,58 @@
+// catalog/directory.h: a watched copy of all nodes and of the cluster-wide settings.
+//
+// It keeps answering while the store is down. If the catalog is lost it keeps what it knew, so
+// that replicas still find each other, and so that the catalog can be rebuilt from it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "catalog/records.h"
+#include "io/consensus.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+// Pointers and references that it returns last until the caller next waits.
+class Directory {
+ public:
+  // Starts following the store.
+  Directory(io::Runtime& runtime, io::Consensus& consensus);
+
+  // Until the store has been read once, it is empty and has the default settings.
+  [[nodiscard]] bool ready() const { return ready_; }
+  Task<> WaitReady();
+  // Notified after every change.
+  [[nodiscard]] Signal& changed() { return changed_; }
+
+  [[nodiscard]] const Node* Find(const NodeName& name) const;
+  [[nodiscard]] const std::map<NodeName, Node>& nodes() const { return nodes_; }
+  // The peer addresses of the workers.
+  [[nodiscard]] const std::vector<Address>& workers() const;
+  [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
+  // The host that does placement and repair. Empty if there is none.
+  [[nodiscard]] const NodeName& controller() const { return controller_; }
+
+ private:
+  void OnListing();
+  void OnChanged(const io::Consensus::Item& item);
+  Result<> Store(const std::string& key, const std::string& value);
+  void OnListed();
+
+  bool ready_ = false;
+  std::map<NodeName, Node> nodes_;
+  mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.
+  ClusterSettings settings_;
+  NodeName controller_;
+
+  // What the listing in progress has yet to mention.
+  std::set<NodeName> unlisted_;
+  bool settings_listed_ = false;
+
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace neap::catalog

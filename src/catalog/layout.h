@@ -1,0 +1,48 @@
+// catalog/layout.h: the catalog's keys, and the form of its values. See docs/formats/catalog.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace neap::catalog::layout {
+
+inline constexpr const char* kDatabases = "neap/db/";
+inline constexpr const char* kDirectory = "neap/directory/";
+inline constexpr const char* kNodes = "neap/directory/node/";
+inline constexpr const char* kSettings = "neap/directory/settings";
+inline constexpr const char* kController = "neap/directory/controller";
+
+[[nodiscard]] std::string DatabaseKey(DbId id);
+[[nodiscard]] std::string NameKey(std::string_view name);
+[[nodiscard]] std::string NodeKey(const NodeName& name);
+[[nodiscard]] std::string HostPrefix(const NodeName& host);
+[[nodiscard]] std::string CopyKey(const NodeName& host, DbId id);
+
+// The database that a DatabaseKey or a CopyKey names.
+[[nodiscard]] std::optional<DbId> IdInKey(std::string_view key);
+
+inline constexpr std::string_view kMagicAndVersion = "NC\x01";
+
+template <class T>
+[[nodiscard]] std::string ToValue(const T& record) {
+  std::string value(kMagicAndVersion);
+  Encoder(value).Put(record);
+  return value;
+}
+
+template <class T>
+[[nodiscard]] Result<T> FromValue(std::string_view key, std::string_view value) {
+  if (value.starts_with(kMagicAndVersion)) {
+    Result<T> record = Decode<T>(Bytes(std::string(value.substr(kMagicAndVersion.size()))));
+    if (record) return record;
+  }
+  return Fail(ErrorKind::kDamaged, "catalog key {} is malformed, or from a later version of Neap",
+              key);
+}
+
+}  // namespace neap::catalog::layout

@@ -1,0 +1,23 @@
+// catalog/mirror.h: keeps a reader up to date with all the keys under one prefix.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "io/consensus.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+struct MirrorReader {
+  // A listing begins: each key that exists now is about to be reported.
+  std::function<void()> listing;
+  std::function<void(const io::Consensus::Item&)> changed;
+  std::function<void()> listed;
+};
+
+// Lists, watches, and lists again whenever the watch is lost. Never returns.
+Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix,
+              MirrorReader reader);
+
+}  // namespace neap::catalog

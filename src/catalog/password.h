@@ -1,0 +1,47 @@
+// catalog/password.h: tenants' passwords, stored as salted PBKDF2-HMAC-SHA256.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/records.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+// Stretching helps only a password that can be guessed. A generated one has 128 random bits.
+inline constexpr std::uint32_t kRoundsIfChosen = 4096;
+inline constexpr std::uint32_t kRoundsIfGenerated = 1;
+
+[[nodiscard]] std::string GeneratePassword();
+
+// A salt must be unique but need not be secret, so any generator will do.
+[[nodiscard]] PasswordHash HashPassword(std::string_view password, std::uint32_t rounds,
+                                        Random& random);
+
+// Makes `next` the password. The others work for `overlap` more, or less if they were to end.
+void ChangePassword(std::vector<PasswordHash>& passwords, PasswordHash next, Instant now,
+                    Duration overlap);
+
+// One for a host. Stretched hashes are computed off the loop, and only until the right password
+// has been seen once.
+class PasswordChecker {
+ public:
+  explicit PasswordChecker(io::Runtime& runtime) : runtime_(runtime) {}
+
+  Task<bool> Accepts(std::vector<PasswordHash> hashes, std::string password);
+
+ private:
+  Task<bool> Matches(const PasswordHash& hash, const std::string& password);
+
+  io::Runtime& runtime_;
+  // A flood of logins takes no more of the background threads than this.
+  Semaphore stretching_{2};
+  // From a stretched digest to the one-round digest of the password that matched it.
+  std::map<std::string, std::string> known_;
+};
+
+}  // namespace neap::catalog

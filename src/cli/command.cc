@@ -1,0 +1,18 @@
+#include "cli/command.h"
+
+#include <cstdio>
+
+namespace neap::cli {
+
+void ExitIfFailed(const Result<>& result) {
+  if (result) return;
+  (void)std::fflush(stdout);
+  fmt::print(stderr, "neap: {}\n", result.error().message);
+  throw CLI::RuntimeError(kExitFailure);
+}
+
+CLI::App& AddGroup(CLI::App& parent, const std::string& name, const std::string& summary) {
+  return *parent.add_subcommand(name, summary)->require_subcommand(1);
+}
+
+}  // namespace neap::cli

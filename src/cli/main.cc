@@ -1,0 +1,57 @@
+// cli/main.cc: the `neap` program.
+#include "cli/commands.h"
+
+namespace neap::cli {
+namespace {
+
+void AddCommands(CLI::App& neap) {
+  neap.set_version_flag("--version", "neap " NEAP_VERSION);
+
+  // A cluster.
+
+  // Operating.
+
+  // The simulator and the demo.
+}
+
+// CLI11 reports a mistyped command as a missing one, without naming it.
+std::string DescribeMistake(const CLI::App* neap, const CLI::Error& error) {
+  std::string path = neap->get_name();
+  const CLI::App* command = neap;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  const std::vector<std::string> unknown = neap->remaining(true);
+  return fmt::format(
+      "neap: {}\nRun '{} --help' for usage.\n",
+      unknown.empty() ? error.what() : fmt::format("'{}' was not expected", unknown.front()), path);
+}
+
+int Main(int argc, char** argv) {
+  CLI::App neap("Replicated databases that purge deleted data on time, through one shared pool.",
+                "neap");
+  neap.require_subcommand(1)->failure_message(DescribeMistake);
+  AddCommands(neap);
+  try {
+    if (argc == 1) throw CLI::CallForHelp();
+    neap.parse(argc, argv);
+  } catch (const CLI::RuntimeError& failure) {
+    return failure.get_exit_code();
+  } catch (const CLI::ParseError& mistake) {
+    return neap.exit(mistake) == 0 ? 0 : kExitUsage;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace neap::cli
+
+int main(int argc, char** argv) {
+  try {
+    return neap::cli::Main(argc, argv);
+  } catch (const std::exception& error) {
+    (void)std::fprintf(stderr, "neap: %s\n", error.what());
+    return neap::cli::kExitFailure;
+  }
+}
