@@ -1,0 +1,95 @@
+// os/runtime.h: the real event loop. Each turn handles the descriptors that are ready, then
+// finished background work, then timers that are due, and last the callbacks that have no delay.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "io/runtime.h"
+#include "os/descriptor.h"
+#include "os/thread_pool.h"
+#include "os/timers.h"
+
+namespace neap::os {
+
+// The cores that this process may use.
+[[nodiscard]] std::size_t CoreCount();
+
+class Runtime final : public io::Runtime {
+ public:
+  Runtime();
+  ~Runtime() override;
+
+  // Runs the loop until `task` ends.
+  void Run(Task<> task);
+  template <class T>
+  T Run(Task<T> task) {
+    std::optional<T> result;
+    Run([](Task<T> inner, std::optional<T>& out) -> Task<> { out.emplace(co_await inner); }(
+                                                     std::move(task), result));
+    return std::move(*result);  // NOLINT(bugprone-unchecked-optional-access)
+  }
+
+  [[nodiscard]] Uptime Now() const override;
+  [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Random& random() override { return random_; }
+  TimerId Schedule(Duration delay, Callback callback) override;
+  void Cancel(TimerId timer) override { timers_.Cancel(timer); }
+  void Compute(Callback work, Callback done) override;
+
+  // Has the loop call `callback`. The only method that other threads may use.
+  void Post(Callback callback);
+
+ private:
+  friend class Watch;
+
+  void Turn();
+  void ArmAlarm();
+  void RunPosted();
+
+  Random random_;
+  Descriptor epoll_;
+  Descriptor alarm_;
+  Descriptor doorbell_;
+  Uptime alarm_at_ = Uptime::max();
+  std::array<epoll_event, 256> events_{};
+  std::span<epoll_event> unhandled_;
+  Timers timers_;
+
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+
+  ThreadPool compute_;
+};
+
+// Calls back on each turn of the loop in which a descriptor is ready. It must be destroyed before
+// the descriptor is closed, which may be from inside the callback.
+class Watch {
+ public:
+  using Callback = std::function<void(std::uint32_t events)>;
+
+  Watch(Runtime& runtime, int descriptor, Callback callback)
+      : runtime_(runtime), descriptor_(descriptor), callback_(std::move(callback)) {}
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch() { Want(0); }
+
+  // EPOLLIN, EPOLLOUT, both or neither.
+  void Want(std::uint32_t events);
+
+ private:
+  friend class Runtime;
+
+  Runtime& runtime_;
+  int descriptor_;
+  std::uint32_t wanted_ = 0;
+  Callback callback_;
+};
+
+}  // namespace neap::os
