@@ -1,0 +1,1 @@
+neap_part(sim USES neap_io)

@@ -1,0 +1,114 @@
+#include "sim/consensus.h"
+
+#include <utility>
+
+#include "base/rare.h"
+
+namespace neap::sim {
+namespace {
+
+constexpr Latency kTimeout{10ms, 2s};
+constexpr Latency kLateSwap{10ms, 10s};
+constexpr Duration kReconnectGap = 250ms;
+
+}  // namespace
+
+io::Consensus::Value ConsensusStore::Get(const std::string& key) const {
+  const auto found = values_.find(key);
+  return found == values_.end() ? io::Consensus::Value() : found->second;
+}
+
+io::Consensus::Listing ConsensusStore::List(const std::string& prefix) const {
+  io::Consensus::Listing listing{.revision = revision_};
+  for (auto at = values_.lower_bound(prefix); at != values_.end(); ++at) {
+    if (!at->first.starts_with(prefix)) break;
+    listing.items.push_back({at->first, at->second});
+  }
+  return listing;
+}
+
+io::Consensus::Swapped ConsensusStore::Swap(const Item& guard, const std::vector<Item>& changes) {
+  if (auto found = Get(guard.key); found != guard.value) return {false, std::move(found)};
+  std::vector<Item>& made = history_.emplace_back();
+  for (const Item& change : changes) {
+    if (change.value) values_[change.key] = *change.value;
+    if (change.value || values_.erase(change.key) > 0) made.push_back(change);
+  }
+  ++revision_;
+  changed_.NotifyAll();
+  return {.applied = true};
+}
+
+void ConsensusStore::Compact() { history_.clear(); }
+
+void ConsensusStore::Wipe() {
+  values_.clear();
+  ++revision_;
+  Compact();
+  changed_.NotifyAll();
+}
+
+// Once sent, a request is served whatever becomes of its caller.
+template <class Serve>
+Task<Result<std::invoke_result_t<Serve>>> Consensus::Call(Serve serve) {
+  ++calls_;
+  if (!Connected() || random_.Chance(conditions_.lost_request_chance)) co_return co_await TimeOut();
+  const Promise<std::invoke_result_t<Serve>> served;
+  runtime_.timeline().After(conditions_.latency.Draw(random_),
+                            [served, serve = std::move(serve)] { served.Set(serve()); });
+  auto reply = co_await served.Get();
+  if (!Connected() || random_.Chance(conditions_.lost_reply_chance)) {
+    Rare<"sim: consensus reply lost">();
+    co_return co_await TimeOut();
+  }
+  co_await io::Sleep(runtime_, conditions_.latency.Draw(random_));
+  co_return reply;
+}
+
+Task<Failure> Consensus::TimeOut() {
+  co_await io::Sleep(runtime_, kTimeout.Draw(random_));
+  co_return Fail(ErrorKind::kUnknown, "etcd did not answer");
+}
+
+Task<Result<io::Consensus::Value>> Consensus::Get(std::string key) {
+  return Call([this, key = std::move(key)] { return store_.Get(key); });
+}
+
+Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
+  return Call([this, prefix = std::move(prefix)] { return store_.List(prefix); });
+}
+
+Task<Result<io::Consensus::Swapped>> Consensus::Swap(Item guard, std::vector<Item> changes) {
+  auto swap = [this, guard = std::move(guard), changes = std::move(changes)] {
+    return store_.Swap(guard, changes);
+  };
+  if (!Connected() || !random_.Chance(conditions_.late_swap_chance)) {
+    co_return co_await Call(std::move(swap));
+  }
+  runtime_.timeline().After(kLateSwap.Draw(random_), [swap] {
+    if (swap().applied) Rare<"sim: swap applied late">();
+  });
+  co_return co_await TimeOut();
+}
+
+Task<Error> Consensus::Watch(std::string prefix, Revision after,
+                             std::function<void(const Item&)> changed) {
+  while (true) {
+    while (after >= store_.revision_) co_await store_.changed_.Wait();
+    co_await io::Sleep(runtime_, conditions_.watch_lag.Draw(random_));
+    while (!Connected()) co_await io::Sleep(runtime_, kReconnectGap);
+    for (; after < store_.revision_; ++after) {
+      const auto behind = static_cast<std::size_t>(store_.revision_ - after);
+      if (behind > store_.history_.size()) {
+        Rare<"sim: watch compacted">();
+        co_return Error{ErrorKind::kUnavailable, "the revision to watch from has been compacted"};
+      }
+      const std::vector<Item> items = store_.history_[store_.history_.size() - behind];
+      for (const Item& item : items) {
+        if (item.key.starts_with(prefix)) changed(item);
+      }
+    }
+  }
+}
+
+}  // namespace neap::sim

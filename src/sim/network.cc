@@ -1,0 +1,338 @@
+#include "sim/network.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+namespace neap::sim {
+namespace {
+
+constexpr Duration kRedialGap = 200ms;
+constexpr Duration kGiveUpAfter = 60s;
+constexpr std::size_t kBytesPerMicrosecond = 1000;
+
+class Listener final : public io::Listener {
+ public:
+  explicit Listener(std::shared_ptr<io::Network::Accept> accept) : accept_(std::move(accept)) {}
+
+ private:
+  std::shared_ptr<io::Network::Accept> accept_;
+};
+
+}  // namespace
+
+// One end of a connection, with the bytes that are on their way to it.
+class Network::Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  explicit Socket(Network& home) : home_(home) {}
+
+  void Connect(const Address& address, io::Audience audience, Duration deadline);
+  void Start(io::Stream::Receiver& receiver);
+  void PauseReceiving(bool paused);
+  void Write(Bytes bytes);
+  [[nodiscard]] std::size_t unsent_bytes() const;
+
+  // The owner let go, or its process ended.
+  void Close();
+  void Crash(bool power_lost);
+  // Nothing more gets through, and after `delay` the owner is told.
+  void Break(Duration delay, std::string why);
+  // Looks at the next arrival when it is due, unless that is in hand.
+  void Expect();
+
+  [[nodiscard]] const std::shared_ptr<Socket>& peer() const { return peer_; }
+
+ private:
+  struct Segment {
+    Duration arrives;
+    Bytes bytes;
+    std::string why_closed;  // Only in the last segment, which has no bytes.
+  };
+
+  [[nodiscard]] Timeline& timeline() const { return home_.runtime_.timeline(); }
+  [[nodiscard]] Duration Lag() const { return home_.conditions_.latency.Draw(timeline().random()); }
+  void Later(Duration delay, std::function<void(Socket&)> action);
+  void Join(const Fabric::Port& port);
+  void Send(Bytes bytes, std::string why_closed = {});
+  void Enqueue(Segment segment);
+  void Receive();
+  Bytes TakeArrived();
+  void NoteProgress();
+
+  Network& home_;
+  std::shared_ptr<Socket> peer_;  // Until this end closes or breaks.
+  const Network* sender_ = nullptr;
+  io::Stream::Receiver* receiver_ = nullptr;
+  bool paused_ = false;
+  bool closed_ = false;
+  bool broken_ = false;
+  bool expecting_ = false;
+  bool blocked_ = false;  // A write had to wait.
+  std::vector<Bytes> before_joining_;
+  std::deque<Segment> inbound_;
+  std::size_t inbound_bytes_ = 0;
+};
+
+class Network::Stream final : public io::Stream {
+ public:
+  Stream(const Runtime& runtime, std::shared_ptr<Socket> socket)
+      : runtime_(runtime), socket_(std::move(socket)) {}
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream() override {
+    if (!runtime_.ending()) socket_->Close();
+  }
+
+  void Start(Receiver& receiver) override { socket_->Start(receiver); }
+  void PauseReceiving(bool paused) override { socket_->PauseReceiving(paused); }
+  void Write(Bytes bytes) override {
+    if (!runtime_.ending() && !bytes.empty()) socket_->Write(std::move(bytes));
+  }
+  [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
+
+ private:
+  const Runtime& runtime_;
+  std::shared_ptr<Socket> socket_;
+};
+
+void Network::Socket::Later(Duration delay, std::function<void(Socket&)> action) {
+  home_.runtime_.After(delay,
+                       [self = shared_from_this(), action = std::move(action)] { action(*self); });
+}
+
+void Network::Socket::Connect(const Address& address, io::Audience audience, Duration deadline) {
+  if (broken_) return;
+  const Fabric::Port& port = home_.fabric_.ports[address];
+  if (port.machine != nullptr && !(home_.Reaches(*port.machine) && port.machine->Reaches(home_))) {
+    if (closed_ || timeline().now() > deadline) return Break(0us, "Connection timed out");
+    return Later(kRedialGap, [=](Socket& self) { self.Connect(address, audience, deadline); });
+  }
+  if (port.accept.expired()) return Break(Lag(), "Connection refused");
+  if (port.audience != audience) return Break(Lag(), "the handshake failed");
+  Join(port);
+}
+
+void Network::Socket::Join(const Fabric::Port& port) {
+  peer_ = port.machine->NewSocket();
+  peer_->peer_ = shared_from_this();
+  peer_->sender_ = &home_;
+  sender_ = port.machine;
+  peer_->Later(Lag(), [listener = port.accept](Socket& accepted) {
+    auto stream = std::make_unique<Stream>(accepted.home_.runtime_, accepted.shared_from_this());
+    if (const auto accept = listener.lock()) (*accept)(std::move(stream));
+  });
+  for (Bytes& bytes : std::exchange(before_joining_, {})) Write(std::move(bytes));
+  if (closed_) Close();
+  NoteProgress();
+}
+
+void Network::Socket::Start(io::Stream::Receiver& receiver) {
+  receiver_ = &receiver;
+  Expect();
+}
+
+void Network::Socket::PauseReceiving(bool paused) {
+  paused_ = paused;
+  Expect();
+}
+
+void Network::Socket::Write(Bytes bytes) {
+  if (broken_) return;
+  if (peer_) {
+    Send(std::move(bytes));
+  } else if (!closed_) {
+    before_joining_.push_back(std::move(bytes));
+  }
+  if (unsent_bytes() > 0) blocked_ = true;
+}
+
+std::size_t Network::Socket::unsent_bytes() const {
+  std::size_t in_flight = peer_ ? peer_->inbound_bytes_ : 0;
+  for (const Bytes& bytes : before_joining_) in_flight += bytes.size();
+  return in_flight - std::min(in_flight, kWindowBytes);
+}
+
+void Network::Socket::Send(Bytes bytes, std::string why_closed) {
+  if (peer_->closed_) {
+    // A machine that has rebooted knows nothing of the connection, and says so.
+    const bool heard = home_.Reaches(peer_->home_) && peer_->home_.Reaches(home_);
+    if (heard && inbound_.empty()) Break(Lag(), "Connection reset by peer");
+    return;
+  }
+  if (peer_->broken_) return;
+  const Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
+  peer_->Enqueue({timeline().now() + Lag() + on_the_wire, std::move(bytes), std::move(why_closed)});
+}
+
+void Network::Socket::Enqueue(Segment segment) {
+  inbound_bytes_ += segment.bytes.size();
+  inbound_.push_back(std::move(segment));
+  Expect();
+}
+
+void Network::Socket::Close() {
+  closed_ = true;
+  receiver_ = nullptr;
+  inbound_.clear();
+  inbound_bytes_ = 0;
+  if (peer_) Send({}, "the other side closed the connection");
+  peer_.reset();
+}
+
+void Network::Socket::Crash(bool power_lost) {
+  receiver_ = nullptr;
+  if (peer_ && !peer_->broken_) {
+    // Only a prefix of what was written had left.
+    std::deque<Segment>& sent = peer_->inbound_;
+    while (!sent.empty() && (unsent_bytes() > 0 || timeline().random().Chance(0.3))) {
+      peer_->inbound_bytes_ -= sent.back().bytes.size();
+      sent.pop_back();
+    }
+  }
+  if (power_lost && peer_) {
+    std::exchange(peer_, nullptr)->Later(kGiveUpAfter, [](Socket& left) {
+      left.Break(0us, "Connection timed out");
+    });
+  }
+  Close();
+}
+
+void Network::Socket::Break(Duration delay, std::string why) {
+  if (std::exchange(broken_, true)) return;
+  const auto self = shared_from_this();
+  peer_.reset();
+  sender_ = nullptr;
+  inbound_.clear();
+  inbound_bytes_ = 0;
+  Enqueue({timeline().now() + delay, {}, std::move(why)});
+}
+
+void Network::Socket::Expect() {
+  if (expecting_ || receiver_ == nullptr || paused_ || inbound_.empty()) return;
+  expecting_ = true;
+  home_.runtime_.After(inbound_.front().arrives - timeline().now(),
+                       [self = shared_from_this()] { self->Receive(); });
+}
+
+void Network::Socket::Receive() {
+  expecting_ = false;
+  if (receiver_ == nullptr || paused_ || inbound_.empty()) return;
+  if (sender_ != nullptr && !sender_->Reaches(home_)) return;  // Until Heal.
+  if (inbound_.front().arrives > timeline().now()) return Expect();
+  if (inbound_.front().bytes.empty()) {
+    const Error why{ErrorKind::kUnknown, std::move(inbound_.front().why_closed)};
+    inbound_.clear();
+    return std::exchange(receiver_, nullptr)->OnClosed(why);
+  }
+  const Bytes bytes = TakeArrived();
+  if (peer_) peer_->NoteProgress();
+  Expect();
+  receiver_->OnData(bytes.view());
+}
+
+// A stream keeps no boundaries: writes are joined, and now and then cut anywhere.
+Bytes Network::Socket::TakeArrived() {
+  Bytes bytes = std::move(inbound_.front().bytes);
+  inbound_.pop_front();
+  if (!inbound_.empty() && bytes.size() < kWindowBytes) {
+    std::string joined(bytes.view());
+    for (; !inbound_.empty() && joined.size() < kWindowBytes; inbound_.pop_front()) {
+      const Segment& next = inbound_.front();
+      if (next.bytes.empty() || next.arrives > timeline().now()) break;
+      joined += next.bytes.view();
+    }
+    bytes = Bytes(std::move(joined));
+  }
+  Random& random = timeline().random();
+  std::size_t size = std::min(bytes.size(), kWindowBytes);
+  if (sender_ != nullptr && random.Chance(sender_->conditions_.split_chance)) {
+    size = 1 + random.Below(size);
+  }
+  if (size < bytes.size()) {
+    inbound_.push_front({timeline().now() + 5us, bytes.Share(bytes.view().substr(size)), {}});
+  }
+  inbound_bytes_ -= size;
+  return bytes.Share(bytes.view().substr(0, size));
+}
+
+void Network::Socket::NoteProgress() {
+  if (!blocked_ || unsent_bytes() > 0) return;
+  Later(Lag(), [](Socket& self) {
+    if (self.receiver_ == nullptr || self.unsent_bytes() > 0) return;
+    if (std::exchange(self.blocked_, false)) self.receiver_->OnDrained();
+  });
+}
+
+Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
+                                                      Accept accept) {
+  powered_ = true;
+  Fabric::Port& port = fabric_.ports[address];
+  if (!port.accept.expired()) {
+    return Fail(ErrorKind::kSystem, "cannot listen on {}: Address already in use", address);
+  }
+  auto shared = std::make_shared<Accept>(std::move(accept));
+  port = {this, audience, shared};
+  return std::make_unique<Listener>(std::move(shared));
+}
+
+std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
+  powered_ = true;
+  std::shared_ptr<Socket> socket = NewSocket();
+  Timeline& timeline = runtime_.timeline();
+  runtime_.After(conditions_.latency.Draw(timeline.random()),
+                 [=, deadline = timeline.now() + kGiveUpAfter] {
+                   socket->Connect(address, audience, deadline);
+                 });
+  return std::make_unique<Stream>(runtime_, std::move(socket));
+}
+
+std::shared_ptr<Network::Socket> Network::NewSocket() {
+  std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
+  auto socket = std::make_shared<Socket>(*this);
+  sockets_.push_back(socket);
+  return socket;
+}
+
+std::vector<std::shared_ptr<Network::Socket>> Network::Sockets() const {
+  std::vector<std::shared_ptr<Socket>> open;
+  for (const auto& socket : sockets_) {
+    if (!socket.expired()) open.push_back(socket.lock());
+  }
+  return open;
+}
+
+void Network::Heal(const Network& to) {
+  cut_to_.erase(&to);
+  for (const auto& socket : to.Sockets()) socket->Expect();
+}
+
+void Network::HealAll() {
+  // Not by walking `cut_to_`: the order of pointers differs from run to run.
+  for (const Network* machine : fabric_.machines) {
+    if (cut_to_.contains(machine)) Heal(*machine);
+  }
+}
+
+void Network::BreakConnections(double chance, Duration delay, const std::string& why) {
+  for (const auto& socket : Sockets()) {
+    if (!socket->peer() || !runtime_.timeline().random().Chance(chance)) continue;
+    socket->peer()->Break(delay, why);
+    socket->Break(delay, why);
+  }
+}
+
+void Network::ResetConnections(double chance) {
+  BreakConnections(chance, conditions_.latency.most, "Connection reset by peer");
+}
+
+void Network::SilenceConnections(double chance) {
+  BreakConnections(chance, kGiveUpAfter, "Connection timed out");
+}
+
+void Network::CloseAll(bool power_lost) {
+  for (const auto& socket : Sockets()) socket->Crash(power_lost);
+  sockets_.clear();
+  if (power_lost) powered_ = false;
+}
+
+}  // namespace neap::sim

@@ -1,0 +1,83 @@
+// sim/network.h: streams between machines, which are slow, cut one way, reset or silently dead.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "io/network.h"
+#include "sim/runtime.h"
+
+namespace neap::sim {
+
+class Network;
+
+// Who listens where. An address belongs to the machine that last listened on it.
+struct Fabric {
+  struct Port {
+    Network* machine = nullptr;
+    io::Audience audience{};
+    std::weak_ptr<io::Network::Accept> accept;
+  };
+
+  std::map<Address, Port> ports;
+  std::vector<const Network*> machines;
+};
+
+// One machine's side of the network.
+class Network final : public io::Network {
+ public:
+  // For what this machine sends. May be changed at any time.
+  struct Conditions {
+    Latency latency{50us, 250us};
+    double split_chance = 0.05;  // That bytes which came together are received in two pieces.
+  };
+
+  // Bytes in flight beyond this count as unsent.
+  static constexpr std::size_t kWindowBytes = 256 * kKiB;
+
+  Network(Runtime& runtime, Fabric& fabric) : runtime_(runtime), fabric_(fabric) {
+    fabric.machines.push_back(this);
+  }
+
+  Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
+                                               Accept accept) override;
+  std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
+
+  [[nodiscard]] Conditions& conditions() { return conditions_; }
+
+  // Holds up what this machine sends to `to`, and new connections between them in both directions.
+  void Cut(const Network& to) { cut_to_.insert(&to); }
+  void Heal(const Network& to);
+  void HealAll();
+
+  // Each of this machine's connections, by `chance`, fails at both ends.
+  void ResetConnections(double chance = 1);
+  // Each, by `chance`, delivers nothing more. Its ends hear so only when TCP gives up, a minute on.
+  void SilenceConnections(double chance = 1);
+
+  // For Machine, once its process has ended. A machine without power answers nothing, not even
+  // with a refusal, until it next listens or dials.
+  void CloseAll(bool power_lost);
+
+ private:
+  class Socket;
+  class Stream;
+
+  [[nodiscard]] bool Reaches(const Network& to) const {
+    return to.powered_ && !cut_to_.contains(&to);
+  }
+  std::shared_ptr<Socket> NewSocket();
+  [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
+  void BreakConnections(double chance, Duration delay, const std::string& why);
+
+  Runtime& runtime_;
+  Fabric& fabric_;
+  Conditions conditions_;
+  bool powered_ = true;
+  std::set<const Network*> cut_to_;
+  std::vector<std::weak_ptr<Socket>> sockets_;
+};
+
+}  // namespace neap::sim

@@ -1,0 +1,63 @@
+#include "sim/runtime.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neap::sim {
+namespace {
+
+constexpr Latency kComputeLatency{20us, 500us};
+
+}  // namespace
+
+Runtime::Runtime(Timeline& timeline) : timeline_(timeline), random_(timeline.random().Next()) {
+  ResetBootClock();
+}
+
+Uptime Runtime::Now() const {
+  const Duration passed = timeline_.now() - marked_at_;
+  return mark_ + passed + Scale(passed, drift_);
+}
+
+Instant Runtime::WallTime() const { return kGenesis + timeline_.now() + clock_error_; }
+
+io::Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
+  // Rounded up, so that no timer fires early by this machine's clock.
+  if (drift_ != 0 && delay > 0us && delay < 24h * 365) delay = Scale(delay, 1 / (1 + drift_)) + 2us;
+  // Even a turn of the loop takes time, or a task that only yields would stop the world.
+  return TimerId{timeline_.After(std::max(delay, 1us), std::move(callback), &actor_)};
+}
+
+void Runtime::Cancel(TimerId timer) { timeline_.Cancel(static_cast<Timeline::EventId>(timer)); }
+
+void Runtime::Compute(Callback work, Callback done) {
+  After(kComputeLatency.Draw(timeline_.random()), [work = std::move(work), done = std::move(done)] {
+    work();
+    done();
+  });
+}
+
+void Runtime::SetDrift(double drift) {
+  mark_ = Now();
+  marked_at_ = timeline_.now();
+  drift_ = drift;
+}
+
+void Runtime::After(Duration delay, Callback callback) {
+  timeline_.After(delay, std::move(callback), &actor_);
+}
+
+void Runtime::EndProcess(const Callback& destroy) {
+  ending_ = true;
+  destroy();
+  timeline_.CancelAll(&actor_);
+  actor_ = {};
+  ending_ = false;
+}
+
+void Runtime::ResetBootClock() {
+  mark_ = Uptime(timeline_.random().Between(1s, 100s));
+  marked_at_ = timeline_.now();
+}
+
+}  // namespace neap::sim

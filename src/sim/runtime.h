@@ -1,0 +1,54 @@
+// sim/runtime.h: one machine's event loop and clocks.
+#pragma once
+
+#include "io/runtime.h"
+#include "sim/timeline.h"
+
+namespace neap::sim {
+
+// The true wall time at which every world begins.
+inline constexpr Instant kGenesis = std::chrono::sys_days(std::chrono::year(2030) / 1 / 1);
+
+class Runtime final : public io::Runtime {
+ public:
+  explicit Runtime(Timeline& timeline);
+
+  [[nodiscard]] Uptime Now() const override;
+  [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Random& random() override { return random_; }
+  TimerId Schedule(Duration delay, Callback callback) override;
+  void Cancel(TimerId timer) override;
+  void Compute(Callback work, Callback done) override;
+
+  // From now on the wall clock is `error` ahead of the truth.
+  void SetClockError(Duration error) { clock_error_ = error; }
+  // From now on the boot clock gains `drift` seconds each second, such as -0.001.
+  void SetDrift(double drift);
+
+  // Clocks run on during a pause, but nothing else does.
+  void Pause() { actor_.paused = true; }
+  void Resume() { timeline_.Resume(actor_); }
+  [[nodiscard]] bool paused() const { return actor_.paused; }
+
+  // For the machine's devices: an event of its process, after `delay` of true time.
+  void After(Duration delay, Callback callback);
+  [[nodiscard]] Timeline& timeline() { return timeline_; }
+
+  // Runs `destroy`, during which the devices ignore the process, and forgets all of its events.
+  void EndProcess(const Callback& destroy);
+  [[nodiscard]] bool ending() const { return ending_; }
+  void ResetBootClock();
+
+ private:
+  Timeline& timeline_;
+  Timeline::Actor actor_;
+  Random random_;
+  bool ending_ = false;
+  Duration clock_error_{};
+  double drift_ = 0;
+  // The boot clock read `mark_` at the true time `marked_at_`.
+  Uptime mark_;
+  Duration marked_at_{};
+};
+
+}  // namespace neap::sim

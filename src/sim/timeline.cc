@@ -1,0 +1,78 @@
+#include "sim/timeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/task.h"
+
+namespace neap::sim {
+
+Timeline::EventId Timeline::After(Duration delay, Callback callback, Actor* actor) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const std::uint32_t index = free_slots_.back();
+  free_slots_.pop_back();
+  Slot& slot = slots_[index];
+  slot.callback = std::move(callback);
+  slot.actor = actor;
+  const EventId event = EventId{slot.generation} << 32 | index;
+  queue_.push({now_ + std::clamp(delay, 0us, Duration::max() - now_), ++events_added_, event});
+  return event;
+}
+
+Timeline::Slot* Timeline::Find(EventId event) {
+  Slot& slot = slots_[static_cast<std::uint32_t>(event)];
+  return slot.generation == event >> 32 ? &slot : nullptr;
+}
+
+// The caller destroys the callback, whose captures may add and cancel events as they go.
+Timeline::Callback Timeline::Release(Slot& slot) {
+  ++slot.generation;
+  free_slots_.push_back(static_cast<std::uint32_t>(&slot - slots_.data()));
+  return std::exchange(slot.callback, nullptr);
+}
+
+void Timeline::Cancel(EventId event) {
+  if (Slot* slot = Find(event)) Release(*slot);
+}
+
+void Timeline::CancelAll(const Actor* actor) {
+  std::vector<Callback> cancelled;
+  do {
+    cancelled.clear();
+    for (Slot& slot : slots_) {
+      if (slot.callback && slot.actor == actor) cancelled.push_back(Release(slot));
+    }
+  } while (!cancelled.empty());
+}
+
+void Timeline::Resume(Actor& actor) {
+  actor.paused = false;
+  for (const EventId event : std::exchange(actor.held, {})) {
+    queue_.push({now_, ++events_added_, event});
+  }
+}
+
+bool Timeline::Step(Duration limit) {
+  while (!queue_.empty() && queue_.top().time <= limit) {
+    const Due due = queue_.top();
+    queue_.pop();
+    Slot* slot = Find(due.event);
+    if (slot == nullptr) continue;
+    if (slot->actor != nullptr && slot->actor->paused) {
+      slot->actor->held.push_back(due.event);
+      continue;
+    }
+    now_ = due.time;
+    ++events_run_;
+    Release (*slot)();
+    RunReady();
+    return true;
+  }
+  now_ = std::max(now_, limit);
+  return false;
+}
+
+}  // namespace neap::sim

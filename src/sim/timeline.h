@@ -1,0 +1,82 @@
+// sim/timeline.h: true time, the events yet to happen, and the one source of chance.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <queue>
+#include <vector>
+
+#include "base/random.h"
+#include "base/time.h"
+
+namespace neap::sim {
+
+// How long something takes: usually between `least` and `most`, now and then up to `spike`.
+struct Latency {
+  Duration least{};
+  Duration most{};
+  double spike_chance = 0;
+  Duration spike{};
+
+  [[nodiscard]] Duration Draw(Random& random) const {
+    return random.Between(least, random.Chance(spike_chance) ? spike : most);
+  }
+};
+
+class Timeline {
+ public:
+  using Callback = std::function<void()>;
+  using EventId = std::uint64_t;
+
+  // Whose events they are. Those that fall due while it is paused wait for Resume.
+  struct Actor {
+    bool paused = false;
+    std::vector<EventId> held;
+  };
+
+  explicit Timeline(std::uint64_t seed) : random_(seed) {}
+
+  // Since the world began.
+  [[nodiscard]] Duration now() const { return now_; }
+  [[nodiscard]] Random& random() { return random_; }
+  [[nodiscard]] std::uint64_t events_run() const { return events_run_; }
+
+  // Events due at the same time run in the order that they were added.
+  EventId After(Duration delay, Callback callback, Actor* actor = nullptr);
+  void Cancel(EventId event);
+  void CancelAll(const Actor* actor);
+  void Resume(Actor& actor);
+
+  // Runs the next event, and then the tasks that it woke. If none is due by `limit`, it moves time
+  // on to `limit` and returns false.
+  bool Step(Duration limit);
+
+ private:
+  struct Slot {
+    Callback callback;
+    Actor* actor = nullptr;
+    std::uint32_t generation = 0;
+  };
+  struct Due {
+    Duration time;
+    std::uint64_t order;
+    EventId event;
+
+    bool operator>(const Due& other) const {
+      return time != other.time ? time > other.time : order > other.order;
+    }
+  };
+
+  Slot* Find(EventId event);
+  Callback Release(Slot& slot);
+
+  Duration now_{};
+  Random random_;
+  std::uint64_t events_added_ = 0;
+  std::uint64_t events_run_ = 0;
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> queue_;
+};
+
+}  // namespace neap::sim

@@ -1,0 +1,70 @@
+#include "sim/world.h"
+
+namespace neap::sim {
+
+Machine::Machine(std::string name, Timeline& timeline, Fabric& fabric, ConsensusStore& store)
+    : name_(std::move(name)),
+      runtime_(timeline),
+      disk_(runtime_),
+      network_(runtime_, fabric),
+      consensus_(runtime_, store) {}
+
+void Machine::End(bool power_lost) {
+  runtime_.EndProcess([&] {
+    tasks_.Cancel();
+    while (!objects_.empty()) objects_.pop_back();
+    network_.CloseAll(power_lost);
+  });
+}
+
+void Machine::LosePower() {
+  End(true);
+  disk_.LosePower();
+  runtime_.ResetBootClock();
+}
+
+World::~World() {
+  for (Machine& machine : machines_) machine.Kill();
+  timeline_.CancelAll(nullptr);
+}
+
+Machine& World::AddMachine(std::string name) {
+  return machines_.emplace_back(std::move(name), timeline_, fabric_, store_);
+}
+
+void World::Cut(Machine& a, Machine& b) {
+  a.network().Cut(b.network());
+  b.network().Cut(a.network());
+}
+
+void World::Isolate(Machine& machine) {
+  for (Machine& other : machines_) {
+    if (&other != &machine) Cut(machine, other);
+  }
+  machine.consensus().conditions().reachable = false;
+}
+
+void World::Heal() {
+  for (Machine& machine : machines_) {
+    machine.network().HealAll();
+    machine.consensus().conditions().reachable = true;
+  }
+}
+
+void World::RunFor(Duration duration) {
+  const Duration end = elapsed() + duration;
+  RunReady();
+  while (timeline_.Step(end)) {
+  }
+}
+
+bool World::RunUntil(const std::function<bool()>& done, Duration limit) {
+  const Duration end = elapsed() + limit;
+  RunReady();
+  while (!done()) {
+    if (!timeline_.Step(end)) return done();
+  }
+  return true;
+}
+
+}  // namespace neap::sim
