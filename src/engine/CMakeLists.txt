@@ -1,0 +1,1 @@
+neap_part(engine USES neap_io neap_schedule)

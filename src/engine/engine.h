@@ -1,0 +1,77 @@
+// engine/engine.h: one database, on its primary. docs/engine.md explains how it works.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/task.h"
+#include "engine/journal.h"
+#include "engine/manifest.h"
+#include "engine/report.h"
+#include "engine/settings.h"
+#include "engine/shared.h"
+#include "engine/transaction.h"
+
+namespace neap::engine {
+
+// What a transaction may do.
+struct Intent {
+  bool writes = false;
+  bool grows = false;  // It may store more, so Settings::max_bytes applies.
+};
+
+// One moment of a database, all of it in files.
+struct Snapshot {
+  Manifest manifest;
+  std::vector<storage::FileRef> files;  // They stay on disk while this lives.
+};
+
+// Cancel every task that is in one of its calls before destroying it.
+class Engine {
+ public:
+  using Body = absl::FunctionRef<Task<Result<>>(Transaction&)>;
+
+  // It keeps the references.
+  Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
+         Journal& journal);
+  ~Engine();
+
+  // Before Start: each logged entry of writes after the manifest's `flushed_index`, in order.
+  void Replay(LogIndex index, Instant time, Bytes writes);
+  // The database is back in service, and every edit in its log has been applied.
+  void Start();
+  // Right after each Apply to the manifest, before Start too.
+  void OnEdit(const Edit& edit);
+  // The Settings changed, or Shared::pool_paused did.
+  void OnSettings();
+
+  // Runs `body`, again if it has to, and logs its writes. Returns the entry that must commit before
+  // the result is told; zero if there is none. It does not suspend after logging, and after a
+  // failure nothing was logged: kUnavailable if the writer has to back off, kInvalid past
+  // Settings::max_bytes, or else the body's own error.
+  Task<Result<LogIndex>> Transact(Intent intent, Body body);
+
+  // Once it succeeds, the manifest's `flushed_index` covers every entry logged before the call.
+  // Concurrent calls share the work, and cancelling one does not stop it.
+  Task<Result<>> Flush();
+  // Flushes, and returns a moment during the call.
+  Task<Result<Snapshot>> TakeSnapshot();
+
+  // Of unflushed writes.
+  [[nodiscard]] std::size_t memory_bytes() const;
+  // These two visit every slice.
+  [[nodiscard]] EngineReport Report() const;
+  [[nodiscard]] std::vector<Upcoming> Forecast() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,82 @@
+// engine/manifest.h: which files make up a database. Every replica holds the same manifest, and
+// changes it by the same edits. Neither names a key (docs/formats/manifest.md).
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "schedule/steering.h"
+#include "table/summary.h"
+
+namespace neap::engine {
+
+struct Run {
+  FileInfo file;
+  table::Counts counts;
+
+  bool operator==(const Run&) const = default;
+};
+
+// A key belongs to the last slice whose least key is not after it, or else to the first.
+struct Slice {
+  schedule::SliceState state;
+  std::vector<Run> runs;  // Newest first. The oldest has at least one entry.
+  // A rewrite also takes in the slice's unflushed writes. Until the next flush, this is the last
+  // log entry that the oldest run accounts for.
+  LogIndex ahead_index = 0;
+
+  bool operator==(const Slice&) const = default;
+};
+
+struct Family {
+  std::vector<Slice> slices;  // In key order.
+
+  bool operator==(const Family&) const = default;
+};
+
+// The default is an empty database. Without the log entries after `flushed_index`, a manifest is
+// one moment of its database only right after a flush; see Engine::TakeSnapshot.
+struct Manifest {
+  std::vector<Family> families;  // Those that never had a file may be missing from the end.
+  LogIndex flushed_index = 0;
+  schedule::DatabaseState schedule;
+
+  bool operator==(const Manifest&) const = default;
+};
+
+// Replaces adjacent slices of one family. With none to replace, the family must be empty.
+struct Splice {
+  FamilyIndex family = 0;
+  std::uint32_t position = 0;
+  std::vector<std::vector<FileId>> before;  // The runs of each slice that goes.
+  std::vector<Slice> after;
+
+  bool operator==(const Splice&) const = default;
+};
+
+struct Edit {
+  // In order of family and position, which are those before the edit. No two overlap.
+  std::vector<Splice> splices;
+  std::optional<LogIndex> flushed_index;
+  std::optional<schedule::DatabaseState> schedule;
+
+  bool operator==(const Edit&) const = default;
+};
+
+// Returns the files that left. An edit that does not fit the manifest, because it is late, repeated
+// or malformed, changes nothing.
+std::vector<FileId> Apply(Manifest& manifest, const Edit& edit);
+
+[[nodiscard]] std::vector<FileInfo> Files(const Manifest& manifest);
+[[nodiscard]] std::vector<FileInfo> NewFiles(const Edit& edit);
+
+// Nothing deleted before this is in any of the files. Absent if there are none.
+[[nodiscard]] std::optional<Instant> PurgedThrough(const Manifest& manifest);
+
+[[nodiscard]] std::vector<FileId> Ids(const std::vector<Run>& runs);
+[[nodiscard]] std::uint64_t SizeBytes(const Slice& slice);
+
+}  // namespace neap::engine

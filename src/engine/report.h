@@ -1,0 +1,45 @@
+// engine/report.h: an engine's state, for operators. Plain structs for base/codec.h.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace neap::engine {
+
+struct FamilyReport {
+  std::string name;
+  double phase = 0;
+  std::uint64_t bytes = 0;  // Of its files.
+  std::uint64_t slices = 0;
+  std::uint64_t runs = 0;
+  // Each is the least over its slices, so absent if it has none.
+  std::optional<Instant> purged_through;
+  std::optional<Instant> next_rewrite;
+};
+
+struct EngineReport {
+  std::vector<FamilyReport> families;
+  std::uint64_t unflushed_bytes = 0;
+  std::uint64_t merges_running = 0;
+  std::uint64_t rewrites_running = 0;
+  // Slices whose rewrite is past its trigger and has not finished, and their size.
+  std::uint64_t due_slices = 0;
+  std::uint64_t due_bytes = 0;
+  // Of the latest slice: from its deadline, or from the return to service if that is later.
+  Duration lateness{};
+  // Sentences, empty when all is well.
+  std::string why_waiting;  // What holds up a due rewrite.
+  std::string why_slowed;   // Why writes are slowed or refused.
+};
+
+// A rewrite to come, for forecasts.
+struct Upcoming {
+  Instant trigger{};
+  std::uint64_t bytes = 0;
+};
+
+}  // namespace neap::engine

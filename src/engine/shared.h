@@ -1,0 +1,57 @@
+// engine/shared.h: what all of a host's engines have in common.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "engine/memory_budget.h"
+#include "io/runtime.h"
+#include "pool/client.h"
+#include "schedule/measures.h"
+#include "storage/file_store.h"
+#include "table/cache.h"
+
+namespace neap::engine {
+
+// Totals since the host started.
+struct Counters {
+  std::uint64_t logged_bytes = 0;
+  std::uint64_t transactions_rerun = 0;
+  std::uint64_t writes_slowed = 0;
+  std::uint64_t writes_refused = 0;
+
+  std::uint64_t flushes = 0;
+  std::uint64_t flush_failures = 0;
+  std::uint64_t flush_output_bytes = 0;  // All the runs written on the host, so folds too.
+
+  // Work caused by writes: merges, and rewrites of slices that outgrew their limit.
+  std::uint64_t merges = 0;
+  std::uint64_t merge_input_bytes = 0;
+  std::uint64_t merge_output_bytes = 0;
+
+  // Periodic rewrites and erasures.
+  std::uint64_t rewrites = 0;
+  std::uint64_t rewrite_input_bytes = 0;
+  std::uint64_t rewrite_output_bytes = 0;
+
+  std::uint64_t jobs_refused = 0;
+  std::uint64_t jobs_failed = 0;
+};
+
+// It must outlive the engines.
+struct Shared {
+  io::Runtime& runtime;
+  storage::FileStore& store;
+  table::Cache& cache;
+  pool::Client& pool;
+  MemoryBudget memory{{}};
+  // Holds back periodic rewrites. After changing it, call each engine's OnSettings.
+  bool pool_paused = false;
+  // Told of each periodic rewrite once it has committed. May be empty.
+  std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
+  Counters counters;
+};
+
+}  // namespace neap::engine
