@@ -22,7 +22,8 @@ Failure NoSuchName(const std::string& name) {
 
 void AddMissingHolders(Database& database) {
   // All that a new member will ever be sent is as clean as the least clean of the old ones.
-  Instant least = database.holders.empty() ? Instant{} : Instant::max();
+  Instant least = Instant::max();
+  if (database.holders.empty()) least = database.origin ? Instant{} : database.created;
   for (const Holder& holder : database.holders) least = std::min(least, holder.purged_through);
   for (const NodeName& member : Members(database)) {
     if (!Holds(database, member)) database.holders.push_back({member, least});

@@ -1,0 +1,1 @@
+neap_part(control USES neap_catalog neap_rpc)

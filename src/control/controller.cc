@@ -1,0 +1,119 @@
+#include "control/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "control/steward.h"
+
+namespace neap::control {
+namespace {
+
+// The n-th host in line checks on the controller every n turns, so the whole fleet sends it few
+// pings, and the first live host in line is the one that takes over.
+constexpr Duration kTurn = 1s;
+constexpr Duration kLongestWait = 60s;
+constexpr std::size_t kWitnesses = 4;
+constexpr double kLeastFreeShare = 0.05;
+
+Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& replicas) {
+  NEAP_CO_LET(const io::DiskSpace space, co_await disk.Space());
+  co_return Usage{.nearly_full = static_cast<double>(space.free_bytes) <
+                                 kLeastFreeShare * static_cast<double>(space.total_bytes),
+                  .replicas = replicas()};
+}
+
+Task<Result<rpc::Done>> Pong() { co_return rpc::Done{}; }
+
+std::vector<NodeName> HostsOtherThan(const catalog::Directory& directory, const NodeName& self) {
+  std::vector<NodeName> hosts;
+  for (const auto& [name, node] : directory.nodes()) {
+    if (node.role == catalog::Role::kHost && name != self) hosts.push_back(name);
+  }
+  return hosts;
+}
+
+}  // namespace
+
+Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
+                       catalog::Directory& directory, NodeName self)
+    : runtime_(runtime),
+      catalog_(catalog),
+      directory_(directory),
+      self_(std::move(self)),
+      dialer_(runtime, network) {
+  scope_.Spawn(Run());
+}
+
+void Controller::Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas) {
+  handlers.On<Ping>([](rpc::Channel&, Ping) { return Pong(); });
+  handlers.On<GetUsage>([&disk, replicas = std::move(replicas)](rpc::Channel&, GetUsage) {
+    return Measure(disk, replicas);
+  });
+}
+
+Task<> Controller::Run() {
+  while (true) {
+    if (directory_.Find(self_) == nullptr) {
+      co_await directory_.changed().Wait();
+    } else if (directory_.controller() == self_) {
+      co_await HoldOffice();
+    } else {
+      co_await StandBy();
+    }
+  }
+}
+
+Task<> Controller::HoldOffice() {
+  spdlog::info("{} now does placement and repair", self_);
+  const Steward steward(runtime_, dialer_, catalog_, directory_);
+  while (directory_.controller() == self_ && directory_.Find(self_) != nullptr) {
+    co_await directory_.changed().Wait();
+  }
+}
+
+Task<> Controller::StandBy() {
+  const NodeName holder = directory_.controller();
+  const Uptime due = runtime_.Now() + std::min<Duration>(kLongestWait, PlaceInLine() * kTurn);
+  while (runtime_.Now() < due) {
+    co_await io::WaitAtMost(runtime_, due - runtime_.Now(), directory_.changed());
+    if (directory_.controller() != holder) co_return;
+  }
+  if (co_await Answers(holder) || co_await Answers(holder)) co_return;
+  // A host that is itself cut off must not take the office from one that is not.
+  if (!co_await WellConnected()) co_return;
+  if (!holder.empty()) Rare<"control: controller replaced">();
+  (void)co_await catalog_.ReplaceController(holder, self_);
+}
+
+// The line runs in order of name, starting after the controller's.
+std::size_t Controller::PlaceInLine() const {
+  const auto turn = [&](const NodeName& host) {
+    return std::pair<bool, std::string_view>(host <= directory_.controller(), host);
+  };
+  return std::ranges::count_if(directory_.nodes(), [&](const auto& entry) {
+    return entry.second.role == catalog::Role::kHost && turn(entry.first) <= turn(self_);
+  });
+}
+
+Task<bool> Controller::Answers(NodeName host) {
+  const catalog::Node* node = directory_.Find(host);
+  if (node == nullptr) co_return false;
+  co_return (co_await dialer_.Call(node->peer, Ping{}, kPingLimit)).has_value();
+}
+
+// Whether half or more of a small sample of hosts, this one included, can be reached.
+Task<bool> Controller::WellConnected() {
+  std::vector<NodeName> others = HostsOtherThan(directory_, self_);
+  std::vector<Task<bool>> pings;
+  while (!others.empty() && pings.size() < kWitnesses) {
+    std::swap(others[runtime_.random().Below(others.size())], others.back());
+    pings.push_back(Answers(others.back()));
+    others.pop_back();
+  }
+  const std::vector<bool> answers = co_await WhenAll(std::move(pings));
+  co_return 2 * (std::count(answers.begin(), answers.end(), true) + 1) >= std::ssize(answers) + 1;
+}
+
+}  // namespace neap::control

@@ -1,0 +1,45 @@
+// control/controller.h: every host runs one, and the one named in the catalog does the work.
+//
+// The name changes only when that host stops answering, so the election writes nothing in good
+// times. It is no lock: two may work at once for a moment, which is harmless, since each decision
+// is a compare-and-swap of one database's `wanted`.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "catalog/directory.h"
+#include "control/messages.h"
+#include "io/disk.h"
+#include "rpc/dialer.h"
+
+namespace neap::control {
+
+class Controller {
+ public:
+  using ListReplicas = std::function<std::vector<ReplicaUsage>()>;
+
+  Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
+             catalog::Directory& directory, NodeName self);
+
+  // Answers whichever host is in office. `disk` and `replicas` are this host's.
+  static void Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas);
+
+ private:
+  Task<> Run();
+  Task<> HoldOffice();
+  Task<> StandBy();
+  [[nodiscard]] std::size_t PlaceInLine() const;
+  Task<bool> Answers(NodeName host);
+  Task<bool> WellConnected();
+
+  io::Runtime& runtime_;
+  catalog::Catalog& catalog_;
+  catalog::Directory& directory_;
+  NodeName self_;
+  rpc::Dialer dialer_;
+  Scope scope_;
+};
+
+}  // namespace neap::control

@@ -1,0 +1,117 @@
+#include "control/fleet_map.h"
+
+#include <algorithm>
+
+namespace neap::control {
+
+void FleetMap::SetNodes(const std::map<NodeName, catalog::Node>& nodes) {
+  for (Host& host : hosts_) host.open = false;
+  open_hosts_ = 0;
+  for (const auto& [name, node] : nodes) {
+    if (node.role != catalog::Role::kHost) continue;
+    Host& host = hosts_[Index(name)];
+    host.zone = Label(node.zone);
+    host.machine = Label(node.peer.substr(0, node.peer.rfind(':')));
+    host.open = !node.draining;
+    if (host.open) ++open_hosts_;
+  }
+}
+
+void FleetMap::Set(const catalog::Database& record) {
+  if (record.dropped || record.wanted.empty()) {
+    Erase(record.id);
+    return;
+  }
+  Database& database = databases_[record.id];
+  if (record.version < database.version) return;
+  SetWanted(record.id, Indexes(record.wanted));
+  database.in_sync = Indexes(record.config.in_sync);
+  database.version = record.version;
+  database.pinned = record.pinned;
+  database.settled = Settled(record);
+}
+
+void FleetMap::SetWanted(DbId id, HostList wanted) {
+  Database& database = databases_[id];
+  if (database.wanted == wanted) return;
+  Discount(id, database);
+  database.wanted = std::move(wanted);
+  database.settled = false;
+  Count(id, database);
+}
+
+void FleetMap::Erase(DbId id) {
+  if (const auto erased = databases_.extract(id)) {
+    Discount(id, erased.mapped());
+    bytes_ -= erased.mapped().bytes;
+  }
+}
+
+void FleetMap::ForgetSurvivors() {
+  for (auto& [id, database] : databases_) database.has_survivor = false;
+}
+
+void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
+  const HostIndex index = Index(host);
+  hosts_[index].nearly_full = usage.nearly_full;
+  for (const ReplicaUsage& replica : usage.replicas) {
+    const auto found = databases_.find(replica.id);
+    if (found == databases_.end()) continue;
+    Database& database = found->second;
+    // A replica that is still catching up would understate the size.
+    if (std::ranges::find(database.in_sync, index) == database.in_sync.end()) continue;
+    database.has_survivor |= replica.stayed_up;
+    const std::uint64_t growth = replica.bytes - database.bytes;  // May wrap, and wraps back.
+    for (const HostIndex wanted : database.wanted) hosts_[wanted].bytes += growth;
+    bytes_ += growth;
+    database.bytes = replica.bytes;
+  }
+}
+
+HostIndex FleetMap::Index(const NodeName& host) {
+  const auto [entry, added] = indexes_.try_emplace(host, hosts_.size());
+  if (added) hosts_.push_back({.name = host});
+  return entry->second;
+}
+
+HostList FleetMap::Indexes(const std::vector<NodeName>& hosts) {
+  HostList indexes;
+  for (const NodeName& host : hosts) indexes.push_back(Index(host));
+  return indexes;
+}
+
+std::vector<NodeName> FleetMap::Names(const HostList& hosts) const {
+  std::vector<NodeName> names;
+  for (const HostIndex host : hosts) names.push_back(hosts_[host].name);
+  return names;
+}
+
+void FleetMap::Count(DbId id, const Database& database) {
+  for (const HostIndex index : database.wanted) {
+    Host& host = hosts_[index];
+    host.databases.insert(id);
+    host.bytes += database.bytes;
+    if (index == database.wanted.front()) ++host.primaries;
+    for (const HostIndex peer : database.wanted) {
+      if (peer != index) ++host.peers[peer];
+    }
+  }
+}
+
+void FleetMap::Discount(DbId id, const Database& database) {
+  for (const HostIndex index : database.wanted) {
+    Host& host = hosts_[index];
+    host.databases.erase(id);
+    host.bytes -= database.bytes;
+    if (index == database.wanted.front()) --host.primaries;
+    for (const HostIndex peer : database.wanted) {
+      if (peer != index && --host.peers[peer] == 0) host.peers.erase(peer);
+    }
+  }
+}
+
+std::uint32_t FleetMap::Label(const std::string& text) {
+  return labels_.try_emplace(text, labels_.size()).first->second;
+}
+
+}  // namespace neap::control

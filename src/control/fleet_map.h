@@ -1,0 +1,85 @@
+// control/fleet_map.h: where every database is wanted, and the load that this puts on each host.
+//
+// It is small enough for one host to hold for the whole fleet, and is updated a record at a time.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/records.h"
+#include "control/messages.h"
+
+namespace neap::control {
+
+// A host keeps its number for as long as the map lives.
+using HostIndex = std::uint32_t;
+using HostList = boost::container::small_vector<HostIndex, 3>;
+
+class FleetMap {
+ public:
+  struct Host {
+    NodeName name;
+    std::uint32_t zone = 0;     // Zero if none was given.
+    std::uint32_t machine = 0;  // Hosts with one IP address share it.
+    bool open = false;          // In the directory, and not draining.
+    bool up = true;
+    bool nearly_full = false;
+
+    std::set<DbId> databases;
+    std::uint64_t bytes = 0;
+    std::size_t primaries = 0;
+    // The hosts that it shares databases with, and how many.
+    boost::container::flat_map<HostIndex, std::uint32_t> peers;
+  };
+
+  struct Database {
+    HostList wanted;
+    HostList in_sync;
+    std::uint64_t version = 0;
+    std::uint64_t bytes = 0;
+    bool pinned = false;
+    bool settled = false;
+    bool has_survivor = false;  // In the last round of usage reports, a replica had stayed up.
+  };
+
+  void SetNodes(const std::map<NodeName, catalog::Node>& nodes);
+  void SetUp(const NodeName& host, bool up) { hosts_[Index(host)].up = up; }
+  // Ignores a record that is older than the one it has.
+  void Set(const catalog::Database& record);
+  void SetWanted(DbId id, HostList wanted);
+  void Erase(DbId id);
+
+  // A round of usage reports is ForgetSurvivors, then SetUsage for each host that answered.
+  void ForgetSurvivors();
+  void SetUsage(const NodeName& host, const Usage& usage);
+
+  [[nodiscard]] HostIndex Index(const NodeName& host);
+  [[nodiscard]] HostList Indexes(const std::vector<NodeName>& hosts);
+  [[nodiscard]] std::vector<NodeName> Names(const HostList& hosts) const;
+
+  [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
+  [[nodiscard]] const std::map<DbId, Database>& databases() const { return databases_; }
+  [[nodiscard]] std::size_t open_hosts() const { return open_hosts_; }
+  // Of one copy of every database.
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  void Count(DbId id, const Database& database);
+  void Discount(DbId id, const Database& database);
+  std::uint32_t Label(const std::string& text);
+
+  std::vector<Host> hosts_;
+  std::map<NodeName, HostIndex> indexes_;
+  std::map<std::string, std::uint32_t> labels_{{"", 0}};
+  std::map<DbId, Database> databases_;
+  std::size_t open_hosts_ = 0;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace neap::control

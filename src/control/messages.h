@@ -1,0 +1,34 @@
+// control/messages.h: what the controller asks of hosts.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "rpc/channel.h"
+
+namespace neap::control {
+
+struct Ping {
+  static constexpr rpc::Type kType = 80;
+  using Reply = rpc::Done;
+};
+
+struct ReplicaUsage {
+  DbId id{};
+  std::uint64_t bytes = 0;
+  // It has been in sync since its host started, so it could catch up a new replica by itself.
+  bool stayed_up = false;
+};
+
+struct Usage {
+  bool nearly_full = false;
+  std::vector<ReplicaUsage> replicas;
+};
+
+struct GetUsage {
+  static constexpr rpc::Type kType = 81;
+  using Reply = Usage;
+};
+
+}  // namespace neap::control

@@ -1,0 +1,249 @@
+#include "control/steward.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "control/placement.h"
+
+namespace neap::control {
+namespace {
+
+constexpr Duration kIdlePause = 1s;
+constexpr Duration kBusyPause = 50ms;
+constexpr Duration kPausePerPing = 5ms;
+constexpr Duration kUsageEvery = 10min;
+constexpr Duration kUsageLimit = 5s;
+// Long enough for a restart, which unblocks writes sooner than a copy would.
+constexpr Duration kUnblockAfter = 5s;
+
+// What a host may be receiving at once, and how fast.
+constexpr std::size_t kSlots = 4;
+constexpr std::size_t kSlotsToUnblock = 32;
+constexpr double kBytesPerSlotSecond = 32 * kMiB;
+// A move that is stuck must not hold its slot for ever.
+constexpr Duration kPatience = 30s;
+constexpr int kPatienceFactor = 10;
+
+// Work for one turn of the host's loop, in hosts looked at.
+constexpr std::size_t kLooksPerTurn = 100'000;
+constexpr std::size_t kMostDeferred = 64;
+
+std::size_t CountUp(const FleetMap& map, const HostList& hosts) {
+  return std::ranges::count_if(hosts, [&](HostIndex host) { return map.hosts()[host].up; });
+}
+
+// The host that a change brings in or, if none, the one that it makes the primary.
+HostIndex TargetOf(const HostList& before, const HostList& after) {
+  return std::ranges::find(before, after.back()) == before.end() ? after.back() : after.front();
+}
+
+}  // namespace
+
+Steward::Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
+                 catalog::Directory& directory)
+    : runtime_(runtime), dialer_(dialer), catalog_(catalog), directory_(directory) {
+  scope_.Spawn(catalog_.FollowAll([this](DbId id, const auto* record) { OnDatabase(id, record); },
+                                  [this] { listed_ = true; }));
+  scope_.Spawn(FollowNodes());
+  scope_.Spawn(PingHosts());
+  scope_.Spawn(Work());
+}
+
+void Steward::OnDatabase(DbId id, const catalog::Database* record) {
+  if (record == nullptr) {
+    map_.Erase(id);
+  } else {
+    map_.Set(*record);
+  }
+}
+
+Task<> Steward::FollowNodes() {
+  while (true) {
+    map_.SetNodes(directory_.nodes());
+    std::erase_if(away_since_, [&](const auto& away) { return !directory_.Find(away.first); });
+    usage_due_ = {};
+    co_await directory_.changed().Wait();
+  }
+}
+
+Task<> Steward::PingHosts() {
+  while (true) {
+    std::vector<Task<Result<>>> pings;
+    for (const auto& [name, node] : directory_.nodes()) {
+      if (node.role == catalog::Role::kHost) pings.push_back(PingHost(node));
+    }
+    const Duration pause = std::max<Duration>(kIdlePause, std::ssize(pings) * kPausePerPing);
+    (void)co_await AllSucceed(std::move(pings));
+    co_await io::Sleep(runtime_, pause);
+  }
+}
+
+Task<Result<>> Steward::PingHost(catalog::Node host) {
+  const bool up = (co_await dialer_.Call(host.peer, Ping{}, kPingLimit)).has_value();
+  map_.SetUp(host.name, up);
+  const bool news = up ? away_since_.erase(host.name) > 0
+                       : away_since_.try_emplace(host.name, runtime_.Now()).second;
+  if (news) {
+    spdlog::info("{} {}", host.name, up ? "answers again" : "does not answer");
+    usage_due_ = {};
+  }
+  co_return {};
+}
+
+Task<> Steward::GatherUsage() {
+  usage_due_ = runtime_.Now() + kUsageEvery;
+  std::vector<NodeName> hosts;
+  std::vector<Task<Result<Usage>>> calls;
+  for (const auto& [name, node] : directory_.nodes()) {
+    if (node.role != catalog::Role::kHost || away_since_.contains(name)) continue;
+    hosts.push_back(name);
+    calls.push_back(dialer_.Call(node.peer, GetUsage{}, kUsageLimit));
+  }
+  const std::vector<Result<Usage>> usages = co_await WhenAll(std::move(calls));
+  map_.ForgetSurvivors();
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (usages[i]) {
+      map_.SetUsage(hosts[i], *usages[i]);
+    } else {
+      usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
+    }
+    co_await io::Yield(runtime_);
+  }
+  unexamined_ = map_.databases().size();
+}
+
+Task<> Steward::Work() {
+  for (bool busy = false;;) {
+    co_await io::Sleep(runtime_, busy ? kBusyPause : kIdlePause);
+    busy = false;
+    // With most hosts silent, the fault is more likely here, or in the power, than in them.
+    if (!listed_ || 2 * away_since_.size() > map_.hosts().size()) continue;
+    if (usage_due_ <= runtime_.Now()) co_await GatherUsage();
+    FreeSlots();
+    busy = co_await Repair();
+    if (!busy) busy = co_await Balance();
+  }
+}
+
+Task<bool> Steward::Repair() {
+  bool busy = false;
+  for (HostIndex host = 0; host < map_.hosts().size(); ++host) {
+    if (!map_.hosts()[host].open || AwayFor(host)) busy |= co_await Evacuate(host);
+  }
+  co_return busy;
+}
+
+Task<bool> Steward::Evacuate(HostIndex host) {
+  std::vector<std::pair<Need, DbId>> needs;
+  for (const DbId id : map_.hosts()[host].databases) {
+    const Need need = NeedOf(map_.databases().at(id), host);
+    if (need != Need::kNone) needs.emplace_back(need, id);
+  }
+  std::ranges::sort(needs, std::greater());
+
+  std::size_t deferred = 0;
+  for (const auto& [need, id] : needs) {
+    if (!map_.hosts()[host].databases.contains(id)) continue;
+    auto wanted = PlaceWithout(map_, id, host);
+    if (!wanted) continue;
+    if (!co_await Start(id, std::move(*wanted),
+                        need == Need::kUnblock ? kSlotsToUnblock : kSlots)) {
+      if (++deferred == kMostDeferred) break;
+    } else if (need == Need::kUnblock) {
+      Rare<"control: replica replaced to unblock writes">();
+    } else {
+      Rare<"control: replica of a lost or draining host replaced">();
+    }
+  }
+  co_return deferred > 0;
+}
+
+Task<bool> Steward::Balance() {
+  const auto& databases = map_.databases();
+  std::size_t looks = 0;
+  for (; unexamined_ > 0 && !databases.empty() && looks < kLooksPerTurn; --unexamined_) {
+    auto next = databases.upper_bound(examined_);
+    if (next == databases.end()) next = databases.begin();
+    examined_ = next->first;
+    const FleetMap::Database& database = next->second;
+    looks += database.wanted.size() * map_.hosts().size();
+    if (!database.settled || CountUp(map_, database.wanted) < database.wanted.size()) continue;
+    if (auto wanted = PlaceBetter(map_, examined_)) {
+      unexamined_ = databases.size() + 1;
+      if (!co_await Start(examined_, std::move(*wanted), kSlots))
+        looks += kLooksPerTurn / kMostDeferred;
+    }
+  }
+  if (databases.empty()) unexamined_ = 0;
+  co_return unexamined_ > 0 || !moves_.empty();
+}
+
+std::optional<Duration> Steward::AwayFor(HostIndex host) const {
+  const auto since = away_since_.find(map_.hosts()[host].name);
+  if (since == away_since_.end()) return std::nullopt;
+  return runtime_.Now() - since->second;
+}
+
+Steward::Need Steward::NeedOf(const FleetMap::Database& database, HostIndex host) const {
+  // With nobody to copy from, moving it would only send its replicas away once they return.
+  const std::size_t sources = CountUp(map_, database.in_sync);
+  const std::size_t enough = std::min<std::size_t>(2, database.in_sync.size());
+  if (sources < enough && !(sources == 1 && database.has_survivor)) return Need::kNone;
+
+  const Duration away = AwayFor(host).value_or(Duration::min());
+  const bool blocked =
+      CountUp(map_, database.wanted) < std::min<std::size_t>(2, database.wanted.size());
+  if (blocked && away >= kUnblockAfter) return Need::kUnblock;
+  const bool lost = away >= directory_.settings().replace_after;
+  return lost || !map_.hosts()[host].open ? Need::kReplace : Need::kNone;
+}
+
+void Steward::FreeSlots() {
+  const Uptime now = runtime_.Now();
+  const std::size_t freed = std::erase_if(moves_, [&](const auto& entry) {
+    const auto& [id, move] = entry;
+    const auto database = map_.databases().find(id);
+    if (database == map_.databases().end() || now >= move.given_up) return true;
+    const HostList& in_sync = database->second.in_sync;
+    const bool arrived = std::ranges::find(in_sync, move.target) != in_sync.end();
+    const bool waits_for_others =
+        CountUp(map_, database->second.wanted) < database->second.wanted.size();
+    return now >= move.paid_for && (database->second.settled || (arrived && waits_for_others));
+  });
+  // What has moved may now be worth moving again, or have made room for another.
+  if (freed > 0) unexamined_ = map_.databases().size();
+}
+
+Task<bool> Steward::Start(DbId id, HostList wanted, std::size_t slots) {
+  const FleetMap::Database before = map_.databases().at(id);
+  const HostIndex target = TargetOf(before.wanted, wanted);
+  const auto aimed_there = [&](const auto& entry) { return entry.second.target == target; };
+  if (std::cmp_greater_equal(std::ranges::count_if(moves_, aimed_there), slots)) co_return false;
+
+  const std::vector<NodeName> from = map_.Names(before.wanted);
+  const std::vector<NodeName> to = map_.Names(wanted);
+  const auto updated = co_await catalog_.Update(id, [&](catalog::Database& record) -> Result<> {
+    if (record.dropped || record.wanted != from || record.pinned != before.pinned) {
+      return Fail(ErrorKind::kUnavailable, "it was moved or dropped meanwhile");
+    }
+    record.pinned = record.pinned && to.front() == from.front();
+    record.wanted = to;
+    return {};
+  });
+  if (!updated) {
+    co_await io::Sleep(runtime_, kIdlePause);
+    co_return false;
+  }
+  spdlog::info("moving {} from {} to {}", updated->name, fmt::join(from, ","), fmt::join(to, ","));
+  if (map_.databases().contains(id)) map_.Set(*updated);
+  const double bytes =
+      std::ranges::is_permutation(from, to) ? 0 : static_cast<double>(before.bytes);
+  const Duration cost = Scale(1s, bytes / kBytesPerSlotSecond);
+  moves_[id] = {target, runtime_.Now() + cost, runtime_.Now() + kPatience + kPatienceFactor * cost};
+  co_return true;
+}
+
+}  // namespace neap::control

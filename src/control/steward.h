@@ -1,0 +1,68 @@
+// control/steward.h: the elected controller's work: repair, drains and balance.
+//
+// It only edits each database's `wanted` hosts; the replicas do the rest. All that it knows comes
+// from the catalog and from asking the hosts, so it may be destroyed at any point, and its
+// successor carries on.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "catalog/directory.h"
+#include "control/fleet_map.h"
+#include "rpc/dialer.h"
+
+namespace neap::control {
+
+inline constexpr Duration kPingLimit = 2s;
+
+class Steward {
+ public:
+  Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
+          catalog::Directory& directory);
+
+ private:
+  // It takes one of its target's slots until it has settled and its bytes' time is up.
+  struct Move {
+    HostIndex target = 0;
+    Uptime paid_for;
+    Uptime given_up;
+  };
+  enum class Need : std::uint8_t { kNone, kReplace, kUnblock };
+
+  void OnDatabase(DbId id, const catalog::Database* record);
+  Task<> FollowNodes();
+  Task<> PingHosts();
+  Task<Result<>> PingHost(catalog::Node host);
+  Task<> GatherUsage();
+
+  Task<> Work();
+  // Each of these returns whether it has more to do at once.
+  Task<bool> Repair();
+  Task<bool> Evacuate(HostIndex host);
+  Task<bool> Balance();
+
+  [[nodiscard]] std::optional<Duration> AwayFor(HostIndex host) const;
+  [[nodiscard]] Need NeedOf(const FleetMap::Database& database, HostIndex host) const;
+  void FreeSlots();
+  // False if the hosts involved have too much to do already, or the catalog refused.
+  Task<bool> Start(DbId id, HostList wanted, std::size_t slots);
+
+  io::Runtime& runtime_;
+  rpc::Dialer& dialer_;
+  catalog::Catalog& catalog_;
+  catalog::Directory& directory_;
+
+  FleetMap map_;
+  bool listed_ = false;
+  std::map<NodeName, Uptime> away_since_;
+  std::map<DbId, Move> moves_;
+
+  Uptime usage_due_{};          // Brought forward when a host comes or goes.
+  DbId examined_{};             // Balancing goes round the databases in order of id,
+  std::size_t unexamined_ = 0;  // until it has been all the way round with nothing to do.
+  Scope scope_;
+};
+
+}  // namespace neap::control
