@@ -1,1 +1,1 @@
-neap_part(rpc USES neap_io)
+neap_part(rpc USES neap_io TESTS_USE neap_sim)
