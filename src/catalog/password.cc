@@ -17,8 +17,10 @@ namespace {
 constexpr std::size_t kMostKnown = 65'536;
 
 std::string Digest(std::string_view password, std::string_view salt, std::uint32_t rounds) {
+  // HMAC pads its key with zeros, so without an end mark "a" and "a\0" would be one password.
+  const std::string key = fmt::format("{}.", password);
   std::array<unsigned char, 32> digest{};
-  NEAP_CHECK(PKCS5_PBKDF2_HMAC(password.data(), static_cast<int>(password.size()),
+  NEAP_CHECK(PKCS5_PBKDF2_HMAC(key.data(), static_cast<int>(key.size()),
                                reinterpret_cast<const unsigned char*>(salt.data()),
                                static_cast<int>(salt.size()), static_cast<int>(rounds),
                                EVP_sha256(), digest.size(), digest.data()) == 1);

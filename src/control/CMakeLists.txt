@@ -1,1 +1,1 @@
-neap_part(control USES neap_catalog neap_rpc)
+neap_part(control USES neap_catalog neap_rpc TESTS_USE neap_sim)

@@ -68,9 +68,9 @@ class Search {
         size_(bytes / mean_bytes_),
         most_peers_(most_peers) {}
 
-  // Ties go to the first host from `start` onward.
-  [[nodiscard]] std::optional<Candidate> Best(std::uint64_t start) const {
-    std::optional<Candidate> best;
+  // Ties go to `best`, and then to the first host from `start` onward.
+  [[nodiscard]] std::optional<Candidate> Best(std::uint64_t start,
+                                              std::optional<Candidate> best = {}) const {
     const std::size_t hosts = map_.hosts().size();
     for (std::size_t i = 0, next = start % std::max<std::size_t>(1, hosts); i < hosts; ++i) {
       Consider(static_cast<HostIndex>(next), best);
@@ -82,12 +82,13 @@ class Search {
   [[nodiscard]] Drawbacks DrawbacksOf(HostIndex index) const {
     const Host& host = map_.hosts()[index];
     Drawbacks drawbacks{.down = !host.up, .nearly_full = host.nearly_full};
+    std::size_t peers = host.peers.size();
     for (const HostIndex other_index : others_) {
       const Host& other = map_.hosts()[other_index];
       if (host.zone != 0 && host.zone == other.zone) ++drawbacks.same_zone;
       if (host.machine == other.machine) ++drawbacks.same_machine;
       if (other.peers.contains(index)) continue;
-      if (host.peers.size() >= most_peers_) ++drawbacks.excess_peers;
+      if (++peers > most_peers_) ++drawbacks.excess_peers;
       if (other.peers.size() >= most_peers_) ++drawbacks.excess_peers;
     }
     return drawbacks;
@@ -101,10 +102,13 @@ class Search {
            size_ * static_cast<double>(host.bytes) / mean_bytes_;
   }
 
-  // Whether moving the replica lowers that sum by enough.
-  [[nodiscard]] bool WorthMoving(HostIndex from, HostIndex to) const {
-    const double gain = LoadOf(from) - (1 + size_ * size_) - LoadOf(to);
-    return gain > (1 + size_) * Tolerance(map_, map_.databases().size() * (others_.size() + 1));
+  // The host that has the replica now, as one that others beat only if a move would lower that
+  // sum by enough to be worth it.
+  [[nodiscard]] Candidate Incumbent(HostIndex index) const {
+    const double own_share = 1 + size_ * size_;
+    const double margin =
+        (1 + size_) * Tolerance(map_, map_.databases().size() * (others_.size() + 1));
+    return {DrawbacksOf(index), LoadOf(index) - own_share - margin, index};
   }
 
  private:
@@ -138,10 +142,8 @@ std::optional<HostList> MoveReplica(const FleetMap& map, DbId id, HostIndex from
   const FleetMap::Database& database = map.databases().at(id);
   const Search search(map, Without(database.wanted, from), static_cast<double>(database.bytes),
                       kMostPeers);
-  const auto best = search.Best(static_cast<std::uint64_t>(id));
+  const auto best = search.Best(static_cast<std::uint64_t>(id), search.Incumbent(from));
   if (!best || best->host == from || best->drawbacks.nearly_full) return std::nullopt;
-  const Drawbacks present = search.DrawbacksOf(from);
-  if (best->drawbacks == present && !search.WorthMoving(from, best->host)) return std::nullopt;
   return Substitute(map, database.wanted, from, best->host);
 }
 

@@ -1,0 +1,161 @@
+// The controller against stand-in hosts, whose replicas follow `wanted` when the test says so.
+#include "control/controller.h"
+
+#include <gmock/gmock.h>
+
+#include "rpc/server.h"
+#include "sim/world.h"
+
+namespace neap::control {
+namespace {
+
+using catalog::Database;
+
+class StandInHost {
+ public:
+  StandInHost(sim::Machine& machine, Controller::ListReplicas replicas)
+      : catalog_(machine.runtime(), machine.consensus()),
+        directory_(machine.runtime(), machine.consensus()),
+        controller_(machine.runtime(), machine.network(), catalog_, directory_, machine.name()),
+        server_(machine.runtime(), handlers_) {
+    Controller::Serve(handlers_, machine.disk(), std::move(replicas));
+    NEAP_CHECK(server_.Listen(machine.network(), machine.name() + ":1"));
+  }
+
+ private:
+  catalog::Catalog catalog_;
+  catalog::Directory directory_;
+  Controller controller_;
+  rpc::Handlers handlers_;
+  rpc::Server server_;
+};
+
+class ControllerTest : public testing::Test {
+ protected:
+  void AddHosts(std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const NodeName name = fmt::format("h{}", hosts.size());
+      hosts.push_back(&world.AddMachine(name));
+      hosts.back()->Start<StandInHost>(*hosts.back(), [this] { return usage; });
+      ASSERT_TRUE(world.Run(catalog.Register({.name = name, .peer = name + ":1"})));
+    }
+    world.RunFor(10s);
+  }
+
+  void AddDatabases(std::size_t count, const std::vector<NodeName>& on, bool pinned = true) {
+    for (std::size_t i = 0; i < count; ++i) {
+      const DbId id{world.random().Next()};
+      usage.push_back({id, bytes_each, stayed_up});
+      ASSERT_TRUE(world.Run(catalog.Create({.id = id,
+                                            .name = fmt::format("db{}", usage.size()),
+                                            .wanted = on,
+                                            .config = {1, on.front(), on},
+                                            .pinned = pinned})));
+    }
+  }
+
+  std::vector<Database> Databases() { return world.Run(catalog.List()).value(); }
+
+  std::size_t WantedOn(const NodeName& host) {
+    return std::ranges::count_if(Databases(), [&](const Database& database) {
+      return std::ranges::count(database.wanted, host) > 0;
+    });
+  }
+
+  void RunWithReplicasFollowing(Duration duration) {
+    for (const Duration end = world.elapsed() + duration; world.elapsed() < end; world.RunFor(1s)) {
+      for (const Database& database : Databases()) {
+        if (Settled(database)) continue;
+        Database next = database;
+        next.config = {database.config.epoch + 1, database.wanted.front(), database.wanted};
+        ASSERT_TRUE(world.Run(catalog.Swap(database, next)));
+      }
+    }
+  }
+
+  sim::World world;
+  sim::Machine& outside = world.AddMachine("operator");
+  catalog::Catalog catalog{outside.runtime(), outside.consensus()};
+  catalog::Directory directory{outside.runtime(), outside.consensus()};
+  std::vector<sim::Machine*> hosts;
+  std::vector<ReplicaUsage> usage;
+  std::uint64_t bytes_each = 0;
+  bool stayed_up = true;
+};
+
+TEST_F(ControllerTest, AnIdleClusterWritesNothing) {
+  AddHosts(3);
+  AddDatabases(10, {"h0", "h1", "h2"});
+  const auto revision = world.consensus().revision();
+  world.RunFor(30min);
+  EXPECT_EQ(directory.controller(), "h0");
+  EXPECT_EQ(world.consensus().revision(), revision);
+}
+
+TEST_F(ControllerTest, ALostHostIsReplacedAfterTheDelayEvenIfItWasTheController) {
+  AddDatabases(20, {"h0", "h1", "h2"});
+  AddHosts(3);
+  hosts[0]->LosePower();
+  AddHosts(1);
+  RunWithReplicasFollowing(9min);
+  EXPECT_EQ(WantedOn("h0"), 20);
+  RunWithReplicasFollowing(2min);
+  EXPECT_EQ(WantedOn("h0"), 0);
+  EXPECT_EQ(WantedOn("h3"), 20);
+}
+
+TEST_F(ControllerTest, BlockedWritesGetOneReplacementAtOnce) {
+  AddDatabases(1, {"h0", "h1", "h2"});
+  AddHosts(5);
+  hosts[1]->Kill();
+  hosts[2]->Kill();
+  world.RunFor(10s);
+  EXPECT_EQ(WantedOn("h1") + WantedOn("h2"), 1);
+}
+
+TEST_F(ControllerTest, ALoneRestartedReplicaWaitsForTheOthers) {
+  stayed_up = false;
+  AddDatabases(1, {"h0", "h1", "h2"});
+  AddHosts(5);
+  hosts[1]->Kill();
+  hosts[2]->Kill();
+  world.RunFor(20min);
+  EXPECT_EQ(WantedOn("h1") + WantedOn("h2"), 2);
+}
+
+TEST_F(ControllerTest, AHostCutOffFromTheOthersNeitherTakesOfficeNorEvictsThem) {
+  AddDatabases(1, {"h1", "h2", "h3"});
+  AddHosts(5);
+  for (std::size_t i = 1; i < hosts.size(); ++i) sim::World::Cut(*hosts[0], *hosts[i]);
+  world.RunFor(1min);
+  const auto revision = world.consensus().revision();
+  world.RunFor(20min);
+  EXPECT_NE(directory.controller(), "h0");
+  EXPECT_EQ(world.consensus().revision(), revision);
+}
+
+TEST_F(ControllerTest, ADrainGoesAFewAtATimeAndOutlivesItsController) {
+  AddDatabases(60, {"h2", "h1", "h0"});
+  AddHosts(3);
+  ASSERT_TRUE(world.Run(catalog.SetDraining("h2", true)));
+  AddHosts(1);
+  EXPECT_EQ(WantedOn("h3"), 4);
+  hosts[0]->Kill();
+  RunWithReplicasFollowing(1min);
+  EXPECT_EQ(WantedOn("h2"), 0);
+}
+
+TEST_F(ControllerTest, AnAddedHostGetsItsShareAtAPacedRate) {
+  bytes_each = kGiB;
+  AddDatabases(40, {"h0", "h1", "h2"}, false);
+  AddHosts(3);
+  RunWithReplicasFollowing(1min);
+  AddHosts(1);
+  RunWithReplicasFollowing(1min);
+  EXPECT_THAT(WantedOn("h3"), testing::AllOf(testing::Ge(4), testing::Le(12)));
+  RunWithReplicasFollowing(10min);
+  EXPECT_THAT(WantedOn("h3"), testing::AllOf(testing::Ge(28), testing::Le(30)));
+}
+
+}  // namespace
+}  // namespace neap::control

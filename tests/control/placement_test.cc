@@ -1,0 +1,162 @@
+#include "control/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+
+namespace neap::control {
+namespace {
+
+class PlacementTest : public testing::Test {
+ protected:
+  // Zones go round in turn, and `per_machine` hosts in a row share an address.
+  void AddHosts(std::size_t count, std::size_t zones, std::size_t per_machine = 1) {
+    for (std::size_t i = nodes.size(), end = i + count; i < end; ++i) {
+      const NodeName name = fmt::format("host-{}", i);
+      nodes[name] = {.name = name,
+                     .zone = zones == 0 ? "" : fmt::format("zone-{}", i % zones),
+                     .peer = fmt::format("machine-{}:{}", i / per_machine, i)};
+    }
+    map.SetNodes(nodes);
+  }
+
+  void AddDatabases(std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i)
+      Put(DbId{random.Next()}, PlaceNew(map, 3, random).value());
+  }
+
+  void Put(DbId id, const HostList& hosts, bool pinned = false) {
+    map.Set({.id = id,
+             .wanted = map.Names(hosts),
+             .config = {.in_sync = map.Names(hosts)},
+             .pinned = pinned});
+  }
+
+  void GiveLogNormalSizes(double sigma) {
+    for (const auto& [id, database] : map.databases()) {
+      const double normal = std::sqrt(-2 * std::log(1 - random.Fraction())) *
+                            std::cos(2 * std::numbers::pi * random.Fraction());
+      const auto bytes = static_cast<std::uint64_t>(kGiB * std::exp(sigma * normal));
+      map.SetUsage(map.hosts()[database.wanted[0]].name, {.replicas = {{id, bytes}}});
+    }
+  }
+
+  // Returns the number of replicas copied.
+  std::size_t BalanceToTheEnd() {
+    std::size_t copied = 0;
+    for (bool moved = true; std::exchange(moved, false);) {
+      for (const auto& [id, database] : map.databases()) {
+        if (const auto better = PlaceBetter(map, id)) {
+          copied += std::ranges::is_permutation(*better, database.wanted) ? 0 : 1;
+          Put(id, *better, database.pinned);
+          moved = true;
+        }
+      }
+    }
+    return copied;
+  }
+
+  // The least and the most that a host has, over the mean.
+  template <class Measure>
+  std::pair<double, double> Spread(Measure measure) const {
+    std::vector<double> values;
+    double mean = 0;
+    for (const auto& host : map.hosts()) {
+      values.push_back(static_cast<double>(std::invoke(measure, host)));
+      mean += values.back() / static_cast<double>(map.hosts().size());
+    }
+    return {std::ranges::min(values) / mean, std::ranges::max(values) / mean};
+  }
+  static auto Within(double share) {
+    return testing::Pair(testing::Ge(1 - share), testing::Le(1 + share));
+  }
+  static std::size_t Replicas(const FleetMap::Host& host) { return host.databases.size(); }
+
+  [[nodiscard]] std::size_t MostPeers() const {
+    std::size_t most = 0;
+    for (const auto& host : map.hosts()) most = std::max(most, host.peers.size());
+    return most;
+  }
+
+  [[nodiscard]] std::size_t CountSharing(std::uint32_t FleetMap::Host::* label) const {
+    return std::ranges::count_if(map.databases(), [&](const auto& entry) {
+      std::set<std::uint32_t> labels;
+      for (const HostIndex host : entry.second.wanted) labels.insert(map.hosts()[host].*label);
+      return labels.size() < entry.second.wanted.size();
+    });
+  }
+
+  Random random{1};
+  std::map<NodeName, catalog::Node> nodes;
+  FleetMap map;
+};
+
+TEST_F(PlacementTest, HarborIsEvenAcrossZonesWithFewPeers) {
+  AddHosts(1200, 3, 5);
+  AddDatabases(24'000);
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  EXPECT_EQ(CountSharing(&FleetMap::Host::machine), 0);
+  EXPECT_LE(MostPeers(), kMostPeers);
+  EXPECT_THAT(Spread(Replicas), Within(0.1));
+  EXPECT_THAT(Spread(&FleetMap::Host::primaries), Within(0.15));
+}
+
+TEST_F(PlacementTest, NeverGivesFewerCopiesThanAsked) {
+  AddHosts(3, 0);
+  nodes["host-0"].draining = true;
+  map.SetNodes(nodes);
+  EXPECT_THAT(PlaceNew(map, 3, random).error().message, testing::HasSubstr("needs 3 hosts"));
+}
+
+TEST_F(PlacementTest, UsesAHostThatIsDownOnlyIfItMustAndNeverToLead) {
+  AddHosts(4, 0);
+  map.SetUp("host-0", false);
+  AddDatabases(10);
+  EXPECT_THAT(map.hosts()[0].databases, testing::IsEmpty());
+  map.SetUp("host-1", false);
+  AddDatabases(10);
+  EXPECT_EQ(map.hosts()[0].primaries, 0);
+  EXPECT_FALSE(PlaceWithout(map, *map.hosts()[2].databases.begin(), 2));
+}
+
+TEST_F(PlacementTest, AddedHostsTakeTheirShareOfReplicasBytesAndPrimaries) {
+  AddHosts(60, 3);
+  AddDatabases(6000);
+  GiveLogNormalSizes(1.5);
+  AddHosts(15, 3);
+  const std::size_t copied = BalanceToTheEnd();
+  EXPECT_THAT(Spread(Replicas), Within(0.15));
+  EXPECT_THAT(Spread(&FleetMap::Host::bytes), Within(0.25));
+  EXPECT_THAT(Spread(&FleetMap::Host::primaries), Within(0.15));
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  EXPECT_LE(MostPeers(), kMostPeers);
+  EXPECT_LT(copied, 1.5 * 18'000 / 5) << "the added hosts' share is a fifth of the replicas";
+}
+
+TEST_F(PlacementTest, AnEvenFleetIsLeftAlone) {
+  AddHosts(12, 0);
+  AddDatabases(1000);
+  EXPECT_EQ(BalanceToTheEnd(), 0);
+}
+
+TEST_F(PlacementTest, ReplicasLeaveASharedZoneOnceThereIsAThird) {
+  AddHosts(4, 2);
+  AddDatabases(50);
+  nodes["late"] = {.name = "late", .zone = "third", .peer = "late:1"};
+  map.SetNodes(nodes);
+  BalanceToTheEnd();
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+}
+
+TEST_F(PlacementTest, AnOperatorsMoveKeepsZonesApartAndIsNotUndone) {
+  AddHosts(6, 3);
+  AddDatabases(30);
+  for (const auto& [id, database] : map.databases()) Put(id, PlaceLedBy(map, id, 4), true);
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  BalanceToTheEnd();
+  EXPECT_EQ(map.hosts()[4].primaries, 30);
+}
+
+}  // namespace
+}  // namespace neap::control
