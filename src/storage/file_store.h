@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,40 +17,12 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "rpc/channel.h"
+#include "storage/fetcher.h"
+#include "storage/file_folder.h"
+#include "storage/file_writer.h"
+#include "storage/stored_file.h"
 
 namespace neap::storage {
-
-class StoredFile {
- public:
-  [[nodiscard]] DbId db() const;
-  [[nodiscard]] FileId id() const;
-  [[nodiscard]] std::uint64_t size_bytes() const;
-
-  // Returns fewer bytes only at size_bytes(). If the file is missing, short or unreadable, this
-  // reports the damage and fails with kDamaged. Keep a ref until it returns.
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane);
-  // All the bytes, if the file is open and they can be had without waiting.
-  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size);
-
-  // Says that nothing deleted before this time is in the file. See FileStore::Floor.
-  void set_floor(std::optional<Instant> floor);
-};
-
-using FileRef = std::shared_ptr<StoredFile>;
-
-struct WrittenFile {
-  FileRef file;
-  FileInfo info;
-};
-
-// Writes one file, one call at a time. Destroying it unfinished removes the file, which is all
-// that may be done after a call fails or is cancelled.
-class FileWriter {
- public:
-  Task<Result<>> Append(Bytes bytes);
-  // The file and its name are durable on return.
-  Task<Result<WrittenFile>> Finish();
-};
 
 class FileStore {
  public:
@@ -59,7 +32,6 @@ class FileStore {
   };
 
   FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
-  ~FileStore();
 
   // Comes first. Returns what is on disk, with the floor Instant{}. Half-written files go.
   Task<Result<std::map<DbId, std::vector<FileRef>>>> Open();
@@ -71,6 +43,7 @@ class FileStore {
   Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor);
   // Copies the file from the first of `peers` that can give it, unless it is here and sound. A
   // damaged copy is replaced in place, so its refs stay good. A file that was here keeps its floor.
+  // Calls for one file share one transfer; if its caller is cancelled, the next starts again.
   Task<Result<FileRef>> Fetch(DbId db, FileInfo info, std::vector<Address> peers, Instant floor);
   // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
   // kDamaged, which it also reports.
@@ -87,6 +60,18 @@ class FileStore {
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
   // Waits until the database's files that nothing refers to are durably gone.
   Task<> WaitRemoved(DbId db);
+
+ private:
+  Task<Result<Bytes>> ServeChunk(ReadChunk request);
+  Task<> Recheck(DbId db, FileInfo info);
+  Task<Result<>> Check(FileRef file, FileInfo info);
+
+  io::Runtime& runtime_;
+  FileFolder folder_;
+  Fetcher fetcher_;
+  Uptime verify_after_;
+  std::set<std::pair<DbId, FileId>> rechecking_;
+  Scope scope_;
 };
 
 }  // namespace neap::storage

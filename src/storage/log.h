@@ -6,23 +6,21 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/sync.h"
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "storage/log_format.h"
+#include "storage/segment_writer.h"
 
 namespace neap::storage {
-
-// A record's place in the host's log. The first is 1.
-using Lsn = std::uint64_t;
 
 struct Summary {
   std::string record;
@@ -59,7 +57,6 @@ class Log {
   };
 
   Log(io::Runtime& runtime, io::Disk& disk, Owner& owner, Options options);
-  ~Log();
 
   // Comes first. All that it replays is durable on return, even after a failed sync last time.
   Task<Result<>> Open();
@@ -70,11 +67,11 @@ class Log {
   Lsn Append(DbId db, std::string_view record, std::optional<Instant> data_from,
              Duration keep_at_most);
 
-  [[nodiscard]] Lsn durable() const;
+  [[nodiscard]] Lsn durable() const { return segments_.durable(); }
   // Never returns after OnFailure.
   Task<> WaitDurable(Lsn lsn);
   // The age of the oldest record that is not yet durable.
-  [[nodiscard]] Duration stalled_for() const;
+  [[nodiscard]] Duration stalled_for() const { return segments_.stalled_for(); }
 
   // Frees every segment with records of the database, and renews its checkpoint. Concurrent calls
   // share the work, which goes on after a failure or a cancellation.
@@ -83,10 +80,70 @@ class Log {
   // From the call on, the owner hears no more of it. A crash meanwhile leaves all or nothing.
   Task<Result<>> Erase(DbId db);
 
-  // Applies `keep_at_most` to the records that are in segments now.
+  // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
+  // again after Open.
   void ShortenKeep(Duration keep_at_most);
   // The least `data_from` still on disk, in segments or in the database's checkpoint.
   [[nodiscard]] std::optional<Instant> OldestData(DbId db) const;
+
+ private:
+  class Recovery;
+
+  struct Database {
+    [[nodiscard]] std::optional<Instant> OldestData() const;
+    // What its next record names as the one before.
+    [[nodiscard]] Lsn previous() const { return erased ? 0 : last; }
+
+    DbId id{};
+    Lsn last = 0;
+    Lsn announced = 0;  // durable() at its last OnDurable.
+    bool erased = false;
+    bool changed = false;  // Since its last summary.
+    bool owed = false;     // The round cannot end until it has a new checkpoint.
+
+    // The least data_from in each place.
+    std::optional<Instant> in_segments;
+    std::optional<Instant> in_checkpoint;
+    std::optional<Instant> in_retired;  // The segments and the checkpoint that the round replaces.
+  };
+
+  Database& Track(DbId db);
+  Task<> Announce();
+  // Data that was logged at `logged` must be gone `keep_at_most` later.
+  void KeepAtMost(Uptime logged, Duration keep_at_most);
+
+  // A round starts a new segment, checkpoints each database that changed, and frees the rest.
+  void WantRound();
+  Task<Result<>> WaitForRound();
+  Task<> RunRounds();
+  Task<Result<>> AdvanceRound();
+  Task<Result<>> BeginRound();
+  Task<Result<>> WriteCheckpoints();
+  Task<Result<>> WriteCheckpoint(Database& database);
+  Task<Result<>> ForgetErased(Lsn freed_before);
+
+  io::Runtime& runtime_;
+  io::Disk& disk_;
+  Owner& owner_;
+  Options options_;
+  SegmentWriter segments_;
+
+  std::unordered_map<DbId, Database> databases_;
+  std::deque<std::pair<Lsn, Database*>> unannounced_;
+  bool has_stray_bytes_ = false;  // Of a torn write, found by Open.
+
+  std::optional<Uptime> data_since_;  // When the current segments first took tenant data.
+  Uptime round_due_ = Uptime::max();
+  io::Timer round_timer_;
+  bool round_wanted_ = false;
+  std::optional<SegmentWriter::Boundary> round_;  // Of the one under way.
+  std::uint64_t rounds_begun_ = 0;
+  std::uint64_t rounds_ended_ = 0;
+  Result<> round_outcome_;  // Of the latest attempt.
+  Signal round_asked_;
+  Signal round_attempted_;
+
+  Scope scope_;
 };
 
 }  // namespace neap::storage

@@ -1,0 +1,88 @@
+#include "storage/files.h"
+
+#include <algorithm>
+
+namespace neap::storage {
+namespace {
+
+constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
+constexpr std::size_t kMostUnsyncedBytes = kMiB;
+
+}  // namespace
+
+Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path) {
+  const Result<> removed = co_await disk.Remove(std::move(path));
+  if (!removed && removed.error().kind == ErrorKind::kNotFound) co_return {};
+  co_return removed;
+}
+
+Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder) {
+  NEAP_CO_TRY(co_await disk.CreateFolder(folder));
+  NEAP_CO_LET(std::vector<io::FolderEntry> entries, co_await disk.List(folder));
+  const auto half_written = [](const io::FolderEntry& entry) {
+    return entry.name.ends_with(kPartSuffix);
+  };
+  for (const io::FolderEntry& entry : entries) {
+    if (half_written(entry)) NEAP_CO_TRY(co_await RemoveIfThere(disk, folder + "/" + entry.name));
+  }
+  std::erase_if(entries, half_written);
+  NEAP_CO_TRY(co_await disk.SyncFolder(folder));
+  co_return entries;
+}
+
+Task<Result<Bytes>> ReadWhole(io::Disk& disk, std::string path, std::uint64_t size_bytes) {
+  const Result<std::shared_ptr<io::File>> file = co_await disk.Open(path);
+  if (!file) {
+    // Running out of descriptors, or lacking permission, says nothing about the file.
+    if (file.error().kind != ErrorKind::kNotFound) co_return Failure(file.error());
+    co_return Fail(ErrorKind::kDamaged, "{} is missing", path);
+  }
+  Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
+  if (!bytes) bytes.error().kind = ErrorKind::kDamaged;
+  co_return bytes;
+}
+
+Task<Result<>> ForEach(std::size_t count, std::size_t width,
+                       std::function<Task<Result<>>(std::size_t)> step) {
+  std::size_t next = 0;
+  const auto take_steps = [&]() -> Task<Result<>> {
+    Result<> outcome;
+    while (next < count) {
+      Result<> done = co_await step(next++);
+      if (outcome) outcome = std::move(done);
+    }
+    co_return outcome;
+  };
+  std::vector<Task<Result<>>> takers;
+  while (takers.size() < std::min(width, count)) takers.push_back(take_steps());
+  co_return co_await AllSucceed(std::move(takers));
+}
+
+Task<Result<>> Appender::Append(Bytes bytes) {
+  if (held_.size() + bytes.size() < kLeastWriteBytes) {
+    held_.append(bytes.view());
+    co_return {};
+  }
+  if (!held_.empty()) NEAP_CO_TRY(co_await Write(Bytes(std::exchange(held_, {}))));
+  for (std::size_t at = 0; at < bytes.size(); at += kMostUnsyncedBytes) {
+    NEAP_CO_TRY(co_await Write(bytes.Share(bytes.view().substr(at, kMostUnsyncedBytes))));
+  }
+  co_return {};
+}
+
+Task<Result<>> Appender::Write(Bytes bytes) {
+  const std::uint64_t offset = std::exchange(written_bytes_, written_bytes_ + bytes.size());
+  if (written_bytes_ - synced_bytes_ < kMostUnsyncedBytes) {
+    return file_->Write(offset, std::move(bytes), io::Lane::kBulk);
+  }
+  synced_bytes_ = written_bytes_;
+  return file_->WriteAndSync(offset, std::move(bytes), io::Lane::kBulk);
+}
+
+Task<Result<>> Appender::Finish() {
+  const std::shared_ptr<io::File> file = std::move(file_);
+  const std::uint64_t offset = std::exchange(written_bytes_, size_bytes());
+  co_return co_await file->WriteAndSync(offset, Bytes(std::exchange(held_, {})), io::Lane::kBulk);
+}
+
+}  // namespace neap::storage

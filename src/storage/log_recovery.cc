@@ -1,0 +1,144 @@
+// Log::Open: replays checkpoints and segments, and finds out what is missing from them.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/rare.h"
+#include "storage/files.h"
+#include "storage/log.h"
+
+namespace neap::storage {
+namespace {
+
+constexpr std::size_t kReadsAtOnce = 32;
+
+// Each start adds a segment, however little is logged.
+constexpr std::size_t kMostSegments = 100;
+
+// Bounds what is read from disk, so that arithmetic on it cannot overflow.
+constexpr Duration kLongest = std::chrono::years(100);
+
+}  // namespace
+
+class Log::Recovery {
+ public:
+  explicit Recovery(Log& log) : log_(log) {}
+
+  Task<Result<>> Run() {
+    NEAP_CO_TRY(co_await ReadCheckpoints());
+    NEAP_CO_LET(FoundSegments found,
+                co_await ReadSegments(log_.runtime_, log_.disk_, !log_.databases_.empty(),
+                                      [this](const Batch& batch) { Replay(batch); }));
+    if (found.next_lsn <= checkpointed_) {
+      Rare<"log: checkpoint past the end">();
+      spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
+      found.lost = true;
+      found.next_lsn = checkpointed_ + 1;
+    }
+    if (found.has_stray_bytes && !found.lost) Rare<"log: torn tail">();
+    log_.has_stray_bytes_ = found.has_stray_bytes;
+    if (found.has_stray_bytes || found.sizes_bytes.size() >= kMostSegments) log_.WantRound();
+
+    const bool lost_any = found.lost;
+    NEAP_CO_TRY(co_await log_.segments_.Start(std::move(found)));
+    if (!lost_any && broken_.empty()) co_return {};
+    ReportLosses(lost_any);
+    co_return co_await log_.AdvanceRound();
+  }
+
+ private:
+  Task<Result<>> ReadCheckpoints() {
+    NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
+                co_await OpenFolder(log_.disk_, kCheckpointFolder));
+    co_return co_await ForEach(entries.size(), kReadsAtOnce,
+                               [&](std::size_t i) { return ReadCheckpoint(entries[i]); });
+  }
+
+  Task<Result<>> ReadCheckpoint(const io::FolderEntry& entry) {
+    const auto name = ParseName<1>(entry.name);
+    if (!name) co_return {};
+    const DbId db{name->front()};
+    const std::string path = CheckpointPath(db);
+    const Result<Checkpoint> checkpoint =
+        (co_await ReadWhole(log_.disk_, path, entry.size_bytes)).and_then([db](const Bytes& bytes) {
+          return ParseCheckpoint(bytes, db);
+        });
+    if (checkpoint) {
+      Replay(*checkpoint);
+    } else if (checkpoint.error().kind == ErrorKind::kDamaged) {
+      Rare<"log: damaged checkpoint">();
+      spdlog::error("{} is damaged: {}", path, checkpoint.error().message);
+      log_.Track(db);
+      broken_.insert(db);
+    } else {
+      co_return Fail(checkpoint.error().kind, "cannot read {}: {}", path,
+                     checkpoint.error().message);
+    }
+    co_return {};
+  }
+
+  void Replay(const Checkpoint& checkpoint) {
+    Database& database = log_.Track(checkpoint.db);
+    database.last = checkpoint.last;
+    database.erased = checkpoint.erased;
+    database.in_checkpoint = checkpoint.data_from;
+    checkpointed_ = std::max(checkpointed_, checkpoint.last);
+    if (checkpoint.erased) {
+      Rare<"log: erasure resumed">();
+      log_.WantRound();
+    } else {
+      log_.owner_.Replay(checkpoint.db, checkpoint.summary);
+    }
+  }
+
+  void Replay(const Batch& batch) {
+    const Instant now = log_.runtime_.WallTime();
+    const Duration age = now - std::clamp(batch.written, now - kLongest, now);
+    if (batch.keep_at_most <= kLongest) {
+      log_.KeepAtMost(log_.runtime_.Now() - age, std::max(batch.keep_at_most, Duration::zero()));
+    }
+    Lsn lsn = batch.first_lsn;
+    for (const Record& record : batch.records) Replay(lsn++, record);
+  }
+
+  void Replay(Lsn lsn, const Record& record) {
+    Database& database = log_.Track(record.db);
+    database.in_segments = Earlier(database.in_segments, record.data_from);
+    if (lsn <= database.last) return;  // Its checkpoint stands for this one.
+    if (record.previous != database.previous() && broken_.insert(record.db).second) {
+      Rare<"log: broken chain">();
+      spdlog::error("{} and the log lack record {}", CheckpointPath(record.db), record.previous);
+    }
+    database.last = lsn;
+    database.erased = false;
+    database.changed = true;
+    if (!broken_.contains(record.db)) {
+      log_.owner_.Replay(record.db, Bytes(std::string(record.bytes)));
+    }
+  }
+
+  void ReportLosses(bool lost_any) {
+    for (const DbId db : broken_) {
+      log_.Track(db).changed = true;
+      log_.owner_.OnLost(db);
+    }
+    if (!lost_any) return;
+    for (auto& [id, database] : log_.databases_) database.changed = true;
+    log_.owner_.OnLost(std::nullopt);
+  }
+
+  Log& log_;
+  Lsn checkpointed_ = 0;   // The latest record that any checkpoint stands for.
+  std::set<DbId> broken_;  // No more of their records can be replayed.
+};
+
+Task<Result<>> Log::Open() {
+  Recovery recovery(*this);
+  NEAP_CO_TRY(co_await recovery.Run());
+  scope_.Spawn(Announce());
+  scope_.Spawn(RunRounds());
+  co_return {};
+}
+
+}  // namespace neap::storage

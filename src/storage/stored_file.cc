@@ -1,0 +1,34 @@
+#include "storage/stored_file.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "storage/file_folder.h"
+
+namespace neap::storage {
+
+Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io::Lane lane) {
+  if (offset >= size_bytes_) co_return Bytes();
+  size = std::min(size, size_bytes_ - offset);
+
+  const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
+  if (!descriptor && descriptor.error().kind != ErrorKind::kNotFound) {
+    co_return Failure(descriptor.error());  // Out of descriptors, say: no fault of the file's.
+  }
+  Result<Bytes> bytes = Fail(ErrorKind::kNotFound, "it is missing");
+  if (descriptor) bytes = co_await (*descriptor)->Read(offset, size, lane);
+  if (bytes && bytes->size() == size) co_return bytes;
+
+  Rare<"files: unreadable">();
+  folder_->ReportDamage(db_, id_);
+  co_return Fail(ErrorKind::kDamaged, "cannot read {}: {}", folder_->PathOf(db_, id_),
+                 bytes ? "it is too short" : bytes.error().message);
+}
+
+std::optional<Bytes> StoredFile::ReadCached(std::uint64_t offset, std::size_t size) {
+  if (!descriptor_) return std::nullopt;
+  folder_->Touch(*this);
+  return descriptor_->ReadCached(offset, size);
+}
+
+}  // namespace neap::storage
