@@ -2,11 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 
 #include "base/ids.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "pool/pacer.h"
+#include "pool/protocol.h"
 #include "pool/stats.h"
+#include "rpc/server.h"
 #include "schedule/admission.h"
 
 namespace neap::pool {
@@ -31,8 +35,28 @@ class Worker {
   Task<> Drain(Duration limit);
 
   // Caps the input bytes taken in each second, running jobs' too. Zero means no cap.
-  void SetRate(std::uint64_t bytes_per_s);
+  void SetRate(std::uint64_t bytes_per_s) { pacer_.SetRate(bytes_per_s); }
   [[nodiscard]] WorkerStats stats() const;
+
+ private:
+  class Job;
+
+  Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer);
+  void StartJobs();
+
+  io::Runtime& runtime_;
+  io::Network& network_;
+  Options options_;
+  schedule::Admission admission_;
+  Pacer pacer_;
+  WorkerStats stats_;
+
+  schedule::Ticket last_ticket_ = 0;
+  std::map<schedule::Ticket, Job*> jobs_;
+  Signal job_ended_;
+
+  rpc::Handlers handlers_;
+  rpc::Server server_;
 };
 
 }  // namespace neap::pool

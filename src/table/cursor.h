@@ -33,8 +33,8 @@ class Cursor {
   // These three need a ready cursor. The entry is valid until the cursor moves.
   [[nodiscard]] const Entry& entry() const { return entry_; }
   virtual void Next() = 0;
-  // Moves on to the first entry at or after `key`, which is greater than the present one.
-  virtual void SkipTo(std::string_view key) = 0;
+  // Moves on to the first entry at or after `target`, which is greater than the present one.
+  virtual void SkipTo(std::string_view target) = 0;
 
   // Makes a blocked cursor ready or done. After a failure it can only be destroyed.
   virtual Task<Result<>> Load() { co_return {}; }

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 #include "table/cursor.h"
@@ -24,11 +26,32 @@ class MergingCursor final : public Cursor {
   explicit MergingCursor(std::vector<Layer> layers);
 
   void Next() override;
-  void SkipTo(std::string_view key) override;
+  void SkipTo(std::string_view target) override;
   Task<Result<>> Load() override;
 
   // The layer that the present entry comes from.
-  [[nodiscard]] std::size_t layer() const;
+  [[nodiscard]] std::size_t layer() const { return order_.back(); }
+  // The merge yields that layer's entries, and no others, up to this key. Absent means to the end.
+  [[nodiscard]] std::optional<std::string_view> limit() const;
+  // Carries on after the caller has moved that layer's cursor itself, passing no key at or after
+  // limit().
+  void Resume();
+
+ private:
+  [[nodiscard]] std::string_view key(std::size_t layer) const {
+    return layers_[layer].cursor->entry().key;
+  }
+  [[nodiscard]] bool Precedes(std::size_t a, std::size_t b) const;
+  [[nodiscard]] const KeyRange* NextDeleted() const;
+  [[nodiscard]] bool PlaceMoved();
+  [[nodiscard]] bool DropHidden();
+  void Settle();
+
+  std::vector<Layer> layers_;
+  std::vector<std::size_t> deleting_;  // Layers with range tombstones.
+  // A layer that is not done is in one of these.
+  std::vector<std::size_t> order_;  // The least key last; among equals, the newest last.
+  std::vector<std::size_t> moved_;
 };
 
 }  // namespace neap::table

@@ -8,10 +8,13 @@
 
 #include "table/cache.h"
 #include "table/cursor.h"
+#include "table/outline.h"
 #include "table/source.h"
 #include "table/summary.h"
 
 namespace neap::table {
+
+class Block;
 
 // A key, hashed once for all the runs that are asked. It points to the key.
 struct Probe {
@@ -39,7 +42,9 @@ class Run : public std::enable_shared_from_this<Run> {
  public:
   static Task<Result<std::shared_ptr<Run>>> Open(std::shared_ptr<Source> source, Cache& cache);
 
-  [[nodiscard]] const Summary& summary() const;
+  Run(std::shared_ptr<Source> source, Cache& cache, Outline outline);
+
+  [[nodiscard]] const Summary& summary() const { return outline_.summary; }
 
   // The answer, if it can be had without waiting. Otherwise, and on any failure, call Get.
   [[nodiscard]] std::optional<Found> GetCached(const Probe& probe);
@@ -49,6 +54,30 @@ class Run : public std::enable_shared_from_this<Run> {
   // Its entries from `start` on. The cursor keeps the run alive, and reads further ahead the longer
   // it is used. Only the first blocks that it reads enter the cache.
   [[nodiscard]] std::unique_ptr<Cursor> Scan(std::string_view start = {});
+
+ private:
+  class Scanner;
+  template <class Page>
+  using Ref = std::shared_ptr<const Page>;
+
+  // A Page is an Index or a Block. Null unless it can be had without waiting.
+  template <class Page>
+  Ref<Page> PageCached(const Child& line, Cache::Slot& slot);
+  // The caller holds the page that `line` and `slot` belong to.
+  template <class Page>
+  Task<Result<Ref<Page>>> LoadPage(const Child& line, Cache::Slot& slot);
+  template <class Page>
+  Result<Ref<Page>> Admit(const Child& line, Cache::Slot& slot, const Bytes& stored);
+
+  [[nodiscard]] bool Spans(std::string_view key) const;
+  [[nodiscard]] Found Missing(std::string_view key) const;
+  [[nodiscard]] Found Search(Ref<Block> block, std::string_view key) const;
+
+  std::shared_ptr<Source> source_;
+  Cache& cache_;
+  const Outline outline_;
+  const Child root_line_ = outline_.root_line();
+  Cache::Slot root_slot_;
 };
 
 }  // namespace neap::table

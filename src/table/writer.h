@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
+#include "table/block_builder.h"
 #include "table/entry.h"
 #include "table/summary.h"
 
@@ -14,18 +16,55 @@ namespace neap::table {
 
 class Writer {
  public:
-  explicit Writer(Compression compression);
+  // `block_bytes` is at most kBlockBytes.
+  explicit Writer(Compression compression, std::size_t block_bytes = kBlockBytes);
 
   // Keys must increase, and keys and values be within their limits.
   void Add(const Entry& entry);
+  // Adds the block's entries from `from`, up to `to` or until a block of its own is full. Returns
+  // where it stopped, which is after `from`.
+  std::size_t Copy(const Block& block, std::size_t from, std::size_t to);
+  // Adds another file's block as it is, with the index line that it has there. The caller has
+  // verified it.
+  void CopyWhole(const Child& line, std::string_view stored);
+  // Whether ending the block being filled, as CopyWhole does, would leave a short one.
+  [[nodiscard]] bool mid_block() const {
+    return !block_.empty() && block_.weight() < block_bytes_ / 2;
+  }
+
   // Ends the file, which may have no entries.
   Counts Finish(const RangeSet& deleted = {});
 
-  // The file's next bytes. They become ready a few hundred KiB at a time.
+  // The file's next bytes. They become ready a block at a time.
   [[nodiscard]] std::string Take();
-  [[nodiscard]] std::size_t ready_bytes() const;
+  [[nodiscard]] std::size_t ready_bytes() const { return ready_.size(); }
   // The file so far, taken or not, without the block being filled.
-  [[nodiscard]] std::uint64_t size_bytes() const;
+  [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + ready_.size(); }
+  [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
+
+ private:
+  void EndBlock();
+  void AddLine(const Child& line);
+  void EndSection();
+  // Of the last `size` bytes written.
+  [[nodiscard]] Extent LastExtent(std::size_t size) const;
+
+  Compression compression_;
+  std::size_t block_bytes_;
+  BlockBuilder block_;
+  std::string ready_;
+  std::uint64_t taken_bytes_ = 0;
+
+  // A section is some blocks, then their index page.
+  std::string section_index_;
+  std::string section_first_key_;
+  std::size_t section_blocks_ = 0;
+  std::size_t section_block_bytes_ = 0;
+
+  std::string root_;
+  Counts counts_;
+  std::string first_key_;
+  std::string last_key_;
 };
 
 }  // namespace neap::table

@@ -1,0 +1,1 @@
+neap_part(pool USES neap_table neap_rpc neap_schedule neap_storage)

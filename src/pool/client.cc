@@ -1,0 +1,224 @@
+#include "pool/client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare.h"
+#include "pool/output_writer.h"
+#include "pool/protocol.h"
+#include "pool/watchdog.h"
+
+namespace neap::pool {
+namespace {
+
+// A job with no more input than this sends it with the offer, and so takes one round trip.
+constexpr std::size_t kSmallJobBytes = 256 * kKiB;
+// A worker answers an offer at once, so a silent one can be given up sooner than a running job.
+constexpr int kOfferPulses = 2;
+// The watchdog is what limits a job.
+constexpr Duration kForever = std::chrono::years(1);
+
+constexpr Duration kIdleLimit = 30s;
+constexpr std::size_t kMaxIdleLines = 64;
+
+Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
+  file.bytes = source.ReadCached(0, file.size_bytes);
+  if (!file.bytes) {
+    NEAP_CO_LET(file.bytes, co_await source.Read(0, file.size_bytes, io::Lane::kBulk));
+  }
+  co_return {};
+}
+
+Task<Result<Offer>> MakeOffer(const Job& job) {
+  std::uint64_t input_bytes = 0;
+  for (const auto& inputs : job.slices) {
+    for (const Input& input : inputs) input_bytes += input.source->size_bytes();
+  }
+  Offer offer{job.claim, job.plan};
+  for (const auto& inputs : job.slices) {
+    auto& files = offer.slices.emplace_back();
+    for (const Input& input : inputs) {
+      files.push_back({input.source->size_bytes(), input.checksum});
+      if (input_bytes <= kSmallJobBytes) NEAP_CO_TRY(co_await Enclose(*input.source, files.back()));
+    }
+  }
+  co_return offer;
+}
+
+Task<Result<rpc::Done>> Acknowledge(Task<Result<>> task) {
+  NEAP_CO_TRY(co_await task);
+  co_return rpc::Done{};
+}
+
+template <class T>
+Task<Result<T>> Ready(Result<T> result) {
+  co_return result;
+}
+
+}  // namespace
+
+// A connection to one worker, which serves one attempt at a time.
+struct Client::Line {
+  Line(io::Runtime& runtime, std::unique_ptr<io::Stream> stream);
+
+  Attempt* attempt = nullptr;
+  Uptime idle_since;
+  rpc::Handlers handlers;
+  std::shared_ptr<rpc::Channel> channel;
+};
+
+// One job on one worker. The channel's tasks may outlive it, so they only wait for its own.
+class Client::Attempt {
+ public:
+  Attempt(Client& client, Line& line, const Job& job, const std::function<void()>& on_start)
+      : line_(line),
+        on_start_(on_start),
+        output_(client.store_, job.claim.tenant, job.floor),
+        runtime_(client.runtime_) {
+    for (const auto& inputs : job.slices) {
+      for (const Input& input : inputs) sources_.push_back(input.source.get());
+    }
+    line_.attempt = this;
+  }
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { line_.attempt = nullptr; }
+
+  Task<Result<Outcome>> Run(const Address& worker, const Offer& offer) {
+    const Result<Offer::Reply> reply = co_await Call(offer);
+    if (input_error_) co_return Failure(*input_error_);
+    if (!reply) {
+      Rare<"pool: a worker failed a job">();
+      NEAP_CO_TRY(output_.health());
+      const bool wrong = reply.error().kind == ErrorKind::kInvalid;
+      co_return Fail(wrong ? ErrorKind::kInvalid : ErrorKind::kUnavailable, "worker {}: {}", worker,
+                     reply.error().message);
+    }
+    NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
+    co_return Outcome{reply->refused, reply->load, std::move(outputs)};
+  }
+
+  [[nodiscard]] bool started() const { return started_; }
+
+  void On(Started /*message*/) {
+    if (!std::exchange(started_, true) && on_start_) on_start_();
+  }
+
+  void On(InputDamaged message) {
+    if (message.input >= sources_.size()) return;
+    Rare<"pool: a worker found an input damaged">();
+    sources_[message.input]->ReportDamage();
+    input_error_ = {ErrorKind::kDamaged, "a worker found one of the job's files damaged"};
+  }
+
+  Task<Result<Bytes>> On(ReadInput read) {
+    const Promise<Result<Bytes>> bytes;
+    scope_.Spawn(Read(read, bytes));
+    return bytes.Get();
+  }
+
+  Task<Result<rpc::Done>> On(WriteOutput write) {
+    return Acknowledge(output_.Write(std::move(write.piece)));
+  }
+
+ private:
+  Task<Result<Offer::Reply>> Call(const Offer& offer) {
+    const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
+    co_return co_await line_.channel->Call(offer, kForever);
+  }
+
+  Task<> Read(ReadInput read, Promise<Result<Bytes>> reply) {
+    const std::uint64_t size =
+        read.input < sources_.size() ? sources_[read.input]->size_bytes() : 0;
+    if (read.offset >= size || read.size_bytes > std::min(size - read.offset, kMaxReadBytes)) {
+      reply.Set(Fail(ErrorKind::kDamaged, "a read is outside the job's files"));
+      co_return;
+    }
+    auto bytes = co_await sources_[read.input]->Read(read.offset, read.size_bytes, io::Lane::kBulk);
+    if (!bytes) input_error_ = bytes.error();
+    reply.Set(std::move(bytes));
+  }
+
+  Line& line_;
+  const std::function<void()>& on_start_;
+  std::vector<table::Source*> sources_;
+  OutputWriter output_;
+  io::Runtime& runtime_;
+  bool started_ = false;
+  std::optional<Error> input_error_;
+  Scope scope_;
+};
+
+Client::Line::Line(io::Runtime& runtime, std::unique_ptr<io::Stream> stream)
+    : channel(std::make_shared<rpc::Channel>(runtime, std::move(stream), &handlers)) {
+  const auto tell = [this](rpc::Channel&, auto message) {
+    if (attempt != nullptr) attempt->On(message);
+  };
+  const auto ask = [this]<class Message>(rpc::Channel&, Message message) {
+    if (attempt != nullptr) return attempt->On(std::move(message));
+    return Ready<typename Message::Reply>(Fail(ErrorKind::kInvalid, "the job is over"));
+  };
+  handlers.On<Started>(tell);
+  handlers.On<InputDamaged>(tell);
+  handlers.On<ReadInput>(ask);
+  handlers.On<WriteOutput>(ask);
+  handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
+}
+
+Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store,
+               Workers workers)
+    : runtime_(runtime),
+      network_(network),
+      store_(store),
+      workers_(std::move(workers)),
+      sweep_(runtime) {}
+
+Client::~Client() = default;
+
+Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
+  Result<Outcome> best = Fail(ErrorKind::kUnavailable, "the pool has no workers");
+  NEAP_CO_LET(const Offer offer, co_await MakeOffer(job));
+  for (const Address& worker : PickWorkers()) {
+    std::unique_ptr<Line> line = TakeLine(worker);
+    auto attempt = std::make_unique<Attempt>(*this, *line, job, on_start);
+    Result<Outcome> outcome = co_await attempt->Run(worker, offer);
+    const bool started = attempt->started();
+    attempt.reset();
+    if (outcome) KeepLine(worker, std::move(line));
+    if (started) co_return outcome;
+    // A refusal says more about the pool than a worker that is gone.
+    if (!best || (outcome && outcome->load.busy < best->load.busy)) best = std::move(outcome);
+  }
+  co_return best;
+}
+
+std::vector<Address> Client::PickWorkers() {
+  const std::vector<Address>& all = workers_();
+  if (all.size() < 2) return all;
+  const std::size_t first = runtime_.random().Below(all.size());
+  const std::size_t second = (first + 1 + runtime_.random().Below(all.size() - 1)) % all.size();
+  return {all[first], all[second]};
+}
+
+std::unique_ptr<Client::Line> Client::TakeLine(const Address& address) {
+  while (auto idle = idle_lines_.extract(address)) {
+    if (!idle.mapped()->channel->closed()) return std::move(idle.mapped());
+  }
+  return std::make_unique<Line>(runtime_, network_.Dial(address, io::Audience::kMembers));
+}
+
+void Client::KeepLine(const Address& address, std::unique_ptr<Line> line) {
+  if (idle_lines_.size() == kMaxIdleLines) return;
+  line->idle_since = runtime_.Now();
+  idle_lines_.emplace(address, std::move(line));
+  if (!sweep_.pending()) sweep_.Set(kIdleLimit, [this] { DropIdleLines(); });
+}
+
+void Client::DropIdleLines() {
+  std::erase_if(idle_lines_, [this](const auto& idle) {
+    return runtime_.Now() - idle.second->idle_since >= kIdleLimit;
+  });
+  if (!idle_lines_.empty()) sweep_.Set(kIdleLimit, [this] { DropIdleLines(); });
+}
+
+}  // namespace neap::pool

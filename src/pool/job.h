@@ -1,0 +1,37 @@
+// pool/job.h: what a host asks of the pool, and what it gets back.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "schedule/admission.h"
+#include "storage/file_store.h"
+#include "table/compaction.h"
+
+namespace neap::pool {
+
+// Its source is a StoredSource or a table::MemorySource.
+using Input = table::Input;
+
+struct Job {
+  schedule::Claim claim;  // Its tenant owns the outputs.
+  table::Plan plan;
+  // Each slice's runs, newest first. Only a rewrite may have several slices, in key order.
+  std::vector<std::vector<Input>> slices;
+  Instant floor{};  // For the outputs; see storage::FileStore.
+};
+
+struct Output {
+  storage::FileRef file;  // Durable on this host.
+  FileInfo info;
+  table::Counts counts;
+};
+
+struct Outcome {
+  bool refused = false;
+  schedule::Load load;  // Of the worker that did the job, or the least of those that refused.
+  std::vector<Output> outputs;  // In key order.
+};
+
+}  // namespace neap::pool

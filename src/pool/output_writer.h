@@ -1,0 +1,45 @@
+// pool/output_writer.h: stores a job's output on the host as it arrives.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/sync.h"
+#include "pool/job.h"
+#include "storage/file_store.h"
+
+namespace neap::pool {
+
+// Destroying it removes whatever Finish has not returned.
+class OutputWriter {
+ public:
+  OutputWriter(storage::FileStore& store, DbId db, Instant floor)
+      : store_(store), db_(db), floor_(floor) {}
+
+  // Queues the piece at once. The task only waits for it, and may outlive the writer.
+  Task<Result<>> Write(table::Piece piece);
+  // Waits until all that was queued is durable.
+  Task<Result<std::vector<Output>>> Finish();
+  // The first failure, after which nothing more is stored.
+  [[nodiscard]] const Result<>& health() const { return health_; }
+
+ private:
+  Task<> TakeTurn(table::Piece piece, Promise<Result<>> written);
+  Task<Result<>> Store(table::Piece piece);
+
+  storage::FileStore& store_;
+  DbId db_;
+  Instant floor_;
+
+  Result<> health_;
+  std::size_t queued_ = 0;
+  Signal dequeued_;
+  Semaphore turn_{1};
+  std::unique_ptr<storage::FileWriter> file_;
+  std::vector<Output> outputs_;
+  Scope scope_;
+};
+
+}  // namespace neap::pool

@@ -1,0 +1,44 @@
+#include "pool/pacer.h"
+
+#include <algorithm>
+
+namespace neap::pool {
+namespace {
+
+// A task pays for this long at a time, so a small job doesn't wait for all of a large one's read.
+// As much unused rate is remembered, which covers late timers and the gaps between reads.
+constexpr Duration kTurn = 50ms;
+
+}  // namespace
+
+Task<> Pacer::Pay(std::size_t bytes) {
+  for (auto left = static_cast<double>(bytes); left > 0 && bytes_per_s_ != 0;) {
+    const Semaphore::Permit permit = co_await turn_.Acquire();
+    Accrue();
+    const double part = std::min(left, TurnBytes());
+    left -= part;
+    credit_bytes_ -= part;
+    while (credit_bytes_ < 0 && bytes_per_s_ != 0) {
+      const Duration debt = Scale(1s, -credit_bytes_ / static_cast<double>(bytes_per_s_));
+      co_await io::WaitAtMost(runtime_, debt + 1us, rate_changed_);
+      Accrue();
+    }
+  }
+}
+
+void Pacer::SetRate(std::uint64_t bytes_per_s) {
+  Accrue();
+  bytes_per_s_ = bytes_per_s;
+  rate_changed_.NotifyAll();
+}
+
+void Pacer::Accrue() {
+  const Uptime now = runtime_.Now();
+  credit_bytes_ += ToSeconds(now - accrued_at_) * static_cast<double>(bytes_per_s_);
+  credit_bytes_ = std::min(credit_bytes_, TurnBytes());
+  accrued_at_ = now;
+}
+
+double Pacer::TurnBytes() const { return ToSeconds(kTurn) * static_cast<double>(bytes_per_s_); }
+
+}  // namespace neap::pool

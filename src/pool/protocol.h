@@ -1,0 +1,75 @@
+// pool/protocol.h: what a host and a worker say to each other. See docs/pool.md.
+//
+// A connection carries one job at a time, so no message names its job, and either side cancels by
+// closing the connection.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "rpc/channel.h"
+#include "schedule/admission.h"
+#include "table/compaction.h"
+
+namespace neap::pool {
+
+// Host to worker. The reply comes when the job is refused or over, after all of its output.
+struct Offer {
+  static constexpr rpc::Type kType = 31;
+
+  struct File {
+    std::uint64_t size_bytes = 0;
+    std::uint64_t checksum = 0;
+    std::optional<Bytes> bytes;  // A small job brings its inputs along.
+  };
+  struct Reply {
+    bool refused = false;
+    schedule::Load load;
+  };
+
+  schedule::Claim claim;
+  table::Plan plan;
+  std::vector<std::vector<File>> slices;
+};
+
+// The rest go from worker to host. Inputs are numbered from zero through all of the slices.
+
+// As soon as a job is queued, and then every kPulse until it is over.
+struct Ping {
+  static constexpr rpc::Type kType = 32;
+  using Reply = rpc::Done;
+};
+
+struct Started {
+  static constexpr rpc::Type kType = 33;
+};
+
+struct ReadInput {
+  static constexpr rpc::Type kType = 34;
+  using Reply = Bytes;
+
+  std::uint32_t input = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+struct InputDamaged {
+  static constexpr rpc::Type kType = 35;
+
+  std::uint32_t input = 0;
+};
+
+// Answered once it is written. No more than kWritesAhead are unanswered at a time.
+struct WriteOutput {
+  static constexpr rpc::Type kType = 36;
+  using Reply = rpc::Done;
+
+  table::Piece piece;
+};
+
+inline constexpr std::size_t kWritesAhead = 4;
+// Far more than any part of a sound file that is read at once.
+inline constexpr std::size_t kMaxReadBytes = 256 * kMiB;
+
+}  // namespace neap::pool

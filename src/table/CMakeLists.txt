@@ -1,0 +1,1 @@
+neap_part(table USES neap_io lz4 zstd)

@@ -1,0 +1,62 @@
+// table/block.h: a decoded block of entries.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "table/entry.h"
+#include "table/format.h"
+
+namespace neap::table {
+
+class Block {
+ public:
+  // Checks `stored` against `line`, the index line that points to it. The block keeps none of it.
+  static Result<std::shared_ptr<const Block>> Decode(const Child& line, const Bytes& stored);
+
+  // At least one.
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::string_view key(std::size_t at) const { return keys(at, at + 1); }
+  [[nodiscard]] EntryKind kind(std::size_t at) const { return items_[at].kind; }
+  [[nodiscard]] Entry entry(std::size_t at) const;
+  // The first entry at or after `wanted`, or size().
+  [[nodiscard]] std::size_t From(std::string_view wanted) const;
+
+  // Parts of its columns, for the entries from `from` up to `to`.
+  [[nodiscard]] std::string_view keys(std::size_t from, std::size_t to) const {
+    return {keys_ + items_[from].key, keys_ + items_[to].key};
+  }
+  [[nodiscard]] std::string_view coded_keys(std::size_t from, std::size_t to) const {
+    return {coded_keys_ + items_[from].coded_key, coded_keys_ + items_[to].coded_key};
+  }
+  [[nodiscard]] std::string_view values(std::size_t from, std::size_t to) const {
+    return {values_ + items_[from].value, values_ + items_[to].value};
+  }
+
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+
+ private:
+  // Where an entry starts in each column. One more marks their ends.
+  struct Item {
+    std::uint32_t key;
+    std::uint32_t coded_key;
+    std::uint32_t value;
+    EntryKind kind;
+  };
+
+  [[nodiscard]] bool Unpack(const StoredBlock& stored, std::size_t entries);
+  [[nodiscard]] bool ExpandKeys(const StoredBlock& stored);
+
+  std::size_t size_ = 0;
+  std::size_t memory_bytes_ = 0;
+  std::unique_ptr<Item[]> items_;  // NOLINT(*-c-arrays): not cleared, unlike a vector
+  std::unique_ptr<char[]> bytes_;  // NOLINT(*-c-arrays): likewise. It holds the three below.
+  char* keys_ = nullptr;
+  char* coded_keys_ = nullptr;
+  char* values_ = nullptr;
+};
+
+}  // namespace neap::table

@@ -1,0 +1,102 @@
+#include "table/block_builder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "table/compression.h"
+#include "table/filter.h"
+#include "table/keys.h"
+
+namespace neap::table {
+namespace {
+
+EntryKind KindOf(const Entry& entry) {
+  if (entry.tombstone) return EntryKind::kTombstone;
+  return entry.expiry ? EntryKind::kExpiringValue : EntryKind::kValue;
+}
+
+// Readers pay for compression at every miss, so it has to save an eighth.
+StoredBlock::Column Choose(Compression compression, std::string_view raw, std::string_view packed) {
+  const auto raw_bytes = static_cast<std::uint32_t>(raw.size());
+  if (packed.empty() || packed.size() > raw.size() - (raw.size() / 8)) {
+    return {Compression::kNone, raw_bytes, raw};
+  }
+  return {compression, raw_bytes, packed};
+}
+
+}  // namespace
+
+void BlockBuilder::Add(const Entry& entry) {
+  NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
+  NEAP_CHECK(!entry.tombstone || (entry.value.empty() && !entry.expiry));
+  AddKey(entry);
+  Tally(entry);
+  hashes_.push_back(Checksum(entry.key));
+  whole_key_bytes_ += entry.key.size();
+  values_.append(entry.value);
+  last_key_ = entry.key;
+}
+
+void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to) {
+  // Only the first key follows a different key here than it did there.
+  AddKey(block.entry(from));
+  keys_.append(block.coded_keys(from + 1, to));
+  for (std::size_t at = from; at < to; ++at) {
+    if (block.kind(at) != EntryKind::kValue) Tally(block.entry(at));
+    hashes_.push_back(Checksum(block.key(at)));
+  }
+  whole_key_bytes_ += block.keys(from, to).size();
+  values_.append(block.values(from, to));
+  last_key_ = block.key(to - 1);
+}
+
+void BlockBuilder::AddKey(const Entry& entry) {
+  std::size_t shared = 0;
+  if (empty()) {
+    first_key_ = entry.key;
+  } else {
+    shared = CommonPrefix(last_key_, entry.key);
+    NEAP_CHECK(Before(std::string_view(last_key_).substr(shared), entry.key.substr(shared)));
+  }
+  Encoder encoder(keys_);
+  encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(KindOf(entry)));
+  if (entry.expiry) encoder.Put(*entry.expiry);
+  if (!entry.tombstone) encoder.Put(entry.value.size());
+  encoder.Put(entry.key.substr(shared));
+}
+
+void BlockBuilder::Tally(const Entry& entry) {
+  if (entry.tombstone) ++line_.tombstones;
+  if (entry.expiry) {
+    line_.first_expiry = std::min(*entry.expiry, line_.first_expiry.value_or(Expiry::max()));
+  }
+}
+
+Child BlockBuilder::Seal(std::string& out) {
+  packed_keys_.clear();
+  packed_values_.clear();
+  if (compression_ != Compression::kNone) {
+    // Without their shared prefixes, keys are often too small a part to be worth the time.
+    if (keys_.size() > values_.size() / 8) Compress(compression_, keys_, packed_keys_);
+    Compress(compression_, values_, packed_values_);
+  }
+  Encoder(out).Put(StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_),
+                               Choose(compression_, keys_, packed_keys_),
+                               Choose(compression_, values_, packed_values_)});
+
+  filter_ = BuildFilter(hashes_);
+  line_.first_key = first_key_;
+  line_.last_key = last_key_;
+  line_.entries = static_cast<std::uint32_t>(hashes_.size());
+  line_.filter = filter_;
+
+  keys_.clear();
+  values_.clear();
+  hashes_.clear();
+  whole_key_bytes_ = 0;
+  return std::exchange(line_, {});
+}
+
+}  // namespace neap::table

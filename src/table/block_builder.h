@@ -1,0 +1,61 @@
+// table/block_builder.h: gathers entries into one block.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "table/block.h"
+#include "table/format.h"
+
+namespace neap::table {
+
+class BlockBuilder {
+ public:
+  explicit BlockBuilder(Compression compression) : compression_(compression) {}
+
+  // What entries count for against a block's size.
+  [[nodiscard]] static std::size_t Weight(const Entry& entry) {
+    return entry.key.size() + entry.value.size() + kEntryWeight;
+  }
+  [[nodiscard]] static std::size_t Weight(const Block& block, std::size_t from, std::size_t to) {
+    return block.keys(from, to).size() + block.values(from, to).size() +
+           ((to - from) * kEntryWeight);
+  }
+
+  void Add(const Entry& entry);
+  // As Add for each of the block's entries from `from` up to `to`, but they are not coded again.
+  void Copy(const Block& block, std::size_t from, std::size_t to);
+
+  // Appends the block to `out`, and returns its line, without the extent. The line is valid until
+  // the next call. The builder is then empty.
+  Child Seal(std::string& out);
+
+  [[nodiscard]] bool empty() const { return hashes_.empty(); }
+  [[nodiscard]] std::size_t weight() const {
+    return whole_key_bytes_ + values_.size() + (hashes_.size() * kEntryWeight);
+  }
+
+ private:
+  static constexpr std::size_t kEntryWeight = 4;
+
+  void AddKey(const Entry& entry);
+  void Tally(const Entry& entry);
+
+  Compression compression_;
+  std::string keys_;
+  std::string values_;
+  std::size_t whole_key_bytes_ = 0;
+  std::vector<std::uint64_t> hashes_;
+
+  Child line_;
+  std::string first_key_;
+  std::string last_key_;
+  std::string filter_;
+
+  std::string packed_keys_;
+  std::string packed_values_;
+};
+
+}  // namespace neap::table

@@ -1,0 +1,151 @@
+#include "table/compactor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "table/keys.h"
+
+namespace neap::table {
+namespace {
+
+constexpr std::size_t kPieceBytes = kMiB;
+
+// Slices end between blocks, so small slices need small blocks.
+constexpr std::size_t kLeastBlocksInSlice = 4;
+
+bool Within(std::string_view key, std::optional<std::string_view> limit) {
+  return !limit || Before(key, *limit);
+}
+
+}  // namespace
+
+Compactor::Compactor(const Plan& plan, std::uint64_t input_bytes)
+    : plan_(plan), input_bytes_(input_bytes) {
+  StartOutput();
+}
+
+void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_slice) {
+  last_slice_ = last_slice;
+  earlier_input_bytes_ = begun_input_bytes_;
+  runs_ = std::vector<RunState>(runs.size());
+  std::vector<MergingCursor::Layer> layers;
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    const Outline& outline = runs[i]->outline();
+    auto cursor = std::make_unique<SweepCursor>(*runs[i]);
+    runs_[i] = {cursor.get(), outline.summary.deleted, outline.compression == plan_.compression};
+    layers.push_back({std::move(cursor), &runs_[i].deleted});
+    begun_input_bytes_ += runs[i]->source().size_bytes();
+  }
+  merge_ = std::make_unique<MergingCursor>(std::move(layers));
+}
+
+std::vector<Piece> Compactor::Step() {
+  const bool rewrite = plan_.kind == Plan::Kind::kRewrite;
+  const std::uint64_t stop_bytes =
+      earlier_output_bytes_ + writer_->size_bytes() - writer_->ready_bytes() + kPieceBytes;
+  while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
+    const std::uint64_t before = writer_->size_bytes();
+    TakeFromLeader();
+    if (rewrite && writer_->size_bytes() != before && SliceIsFull()) EndOutput();
+  }
+  if (merge_->done() && last_slice_) {
+    if (!rewrite || !writer_->empty()) EndOutput();
+  } else if (writer_->ready_bytes() >= kPieceBytes / 2 || merge_->ready()) {
+    if (!writer_->empty()) TakePiece();
+  }
+  return std::exchange(pieces_, {});
+}
+
+// Takes as much from the leading run as can be handled in one go.
+void Compactor::TakeFromLeader() {
+  const RunState& run = runs_[merge_->layer()];
+  SweepCursor& cursor = *run.cursor;
+  const std::optional<std::string_view> limit = merge_->limit();
+  if (MayCopyWhole(run, limit)) {
+    if (const std::optional<Bytes> stored = cursor.Verified()) {
+      writer_->CopyWhole(cursor.line(), stored->view());
+      cursor.NextBlock();
+    }
+  } else if (const Block* block = cursor.Decoded()) {
+    TakeEntries(cursor, *block, limit);
+  }
+  merge_->Resume();
+}
+
+bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
+  const Child& line = run.cursor->line();
+  if (run.cursor->at() != 0 || !run.same_compression || writer_->mid_block()) return false;
+  if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
+  if (plan_.kind == Plan::Kind::kRewrite &&
+      (line.tombstones > 0 || line.extent.size_bytes > plan_.slice_bytes / kLeastBlocksInSlice)) {
+    return false;
+  }
+  return Within(line.last_key, limit);
+}
+
+void Compactor::TakeEntries(SweepCursor& cursor, const Block& block,
+                            std::optional<std::string_view> limit) {
+  const std::size_t from = cursor.at();
+  std::size_t to = from + 1;
+  if (Keeps(block, from)) {
+    while (to < block.size() && Within(block.key(to), limit) && Keeps(block, to)) ++to;
+    to = writer_->Copy(block, from, to);
+  } else if (plan_.kind == Plan::Kind::kMerge) {
+    // Dropping an expired entry would uncover an older value.
+    writer_->Add(Entry::Tombstone(block.key(from)));
+  }
+  cursor.MoveTo(to);
+}
+
+// Whether the entry goes to the output as it is.
+bool Compactor::Keeps(const Block& block, std::size_t at) const {
+  const EntryKind kind = block.kind(at);
+  if (kind == EntryKind::kValue) return true;
+  if (kind == EntryKind::kTombstone) return plan_.kind == Plan::Kind::kMerge;
+  return !block.entry(at).GoneAt(plan_.now);
+}
+
+// The output's size is unknown until its end, so this guesses that the rest of the input will
+// shrink as the part so far has, and shares what is left evenly among as few slices as fit.
+bool Compactor::SliceIsFull() const {
+  std::uint64_t read_bytes = earlier_input_bytes_;
+  for (const RunState& run : runs_) read_bytes += run.cursor->offset();
+  const auto size = static_cast<double>(writer_->size_bytes());
+  const auto limit = static_cast<double>(plan_.slice_bytes);
+  const double yield = (static_cast<double>(earlier_output_bytes_) + size) /
+                       static_cast<double>(std::max<std::uint64_t>(read_bytes, 1));
+  const double rest = static_cast<double>(input_bytes_ - read_bytes) * yield;
+  // A slice somewhat too large is better than a sliver after it.
+  if (rest < limit / 4) return size >= 1.25 * limit;
+  return size >= (size + rest) / std::ceil((size + rest) / limit);
+}
+
+void Compactor::StartOutput() {
+  std::size_t block_bytes = kBlockBytes;
+  if (plan_.kind == Plan::Kind::kRewrite) {
+    block_bytes = std::min<std::uint64_t>(block_bytes, plan_.slice_bytes / kLeastBlocksInSlice);
+  }
+  writer_ = std::make_unique<Writer>(plan_.compression, block_bytes);
+  checksum_ = {};
+}
+
+void Compactor::EndOutput() {
+  RangeSet deleted;
+  if (plan_.kind == Plan::Kind::kMerge) {
+    for (const RunState& run : runs_) deleted.Add(run.deleted);
+  }
+  const Counts counts = writer_->Finish(deleted);
+  Piece& last = TakePiece();
+  last.end = {checksum_.value(), counts};
+  earlier_output_bytes_ += writer_->size_bytes();
+  StartOutput();
+}
+
+Piece& Compactor::TakePiece() {
+  Piece& piece = pieces_.emplace_back(Piece{Bytes(writer_->Take())});
+  checksum_.Add(piece.bytes.view());
+  return piece;
+}
+
+}  // namespace neap::table

@@ -1,0 +1,61 @@
+// table/compactor.h: the computing half of a compaction: what is kept, and where slices end.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "table/compaction.h"
+#include "table/merging_cursor.h"
+#include "table/sweep.h"
+#include "table/writer.h"
+
+namespace neap::table {
+
+// Step may run on any thread, and after the sweeps are gone. The rest run on the loop.
+class Compactor {
+ public:
+  // `input_bytes` is of all slices.
+  Compactor(const Plan& plan, std::uint64_t input_bytes);
+
+  // Turns to the next slice's runs, newest first, once merge() is done.
+  void Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_slice);
+  [[nodiscard]] Cursor& merge() { return *merge_; }
+
+  // Works until merge() is blocked or done, or there is output enough to send.
+  [[nodiscard]] std::vector<Piece> Step();
+
+ private:
+  struct RunState {
+    SweepCursor* cursor = nullptr;
+    RangeSet deleted;
+    bool same_compression = false;
+  };
+
+  void TakeFromLeader();
+  [[nodiscard]] bool MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const;
+  void TakeEntries(SweepCursor& cursor, const Block& block, std::optional<std::string_view> limit);
+  [[nodiscard]] bool Keeps(const Block& block, std::size_t at) const;
+
+  [[nodiscard]] bool SliceIsFull() const;
+  void StartOutput();
+  void EndOutput();
+  Piece& TakePiece();
+
+  Plan plan_;
+  std::uint64_t input_bytes_;
+  std::uint64_t begun_input_bytes_ = 0;    // Of this slice and earlier ones.
+  std::uint64_t earlier_input_bytes_ = 0;  // Of earlier ones.
+  bool last_slice_ = false;
+  std::vector<RunState> runs_;
+  std::unique_ptr<MergingCursor> merge_;
+
+  std::unique_ptr<Writer> writer_;
+  RunningChecksum checksum_;
+  std::uint64_t earlier_output_bytes_ = 0;
+  std::vector<Piece> pieces_;
+};
+
+}  // namespace neap::table

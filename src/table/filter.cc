@@ -1,0 +1,49 @@
+#include "table/filter.h"
+
+#include "table/keys.h"
+
+namespace neap::table {
+namespace {
+
+constexpr std::size_t kBitsPerKey = 10;
+
+// Each half of a hash sets three bits of one word.
+struct Mark {
+  Mark(std::uint32_t half, std::size_t words)
+      : offset(8 * (((half >> 18) * words) >> 14)),
+        bits(Bit(half) | Bit(half >> 6) | Bit(half >> 12)) {}
+
+  static std::uint64_t Bit(std::uint32_t number) { return std::uint64_t{1} << (number % 64); }
+
+  void Set(char* filter) const {
+    boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(filter + offset),
+                                    LoadWord(filter + offset) | bits);
+  }
+  [[nodiscard]] bool IsSet(const char* filter) const {
+    return (LoadWord(filter + offset) & bits) == bits;
+  }
+
+  std::size_t offset;
+  std::uint64_t bits;
+};
+
+}  // namespace
+
+std::string BuildFilter(std::span<const std::uint64_t> hashes) {
+  const std::size_t words = ((hashes.size() * kBitsPerKey) + 63) / 64;
+  std::string filter(8 * words, '\0');
+  char* bytes = filter.data();
+  for (const std::uint64_t hash : hashes) {
+    Mark(hash, words).Set(bytes);
+    Mark(hash >> 32, words).Set(bytes);
+  }
+  return filter;
+}
+
+bool MayContain(std::string_view filter, std::uint64_t hash) {
+  const std::size_t words = filter.size() / 8;
+  return words == 0 ||
+         (Mark(hash, words).IsSet(filter.data()) && Mark(hash >> 32, words).IsSet(filter.data()));
+}
+
+}  // namespace neap::table

@@ -1,0 +1,19 @@
+// table/filter.h: one block's Bloom filter: 10 bits a key, wrong about 1.2% of the time.
+//
+// Each block has its own, so that a block copied whole brings its filter along unread.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace neap::table {
+
+// From the Checksum() of each key.
+[[nodiscard]] std::string BuildFilter(std::span<const std::uint64_t> hashes);
+
+// Safe on any bytes.
+[[nodiscard]] bool MayContain(std::string_view filter, std::uint64_t hash);
+
+}  // namespace neap::table

@@ -1,0 +1,84 @@
+// table/format.h: the stored structures of a run file. See docs/formats/run.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "table/entry.h"
+#include "table/summary.h"
+
+namespace neap::table {
+
+// A file starts and ends with this.
+inline constexpr std::string_view kMagic = "neap run 1\n";
+// The size (8 bytes) and checksum (8) of the trailer before it, little-endian; then the magic.
+inline constexpr std::size_t kFooterBytes = 16 + kMagic.size();
+
+// What a block holds before compression, as a rule.
+inline constexpr std::size_t kBlockBytes = 16 * kKiB;
+
+// Where a block or an index page is. Its checksum is kept by whatever points to it, so that a
+// sound page in the wrong place is damage too.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint32_t size_bytes = 0;
+  std::uint64_t checksum = 0;
+
+  [[nodiscard]] std::uint64_t end() const { return offset + size_bytes; }
+  [[nodiscard]] bool Inside(std::uint64_t from, std::uint64_t to) const {
+    return from <= offset && offset <= to && size_bytes <= to - offset;
+  }
+};
+
+// One line of an index page. The root's lines are index pages, and theirs are blocks.
+struct Child {
+  std::string_view first_key;
+  std::string_view last_key;
+  Extent extent;
+  // Only for a block:
+  std::uint32_t entries = 0;
+  std::uint32_t tombstones = 0;
+  std::optional<Expiry> first_expiry;
+  std::string_view filter;
+};
+
+// Keys are kept apart from values, so that values can be recompressed cheaply: see lz4_splice.h.
+struct StoredBlock {
+  struct Column {
+    Compression compression = Compression::kNone;
+    std::uint32_t raw_bytes = 0;
+    std::string_view stored;
+  };
+
+  std::uint32_t whole_key_bytes = 0;  // With their shared prefixes put back.
+  Column keys;
+  Column values;
+};
+
+enum class EntryKind : std::uint8_t { kValue, kExpiringValue, kTombstone };
+inline constexpr std::uint32_t kEntryKinds = 3;
+
+// It is followed by each deleted range.
+struct Trailer {
+  Compression compression = Compression::kNone;
+  Counts counts;
+  std::string_view first_key;
+  std::string_view last_key;
+  Extent root;
+};
+
+[[nodiscard]] inline Failure Damaged(std::string_view what, std::uint64_t offset) {
+  return Fail(ErrorKind::kDamaged, "a run file has {} at byte {}", what, offset);
+}
+
+[[nodiscard]] inline Result<> Verify(const Extent& extent, std::string_view bytes) {
+  if (Checksum(bytes) != extent.checksum) return Damaged("a wrong checksum", extent.offset);
+  return {};
+}
+
+}  // namespace neap::table

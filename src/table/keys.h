@@ -1,0 +1,40 @@
+// table/keys.h: comparing keys. Most are too short to be worth a call to memcmp.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <boost/endian/conversion.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace neap::table {
+
+[[nodiscard]] inline std::uint64_t LoadWord(const char* bytes) {
+  return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes));
+}
+
+// How many of their first `size` bytes are the same.
+[[nodiscard]] inline std::size_t CommonPrefix(const char* a, const char* b, std::size_t size) {
+  if (size < 8) return std::mismatch(a, a + size, b).first - a;
+  for (std::size_t at = 0;; at += 8) {
+    at = std::min(at, size - 8);
+    const std::uint64_t difference = LoadWord(a + at) ^ LoadWord(b + at);
+    if (difference != 0) return at + (std::countr_zero(difference) / 8);
+    if (at == size - 8) return size;
+  }
+}
+
+[[nodiscard]] inline std::size_t CommonPrefix(std::string_view a, std::string_view b) {
+  return CommonPrefix(a.data(), b.data(), std::min(a.size(), b.size()));
+}
+
+// a < b
+[[nodiscard]] inline bool Before(std::string_view a, std::string_view b) {
+  const std::size_t common = CommonPrefix(a, b);
+  if (common == b.size()) return false;
+  return common == a.size() ||
+         static_cast<unsigned char>(a[common]) < static_cast<unsigned char>(b[common]);
+}
+
+}  // namespace neap::table

@@ -1,0 +1,183 @@
+#include "table/run.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "table/block.h"
+#include "table/filter.h"
+#include "table/index.h"
+#include "table/keys.h"
+
+namespace neap::table {
+namespace {
+
+// A scan caches this many blocks. A longer one would only push out pages that are used again.
+constexpr std::size_t kCachedScanBlocks = 4;
+
+// The child whose keys span `key`, or null.
+const Child* Spanning(const Index& index, std::string_view key) {
+  const Child* child = index.From(key);
+  return child == nullptr || Before(key, child->first_key) ? nullptr : child;
+}
+
+// The block that may have the key, or null.
+const Child* Candidate(const Index& index, const Probe& probe) {
+  const Child* block = Spanning(index, probe.key);
+  return block != nullptr && MayContain(block->filter, probe.hash) ? block : nullptr;
+}
+
+}  // namespace
+
+Probe::Probe(std::string_view wanted) : key(wanted), hash(Checksum(wanted)) {}
+
+Task<Result<std::shared_ptr<Run>>> Run::Open(std::shared_ptr<Source> source, Cache& cache) {
+  NEAP_CO_LET(Outline outline, co_await ReadOutline(*source));
+  co_return std::make_shared<Run>(std::move(source), cache, std::move(outline));
+}
+
+Run::Run(std::shared_ptr<Source> source, Cache& cache, Outline outline)
+    : source_(std::move(source)), cache_(cache), outline_(std::move(outline)) {}
+
+std::optional<Found> Run::GetCached(const Probe& probe) {
+  if (!Spans(probe.key)) return Missing(probe.key);
+  const Ref<Index> root = PageCached<Index>(root_line_, root_slot_);
+  if (!root) return std::nullopt;
+  const Child* section = Spanning(*root, probe.key);
+  if (section == nullptr) return Missing(probe.key);
+  const Ref<Index> index = PageCached<Index>(*section, root->slot(*section));
+  if (!index) return std::nullopt;
+  const Child* line = Candidate(*index, probe);
+  if (line == nullptr) return Missing(probe.key);
+  Ref<Block> block = PageCached<Block>(*line, index->slot(*line));
+  if (!block) return std::nullopt;
+  return Search(std::move(block), probe.key);
+}
+
+Task<Result<Found>> Run::Get(Probe probe) {
+  if (!Spans(probe.key)) co_return Missing(probe.key);
+  NEAP_CO_LET(const Ref<Index> root, co_await LoadPage<Index>(root_line_, root_slot_));
+  const Child* section = Spanning(*root, probe.key);
+  if (section == nullptr) co_return Missing(probe.key);
+  NEAP_CO_LET(const Ref<Index> index, co_await LoadPage<Index>(*section, root->slot(*section)));
+  const Child* line = Candidate(*index, probe);
+  if (line == nullptr) co_return Missing(probe.key);
+  NEAP_CO_LET(Ref<Block> block, co_await LoadPage<Block>(*line, index->slot(*line)));
+  co_return Search(std::move(block), probe.key);
+}
+
+bool Run::Spans(std::string_view key) const {
+  return outline_.has_entries() && !Before(key, summary().first_key) &&
+         !Before(summary().last_key, key);
+}
+
+Found Run::Missing(std::string_view key) const {
+  return {summary().deleted.Covers(key) ? Found::Kind::kDeleted : Found::Kind::kNothing};
+}
+
+Found Run::Search(Ref<Block> block, std::string_view key) const {
+  // The block's last key is not before `key`.
+  const Entry entry = block->entry(block->From(key));
+  if (entry.key != key) return Missing(key);
+  if (entry.tombstone) return {Found::Kind::kDeleted};
+  return {Found::Kind::kValue, Bytes(std::move(block), entry.value), entry.expiry};
+}
+
+template <class Page>
+Run::Ref<Page> Run::PageCached(const Child& line, Cache::Slot& slot) {
+  if (Ref<Page> page = cache_.Get<Page>(slot)) return page;
+  const auto stored = source_->ReadCached(line.extent.offset, line.extent.size_bytes);
+  return stored ? Admit<Page>(line, slot, *stored).value_or(nullptr) : nullptr;
+}
+
+template <class Page>
+Task<Result<Run::Ref<Page>>> Run::LoadPage(const Child& line, Cache::Slot& slot) {
+  if (Ref<Page> page = cache_.Get<Page>(slot)) co_return page;
+  NEAP_CO_LET(const Bytes stored, co_await ReadExactly(*source_, line.extent.offset,
+                                                       line.extent.size_bytes, io::Lane::kRead));
+  co_return Reported(*source_, Admit<Page>(line, slot, stored));
+}
+
+template <class Page>
+Result<Run::Ref<Page>> Run::Admit(const Child& line, Cache::Slot& slot, const Bytes& stored) {
+  NEAP_LET(Ref<Page> page, Page::Decode(line, stored));
+  cache_.Put(slot, page, page->memory_bytes());
+  return page;
+}
+
+class Run::Scanner final : public Cursor {
+ public:
+  Scanner(std::shared_ptr<Run> run, std::string_view start) : run_(std::move(run)) { Seek(start); }
+
+  void Next() override {
+    if (at_ + 1 < block_->size()) {
+      entry_ = block_->entry(++at_);
+    } else {
+      Seek(std::string(entry_.key) + '\0');
+    }
+  }
+
+  void SkipTo(std::string_view target) override {
+    at_ = block_->From(target);
+    if (at_ < block_->size()) {
+      entry_ = block_->entry(at_);
+    } else {
+      Seek(target);
+    }
+  }
+
+  Task<Result<>> Load() override {
+    // Each page ends where its line says, and the run does not end before the target.
+    if (!index_ || index_->From(target_) == nullptr) {
+      NEAP_CO_LET(const Ref<Index> root,
+                  co_await run_->LoadPage<Index>(run_->root_line_, run_->root_slot_));
+      const Child& section = *root->From(target_);
+      NEAP_CO_LET(index_, co_await run_->LoadPage<Index>(section, root->slot(section)));
+    }
+    const Child& line = *index_->From(target_);
+    if (++blocks_ <= kCachedScanBlocks) {
+      NEAP_CO_LET(block_, co_await run_->LoadPage<Block>(line, index_->slot(line)));
+    } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
+      NEAP_CO_LET(const Bytes stored, co_await ReadAhead(line.extent));
+      NEAP_CO_LET(block_, Reported(*run_->source_, Block::Decode(line, stored)));
+    }
+    state_ = State::kReady;
+    SkipTo(target_);
+    co_return {};
+  }
+
+ private:
+  void Seek(std::string_view target) {
+    target_ = target;
+    const bool more = run_->outline_.has_entries() && !Before(run_->summary().last_key, target_);
+    state_ = more ? State::kBlocked : State::kDone;
+  }
+
+  // Reads about as much again as the scan has read so far, within the section.
+  Task<Result<Bytes>> ReadAhead(const Extent& extent) {
+    if (!extent.Inside(ahead_offset_, ahead_offset_ + ahead_.size())) {
+      const std::uint64_t left = index_->children().back().extent.end() - extent.offset;
+      const std::size_t size = std::min<std::uint64_t>(left, blocks_ * extent.size_bytes);
+      NEAP_CO_LET(ahead_,
+                  co_await ReadExactly(*run_->source_, extent.offset, size, io::Lane::kRead));
+      ahead_offset_ = extent.offset;
+    }
+    co_return ahead_.Share(ahead_.view().substr(extent.offset - ahead_offset_, extent.size_bytes));
+  }
+
+  std::shared_ptr<Run> run_;
+  std::string target_;  // While blocked.
+  Ref<Index> index_;
+  Ref<Block> block_;
+  std::size_t at_ = 0;
+
+  std::size_t blocks_ = 0;
+  Bytes ahead_;
+  std::uint64_t ahead_offset_ = 0;
+};
+
+std::unique_ptr<Cursor> Run::Scan(std::string_view start) {
+  return std::make_unique<Scanner>(shared_from_this(), start);
+}
+
+}  // namespace neap::table

@@ -1,0 +1,125 @@
+#include "table/writer.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "table/keys.h"
+
+namespace neap::table {
+namespace {
+
+// A lookup that misses the cache reads a whole index page, and a compaction a whole section.
+constexpr std::size_t kSectionBlocks = 32;
+constexpr std::size_t kSectionBytes = 256 * kKiB;
+// Long keys make longer sections, so that the root stays about this much smaller than the file.
+constexpr std::size_t kRootRatio = 64;
+
+void AppendWord(std::string& out, std::uint64_t word) {
+  std::array<unsigned char, 8> bytes{};
+  boost::endian::store_little_u64(bytes.data(), word);
+  out.append(bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+Writer::Writer(Compression compression, std::size_t block_bytes)
+    : compression_(compression), block_bytes_(block_bytes), block_(compression), ready_(kMagic) {
+  NEAP_CHECK(block_bytes <= kBlockBytes);
+}
+
+void Writer::Add(const Entry& entry) {
+  if (block_.weight() + BlockBuilder::Weight(entry) > block_bytes_) EndBlock();
+  block_.Add(entry);
+}
+
+std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to) {
+  const auto fits = [&](std::size_t end) {
+    return block_.weight() + BlockBuilder::Weight(block, from, end) <= block_bytes_;
+  };
+  if (!fits(from + 1)) EndBlock();
+  if (!fits(to)) {
+    to = from + 1;
+    while (fits(to + 1)) ++to;
+  }
+  block_.Copy(block, from, to);
+  return to;
+}
+
+void Writer::CopyWhole(const Child& line, std::string_view stored) {
+  EndBlock();
+  Child moved = line;
+  moved.extent.offset = size_bytes();
+  ready_.append(stored);
+  AddLine(moved);
+}
+
+void Writer::EndBlock() {
+  if (block_.empty()) return;
+  const std::size_t start = ready_.size();
+  Child line = block_.Seal(ready_);
+  line.extent = LastExtent(ready_.size() - start);
+  AddLine(line);
+}
+
+void Writer::AddLine(const Child& line) {
+  if (root_.empty() && section_blocks_ == 0) {
+    first_key_ = line.first_key;
+  } else {
+    NEAP_CHECK(Before(last_key_, line.first_key));
+  }
+  if (section_blocks_++ == 0) section_first_key_ = line.first_key;
+  last_key_ = line.last_key;
+  counts_.entries += line.entries;
+  counts_.tombstones += line.tombstones;
+  section_block_bytes_ += line.extent.size_bytes;
+  Encoder(section_index_).Put(line);
+
+  const std::size_t root_line_bytes = section_first_key_.size() + last_key_.size();
+  if (section_blocks_ == kSectionBlocks ||
+      section_block_bytes_ >= std::max(kSectionBytes, kRootRatio * root_line_bytes)) {
+    EndSection();
+  }
+}
+
+void Writer::EndSection() {
+  if (section_blocks_ == 0) return;
+  ready_.append(section_index_);
+  Encoder(root_).Put(Child{section_first_key_, last_key_, LastExtent(section_index_.size())});
+  section_index_.clear();
+  section_blocks_ = 0;
+  section_block_bytes_ = 0;
+}
+
+Counts Writer::Finish(const RangeSet& deleted) {
+  EndBlock();
+  EndSection();
+  ready_.append(root_);
+  counts_.deleted_ranges = deleted.ranges().size();
+  const Trailer trailer{compression_, counts_, first_key_, last_key_, LastExtent(root_.size())};
+
+  const std::size_t start = ready_.size();
+  Encoder encoder(ready_);
+  encoder.Put(trailer);
+  for (const KeyRange& range : deleted.ranges()) encoder.Put(range);
+  const Extent extent = LastExtent(ready_.size() - start);
+  AppendWord(ready_, extent.size_bytes);
+  AppendWord(ready_, extent.checksum);
+  ready_.append(kMagic);
+  return counts_;
+}
+
+Extent Writer::LastExtent(std::size_t size) const {
+  NEAP_CHECK(std::in_range<std::uint32_t>(size));
+  return {size_bytes() - size, static_cast<std::uint32_t>(size),
+          Checksum(std::string_view(ready_).substr(ready_.size() - size))};
+}
+
+std::string Writer::Take() {
+  taken_bytes_ += ready_.size();
+  return std::exchange(ready_, {});
+}
+
+}  // namespace neap::table
