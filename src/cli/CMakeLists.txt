@@ -4,6 +4,7 @@ neap_part(cli USES
   CLI11::CLI11
   nlohmann_json::nlohmann_json
   neap_catalog
+  neap_os
 )
 
 add_executable(neap main.cc)

@@ -1,15 +1,21 @@
-// os/files.h: small files read and written whole, such as settings. These calls block.
+// os/files.h: blocking calls on files, for settings and for the disk's threads.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "os/descriptor.h"
 
 namespace neap::os {
 
 Result<std::string> ReadFile(const std::filesystem::path& path);
+
+// Writes all of `bytes`. `name` is for the error.
+Result<> WriteAt(const Descriptor& file, std::uint64_t offset, std::string_view bytes,
+                 std::string_view name);
 
 // Replaces the file atomically and durably. Only its owner may read it.
 Result<> WritePrivateFile(const std::filesystem::path& path, std::string_view text);

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -43,6 +44,9 @@ class Runtime final : public io::Runtime {
   void Cancel(TimerId timer) override { timers_.Cancel(timer); }
   void Compute(Callback work, Callback done) override;
 
+  // Threads for one kind of blocking work. They last as long as the runtime.
+  ThreadPool& AddPool(std::string name, std::size_t max_threads);
+
   // Has the loop call `callback`. The only method that other threads may use.
   void Post(Callback callback);
 
@@ -60,16 +64,17 @@ class Runtime final : public io::Runtime {
   Uptime alarm_at_ = Uptime::max();
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> unhandled_;
+  std::list<ThreadPool> pools_;
   Timers timers_;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;
 
-  ThreadPool compute_;
+  ThreadPool& compute_;
 };
 
 // Calls back on each turn of the loop in which a descriptor is ready. It must be destroyed before
-// the descriptor is closed, which may be from inside the callback.
+// the descriptor is closed.
 class Watch {
  public:
   using Callback = std::function<void(std::uint32_t events)>;

@@ -11,6 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/sync.h"
+
 namespace neap::os {
 
 class Runtime;
@@ -20,11 +22,23 @@ class ThreadPool {
   using Callback = std::function<void()>;
 
   ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads);
-  // Waits for the work that has started, and drops the rest.
-  ~ThreadPool();
+  ~ThreadPool() { Stop(); }
+
+  // Waits for the work that has started. The rest is dropped, as is any submitted later.
+  void Stop();
 
   // Runs `work` on one of the threads, then `done` on the loop. Both are destroyed on the loop.
   void Submit(Callback work, Callback done);
+
+  // Returns `work()`. The work outlives a cancelled caller, so it must own all that it touches.
+  template <class Work, class T = std::invoke_result_t<Work&>>
+  Task<T> Await(Work work) {
+    auto state = std::make_shared<std::pair<Work, std::optional<T>>>(std::move(work), std::nullopt);
+    const Promise<T> outcome;
+    Submit([state] { state->second.emplace(state->first()); },
+           [state, outcome] { outcome.Set(std::move(*state->second)); });
+    co_return co_await outcome.Get();
+  }
 
  private:
   struct Job {
@@ -38,11 +52,11 @@ class ThreadPool {
   const std::string name_;
   const std::size_t max_threads_;
   std::vector<std::thread> threads_;
-  std::size_t unfinished_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
+  std::size_t busy_ = 0;
   bool stopping_ = false;
 };
 

@@ -1,0 +1,60 @@
+#include "cli/cluster_file.h"
+
+#include "cli/output.h"
+#include "os/files.h"
+
+namespace neap::cli {
+namespace {
+
+ClusterFile FromJson(const Json& json, const std::filesystem::path& folder) {
+  ClusterFile cluster;
+  json.at("etcd").get_to(cluster.access.etcd);
+  cluster.access.credentials = folder / json.at("credentials").get<std::string>();
+  if (json.contains("tls")) cluster.access.tls = json["tls"].get<bool>();
+  if (json.contains("client_tls")) cluster.access.client_tls = json["client_tls"].get<bool>();
+  for (const Json& node : json.value("nodes", Json::array())) {
+    cluster.nodes.push_back({.name = node.at("name"),
+                             .role = node.at("role"),
+                             .peer = node.at("peer"),
+                             .client = node.value("client", ""),
+                             .http = node.value("http", ""),
+                             .dir = node.value("dir", ""),
+                             .pid = node.value("pid", 0),
+                             .started = node.value("started", "")});
+  }
+  return cluster;
+}
+
+Json ToJson(const ClusterFile::Node& node) {
+  Json json = {{"name", node.name}, {"role", node.role}};
+  if (!node.dir.empty()) {
+    json.update({{"pid", node.pid}, {"started", node.started}, {"dir", node.dir}});
+  }
+  if (!node.client.empty()) json["client"] = node.client;
+  if (!node.http.empty()) json["http"] = node.http;
+  json["peer"] = node.peer;
+  return json;
+}
+
+}  // namespace
+
+Result<ClusterFile> ReadClusterFile(const std::filesystem::path& path) {
+  NEAP_LET(const std::string text, os::ReadFile(path));
+  try {
+    return FromJson(Json::parse(text), std::filesystem::absolute(path).parent_path());
+  } catch (const Json::exception& error) {
+    return Fail(ErrorKind::kInvalid, "{} is not a cluster file: {}", path.native(), error.what());
+  }
+}
+
+Result<> WriteClusterFile(const std::filesystem::path& path, const ClusterFile& cluster) {
+  Json json = {{"nodes", Json::array()},
+               {"etcd", cluster.access.etcd},
+               {"credentials", cluster.access.credentials.native()}};
+  for (const ClusterFile::Node& node : cluster.nodes) json["nodes"].push_back(ToJson(node));
+  if (cluster.access.tls) json["tls"] = *cluster.access.tls;
+  if (cluster.access.client_tls) json["client_tls"] = *cluster.access.client_tls;
+  return os::WritePrivateFile(path, json.dump(2) + "\n");
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,303 @@
+#include "os/connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <array>
+
+namespace neap::os {
+namespace {
+
+// The most that one connection is served in one turn of the loop.
+constexpr std::size_t kReadBytes = 256 * kKiB;
+constexpr std::size_t kScratchBytes = kReadBytes + Guard::kScratchMargin;
+constexpr std::size_t kMaxPiecesPerSend = 64;
+
+constexpr Duration kHandshakeLimit = 10s;
+constexpr Duration kLingerLimit = 5s;
+
+// How long the other side may take nothing that is sent to it. Members redial when dropped, which
+// after a partition is quicker than waiting out TCP's backoff.
+constexpr std::chrono::milliseconds kMemberSilence = 15s;
+constexpr std::chrono::milliseconds kTenantSilence = 120s;
+constexpr int kKeepAliveIdleSeconds = 60;
+constexpr int kKeepAliveIntervalSeconds = 5;
+
+Error FromErrno(int code) { return {ErrorKind::kUnknown, std::generic_category().message(code)}; }
+
+}  // namespace
+
+Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
+  Descriptor opened(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!opened) return opened;
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(opened.get(), level, option, &value, sizeof(value));
+  };
+  // On dialers too: their ports, even in TIME_WAIT, would otherwise keep a node from listening.
+  set(SOL_SOCKET, SO_REUSEADDR, 1);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT,
+      (audience == io::Audience::kMembers ? kMemberSilence : kTenantSilence).count());
+  return opened;
+}
+
+// The user's hold on a connection. Letting go moves the connection to Shared::closing, which it
+// leaves only from a timer. So it always outlives the callback that let go of it.
+class Connection::Handle final : public io::Stream {
+ public:
+  Handle(Shared& shared, std::unique_ptr<Guard> guard)
+      : connection(owner.emplace_back(shared, std::move(guard))) {}
+
+  ~Handle() override {
+    connection.closing_ = owner.begin();
+    std::list<Connection>& closing = connection.shared_.closing;
+    closing.splice(closing.end(), owner);
+    connection.Linger();
+  }
+
+  void Start(Receiver& receiver) override {
+    connection.receiver_ = &receiver;
+    if (connection.ended_) connection.ReportClosed();
+    connection.UpdateWatch();
+  }
+
+  void PauseReceiving(bool paused) override {
+    connection.paused_ = paused;
+    connection.UpdateWatch();
+  }
+
+  void Write(Bytes bytes) override { connection.Write(std::move(bytes)); }
+  [[nodiscard]] std::size_t unsent_bytes() const override { return connection.unsent_bytes_; }
+
+  std::list<Connection> owner;  // Of one, so that it can be spliced.
+  Connection& connection;
+};
+
+Connection::Shared::Shared(Runtime& loop)
+    : runtime(loop),
+      resolver(loop.AddPool("resolve", 8)),
+      wire(std::make_unique_for_overwrite<char[]>(kReadBytes)),
+      scratch(std::make_unique_for_overwrite<char[]>(kScratchBytes)) {}
+
+std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket,
+                                               std::unique_ptr<Guard> guard) {
+  auto handle = std::make_unique<Handle>(shared, std::move(guard));
+  handle->connection.Attach(std::move(socket));
+  handle->connection.OnConnected();
+  return handle;
+}
+
+std::unique_ptr<io::Stream> Connection::Dial(Shared& shared, const Address& address,
+                                             io::Audience audience, std::unique_ptr<Guard> guard) {
+  auto handle = std::make_unique<Handle>(shared, std::move(guard));
+  handle->connection.scope_.Spawn(handle->connection.Connect(address, audience));
+  return handle;
+}
+
+Connection::Connection(Shared& shared, std::unique_ptr<Guard> guard)
+    : shared_(shared), guard_(std::move(guard)), timer_(shared.runtime) {
+  timer_.Set(kHandshakeLimit, [this] {
+    scope_.Cancel();
+    Break(FromErrno(ETIMEDOUT));
+  });
+}
+
+Task<> Connection::Connect(Address address, io::Audience audience) {
+  const Result<HostPort> parts = SplitAddress(address);
+  if (!parts) co_return Break(parts.error());
+  Result<std::vector<SocketAddress>> choices;
+  if (const std::optional<SocketAddress> known = ResolveLocally(*parts)) {
+    choices->push_back(*known);
+  } else {
+    choices = co_await shared_.resolver.Await([name = *parts] { return Resolve(name); });
+  }
+  if (!choices) co_return Break(choices.error());
+
+  Result<> connected;
+  for (const SocketAddress& choice : *choices) {
+    connected = co_await TryConnect(choice, audience);
+    if (connected) co_return OnConnected();
+  }
+  Break(connected.error());
+}
+
+Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audience) {
+  Descriptor socket = OpenSocket(address, audience);
+  if (!socket ||
+      (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    co_return Failure(FromErrno(errno));
+  }
+  Attach(std::move(socket));
+  watch_->Want(EPOLLOUT);
+  co_await writable_.Wait();
+  int error = 0;
+  socklen_t size = sizeof(error);
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error == 0) co_return {};
+  watch_.reset();
+  co_return Failure(FromErrno(error));
+}
+
+void Connection::Attach(Descriptor socket) {
+  socket_ = std::move(socket);
+  watch_.emplace(shared_.runtime, socket_.get(),
+                 [this](std::uint32_t events) { OnEvents(events); });
+}
+
+void Connection::OnConnected() {
+  state_ = State::kShakingHands;
+  guard_ ? Deliver({}) : OnEstablished();
+  WindDown();
+  UpdateWatch();
+}
+
+void Connection::OnEstablished() {
+  state_ = State::kOpen;
+  if (!closing_) timer_.Clear();
+  for (Bytes& bytes : std::exchange(held_, {})) {
+    if (state_ != State::kOpen) return;
+    unsent_bytes_ -= bytes.size();
+    Write(std::move(bytes));
+  }
+}
+
+void Connection::OnEvents(std::uint32_t events) {
+  if (state_ == State::kConnecting) return writable_.NotifyAll();
+  if (events != EPOLLIN) Flush();
+  if (events != EPOLLOUT && receiving()) Receive();
+  if (had_to_wait_ && state_ == State::kOpen && unsent_bytes_ == 0) {
+    had_to_wait_ = false;
+    if (receiver_ != nullptr) receiver_->OnDrained();
+  }
+  WindDown();
+  UpdateWatch();
+}
+
+bool Connection::receiving() const {
+  return !ended_ && (closing_ || (receiver_ != nullptr && !paused_));
+}
+
+void Connection::UpdateWatch() {
+  if (state_ == State::kConnecting || state_ == State::kBroken) return;
+  const bool sending = !unsent_.empty() || (had_to_wait_ && state_ == State::kOpen);
+  watch_->Want((receiving() ? EPOLLIN : 0U) | (sending ? EPOLLOUT : 0U));
+}
+
+void Connection::Receive() {
+  const ssize_t count = recv(socket_.get(), shared_.wire.get(), kReadBytes, 0);
+  if (count > 0) return Deliver({shared_.wire.get(), static_cast<std::size_t>(count)});
+  if (count < 0) return errno == EAGAIN ? void() : Break(FromErrno(errno));
+
+  if (state_ != State::kOpen) {
+    return Break({ErrorKind::kUnknown, "the other side hung up during the handshake"});
+  }
+  ended_ = Error{ErrorKind::kUnknown, "the other side closed the connection"};
+  if (receiver_ != nullptr) std::exchange(receiver_, nullptr)->OnClosed(*ended_);
+}
+
+void Connection::Deliver(std::string_view wire) {
+  Result<std::string_view> plain = wire;
+  if (guard_) {
+    std::string reply;
+    plain = guard_->Unwrap(wire, {shared_.scratch.get(), kScratchBytes}, reply);
+    if (!reply.empty()) Send(Bytes(std::move(reply)));
+    if (!plain) return Break(plain.error());
+    if (state_ == State::kShakingHands && guard_->established()) OnEstablished();
+  }
+  if (!plain->empty() && receiver_ != nullptr) receiver_->OnData(*plain);
+}
+
+void Connection::Write(Bytes bytes) {
+  if (bytes.empty() || state_ == State::kBroken) return;
+  if (state_ != State::kOpen) {
+    had_to_wait_ = true;
+    unsent_bytes_ += held_.emplace_back(std::move(bytes)).size();
+    return;
+  }
+  Result<Bytes> wire = guard_ ? guard_->Wrap(std::move(bytes)) : std::move(bytes);
+  wire ? Send(std::move(*wire)) : Break(wire.error());
+}
+
+void Connection::Send(Bytes wire) {
+  if (wire.empty()) return;
+  if (unsent_.empty()) {
+    const ssize_t count = send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
+    if (std::cmp_equal(count, wire.size())) return;
+    // After an error the bytes are queued all the same. Flush meets it again, once whatever the
+    // other side said before it left has been read.
+    if (count > 0) wire = wire.Share(wire.view().substr(count));
+  }
+  had_to_wait_ = true;
+  unsent_bytes_ += unsent_.emplace_back(std::move(wire)).size();
+  UpdateWatch();
+}
+
+void Connection::Flush() {
+  std::array<iovec, kMaxPiecesPerSend> pieces;  // NOLINT: filled below
+  msghdr message{.msg_iov = pieces.data()};
+  for (const Bytes& bytes : unsent_) {
+    pieces[message.msg_iovlen++] = {const_cast<char*>(bytes.data()), bytes.size()};
+    if (message.msg_iovlen == pieces.size()) break;
+  }
+  if (message.msg_iovlen == 0) return;
+  const ssize_t count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (count < 0) {
+    const int error = errno;
+    if (error == EAGAIN) return;
+    if (receiving()) Receive();
+    return Break(FromErrno(error));
+  }
+
+  unsent_bytes_ -= count;
+  std::size_t sent = count;
+  while (!unsent_.empty() && unsent_.front().size() <= sent) {
+    sent -= unsent_.front().size();
+    unsent_.pop_front();
+  }
+  if (sent > 0) unsent_.front() = unsent_.front().Share(unsent_.front().view().substr(sent));
+}
+
+void Connection::Break(Error why) {
+  if (std::exchange(state_, State::kBroken) == State::kBroken) return;
+  if (watch_) watch_->Want(0);
+  held_.clear();
+  unsent_.clear();
+  unsent_bytes_ = 0;
+  if (!ended_) ended_ = std::move(why);
+  closing_ ? DestroyAfter(Duration::zero()) : ReportClosed();
+}
+
+// From a timer, because the user may be in the middle of a call.
+void Connection::ReportClosed() {
+  timer_.Set(Duration::zero(), [this] {
+    if (receiver_ != nullptr) std::exchange(receiver_, nullptr)->OnClosed(*ended_);
+  });
+}
+
+void Connection::Linger() {
+  receiver_ = nullptr;
+  const bool useless = state_ == State::kBroken || (state_ != State::kOpen && held_.empty());
+  DestroyAfter(useless ? Duration::zero() : kLingerLimit);
+  WindDown();
+  UpdateWatch();
+}
+
+// Closing a socket with unread input resets it, and the other side might then never read our last
+// bytes. So this ends only our direction, and waits for the other side to end its own.
+void Connection::WindDown() {
+  if (!closing_ || state_ != State::kOpen) return;
+  if (guard_ && !std::exchange(said_farewell_, true)) Send(guard_->Farewell());
+  if (!unsent_.empty()) return;
+  shutdown(socket_.get(), SHUT_WR);
+  if (ended_) DestroyAfter(Duration::zero());
+}
+
+void Connection::DestroyAfter(Duration delay) {
+  timer_.Set(delay, [this] { shared_.closing.erase(*closing_); });
+}
+
+}  // namespace neap::os

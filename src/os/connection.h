@@ -1,0 +1,94 @@
+// os/connection.h: one TCP connection. A request that arrives whole costs one recv, and its reply
+// one send: the socket is watched level-triggered, so nothing is read or armed on speculation.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/network.h"
+#include "os/address.h"
+#include "os/descriptor.h"
+#include "os/guard.h"
+#include "os/runtime.h"
+
+namespace neap::os {
+
+// A non-blocking socket that sends at once and notices a vanished peer. Sockets accepted from it
+// inherit that. Empty on failure.
+Descriptor OpenSocket(const SocketAddress& address, io::Audience audience);
+
+class Connection final {
+ public:
+  // One for a network.
+  struct Shared {
+    explicit Shared(Runtime& loop);
+
+    Runtime& runtime;
+    ThreadPool& resolver;
+    // Every connection reads into these, so an idle one holds no buffer.
+    std::unique_ptr<char[]> wire;
+    std::unique_ptr<char[]> scratch;
+    // Those whose streams are gone, while they send their last bytes.
+    std::list<Connection> closing;
+  };
+
+  // `guard` may be null.
+  static std::unique_ptr<io::Stream> Accept(Shared& shared, Descriptor socket,
+                                            std::unique_ptr<Guard> guard);
+  static std::unique_ptr<io::Stream> Dial(Shared& shared, const Address& address,
+                                          io::Audience audience, std::unique_ptr<Guard> guard);
+
+  Connection(Shared& shared, std::unique_ptr<Guard> guard);
+
+ private:
+  class Handle;
+
+  enum class State : std::uint8_t { kConnecting, kShakingHands, kOpen, kBroken };
+
+  Task<> Connect(Address address, io::Audience audience);
+  Task<Result<>> TryConnect(SocketAddress address, io::Audience audience);
+  void Attach(Descriptor socket);
+  void OnConnected();
+  void OnEstablished();
+  void OnEvents(std::uint32_t events);
+  [[nodiscard]] bool receiving() const;
+  void UpdateWatch();
+
+  void Receive();
+  void Deliver(std::string_view wire);
+
+  void Write(Bytes bytes);
+  void Send(Bytes wire);
+  void Flush();
+
+  void Break(Error why);
+  void ReportClosed();
+  void Linger();
+  void WindDown();
+  void DestroyAfter(Duration delay);
+
+  Shared& shared_;
+  std::unique_ptr<Guard> guard_;
+  Descriptor socket_;
+  std::optional<Watch> watch_;
+  io::Stream::Receiver* receiver_ = nullptr;
+
+  State state_ = State::kConnecting;
+  bool paused_ = false;
+  bool had_to_wait_ = false;
+  bool said_farewell_ = false;
+  std::optional<Error> ended_;  // Why nothing more will arrive.
+  std::optional<std::list<Connection>::iterator> closing_;
+
+  std::vector<Bytes> held_;  // Written before the connection was open.
+  std::list<Bytes> unsent_;  // As they go on the wire.
+  std::size_t unsent_bytes_ = 0;
+
+  Signal writable_;
+  io::Timer timer_;  // For the handshake, then for reporting a failure, then for lingering.
+  Scope scope_;
+};
+
+}  // namespace neap::os

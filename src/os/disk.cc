@@ -1,0 +1,222 @@
+#include "os/disk.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <map>
+
+#include "os/files.h"
+
+namespace neap::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Threads {
+  explicit Threads(Runtime& runtime)
+      : commit(runtime.AddPool("commit", 4)),
+        read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
+        bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16))),
+        names(runtime.AddPool("names", 4)) {}
+
+  [[nodiscard]] ThreadPool& For(io::Lane lane) const {
+    if (lane == io::Lane::kCommit) return commit;
+    return lane == io::Lane::kRead ? read : bulk;
+  }
+
+  ThreadPool& commit;
+  ThreadPool& read;
+  ThreadPool& bulk;
+  // Creating, renaming and syncing folders. Commits need these too, so they don't share `bulk`.
+  ThreadPool& names;
+};
+
+class File final : public io::File, public std::enable_shared_from_this<File> {
+ public:
+  File(Threads threads, Descriptor descriptor, std::string path)
+      : threads_(threads), descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  // Closing a removed file frees its blocks, which takes too long for the loop.
+  ~File() override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
+    auto last = std::make_shared<Descriptor>(std::move(descriptor_));
+    threads_.names.Submit([last] { *last = {}; }, [] {});
+  }
+
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
+    return threads_.For(lane).Await(
+        [self = shared_from_this(), offset, size] { return self->ReadNow(offset, size); });
+  }
+
+  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
+    auto buffer = Allocate(size);
+    const iovec target{buffer.get(), size};
+    const ssize_t count = preadv2(descriptor_.get(), &target, 1, offset, RWF_NOWAIT);
+    if (std::cmp_not_equal(count, size)) return std::nullopt;
+    const std::string_view bytes(buffer.get(), size);
+    return Bytes(std::move(buffer), bytes);
+  }
+
+  Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
+    return threads_.For(lane).Await([self = shared_from_this(), offset, bytes = std::move(bytes)] {
+      return WriteAt(self->descriptor_, offset, bytes.view(), self->path_);
+    });
+  }
+
+  Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
+    return threads_.For(lane).Await(
+        [self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
+          NEAP_TRY(WriteAt(self->descriptor_, offset, bytes.view(), self->path_));
+          if (fdatasync(self->descriptor_.get()) != 0) return Refused("sync", self->path_);
+          return {};
+        });
+  }
+
+ private:
+  static std::shared_ptr<char[]> Allocate(std::size_t size) {
+    return std::make_shared_for_overwrite<char[]>(std::max<std::size_t>(size, 1));
+  }
+
+  [[nodiscard]] Result<Bytes> ReadNow(std::uint64_t offset, std::size_t size) const {
+    auto buffer = Allocate(size);
+    std::size_t filled = 0;
+    while (filled < size) {
+      const ssize_t count =
+          pread(descriptor_.get(), buffer.get() + filled, size - filled, offset + filled);
+      if (count < 0) return Refused("read", path_);
+      if (count == 0) break;
+      filled += count;
+    }
+    const std::string_view bytes(buffer.get(), filled);
+    return Bytes(std::move(buffer), bytes);
+  }
+
+  const Threads threads_;
+  Descriptor descriptor_;
+  const std::string path_;
+};
+
+Result<std::vector<io::FolderEntry>> ListFiles(const std::string& path) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(path.c_str()), closedir);
+  if (!folder) return Refused("list", path);
+  std::vector<io::FolderEntry> files;
+  while (true) {
+    errno = 0;
+    const dirent* entry = readdir(folder.get());
+    if (entry == nullptr) break;
+    struct stat status{};
+    if (fstatat(dirfd(folder.get()), entry->d_name, &status, 0) != 0 && errno != ENOENT) break;
+    if (S_ISREG(status.st_mode)) files.push_back({entry->d_name, std::uint64_t(status.st_size)});
+  }
+  if (errno != 0) return Refused("list", path);
+  std::ranges::sort(files, {}, &io::FolderEntry::name);
+  return files;
+}
+
+class Disk final : public io::Disk {
+ public:
+  Disk(Runtime& runtime, fs::path root, Descriptor lock)
+      : threads_(runtime), root_(std::move(root)), lock_(std::move(lock)) {}
+
+  Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
+    return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
+  }
+
+  Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override {
+    return OpenFile(threads_.read, std::move(path), O_RDONLY);
+  }
+
+  Task<Result<>> Rename(std::string from, std::string to) override {
+    return threads_.names.Await([from = Full(from), to = Full(to)]() -> Result<> {
+      if (rename(from.c_str(), to.c_str()) != 0) return Refused("rename", from);
+      return {};
+    });
+  }
+
+  Task<Result<>> Remove(std::string path) override {
+    return threads_.bulk.Await([path = Full(path)]() -> Result<> {
+      if (unlink(path.c_str()) != 0) return Refused("remove", path);
+      return {};
+    });
+  }
+
+  Task<Result<>> CreateFolder(std::string path) override {
+    return threads_.names.Await([path = Full(path)] { return CreatePrivateFolder(path); });
+  }
+
+  // An fsync that is under way may have missed the caller's change, so callers share the next one.
+  Task<Result<>> SyncFolder(std::string path) override {
+    const Promise<Result<>> synced;
+    const auto [folder, idle] = waiting_.try_emplace(path);
+    folder->second.push_back(synced);
+    if (idle) scope_.Spawn(SyncWhileWanted(std::move(path)));
+    co_return co_await synced.Get();
+  }
+
+  Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
+    return threads_.bulk.Await([path = Full(path)] { return ListFiles(path); });
+  }
+
+  Task<Result<io::DiskSpace>> Space() override {
+    return threads_.names.Await([root = root_.native()]() -> Result<io::DiskSpace> {
+      struct statvfs status{};
+      if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
+      return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+    });
+  }
+
+ private:
+  [[nodiscard]] std::string Full(std::string_view path) const {
+    return fmt::format("{}/{}", root_.native(), path);
+  }
+
+  Task<Result<std::shared_ptr<io::File>>> OpenFile(ThreadPool& pool, std::string path, int flags) {
+    return pool.Await(
+        [threads = threads_, path = Full(path), flags]() -> Result<std::shared_ptr<io::File>> {
+          const auto attempt = [&] { return open(path.c_str(), flags | O_CLOEXEC, 0600); };
+          int number = attempt();
+          // Not O_TRUNC, which would empty the old file under those who are reading it.
+          if (number < 0 && errno == EEXIST && unlink(path.c_str()) == 0) number = attempt();
+          if (number < 0) return Refused("open", path);
+          return std::make_shared<File>(threads, Descriptor(number), path);
+        });
+  }
+
+  Task<> SyncWhileWanted(std::string path) {
+    while (!waiting_[path].empty()) {
+      const auto callers = std::exchange(waiting_[path], {});
+      const Result<> synced =
+          co_await threads_.names.Await([folder = Full(path)] { return os::SyncFolder(folder); });
+      for (const auto& caller : callers) caller.Set(synced);
+    }
+    waiting_.erase(path);
+  }
+
+  const Threads threads_;
+  const fs::path root_;
+  const Descriptor lock_;
+  // Has an entry for each folder that is being synced.
+  std::map<std::string, std::vector<Promise<Result<>>>> waiting_;
+  Scope scope_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder) {
+  NEAP_TRY(CreatePrivateFolder(folder));
+  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) return Refused("open the folder", folder.native());
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return Refused("lock the folder", folder.native());
+    return Fail(ErrorKind::kSystem, "another process is using the folder {}", folder.native());
+  }
+  return std::make_unique<Disk>(runtime, fs::absolute(folder), std::move(lock));
+}
+
+}  // namespace neap::os

@@ -1,0 +1,67 @@
+// os/etcd.h: etcd as an io::Consensus.
+//
+// Calls made at the same time travel together: each Swap becomes a transaction nested in a larger
+// one, so a failover of thousands of databases costs etcd a few dozen log entries.
+//
+// Once another etcd cluster is found in place of the first, every Swap is refused: its guard came
+// from a catalog that no longer exists.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "io/consensus.h"
+#include "os/etcd_gateway.h"
+
+namespace neap::os {
+
+// How often etcd should be set to report on an idle watch. One that stays silent for much longer is
+// moved to another member.
+inline constexpr std::chrono::seconds kWatchProgressInterval = 5s;
+
+class Etcd final : public io::Consensus {
+ public:
+  Etcd(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints);
+
+  Task<Result<Value>> Get(std::string key) override;
+  Task<Result<Listing>> List(std::string prefix) override;
+  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override;
+  Task<Error> Watch(std::string prefix, Revision after,
+                    std::function<void(const Item&)> changed) override;
+
+  // Lets the member with this peer URL rejoin with an empty folder. Safe to repeat.
+  Task<Result<>> ReplaceMember(std::string peer_url);
+
+ private:
+  using Json = EtcdGateway::Json;
+
+  // A Get or a Swap, as one operation of a transaction.
+  struct Operation {
+    Json request;
+    std::vector<std::string> keys;  // That no other operation in the transaction may touch.
+    std::size_t width = 0;          // Of its own longest list of operations.
+    std::size_t size_bytes = 0;
+    Uptime queued{};
+    Promise<Result<Json>> reply;
+  };
+
+  struct Queue {
+    bool writes = false;
+    std::deque<Operation> waiting;
+    std::size_t senders = 0;
+  };
+
+  Task<Result<Json>> Submit(Queue& queue, Operation operation);
+  Task<> SendWhileWaiting(Queue& queue);
+  std::vector<Operation> TakeBatch(Queue& queue);
+
+  io::Runtime& runtime_;
+  EtcdGateway gateway_;
+  // Apart, since etcd answers a transaction that only reads without logging it.
+  Queue reads_{.writes = false};
+  Queue writes_{.writes = true};
+  Scope scope_;
+};
+
+}  // namespace neap::os

@@ -1,0 +1,192 @@
+#include "os/etcd_gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/http_socket.h"
+#include "os/network.h"
+
+namespace neap::os {
+namespace {
+
+using Json = EtcdGateway::Json;
+
+// With a choice of members, a silent one is soon passed over. The last is given longer.
+constexpr Duration kProbeLimit = 1s;
+constexpr Duration kCallLimit = 4s;
+constexpr std::size_t kMaxIdleLines = 4;
+constexpr std::size_t kMaxReplyBytes = 256 * kMiB;
+// Parsing more than this on the loop would hold up heartbeats.
+constexpr std::size_t kInlineParseBytes = 128 * kKiB;
+
+Result<Json> ParseObject(const std::string& text) {
+  Json json = Json::parse(text, nullptr, false);
+  if (json.is_object()) return json;
+  return Fail(ErrorKind::kUnknown, "its reply is not JSON: {:.80}", text);
+}
+
+}  // namespace
+
+Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& urls) {
+  if (urls.empty()) return Fail(ErrorKind::kInvalid, "no etcd endpoint is given");
+  std::vector<Endpoint> endpoints;
+  for (const std::string& url : urls) {
+    const bool tls = url.starts_with("https://");
+    const Address address = url.substr(std::min(url.find("//"), url.size() - 2) + 2);
+    if (!(tls || url.starts_with("http://")) || !SplitAddress(address)) {
+      return Fail(ErrorKind::kInvalid, "'{}' is not an etcd endpoint such as https://10.0.0.5:2379",
+                  url);
+    }
+    endpoints.push_back({address, tls});
+  }
+  return endpoints;
+}
+
+EtcdGateway::EtcdGateway(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints)
+    : runtime_(runtime),
+      network_(network),
+      endpoints_(std::move(endpoints)),
+      current_(runtime.random().Below(endpoints_.size())) {}
+
+EtcdGateway::~EtcdGateway() = default;
+
+Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
+  const Uptime deadline = runtime_.Now() + kCallLimit;
+  for (std::size_t tries = 1;; ++tries) {
+    NEAP_CO_LET(Line line, co_await Acquire(deadline));
+    Result<Json> reply = co_await Call(std::move(line), path, request);
+    if (reply || reply.error().kind == ErrorKind::kInvalid) co_return reply;
+    if (tries > endpoints_.size() || runtime_.Now() >= deadline) {
+      co_return Fail(ErrorKind::kUnavailable, "{}", reply.error().message);
+    }
+  }
+}
+
+Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
+  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
+  if (last_cluster_ != first_cluster_) {
+    co_return Fail(ErrorKind::kUnavailable,
+                   "etcd was replaced (its cluster id was {} and is now {}), so this process will "
+                   "not change the catalog. Restart it once the catalog has been rebuilt",
+                   first_cluster_, last_cluster_);
+  }
+  co_return co_await Call(std::move(line), path, request);
+}
+
+Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,
+                                std::function<Result<>(const Json&)> receive) {
+  Result<Line> line = co_await Acquire(runtime_.Now() + kCallLimit);
+  if (!line) co_return line.error();
+  Send(*line, path, request);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(boost::none);
+  std::string& body = parser.get().body();
+
+  Result<> flowing;
+  while (flowing && !parser.is_done() && body.size() < kMaxReplyBytes) {
+    const std::size_t searched = body.size();
+    flowing = co_await io::WithTimeout(runtime_, silence, line->socket->ReadSome(parser));
+    for (auto end = body.find('\n', searched); end != std::string::npos; end = body.find('\n')) {
+      const Result<Json> message = co_await Parse(body.substr(0, end));
+      body.erase(0, end + 1);
+      if (!message || !message->contains("result")) {
+        flowing = Fail(ErrorKind::kUnknown, "etcd broke off the stream");
+        break;
+      }
+      if (const Result<> taken = receive(message->at("result")); !taken) co_return taken.error();
+    }
+  }
+  Abandon(line->endpoint);
+  co_return Error{ErrorKind::kUnavailable,
+                  flowing ? "etcd ended the stream" : flowing.error().message};
+}
+
+Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
+  std::erase_if(idle_, [](const Line& line) { return line.socket->closed(); });
+  if (!idle_.empty()) {
+    Line line = std::move(idle_.back());
+    idle_.pop_back();
+    co_return line;
+  }
+  for (std::size_t left = endpoints_.size();; --left) {
+    const Endpoint& endpoint = endpoints_[current_];
+    Line line{std::make_unique<HttpSocket>(network_.DialServer(endpoint.address, endpoint.tls)),
+              current_};
+    const Duration limit =
+        left > 1 ? kProbeLimit : std::max(kProbeLimit, deadline - runtime_.Now());
+    const Result<> probed = co_await io::WithTimeout(runtime_, limit, Probe(line));
+    if (probed) co_return line;
+    Abandon(line.endpoint);
+    if (left == 1 || runtime_.Now() >= deadline) {
+      co_return Fail(ErrorKind::kUnavailable, "cannot reach etcd at {}: {}", endpoint.address,
+                     probed.error().message);
+    }
+  }
+}
+
+// A linearizable read shows that the member has a quorum. It also tells which cluster this is
+// before anything is written, and that can't change while the connection lasts.
+Task<Result<>> EtcdGateway::Probe(Line& line) {
+  NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", {{"key", "AA=="}}));
+  const Json cluster = reply.value("header", Json())["cluster_id"];
+  if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
+  if (cluster == last_cluster_) co_return {};
+  last_cluster_ = cluster;
+  idle_.clear();
+  if (++clusters_seen_ == 1) first_cluster_ = last_cluster_;
+  if (last_cluster_ != first_cluster_) {
+    spdlog::error("etcd was replaced: its cluster id was {} and is now {}", first_cluster_,
+                  last_cluster_);
+  }
+  co_return {};
+}
+
+Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const Json& request) {
+  Result<Json> reply =
+      co_await io::WithTimeout(runtime_, kCallLimit, Exchange(line, path, request));
+  if (reply) {
+    if (line.endpoint == current_ && idle_.size() < kMaxIdleLines) idle_.push_back(std::move(line));
+    co_return reply;
+  }
+  if (reply.error().kind != ErrorKind::kInvalid) Abandon(line.endpoint);
+  co_return Fail(reply.error().kind, "etcd at {}: {}", endpoints_[line.endpoint].address,
+                 reply.error().message);
+}
+
+Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, const Json& request) {
+  Send(line, path, request);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxReplyBytes);
+  if (const Result<> read = co_await line.socket->Read(parser); !read) {
+    co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
+  }
+  NEAP_CO_LET(Json reply, co_await Parse(std::move(parser.get().body())));
+  const http::status status = parser.get().result();
+  if (status == http::status::ok) co_return reply;
+  // Even "no space" may come after a write has been applied.
+  co_return Fail(status == http::status::bad_request ? ErrorKind::kInvalid : ErrorKind::kUnknown,
+                 "{}",
+                 reply["message"].is_string() ? reply["message"].get<std::string>() : reply.dump());
+}
+
+Task<Result<Json>> EtcdGateway::Parse(std::string text) {
+  if (text.size() <= kInlineParseBytes) co_return ParseObject(text);
+  co_return co_await io::Offload(runtime_, [text = std::move(text)] { return ParseObject(text); });
+}
+
+void EtcdGateway::Send(Line& line, const std::string& path, const Json& request) {
+  http::request<http::string_body> message(http::verb::post, path, 11, request.dump());
+  message.set(http::field::host, endpoints_[line.endpoint].address);
+  // A member that is cut off then fails its calls and watches, where it would have stayed silent.
+  message.set("Grpc-Metadata-Hasleader", "true");
+  message.prepare_payload();
+  line.socket->Send(message);
+}
+
+// Calls that fail together move on by one member, not by one each.
+void EtcdGateway::Abandon(std::size_t endpoint) {
+  if (endpoint != current_) return;
+  current_ = (current_ + 1) % endpoints_.size();
+  idle_.clear();
+}
+
+}  // namespace neap::os

@@ -1,0 +1,70 @@
+// os/etcd_gateway.h: calls to etcd's JSON gateway, at whichever member works.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/runtime.h"
+
+namespace neap::os {
+
+class HttpSocket;
+class Network;
+
+struct Endpoint {
+  Address address;
+  bool tls = true;
+};
+
+Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& urls);
+
+class EtcdGateway {
+ public:
+  using Json = nlohmann::json;
+
+  EtcdGateway(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints);
+  ~EtcdGateway();
+
+  // Tries each member in turn. Fails with kUnavailable, or with kInvalid if etcd refuses it.
+  Task<Result<Json>> Read(std::string path, Json request);
+
+  // Sent at most once. Fails with kUnknown if it may take effect all the same.
+  Task<Result<Json>> Write(std::string path, Json request);
+
+  // Passes on each message of a streamed reply, until `receive` fails or the member does. A member
+  // that says nothing for `silence` has failed.
+  Task<Error> Stream(std::string path, Json request, Duration silence,
+                     std::function<Result<>(const Json&)> receive);
+
+  // Changes whenever another etcd cluster is found in place of the last one.
+  [[nodiscard]] std::size_t clusters_seen() const { return clusters_seen_; }
+
+ private:
+  struct Line {
+    std::unique_ptr<HttpSocket> socket;
+    std::size_t endpoint = 0;
+  };
+
+  Task<Result<Line>> Acquire(Uptime deadline);
+  Task<Result<>> Probe(Line& line);
+  Task<Result<Json>> Call(Line line, const std::string& path, const Json& request);
+  Task<Result<Json>> Exchange(Line& line, const std::string& path, const Json& request);
+  Task<Result<Json>> Parse(std::string text);
+  void Send(Line& line, const std::string& path, const Json& request);
+  void Abandon(std::size_t endpoint);
+
+  io::Runtime& runtime_;
+  Network& network_;
+  const std::vector<Endpoint> endpoints_;
+  std::size_t current_;
+  std::vector<Line> idle_;  // All to the current endpoint.
+  std::string first_cluster_;
+  std::string last_cluster_;
+  std::size_t clusters_seen_ = 0;
+};
+
+}  // namespace neap::os

@@ -1,0 +1,67 @@
+#include "os/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "os/descriptor.h"
+
+namespace neap::os {
+
+namespace fs = std::filesystem;
+
+Result<std::string> ReadFile(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return Refused("read", path.native());
+  std::string text;
+  std::array<char, 4096> buffer{};
+  while (const ssize_t count = read(file.get(), buffer.data(), buffer.size())) {
+    if (count < 0) return Refused("read", path.native());
+    text.append(buffer.data(), count);
+  }
+  return text;
+}
+
+Result<> WriteAt(const Descriptor& file, std::uint64_t offset, std::string_view bytes,
+                 std::string_view name) {
+  while (!bytes.empty()) {
+    const ssize_t count = pwrite(file.get(), bytes.data(), bytes.size(), offset);
+    if (count < 0) return Refused("write", name);
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+  return {};
+}
+
+Result<> WritePrivateFile(const fs::path& path, std::string_view text) {
+  std::string draft = path.native() + ".XXXXXX";
+  const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
+  if (!file) return Refused("write", path.native());
+  Result<> written = WriteAt(file, 0, text, path.native());
+  if (written && (fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0)) {
+    written = Refused("write", path.native());
+  }
+  if (written) return SyncFolder(fs::absolute(path).parent_path());
+  unlink(draft.c_str());
+  return written;
+}
+
+Result<> CreatePrivateFolder(const fs::path& path) {
+  const fs::path folder = fs::absolute(path);
+  const fs::path parent = folder.parent_path();
+  if (access(parent.c_str(), F_OK) != 0) NEAP_TRY(CreatePrivateFolder(parent));
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return Refused("create the folder", folder.native());
+  }
+  // Even if it exists: whoever made it may have died before syncing.
+  return SyncFolder(parent);
+}
+
+Result<> SyncFolder(const fs::path& path) {
+  const Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) return Refused("sync the folder", path.native());
+  return {};
+}
+
+}  // namespace neap::os

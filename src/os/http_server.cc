@@ -1,0 +1,103 @@
+#include "os/http_server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <charconv>
+
+#include "os/http_socket.h"
+
+namespace neap::os {
+namespace {
+
+constexpr std::size_t kMaxConnections = 256;
+constexpr std::size_t kMaxBodyBytes = 8 * kKiB;
+constexpr Duration kIdleLimit = 120s;
+
+std::string Unescape(std::string_view text) {
+  std::string plain;
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    unsigned char byte = text[i] == '+' ? ' ' : text[i];
+    if (byte == '%' && i + 2 < text.size() &&
+        std::from_chars(&text[i + 1], &text[i + 2] + 1, byte, 16).ptr > &text[i + 2]) {
+      i += 2;
+    }
+    plain.push_back(static_cast<char>(byte));
+  }
+  return plain;
+}
+
+HttpRequest Describe(const http::request<http::string_body>& message) {
+  using Pair = std::pair<std::string, std::string>;
+  const std::string target(message.target());
+  const auto [path, query] = Pair(absl::StrSplit(target, absl::MaxSplits('?', 1)));
+  HttpRequest request{.path = path};
+  for (const absl::string_view part : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const auto [name, value] = Pair(absl::StrSplit(part, absl::MaxSplits('=', 1)));
+    request.query[Unescape(name)] = Unescape(value);
+  }
+  for (const auto& field : message) {
+    request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] =
+        std::string(field.value());
+  }
+  return request;
+}
+
+http::response<http::string_body> Compose(HttpResponse response, bool keep_alive) {
+  http::response<http::string_body> message;
+  message.result(response.status);
+  message.set(http::field::content_type, response.content_type);
+  message.set("X-Content-Type-Options", "nosniff");
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  message.keep_alive(keep_alive);
+  message.body() = std::move(response.body);
+  message.content_length(message.body().size());
+  return message;
+}
+
+// Waits for the last reply to leave, so that a client who never reads can't pile them up.
+Task<Result<>> ReadRequest(HttpSocket& socket, http::request_parser<http::string_body>& parser) {
+  co_await socket.Drained();
+  co_return co_await socket.Read(parser);
+}
+
+}  // namespace
+
+Result<> HttpServer::Listen(io::Network& network, const Address& address) {
+  auto accept = [this](std::unique_ptr<io::Stream> stream) {
+    if (connections_ == kMaxConnections) return;
+    ++connections_;
+    scope_.Spawn(Serve(std::move(stream)));
+  };
+  NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants, accept));
+  return {};
+}
+
+Task<> HttpServer::Serve(std::unique_ptr<io::Stream> stream) {
+  HttpSocket socket(std::move(stream));
+  for (bool keep_alive = true; keep_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(kMaxBodyBytes);
+    const Result<> read =
+        co_await io::WithTimeout(runtime_, kIdleLimit, ReadRequest(socket, parser));
+    if (!read) {
+      if (read.error().kind == ErrorKind::kInvalid) {
+        socket.Send(Compose({.status = 400, .body = read.error().message + "\n"}, false));
+      }
+      break;
+    }
+
+    const http::verb method = parser.get().method();
+    HttpResponse response{.status = 405, .headers = {{"Allow", "GET, HEAD"}}};
+    if (method == http::verb::get || method == http::verb::head) {
+      response = co_await handler_(Describe(parser.get()));
+    }
+    keep_alive = parser.keep_alive();
+    auto message = Compose(std::move(response), keep_alive);
+    if (method == http::verb::head) message.body().clear();
+    socket.Send(message);
+  }
+  --connections_;
+}
+
+}  // namespace neap::os

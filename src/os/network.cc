@@ -1,0 +1,126 @@
+#include "os/network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "os/credentials.h"
+#include "os/proof.h"
+
+namespace neap::os {
+namespace {
+
+constexpr int kAcceptsPerTurn = 64;
+constexpr Duration kAcceptPause = 250ms;
+
+Result<Descriptor> Bind(const Address& address, io::Audience audience) {
+  NEAP_LET(const HostPort parts, SplitAddress(address));
+  std::optional<SocketAddress> local = ResolveLocally(parts);
+  if (!local) {
+    NEAP_LET(const auto found, Resolve(parts));
+    const bool ipv4 = std::ranges::any_of(
+        found, [](const SocketAddress& one) { return one.storage.ss_family == AF_INET; });
+    local = ResolveLocally({ipv4 ? "0.0.0.0" : "::", parts.port});
+  }
+  Descriptor socket = OpenSocket(*local, audience);
+  if (socket && bind(socket.get(), local->get(), local->size) == 0 &&
+      listen(socket.get(), SOMAXCONN) == 0) {
+    return socket;
+  }
+  if (errno != EADDRINUSE) return Refused("listen on", address);
+  return Fail(ErrorKind::kSystem, "cannot listen on {}: the port is in use", address);
+}
+
+}  // namespace
+
+class Network::Listener final : public io::Listener {
+ public:
+  Listener(Network& network, Descriptor socket, io::Audience audience, bool tls, Accept accept)
+      : network_(network),
+        socket_(std::move(socket)),
+        audience_(audience),
+        tls_(tls),
+        accept_(std::make_shared<Accept>(std::move(accept))),
+        watch_(network.shared_.runtime, socket_.get(), [this](std::uint32_t) { AcceptSome(); }),
+        pause_(network.shared_.runtime) {
+    watch_.Want(EPOLLIN);
+  }
+
+ private:
+  void AcceptSome() {
+    // The callback may destroy this listener, which leaves `accept` with one owner.
+    const std::shared_ptr<Accept> accept = accept_;
+    for (int i = 0; i < kAcceptsPerTurn && accept.use_count() > 1; ++i) {
+      Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket) return errno == EAGAIN || errno == ECONNABORTED ? void() : Pause();
+      failing_ = false;
+      (*accept)(Connection::Accept(network_.shared_, std::move(socket),
+                                   network_.MakeGuard(tls_, audience_, Side::kListener)));
+      RunReady();
+    }
+  }
+
+  // Out of descriptors, most likely. Callers wait in the backlog, and the loop must not spin on it.
+  void Pause() {
+    const Error why = Refused("accept", "a connection").value();
+    if (!std::exchange(failing_, true)) spdlog::warn("{}", why.message);
+    watch_.Want(0);
+    pause_.Set(kAcceptPause, [this] { watch_.Want(EPOLLIN); });
+  }
+
+  Network& network_;
+  const Descriptor socket_;
+  const io::Audience audience_;
+  const bool tls_;
+  const std::shared_ptr<Accept> accept_;
+  bool failing_ = false;
+  Watch watch_;
+  io::Timer pause_;
+};
+
+Result<std::unique_ptr<Network>> Network::Open(Runtime& runtime, const Access& access) {
+  NEAP_LET(std::string secret, ReadSecret(access.credentials));
+  NEAP_LET(Tls tls, Tls::Load(access.credentials));
+  return std::make_unique<Network>(runtime, access, std::move(tls), std::move(secret));
+}
+
+Network::Network(Runtime& runtime, Access access, Tls tls, std::string secret)
+    : access_(std::move(access)),
+      tls_(std::move(tls)),
+      secret_(std::move(secret)),
+      shared_(runtime) {}
+
+Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
+                                                      Accept accept) {
+  NEAP_LET(Descriptor socket, Bind(address, audience));
+  return std::make_unique<Listener>(*this, std::move(socket), audience, UsesTls(address, audience),
+                                    std::move(accept));
+}
+
+std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
+  return Connection::Dial(shared_, address, audience,
+                          MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
+}
+
+std::unique_ptr<io::Stream> Network::DialServer(const Address& address, bool tls) {
+  constexpr auto kMember = io::Audience::kMembers;
+  return Connection::Dial(shared_, address, kMember,
+                          tls ? tls_.MakeGuard(Side::kDialer, kMember) : nullptr);
+}
+
+bool Network::UsesTls(const Address& address, io::Audience audience) const {
+  const auto setting = audience == io::Audience::kMembers ? access_.tls : access_.client_tls;
+  return setting.value_or(!IsLoopback(address));
+}
+
+std::unique_ptr<Guard> Network::MakeGuard(bool tls, io::Audience audience, Side side) const {
+  if (tls) return tls_.MakeGuard(side, audience);
+  return audience == io::Audience::kMembers ? MakeProofGuard(secret_, side) : nullptr;
+}
+
+Result<> CheckCanListen(const Address& address) {
+  NEAP_TRY(Bind(address, io::Audience::kTenants));
+  return {};
+}
+
+}  // namespace neap::os

@@ -1,0 +1,43 @@
+// os/network.h: TCP, with the protection that each address and audience calls for.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "os/access.h"
+#include "os/connection.h"
+#include "os/tls.h"
+
+namespace neap::os {
+
+// It must outlive its listeners and streams.
+class Network final : public io::Network {
+ public:
+  static Result<std::unique_ptr<Network>> Open(Runtime& runtime, const Access& access);
+  Network(Runtime& runtime, Access access, Tls tls, std::string secret);
+
+  // Given a host name, it listens on all interfaces: a machine's own name often means loopback.
+  Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
+                                               Accept accept) override;
+  std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
+
+  // To a server that is not a node, such as etcd. With TLS, both sides show their certificates.
+  std::unique_ptr<io::Stream> DialServer(const Address& address, bool tls);
+
+ private:
+  class Listener;
+
+  [[nodiscard]] bool UsesTls(const Address& address, io::Audience audience) const;
+  [[nodiscard]] std::unique_ptr<Guard> MakeGuard(bool tls, io::Audience audience, Side side) const;
+
+  const Access access_;
+  const Tls tls_;
+  const std::string secret_;
+  Connection::Shared shared_;
+};
+
+// Fails as Listen would, with a port in use for one, but leaves the port free.
+Result<> CheckCanListen(const Address& address);
+
+}  // namespace neap::os

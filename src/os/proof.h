@@ -1,0 +1,14 @@
+// os/proof.h: membership without TLS. Each side proves that it knows the cluster's secret, without
+// sending it, and from then on bytes pass untouched. docs/security.md has the exchange.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "os/guard.h"
+
+namespace neap::os {
+
+std::unique_ptr<Guard> MakeProofGuard(std::string secret, Side side);
+
+}  // namespace neap::os

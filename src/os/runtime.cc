@@ -1,0 +1,147 @@
+#include "os/runtime.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+#include <sys/timerfd.h>
+
+#include "base/check.h"
+
+namespace neap::os {
+namespace {
+
+Duration ReadClock(clockid_t clock) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec / 1000);
+}
+
+std::uint64_t Seed() {
+  std::uint64_t seed = 0;
+  NEAP_CHECK(getrandom(&seed, sizeof(seed), 0) == sizeof(seed));
+  return seed;
+}
+
+}  // namespace
+
+std::size_t CoreCount() {
+  cpu_set_t allowed;
+  NEAP_CHECK(sched_getaffinity(0, sizeof(allowed), &allowed) == 0);
+  return CPU_COUNT(&allowed);
+}
+
+Runtime::Runtime()
+    : random_(Seed()),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
+      doorbell_(eventfd(0, EFD_CLOEXEC)),
+      compute_(AddPool("compute", CoreCount())) {
+  // These two only end the wait. Being edge-triggered, they never need to be read.
+  for (const int descriptor : {alarm_.get(), doorbell_.get()}) {
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+    NEAP_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+  }
+}
+
+Runtime::~Runtime() {
+  for (ThreadPool& pool : pools_) pool.Stop();
+}
+
+void Runtime::Run(Task<> task) {
+  bool ended = false;
+  Scope scope;
+  scope.Spawn([](Task<> inner, bool& flag) -> Task<> {
+    co_await inner;
+    flag = true;
+  }(std::move(task), ended));
+  RunReady();
+  while (!ended) Turn();
+}
+
+Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
+
+Instant Runtime::WallTime() const { return Instant(ReadClock(CLOCK_REALTIME)); }
+
+Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
+  if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
+  const Uptime now = Now();
+  return timers_.AddAt(now + std::min(delay, Uptime::max() - now), std::move(callback));
+}
+
+void Runtime::Compute(Callback work, Callback done) {
+  compute_.Submit(std::move(work), std::move(done));
+}
+
+ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads) {
+  return pools_.emplace_back(*this, std::move(name), max_threads);
+}
+
+void Runtime::Post(Callback callback) {
+  std::unique_lock lock(mutex_);
+  posted_.push_back(std::move(callback));
+  const bool first = posted_.size() == 1;
+  lock.unlock();
+  if (first) eventfd_write(doorbell_.get(), 1);
+}
+
+void Runtime::Turn() {
+  const bool busy = timers_.has_immediate();
+  if (!busy) ArmAlarm();
+  const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), busy ? 0 : -1);
+  if (count < 0) {
+    // Woken from SIGSTOP. What arrived meanwhile must be seen before any timeout is.
+    NEAP_CHECK(errno == EINTR);
+    return;
+  }
+
+  for (unhandled_ = std::span(events_).first(count); !unhandled_.empty();) {
+    const epoll_event event = unhandled_.front();
+    unhandled_ = unhandled_.subspan(1);
+    if (event.data.ptr == nullptr) continue;
+    static_cast<Watch*>(event.data.ptr)->callback_(event.events);
+    RunReady();
+  }
+  RunPosted();
+
+  const Uptime now = Now();
+  if (alarm_at_ <= now) alarm_at_ = Uptime::max();
+  timers_.RunDue(now);
+  timers_.RunImmediate();
+}
+
+// The alarm only ever moves earlier. Waking once for a timer that was cancelled costs less than a
+// system call for each cancellation.
+void Runtime::ArmAlarm() {
+  const Uptime deadline = timers_.next_deadline().value_or(Uptime::max());
+  if (deadline >= alarm_at_) return;
+  alarm_at_ = deadline;
+  const Duration at = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = at / 1s, .tv_nsec = (at % 1s) / 1ns}};
+  NEAP_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
+void Runtime::RunPosted() {
+  std::unique_lock lock(mutex_);
+  std::vector<Callback> callbacks = std::exchange(posted_, {});
+  lock.unlock();
+  for (Callback& callback : callbacks) {
+    std::exchange(callback, nullptr)();
+    RunReady();
+  }
+}
+
+void Watch::Want(std::uint32_t events) {
+  if (events == wanted_) return;
+  int change = wanted_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  if (events == 0) {
+    change = EPOLL_CTL_DEL;
+    for (epoll_event& event : runtime_.unhandled_) {
+      if (event.data.ptr == this) event.data.ptr = nullptr;
+    }
+  }
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  NEAP_CHECK(epoll_ctl(runtime_.epoll_.get(), change, descriptor_, &event) == 0);
+  wanted_ = events;
+}
+
+}  // namespace neap::os

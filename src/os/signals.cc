@@ -1,0 +1,39 @@
+#include "os/signals.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+namespace neap::os {
+namespace {
+
+sigset_t StopSet() {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, SIGTERM);
+  sigaddset(&set, SIGINT);
+  return set;
+}
+
+const sigset_t kStopSet = StopSet();
+
+}  // namespace
+
+StopSignals::StopSignals(Runtime& runtime)
+    : signals_(signalfd(-1, &kStopSet, SFD_CLOEXEC | SFD_NONBLOCK)),
+      watch_(runtime, signals_.get(), [this](std::uint32_t) {
+        signalfd_siginfo signal{};
+        if (read(signals_.get(), &signal, sizeof(signal)) > 0) received_ = true;
+        changed_.NotifyAll();
+      }) {
+  pthread_sigmask(SIG_BLOCK, &kStopSet, nullptr);
+  watch_.Want(EPOLLIN);
+}
+
+StopSignals::~StopSignals() { pthread_sigmask(SIG_UNBLOCK, &kStopSet, nullptr); }
+
+Task<> StopSignals::Wait() {
+  while (!received_) co_await changed_.Wait();
+}
+
+}  // namespace neap::os

@@ -1,0 +1,60 @@
+#include "os/thread_pool.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+#include "os/runtime.h"
+
+namespace neap::os {
+
+ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads)
+    : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads) {}
+
+void ThreadPool::Stop() {
+  std::deque<Job> dropped;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    dropped.swap(jobs_);
+  }
+  changed_.notify_all();
+  for (std::thread& thread : std::exchange(threads_, {})) thread.join();
+}
+
+void ThreadPool::Submit(Callback work, Callback done) {
+  std::unique_lock lock(mutex_);
+  if (stopping_) return;
+  jobs_.push_back({std::move(work), std::move(done)});
+  const std::size_t wanted = std::min(busy_ + jobs_.size(), max_threads_);
+  lock.unlock();
+  if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
+  changed_.notify_one();
+}
+
+void ThreadPool::Serve() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals are the loop's to handle.
+  pthread_setname_np(pthread_self(), name_.c_str());
+
+  while (true) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+    if (stopping_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    ++busy_;
+    lock.unlock();
+
+    job.work();
+
+    // Idle before the loop hears of it, or a job that follows this one would start a new thread.
+    lock.lock();
+    --busy_;
+    lock.unlock();
+    runtime_.Post([job = std::move(job)] { job.done(); });
+  }
+}
+
+}  // namespace neap::os

@@ -1,0 +1,27 @@
+// os/tls.h: TLS with a cluster's certificates. A certificate is accepted if the cluster's authority
+// signed it, whatever machine it names: all members are trusted alike.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "io/network.h"
+#include "os/guard.h"
+#include "os/openssl.h"
+
+namespace neap::os {
+
+class Tls {
+ public:
+  static Result<Tls> Load(const std::filesystem::path& credentials);
+
+  // A listener always shows its certificate. A dialer is asked for one only as a member.
+  [[nodiscard]] std::unique_ptr<Guard> MakeGuard(Side side, io::Audience audience) const;
+
+ private:
+  Owned<SSL_CTX, SSL_CTX_free> context_;
+};
+
+}  // namespace neap::os
