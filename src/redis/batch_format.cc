@@ -1,0 +1,39 @@
+#include "redis/batch_format.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/codec.h"
+
+namespace neap::redis {
+namespace {
+
+constexpr std::size_t kSizeBytes = 4;
+
+unsigned char* SizeField(std::string& result) {
+  return reinterpret_cast<unsigned char*>(&result[result.size() - kSizeBytes]);
+}
+
+}  // namespace
+
+void AppendFooter(const Footer& footer, std::string& result) {
+  const std::size_t start = result.size();
+  Encoder(result).Put(footer);
+  const auto size = static_cast<std::uint32_t>(result.size() - start);
+  result.append(kSizeBytes, '\0');
+  boost::endian::store_little_u32(SizeField(result), size);
+}
+
+Result<Footer> TakeFooter(std::string& result, std::size_t start) {
+  if (result.size() >= start + kSizeBytes) {
+    const std::size_t end = result.size() - kSizeBytes;
+    const std::size_t size = boost::endian::load_little_u32(SizeField(result));
+    if (size <= end - start) {
+      auto footer = Decode<Footer>(Bytes(nullptr, {&result[end - size], size}));
+      result.resize(end - size);
+      if (footer) return footer;
+    }
+  }
+  return Fail(ErrorKind::kUnknown, "the primary's answer is malformed");
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,64 @@
+// redis/batch_format.h: what the host that a client talks to and the primary tell each other.
+//
+// Batch::commands is a Header and then Steps, in base/codec.h's form. The result is the steps'
+// replies, ready for the client, then a Footer, then the footer's size in four bytes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "engine/transaction.h"
+#include "redis/writer.h"
+
+namespace neap::redis {
+
+struct WatchedKey {
+  FamilyIndex family = 0;
+  std::string key;
+  engine::Mark mark;
+  std::uint64_t digest = 0;  // Of its value and expiry at that mark.
+};
+
+struct Header {
+  Protocol protocol = Protocol::kResp2;
+  std::uint64_t max_reply_bytes = 0;
+  // The number of steps, if they are a MULTI block. That runs whole or not at all, with one reply.
+  std::optional<std::uint64_t> block_steps;
+  std::vector<WatchedKey> watched;
+};
+
+struct Step {
+  FamilyIndex family = 0;
+  std::vector<std::string_view> args;
+};
+
+// Steps that a session makes up. A client can't name them.
+inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that is known already.
+inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
+inline constexpr std::string_view kCountStep = ":count";  // START: fills Footer::tally.
+inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
+
+struct Bookmark {
+  std::uint64_t cursor = 0;
+  FamilyIndex family = 0;
+  std::string next_key;
+};
+
+struct Footer {
+  // Fewer than were sent if they took more than a turn's work. The rest did not run.
+  std::uint64_t steps_done = 0;
+  bool aborted = false;  // A watched key had changed.
+  std::vector<WatchedKey> watched;
+  engine::Tally tally;
+  std::vector<Bookmark> bookmarks;
+};
+
+void AppendFooter(const Footer& footer, std::string& result);
+// Removes the footer from a result that began at `start`.
+Result<Footer> TakeFooter(std::string& result, std::size_t start);
+
+}  // namespace neap::redis

@@ -1,0 +1,40 @@
+// redis/buffer.h: buffers that a connection reuses, so that a request allocates none.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace neap::redis {
+
+// Empties a string or vector. It keeps its memory, unless that is too much for each of thousands of
+// idle connections to keep.
+template <class Container>
+void Recycle(Container& container) {
+  constexpr std::size_t kKeptBytes = 8 * kKiB;
+  container.clear();
+  if (container.capacity() * sizeof(container[0]) > kKeptBytes) container.shrink_to_fit();
+}
+
+// A string that can be lent out as Bytes, and is used again if the borrower has let go.
+class SharedBuffer {
+ public:
+  // Not to be changed between Share() and Reset().
+  [[nodiscard]] std::string& text() { return *text_; }
+  [[nodiscard]] Bytes Share() const { return {text_, *text_}; }
+
+  void Reset() {
+    if (text_.use_count() == 1) {
+      Recycle(*text_);
+    } else {
+      text_ = std::make_shared<std::string>();
+    }
+  }
+
+ private:
+  std::shared_ptr<std::string> text_ = std::make_shared<std::string>();
+};
+
+}  // namespace neap::redis

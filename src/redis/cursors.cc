@@ -1,0 +1,52 @@
+#include "redis/cursors.h"
+
+#include "redis/limits.h"
+
+namespace neap::redis {
+
+std::size_t Cursors::Entry::bytes() const {
+  constexpr std::size_t kIndexBytes = 64;
+  return sizeof(Entry) + kIndexBytes + tenant.size() + bookmark.next_key.size();
+}
+
+std::uint64_t Cursors::Draw() {
+  // Some JavaScript clients keep a cursor in a double.
+  constexpr std::uint64_t kLargestExact = (1ULL << 53) - 1;
+  return 1 + runtime_.random().Below(kLargestExact);
+}
+
+void Cursors::Save(const std::string& tenant, Bookmark bookmark) {
+  const Uptime now = runtime_.Now();
+  while (!entries_.empty() && entries_.front().saved + kLifetime < now) Forget(entries_.front());
+
+  Entry entry{tenant, std::move(bookmark), now};
+  const std::size_t bytes = entry.bytes();
+  for (auto held = tenant_bytes_.find(tenant); held != tenant_bytes_.end();
+       held = tenant_bytes_.find(tenant)) {
+    const std::size_t share = FairShare(kMaxBytes, bytes_, held->second);
+    if (held->second + bytes <= std::min(kMaxTenantBytes, share)) break;
+    Forget(*entries_.get<kByWorth>().lower_bound(std::tie(tenant)));
+  }
+  if (!entries_.push_back(std::move(entry)).second) return;
+  tenant_bytes_[tenant] += bytes;
+  bytes_ += bytes;
+}
+
+std::optional<std::string> Cursors::Use(const std::string& tenant, FamilyIndex family,
+                                        std::uint64_t cursor) {
+  auto& by_cursor = entries_.get<kByCursor>();
+  const auto found = by_cursor.find(cursor);
+  if (found == by_cursor.end() || found->tenant != tenant || found->bookmark.family != family) {
+    return std::nullopt;
+  }
+  by_cursor.modify(found, [](Entry& entry) { entry.unused = false; });
+  return found->bookmark.next_key;
+}
+
+void Cursors::Forget(const Entry& entry) {
+  bytes_ -= entry.bytes();
+  if ((tenant_bytes_[entry.tenant] -= entry.bytes()) == 0) tenant_bytes_.erase(entry.tenant);
+  entries_.erase(entries_.iterator_to(entry));
+}
+
+}  // namespace neap::redis

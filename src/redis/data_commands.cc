@@ -1,0 +1,61 @@
+#include "redis/data_commands.h"
+
+#include "redis/limits.h"
+
+namespace neap::redis {
+
+void Call::Put(std::string_view name, std::string_view value,
+               std::optional<engine::Expiry> expiry) {
+  if (expiry && *expiry <= now()) return Delete(name);
+  written_bytes += name.size() + value.size();
+  transaction.Put(family, name, value, expiry);
+}
+
+void Call::Delete(std::string_view name) {
+  written_bytes += name.size();
+  transaction.Delete(family, name);
+}
+
+bool Call::Fits(std::size_t more_bytes) {
+  if (reply.position() + more_bytes <= reply_limit) return true;
+  reply.Rewind(reply_start);
+  reply.Error(
+      "ERR reply is too large: the limit is {} MiB, or less while this database's clients leave "
+      "replies unread",
+      kMaxMessageBytes / kMiB);
+  return false;
+}
+
+bool Call::ReplyBytes(std::string_view bytes) {
+  if (!Fits(bytes.size())) return false;
+  reply.Bulk(bytes);
+  return true;
+}
+
+bool Call::ReplyValue(const std::optional<engine::Value>& value) {
+  if (value) return ReplyBytes(value->bytes.view());
+  reply.Null();
+  return true;
+}
+
+const CommandTable<DataCommand>& DataCommands() {
+  static const CommandTable<DataCommand> table{SetCommands(), StringCommands(), KeyCommands(),
+                                               RangeCommands()};
+  return table;
+}
+
+std::optional<engine::Expiry> TimeUnit::ToExpiry(std::int64_t amount, engine::Expiry now) const {
+  const std::int64_t origin = from_now ? now.time_since_epoch().count() : 0;
+  if (__builtin_mul_overflow(amount, milliseconds, &amount) ||
+      __builtin_add_overflow(amount, origin, &amount)) {
+    return std::nullopt;
+  }
+  return engine::Expiry(std::chrono::milliseconds(amount));
+}
+
+std::string InvalidExpiry(const Call& call) {
+  return fmt::format("ERR invalid expire time in '{}' command",
+                     DataCommands().Find(call.args[0])->signature.name);
+}
+
+}  // namespace neap::redis

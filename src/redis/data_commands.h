@@ -1,0 +1,99 @@
+// redis/data_commands.h: the commands that run on the primary, inside a transaction.
+//
+// A command checks its arguments before it writes, so one that replies with an error has changed
+// nothing. It fails only when the transaction does.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "engine/transaction.h"
+#include "redis/batch_format.h"
+#include "redis/signature.h"
+#include "redis/writer.h"
+
+namespace neap::redis {
+
+// A command's arguments, and its way to the data and to the client.
+struct Call {
+  [[nodiscard]] std::string_view key() const { return args[1]; }
+  [[nodiscard]] engine::Expiry now() const {
+    return std::chrono::floor<std::chrono::milliseconds>(transaction.now());
+  }
+
+  Task<Result<std::optional<engine::Value>>> Get(std::string_view name) {
+    ++keys_visited;
+    return transaction.Get(family, name);
+  }
+  // Deletes the key if `expiry` has passed.
+  void Put(std::string_view name, std::string_view value, std::optional<engine::Expiry> expiry);
+  void Delete(std::string_view name);
+
+  // These return false, and leave an error as the command's whole reply, if it would grow too
+  // large.
+  [[nodiscard]] bool Fits(std::size_t more_bytes);
+  bool ReplyBytes(std::string_view bytes);
+  bool ReplyValue(const std::optional<engine::Value>& value);
+
+  // These end a command: `co_return call.Refuse(...)`.
+  Result<> Refuse(std::string_view error) {
+    reply.Error(error);
+    return {};
+  }
+  Result<> Answer(std::integral auto number) {
+    reply.Integer(number);
+    return {};
+  }
+
+  engine::Transaction& transaction;
+  Writer reply;
+  FamilyIndex family = 0;
+  Args args;
+
+  std::size_t reply_start = 0;
+  std::size_t reply_limit = 0;  // Both are positions in `reply`.
+
+  // For the whole batch.
+  std::size_t written_bytes = 0;
+  std::size_t keys_visited = 0;
+  Footer footer;
+};
+
+struct DataCommand {
+  Signature signature;
+  Task<Result<>> (*run)(Call&) = nullptr;
+};
+
+// Those that a session passes on as they come, and those that it makes up.
+const CommandTable<DataCommand>& DataCommands();
+const CommandTable<DataCommand>& InternalSteps();
+
+std::span<const DataCommand> SetCommands();
+std::span<const DataCommand> StringCommands();
+std::span<const DataCommand> KeyCommands();
+std::span<const DataCommand> RangeCommands();
+std::span<const DataCommand> RangeSteps();
+
+// How a command gives a time.
+struct TimeUnit {
+  // Absent if that overflows.
+  [[nodiscard]] std::optional<engine::Expiry> ToExpiry(std::int64_t amount,
+                                                       engine::Expiry now) const;
+
+  std::int64_t milliseconds = 1;
+  bool from_now = true;
+
+  bool operator==(const TimeUnit&) const = default;
+};
+
+inline constexpr TimeUnit kSeconds{1000, true};
+inline constexpr TimeUnit kMilliseconds{1, true};
+inline constexpr TimeUnit kUnixSeconds{1000, false};
+inline constexpr TimeUnit kUnixMilliseconds{1, false};
+
+// The error for a time that is out of range.
+[[nodiscard]] std::string InvalidExpiry(const Call& call);
+
+}  // namespace neap::redis

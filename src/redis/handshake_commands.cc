@@ -1,0 +1,208 @@
+// The commands that set a connection up, test it and end it.
+#include "redis/limits.h"
+#include "redis/session_commands.h"
+
+namespace neap::redis {
+namespace {
+
+// What a client that has no user name sends for one.
+constexpr std::string_view kNoUser = "default";
+// Slows guessing, and the catalog lookups that wrong names cause.
+constexpr Duration kWrongPasswordDelay = 20ms;
+
+Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
+                                                 std::string_view password) {
+  if (const std::size_t colon = password.find(':');
+      user == kNoUser && colon != std::string_view::npos) {
+    auto tenant = co_await backend.LogIn(std::string(password.substr(0, colon)),
+                                         std::string(password.substr(colon + 1)));
+    if (tenant || tenant.error().kind != ErrorKind::kInvalid) co_return tenant;
+  }
+  co_return co_await backend.LogIn(std::string(user), std::string(password));
+}
+
+// Replies only if it fails, which leaves the session as it was.
+Task<bool> LogIn(Session& session, std::string_view user, std::string_view password) {
+  Commons& commons = session.commons;
+  Result<std::unique_ptr<Tenant>> tenant = Failure(Error{});
+  if (user.size() + password.size() <= kMaxRequestBytesBeforeLogin) {
+    tenant = co_await FindTenant(commons.backend, user, password);
+  }
+  if (!tenant && tenant.error().kind == ErrorKind::kInvalid) {
+    ++commons.counters.failed_logins;
+    co_await io::Sleep(commons.runtime, kWrongPasswordDelay);
+    session.reply().Error("WRONGPASS invalid username-password pair or user is disabled.");
+    co_return false;
+  }
+  if (!tenant) {
+    session.reply().Error(NotDone(tenant.error()));
+    co_return false;
+  }
+
+  const std::string& name = (*tenant)->name();
+  if (!session.tenant || session.tenant->name() != name) {
+    if (!session.seat.MayJoin(name)) {
+      ++commons.counters.limit_refusals;
+      session.reply().Error("ERR max number of clients reached");
+      session.quitting = true;
+      co_return false;
+    }
+    session.LogOut();
+    session.seat.Join(name);
+  }
+  session.tenant = std::move(*tenant);
+  // It may have been dropped and created again, with fewer families.
+  if (session.profile.family >= session.tenant->families()) session.profile.family = 0;
+  co_return true;
+}
+
+Task<> Auth(Session& session, Args args) {
+  if (args.size() > 3) co_return session.reply().Error(kSyntaxError);
+  if (co_await LogIn(session, args.size() == 3 ? args[1] : kNoUser, args.back())) {
+    session.reply().Ok();
+  }
+}
+
+// Replies only if it fails.
+bool SetName(Session& session, std::string_view name) {
+  if (name.size() > kMaxNameBytes) {
+    session.reply().Error("ERR Client names cannot be longer than {} bytes.", kMaxNameBytes);
+    return false;
+  }
+  if (!std::ranges::all_of(name, [](char c) { return c >= '!' && c <= '~'; })) {
+    session.reply().Error(
+        "ERR Client names cannot contain spaces, newlines or special characters.");
+    return false;
+  }
+  session.profile.name = name;
+  return true;
+}
+
+void Introduce(Session& session) {
+  Writer reply = session.reply();
+  const auto field = [&reply](std::string_view name) -> Writer& {
+    reply.Bulk(name);
+    return reply;
+  };
+  reply.Map(7);
+  field("server").Bulk("redis");
+  field("version").Bulk(kRedisVersion);
+  field("proto").Integer(session.profile.protocol == Protocol::kResp3 ? 3 : 2);
+  field("id").Integer(session.seat.id());
+  field("mode").Bulk("standalone");
+  field("role").Bulk("master");
+  field("modules").Array(0);
+}
+
+// HELLO [version [AUTH database password] [SETNAME name]]
+Task<> Hello(Session& session, Args args) {
+  Protocol protocol = session.profile.protocol;
+  if (args.size() > 1) {
+    const auto version = ParseInteger(args[1]);
+    if (!version) {
+      co_return session.reply().Error("ERR Protocol version is not an integer or out of range");
+    }
+    if (version != 2 && version != 3) {
+      co_return session.reply().Error("NOPROTO unsupported protocol version");
+    }
+    protocol = version == 3 ? Protocol::kResp3 : Protocol::kResp2;
+  }
+  Args credentials;
+  std::optional<std::string_view> name;
+  for (std::size_t i = 2; i < args.size(); ++i) {
+    if (IsWord(args[i], "auth") && i + 2 < args.size()) {
+      credentials = args.subspan(i + 1, 2);
+      i += 2;
+    } else if (IsWord(args[i], "setname") && i + 1 < args.size()) {
+      name = args[++i];
+    } else {
+      co_return session.reply().Error("ERR Syntax error in HELLO option '{}'", Excerpt(args[i]));
+    }
+  }
+  if (!credentials.empty() && !co_await LogIn(session, credentials[0], credentials[1])) co_return;
+  if (!session.tenant) {
+    co_return session.reply().Error(
+        "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO "
+        "AUTH <user> <pass> option can be used to authenticate the client and select the RESP "
+        "protocol version at the same time");
+  }
+  if (name && !SetName(session, *name)) co_return;
+  session.profile.protocol = protocol;
+  Introduce(session);
+}
+
+void Select(Session& session, Args args) {
+  const auto family = ParseInteger(args[1]);
+  if (!family) return session.reply().Error(kNotAnInteger);
+  if (!std::in_range<std::int32_t>(*family)) {
+    return session.reply().Error("ERR value is out of range, value must between {} and {}",
+                                 INT32_MIN, INT32_MAX);
+  }
+  if (*family < 0 || std::cmp_greater_equal(*family, session.tenant->families())) {
+    return session.reply().Error("ERR DB index is out of range");
+  }
+  session.profile.family = static_cast<FamilyIndex>(*family);
+  session.reply().Ok();
+}
+
+void Client(Session& session, Args args) {
+  Writer reply = session.reply();
+  const Profile& profile = session.profile;
+  if (IsWord(args[1], "id") && args.size() == 2) {
+    reply.Integer(session.seat.id());
+  } else if (IsWord(args[1], "getname") && args.size() == 2) {
+    profile.name.empty() ? reply.Null() : reply.Bulk(profile.name);
+  } else if (IsWord(args[1], "setname") && args.size() == 3) {
+    if (SetName(session, args[2])) reply.Ok();
+  } else if (IsWord(args[1], "setinfo") && args.size() == 4) {
+    reply.Ok();
+  } else if (IsWord(args[1], "info") && args.size() == 2) {
+    reply.Text(fmt::format("id={} name={} db={} user={} resp={}\n", session.seat.id(), profile.name,
+                           profile.family, session.tenant->name(),
+                           profile.protocol == Protocol::kResp3 ? 3 : 2));
+  } else {
+    UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO and INFO");
+  }
+}
+
+void Ping(Session& session, Args args) {
+  Writer reply = session.reply();
+  if (args.size() > 2) return reply.WrongArity("ping");
+  if (session.only_listening()) {
+    reply.Bulks(std::array<std::string_view, 2>{"pong", args.size() == 2 ? args[1] : ""});
+  } else {
+    args.size() == 2 ? reply.Bulk(args[1]) : reply.Status("PONG");
+  }
+}
+
+void Echo(Session& session, Args args) { session.reply().Bulk(args[1]); }
+
+void Quit(Session& session, Args /*args*/) {
+  session.reply().Ok();
+  session.quitting = true;
+}
+
+void Reset(Session& session, Args /*args*/) {
+  session.LogOut();
+  session.profile = {};
+  session.reply().Status("RESET");
+}
+
+}  // namespace
+
+std::span<const SessionCommand> HandshakeCommands() {
+  using enum SessionCommand::Flags;
+  static constexpr auto kCommands = std::to_array<SessionCommand>({
+      {{"auth", -2}, Auth, kBeforeLogin | kNotInBlock},
+      {{"hello", -1}, Hello, kBeforeLogin | kNotInBlock},
+      {{"select", 2}, Select},
+      {{"client", -2}, Client},
+      {{"ping", -1}, Ping, kWhileSubscribed},
+      {{"echo", 2}, Echo},
+      {{"quit", -1}, Quit, kBeforeLogin | kWhileSubscribed | kNotQueued},
+      {{"reset", 1}, Reset, kBeforeLogin | kWhileSubscribed | kNotQueued},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

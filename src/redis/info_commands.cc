@@ -1,0 +1,137 @@
+// The commands that describe the server. None tells a tenant anything about another.
+#include <absl/strings/ascii.h>
+
+#include <map>
+
+#include "redis/data_commands.h"
+#include "redis/glob.h"
+#include "redis/session_commands.h"
+
+namespace neap::redis {
+namespace {
+
+using Fields = std::vector<std::pair<std::string_view, std::string>>;
+
+bool Names(Args words, std::string_view name) {
+  return std::ranges::any_of(words, [name](std::string_view word) { return IsWord(word, name); });
+}
+
+void Info(Session& session, Args args) {
+  const std::vector<std::pair<std::string_view, Fields>> sections{
+      {"Server",
+       {{"redis_version", std::string(kRedisVersion)},
+        {"redis_mode", "standalone"},
+        {"neap_version", NEAP_VERSION},
+        {"neap_database", session.tenant->name()}}},
+      {"Clients", {{"connected_clients", std::to_string(session.seat.account().connections)}}},
+      {"Persistence", {{"loading", "0"}}},
+      // Any host takes writes, and forwards them if it has to.
+      {"Replication", {{"role", "master"}, {"connected_slaves", "0"}}},
+      {"Cluster", {{"cluster_enabled", "0"}}},
+  };
+  const Args wanted = args.subspan(1);
+  const bool all = wanted.empty() || Names(wanted, "default") || Names(wanted, "all") ||
+                   Names(wanted, "everything");
+  std::string text;
+  for (const auto& [title, fields] : sections) {
+    if (!all && !Names(wanted, title)) continue;
+    text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", title);
+    for (const auto& [name, value] : fields) text += fmt::format("{}:{}\r\n", name, value);
+  }
+  session.reply().Text(text);
+}
+
+void Config(Session& session, Args args) {
+  constexpr std::size_t kMaxPatterns = 64;
+  if (!IsWord(args[1], "get") || args.size() < 3 || args.size() > 2 + kMaxPatterns) {
+    return UnknownSubcommand(session, args, "CONFIG GET");
+  }
+  const Fields parameters{
+      {"appendfsync", "always"},
+      {"appendonly", "yes"},
+      {"databases", std::to_string(session.tenant->families())},
+      {"maxmemory", "0"},
+      {"maxmemory-policy", "noeviction"},
+      {"proto-max-bulk-len", std::to_string(engine::kMaxValueBytes)},
+      {"save", ""},
+      {"timeout", "0"},
+  };
+  std::map<std::string_view, std::string> matches;
+  for (const std::string_view pattern : args.subspan(2)) {
+    const Result<Glob> glob = Glob::Compile(absl::AsciiStrToLower(std::string(Excerpt(pattern))));
+    for (const auto& parameter : parameters) {
+      if (glob && glob->Matches(parameter.first)) matches.insert(parameter);
+    }
+  }
+  session.reply().Fields(matches);
+}
+
+std::map<std::string_view, const Signature*> AllSignatures() {
+  std::map<std::string_view, const Signature*> all;
+  for (const auto& [name, command] : DataCommands().by_name()) all[name] = &command->signature;
+  for (const auto& [name, command] : SessionCommands().by_name()) all[name] = &command->signature;
+  return all;
+}
+
+void Describe(const Signature* signature, Writer& reply) {
+  if (signature == nullptr) return reply.Null();
+  reply.Array(10);
+  reply.Bulk(signature->name);
+  reply.Integer(signature->arity);
+  const Access access = signature->access;
+  reply.Set(access == Access::kNone ? 0 : access == Access::kGrow ? 2 : 1);
+  if (access != Access::kNone) reply.Status(access == Access::kRead ? "readonly" : "write");
+  if (access == Access::kGrow) reply.Status("denyoom");
+  const auto [first, last, step] = signature->key_positions();
+  for (const int position : {first, last, step}) reply.Integer(position);
+  // ACL categories, tips, key specifications and subcommands.
+  for (int empty = 0; empty < 4; ++empty) reply.Set(0);
+}
+
+// There is no COMMAND DOCS: on an error, redis-cli shows the help that it has built in.
+void Command(Session& session, Args args) {
+  Writer reply = session.reply();
+  const auto all = AllSignatures();
+  if (args.size() == 1 || (args.size() == 2 && IsWord(args[1], "info"))) {
+    reply.Array(all.size());
+    for (const auto& [name, signature] : all) Describe(signature, reply);
+  } else if (IsWord(args[1], "info")) {
+    reply.Array(args.size() - 2);
+    for (const std::string_view name : args.subspan(2)) Describe(FindSignature(name), reply);
+  } else if (IsWord(args[1], "count") && args.size() == 2) {
+    reply.Integer(all.size());
+  } else if (IsWord(args[1], "list") && args.size() == 2) {
+    reply.Array(all.size());
+    for (const auto& [name, signature] : all) reply.Bulk(name);
+  } else {
+    UnknownSubcommand(session, args, "COMMAND, COMMAND INFO, COUNT and LIST");
+  }
+}
+
+void Role(Session& session, Args /*args*/) {
+  Writer reply = session.reply();
+  reply.Array(3);
+  reply.Bulk("master");
+  reply.Integer(0);
+  reply.Array(0);
+}
+
+void Time(Session& session, Args /*args*/) {
+  const Duration now = session.commons.runtime.WallTime().time_since_epoch();
+  session.reply().Bulks(std::array{std::to_string(now / 1s), std::to_string((now % 1s).count())});
+}
+
+}  // namespace
+
+std::span<const SessionCommand> InfoCommands() {
+  static constexpr auto kCommands = std::to_array<SessionCommand>({
+      {{"info", -1}, Info},
+      {{"config", -2}, Config},
+      {{"command", -1}, Command},
+      {{"role", 1}, Role},
+      {{"time", 1}, Time},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,126 @@
+// The commands about whether keys exist, and for how long.
+#include "redis/data_commands.h"
+
+namespace neap::redis {
+namespace {
+
+Task<Result<>> Del(Call& call) {
+  std::size_t deleted = 0;
+  for (const std::string_view key : call.args.subspan(1)) {
+    NEAP_CO_LET(const auto value, co_await call.Get(key));
+    if (!value) continue;
+    call.Delete(key);
+    ++deleted;
+  }
+  co_return call.Answer(deleted);
+}
+
+Task<Result<>> Exists(Call& call) {
+  std::size_t found = 0;
+  for (const std::string_view key : call.args.subspan(1)) {
+    NEAP_CO_LET(const auto value, co_await call.Get(key));
+    if (value) ++found;
+  }
+  co_return call.Answer(found);
+}
+
+Task<Result<>> Type(Call& call) {
+  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  call.reply.Status(value ? "string" : "none");
+  co_return {};
+}
+
+// EXPIRE's options. For the last two, a key without an expiry lives for ever.
+struct Conditions {
+  [[nodiscard]] bool Allow(std::optional<engine::Expiry> old, engine::Expiry next) const {
+    if (!old) return !has_one && !later;
+    return !has_none && (!later || next > *old) && (!earlier || next < *old);
+  }
+
+  bool has_none = false;
+  bool has_one = false;
+  bool later = false;
+  bool earlier = false;
+};
+
+// The error is a reply for the client.
+Result<Conditions> ParseConditions(Args words) {
+  Conditions conditions;
+  for (const std::string_view word : words) {
+    if (IsWord(word, "nx")) {
+      conditions.has_none = true;
+    } else if (IsWord(word, "xx")) {
+      conditions.has_one = true;
+    } else if (IsWord(word, "gt")) {
+      conditions.later = true;
+    } else if (IsWord(word, "lt")) {
+      conditions.earlier = true;
+    } else {
+      return Fail(ErrorKind::kInvalid, "ERR Unsupported option {}", Excerpt(word));
+    }
+  }
+  if (conditions.has_none && (conditions.has_one || conditions.later || conditions.earlier)) {
+    return Fail(ErrorKind::kInvalid,
+                "ERR NX and XX, GT or LT options at the same time are not compatible");
+  }
+  if (conditions.later && conditions.earlier) {
+    return Fail(ErrorKind::kInvalid, "ERR GT and LT options at the same time are not compatible");
+  }
+  return conditions;
+}
+
+template <const TimeUnit& Unit>
+Task<Result<>> Expire(Call& call) {
+  const auto conditions = ParseConditions(call.args.subspan(3));
+  if (!conditions) co_return call.Refuse(conditions.error().message);
+  const auto amount = ParseInteger(call.args[2]);
+  if (!amount) co_return call.Refuse(kNotAnInteger);
+  const auto expiry = Unit.ToExpiry(*amount, call.now());
+  if (!expiry) co_return call.Refuse(InvalidExpiry(call));
+
+  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  if (!value || !conditions->Allow(value->expiry, *expiry)) co_return call.Answer(0);
+  call.Put(call.key(), value->bytes.view(), expiry);
+  co_return call.Answer(1);
+}
+
+template <const TimeUnit& Unit>
+Task<Result<>> TimeToLive(Call& call) {
+  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  if (!value) co_return call.Answer(-2);
+  if (!value->expiry) co_return call.Answer(-1);
+  const auto time = *value->expiry - (Unit.from_now ? call.now() : engine::Expiry());
+  // Unsigned, so that rounding the largest expiry can't overflow.
+  const std::uint64_t milliseconds = std::max(time, 0ms).count();
+  co_return call.Answer((milliseconds + Unit.milliseconds / 2) / Unit.milliseconds);
+}
+
+Task<Result<>> Persist(Call& call) {
+  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  if (!value || !value->expiry) co_return call.Answer(0);
+  call.Put(call.key(), value->bytes.view(), std::nullopt);
+  co_return call.Answer(1);
+}
+
+}  // namespace
+
+std::span<const DataCommand> KeyCommands() {
+  static constexpr auto kCommands = std::to_array<DataCommand>({
+      {{"del", -2, Access::kShrink, Keys::kAll}, Del},
+      {{"unlink", -2, Access::kShrink, Keys::kAll}, Del},
+      {{"exists", -2, Access::kRead, Keys::kAll}, Exists},
+      {{"type", 2, Access::kRead, Keys::kFirst}, Type},
+      {{"expire", -3, Access::kShrink, Keys::kFirst}, Expire<kSeconds>},
+      {{"pexpire", -3, Access::kShrink, Keys::kFirst}, Expire<kMilliseconds>},
+      {{"expireat", -3, Access::kShrink, Keys::kFirst}, Expire<kUnixSeconds>},
+      {{"pexpireat", -3, Access::kShrink, Keys::kFirst}, Expire<kUnixMilliseconds>},
+      {{"ttl", 2, Access::kRead, Keys::kFirst}, TimeToLive<kSeconds>},
+      {{"pttl", 2, Access::kRead, Keys::kFirst}, TimeToLive<kMilliseconds>},
+      {{"expiretime", 2, Access::kRead, Keys::kFirst}, TimeToLive<kUnixSeconds>},
+      {{"pexpiretime", 2, Access::kRead, Keys::kFirst}, TimeToLive<kUnixMilliseconds>},
+      {{"persist", 2, Access::kShrink, Keys::kFirst}, Persist},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

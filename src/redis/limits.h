@@ -1,0 +1,47 @@
+// redis/limits.h: the limits that docs/tenants.md states. Those on keys and values are the
+// engine's.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "engine/transaction.h"
+
+namespace neap::redis {
+
+// One request, one transaction, the writes of either, or one reply.
+inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
+// A command holds the host's loop while it runs, so its work is bounded as well as its size.
+inline constexpr std::size_t kMaxArguments = 256 * kKiB;
+inline constexpr std::size_t kMaxTransactionCommands = 128 * kKiB;
+inline constexpr std::size_t kMaxWatchedKeys = 16 * kKiB;
+inline constexpr std::size_t kMaxKeysVisited = 1'000'000;
+inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
+
+inline constexpr std::size_t kMaxArgumentsBeforeLogin = 10;
+inline constexpr std::size_t kMaxRequestBytesBeforeLogin = 16 * kKiB;
+inline constexpr Duration kLoginTime = 60s;
+
+// Of client names and pub/sub channels.
+inline constexpr std::size_t kMaxNameBytes = 256;
+inline constexpr std::size_t kMaxSubscriptions = 32;
+
+// What a connection may always buffer, however much the others hold.
+inline constexpr std::size_t kGuaranteedBytes = 64 * kKiB;
+// A client that is holding us up is disconnected if it reads nothing for this long.
+inline constexpr Duration kReadPatience = 10s;
+
+// A batch or a turn on the loop ends at either of these, and other connections get theirs.
+inline constexpr std::size_t kTurnCommands = 256;
+inline constexpr std::size_t kTurnBytes = kMiB;
+
+// How much of something one tenant may hold: half of what the others leave. So one tenant can use
+// an idle host well, and a few greedy ones still leave some for the rest.
+[[nodiscard]] constexpr std::size_t FairShare(std::size_t capacity, std::size_t held_by_all,
+                                              std::size_t held_by_tenant) {
+  return (capacity - std::min(capacity, held_by_all - held_by_tenant)) / 2;
+}
+
+}  // namespace neap::redis

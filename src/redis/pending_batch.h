@@ -1,0 +1,46 @@
+// redis/pending_batch.h: the steps that a session has yet to get answers for.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "redis/backend.h"
+#include "redis/batch_format.h"
+#include "redis/buffer.h"
+#include "redis/signature.h"
+
+namespace neap::redis {
+
+class PendingBatch {
+ public:
+  void Add(Access access, FamilyIndex family, Args args);
+  void AddReply(std::string_view resp);
+
+  // The batch as it is now. Sealing again, or Drop(), is cheaper once the last one is destroyed.
+  [[nodiscard]] Batch Seal(const Header& header);
+  // Forgets the first steps, which have been answered.
+  void Drop(std::size_t steps);
+  void Clear() { Drop(size()); }
+  // Answers each step of `level` or more with `error`. Moves the replies that no longer wait for
+  // an earlier step to `out`.
+  void Refuse(Access level, std::string_view error, std::string& out);
+
+  [[nodiscard]] bool empty() const { return steps_.empty(); }
+  [[nodiscard]] std::size_t size() const { return steps_.size(); }
+  [[nodiscard]] std::size_t size_bytes() const { return encoded_.size(); }
+  // The most that any step needs.
+  [[nodiscard]] Access access() const;
+
+ private:
+  struct Entry {
+    Access access = Access::kNone;
+    std::uint32_t size_bytes = 0;
+  };
+
+  std::vector<Entry> steps_;
+  std::string encoded_;
+  Step scratch_;
+  SharedBuffer sealed_;
+};
+
+}  // namespace neap::redis

@@ -1,0 +1,224 @@
+// SENTINEL and its announcements. A tenant sees one master: its own database.
+#include "base/checksum.h"
+#include "base/rare.h"
+#include "redis/glob.h"
+#include "redis/limits.h"
+#include "redis/session_commands.h"
+
+namespace neap::redis {
+namespace {
+
+// Small beside the time that a failover takes.
+constexpr Duration kPrimaryPollPeriod = 200ms;
+
+struct Endpoint {
+  explicit Endpoint(std::string_view address) {
+    const std::size_t colon = address.rfind(':');
+    const std::size_t bracket = address.starts_with('[') ? 1 : 0;
+    ip = address.substr(bracket, colon - (2 * bracket));
+    port = address.substr(colon + 1);
+  }
+
+  [[nodiscard]] std::string Words() const { return ip + " " + port; }
+
+  std::string ip;
+  std::string port;
+};
+
+using Fields = std::vector<std::pair<std::string_view, std::string>>;
+
+Fields Instance(std::string name, const Address& address, std::string flags, const Fields& more) {
+  const Endpoint endpoint(address);
+  Fields fields{{"name", std::move(name)},
+                {"ip", endpoint.ip},
+                {"port", endpoint.port},
+                {"runid", fmt::format("{:040x}", Checksum(address))},
+                {"flags", std::move(flags)}};
+  fields.insert(fields.end(), more.begin(), more.end());
+  return fields;
+}
+
+// Any host could stand as a sentinel. The database's replicas are the ones that a client needs.
+std::vector<Fields> OtherSentinels(const Session& session, const Whereabouts& where) {
+  std::vector<Address> hosts = where.backups;
+  hosts.push_back(where.primary);
+  std::erase(hosts, session.commons.address);
+  std::vector<Fields> sentinels;
+  sentinels.reserve(hosts.size());
+  for (const Address& host : hosts) sentinels.push_back(Instance(host, host, "sentinel", {}));
+  return sentinels;
+}
+
+Fields Master(const Session& session, const Whereabouts& where) {
+  return Instance(session.tenant->name(), where.primary, "master",
+                  {{"role-reported", "master"},
+                   {"num-slaves", std::to_string(where.backups.size())},
+                   {"num-other-sentinels", std::to_string(OtherSentinels(session, where).size())},
+                   {"quorum", "1"}});
+}
+
+std::vector<Fields> Replicas(const Whereabouts& where) {
+  const Endpoint primary(where.primary);
+  std::vector<Fields> replicas;
+  replicas.reserve(where.backups.size());
+  for (const Address& backup : where.backups) {
+    replicas.push_back(Instance(backup, backup, "slave",
+                                {{"master-link-status", "ok"},
+                                 {"master-host", primary.ip},
+                                 {"master-port", primary.port}}));
+  }
+  return replicas;
+}
+
+void List(const std::vector<Fields>& instances, Writer& reply) {
+  reply.Array(instances.size());
+  for (const Fields& fields : instances) reply.Fields(fields);
+}
+
+Task<> Sentinel(Session& session, Args args) {
+  const auto asks = [args](std::string_view word, std::size_t size) {
+    return args.size() == size && IsWord(args[1], word);
+  };
+  const bool address = asks("get-master-addr-by-name", 3);
+  const bool replicas = asks("replicas", 3) || asks("slaves", 3);
+  if (!address && !replicas && !asks("masters", 2) && !asks("master", 3) && !asks("sentinels", 3)) {
+    co_return UnknownSubcommand(
+        session, args, "SENTINEL GET-MASTER-ADDR-BY-NAME, MASTER, MASTERS, REPLICAS and SENTINELS");
+  }
+  Writer reply = session.reply();
+  if (args.size() == 3 && args[2] != session.tenant->name()) {
+    co_return address ? reply.NullArray() : reply.Error("ERR No such master with that name");
+  }
+  const auto where = co_await session.commons.backend.Locate(session.tenant->name());
+  if (!where) {
+    reply.Error(NotDone(where.error()));
+  } else if (address) {
+    const Endpoint primary(where->primary);
+    reply.Bulks(std::array{primary.ip, primary.port});
+  } else if (replicas) {
+    List(Replicas(*where), reply);
+  } else if (asks("masters", 2)) {
+    List({Master(session, *where)}, reply);
+  } else if (asks("master", 3)) {
+    reply.Fields(Master(session, *where));
+  } else {
+    List(OtherSentinels(session, *where), reply);
+  }
+}
+
+void Announce(const Account& account, const std::string& name, const Address& old_primary,
+              const Whereabouts& where) {
+  const auto publish = [&account](std::string_view channel, const std::string& message) {
+    for (const auto& [id, subscriber] : account.subscribers) subscriber(channel, message);
+  };
+  const std::string primary = Endpoint(where.primary).Words();
+  publish("+switch-master", fmt::format("{} {} {}", name, Endpoint(old_primary).Words(), primary));
+  // A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
+  for (const Address& backup : where.backups) {
+    publish("+slave",
+            fmt::format("slave {} {} @ {} {}", backup, Endpoint(backup).Words(), name, primary));
+  }
+}
+
+Task<> WatchPrimary(Commons& commons, const Account& account, std::string name) {
+  for (Address primary;; co_await io::Sleep(commons.runtime, kPrimaryPollPeriod)) {
+    const auto where = co_await commons.backend.Locate(name);
+    if (!where || where->primary == primary) continue;
+    if (!primary.empty()) {
+      Rare<"redis: a new primary is announced">();
+      Announce(account, name, primary, *where);
+    }
+    primary = where->primary;
+  }
+}
+
+void Deliver(Session& session, std::string_view channel, std::string_view message) {
+  Subscriptions& subscriptions = session.subscriptions;
+  // A client this far behind is not reading, and is about to be disconnected.
+  if (subscriptions.messages.size() > kGuaranteedBytes) return;
+  const auto push = [&](std::initializer_list<std::string_view> items) {
+    Writer writer(subscriptions.messages, session.profile.protocol);
+    writer.Push(items.size());
+    for (const std::string_view item : items) writer.Bulk(item);
+  };
+  if (subscriptions.channels.contains(channel)) push({"message", channel, message});
+  for (const std::string& pattern : subscriptions.patterns) {
+    const Result<Glob> glob = Glob::Compile(pattern);
+    if (glob && glob->Matches(channel)) push({"pmessage", pattern, channel, message});
+  }
+  session.wake.NotifyAll();
+}
+
+// Tells the tenant's account whether this session listens. The primary is polled only if one does.
+void UpdateAccount(Session& session) {
+  Account& account = session.seat.account();
+  if (session.subscriptions.size() == 0) {
+    account.subscribers.erase(session.seat.id());
+  } else {
+    account.subscribers.try_emplace(session.seat.id(), std::bind_front(Deliver, std::ref(session)));
+  }
+  if (account.subscribers.empty()) {
+    account.primary_watch.Cancel();
+  } else if (account.primary_watch.empty()) {
+    account.primary_watch.Spawn(WatchPrimary(session.commons, account, session.tenant->name()));
+  }
+}
+
+void Confirm(Session& session, std::string_view command, std::optional<std::string_view> name) {
+  Writer reply = session.reply();
+  reply.Push(3);
+  reply.Bulk(FindSignature(command)->name);
+  name ? reply.Bulk(*name) : reply.Null();
+  reply.Integer(session.subscriptions.size());
+}
+
+// `Names` is the session's channels or its patterns.
+template <auto Names>
+void Subscribe(Session& session, Args args) {
+  const Args names = args.subspan(1);
+  if (session.subscriptions.size() + names.size() > kMaxSubscriptions ||
+      std::ranges::any_of(names, [](auto name) { return name.size() > kMaxNameBytes; })) {
+    ++session.commons.counters.limit_refusals;
+    return session.reply().Error("ERR the limit is {} subscriptions, with names of {} bytes",
+                                 kMaxSubscriptions, kMaxNameBytes);
+  }
+  for (const std::string_view name : names) {
+    (session.subscriptions.*Names).emplace(name);
+    Confirm(session, args[0], name);
+  }
+  UpdateAccount(session);
+}
+
+template <auto Names>
+void Unsubscribe(Session& session, Args args) {
+  auto& subscribed = session.subscriptions.*Names;
+  std::vector<std::string> names(args.begin() + 1, args.end());
+  if (names.empty()) names.assign(subscribed.begin(), subscribed.end());
+  if (names.empty()) Confirm(session, args[0], std::nullopt);
+  for (const std::string& name : names) {
+    subscribed.erase(name);
+    Confirm(session, args[0], name);
+  }
+  UpdateAccount(session);
+}
+
+}  // namespace
+
+void UnsubscribeFromAll(Session& session) {
+  if (std::exchange(session.subscriptions, {}).size() > 0) UpdateAccount(session);
+}
+
+std::span<const SessionCommand> SentinelCommands() {
+  using enum SessionCommand::Flags;
+  constexpr unsigned kPubSub = kWhileSubscribed | kNotInBlock;
+  static constexpr auto kCommands = std::to_array<SessionCommand>({
+      {{"sentinel", -2}, Sentinel},
+      {{"subscribe", -2}, Subscribe<&Subscriptions::channels>, kPubSub},
+      {{"psubscribe", -2}, Subscribe<&Subscriptions::patterns>, kPubSub},
+      {{"unsubscribe", -1}, Unsubscribe<&Subscriptions::channels>, kPubSub},
+      {{"punsubscribe", -1}, Unsubscribe<&Subscriptions::patterns>, kPubSub},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

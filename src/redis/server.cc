@@ -1,0 +1,81 @@
+#include "redis/server.h"
+
+#include <map>
+
+#include "redis/connection.h"
+
+namespace neap::redis {
+namespace {
+
+// After this, a client that is still sending, or in a transaction, or not reading, is cut off.
+constexpr Duration kDrainTime = 2s;
+
+}  // namespace
+
+// Owns the connections.
+class Lobby {
+ public:
+  Lobby(io::Runtime& runtime, Backend& backend, Server::Options options)
+      : commons{runtime, backend, options}, sweep_(runtime) {}
+
+  void Admit(std::unique_ptr<io::Stream> stream) {
+    if (connections_.size() >= commons.options.max_connections) {
+      ++commons.counters.limit_refusals;
+      if (commons.guests.empty()) {
+        return stream->Write(Bytes(nullptr, "-ERR max number of clients reached\r\n"));
+      }
+      // Otherwise anyone could lock the tenants out, with no password.
+      connections_.erase(ConnectionId{*commons.guests.begin()});
+    }
+    const ConnectionId id = ++commons.counters.accepted_connections;
+    connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
+  }
+
+  Task<> Drain() {
+    commons.draining = true;
+    for (auto& [id, connection] : connections_) connection.Wake();
+    const Uptime deadline = commons.runtime.Now() + kDrainTime;
+    while (!connections_.empty() && commons.runtime.Now() < deadline) {
+      co_await io::WaitAtMost(commons.runtime, deadline - commons.runtime.Now(), swept_);
+    }
+    connections_.clear();
+  }
+
+  Commons commons;
+
+ private:
+  void Finish(ConnectionId id) {
+    finished_.push_back(id);
+    if (sweep_.pending()) return;
+    sweep_.Set(Duration::zero(), [this] {
+      for (const ConnectionId finished : std::exchange(finished_, {})) connections_.erase(finished);
+      swept_.NotifyAll();
+    });
+  }
+
+  std::vector<ConnectionId> finished_;
+  io::Timer sweep_;
+  Signal swept_;
+  std::map<ConnectionId, Connection> connections_;
+};
+
+Server::Server(io::Runtime& runtime, Backend& backend, Options options)
+    : lobby_(std::make_unique<Lobby>(runtime, backend, options)) {}
+
+Server::~Server() = default;
+
+Result<> Server::Listen(io::Network& network, const Address& address) {
+  lobby_->commons.address = address;
+  NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants,
+                                     std::bind_front(&Lobby::Admit, lobby_.get())));
+  return {};
+}
+
+Task<> Server::Drain() {
+  listener_.reset();
+  return lobby_->Drain();
+}
+
+const Counters& Server::counters() const { return lobby_->commons.counters; }
+
+}  // namespace neap::redis

@@ -1,0 +1,104 @@
+// redis/session.h: what one client's commands mean, apart from how their bytes come and go.
+//
+// Data commands gather in a batch for the primary. Any other command waits for that batch and is
+// then answered here, so replies keep their order and one batch at most is in flight.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "redis/commons.h"
+#include "redis/pending_batch.h"
+
+namespace neap::redis {
+
+// What a client has chosen. Commands inside MULTI change it at once; it is put back unless EXEC
+// runs.
+struct Profile {
+  Protocol protocol = Protocol::kResp2;
+  FamilyIndex family = 0;
+  std::string name;
+};
+
+struct Watches {
+  struct ByKey {
+    bool operator()(const WatchedKey& a, const WatchedKey& b) const {
+      return std::tie(a.family, a.key) < std::tie(b.family, b.key);
+    }
+  };
+
+  std::set<WatchedKey, ByKey> keys;
+  std::size_t size_bytes = 0;
+  bool failed = false;  // Some key could not be watched, so EXEC must not run unguarded.
+};
+
+// Between MULTI and EXEC. The block's steps are in the session's batch.
+struct Block {
+  Profile before;
+  bool doomed = false;
+};
+
+struct Subscriptions {
+  [[nodiscard]] std::size_t size() const { return channels.size() + patterns.size(); }
+
+  std::set<std::string, std::less<>> channels;
+  std::set<std::string, std::less<>> patterns;
+  std::string messages;  // They wait here while a reply is being written.
+};
+
+// The fields are for the commands in session_commands.h.
+struct Session {
+  Session(Commons& shared, ConnectionId id) : commons(shared), seat(shared, id) {}
+  ~Session();
+
+  // Adds a well-formed data command to the batch. Returns false for anything else.
+  bool TryBatch(Args args);
+  [[nodiscard]] bool has_batch() const { return !block && !batch.empty(); }
+  // Tries the batch once. That answers some of it, or rules some of it out.
+  Task<> RunBatch();
+  // These two need !has_batch().
+  Task<> Handle(Args args);
+  void Reject(std::string_view error);
+
+  // Runs the batch and appends its replies to `out`. The error is a reply for the client.
+  Task<Result<Footer>> Submit(Header header);
+  // Ends a MULTI block without running it, and forgets the watched keys.
+  void Discard();
+  void LogOut();
+
+  // Inside MULTI, what a queued command writes here becomes its part of EXEC's reply.
+  [[nodiscard]] Writer reply() {
+    return {queued_reply ? *queued_reply : out.text(), profile.protocol};
+  }
+  // In RESP2 a message looks like a reply, so a subscriber may send few commands.
+  [[nodiscard]] bool only_listening() const {
+    return subscriptions.size() > 0 && profile.protocol == Protocol::kResp2;
+  }
+  // What stays buffered for as long as the client likes.
+  [[nodiscard]] std::size_t held_bytes() const { return batch.size_bytes() + watches.size_bytes; }
+
+  Commons& commons;
+  Seat seat;
+  std::unique_ptr<Tenant> tenant;  // Null until it logs in.
+  Profile profile;
+  PendingBatch batch;
+  Watches watches;
+  std::optional<Block> block;
+  std::optional<std::string> queued_reply;
+  Subscriptions subscriptions;
+
+  SharedBuffer out;
+  Signal wake;  // For the connection: there is something to read or to send.
+  bool quitting = false;
+};
+
+inline constexpr std::string_view kOutOfBuffers =
+    "OOM this database's connections hold too much of the host's memory in unfinished requests, "
+    "transactions and unread replies";
+
+// The reply for something that surely was not done.
+[[nodiscard]] std::string NotDone(const Error& error);
+
+}  // namespace neap::redis

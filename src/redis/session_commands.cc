@@ -1,0 +1,60 @@
+#include "redis/session_commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include "redis/data_commands.h"
+
+namespace neap::redis {
+namespace {
+
+// The best-known commands for Redis's other types and for scripts.
+constexpr std::string_view kNotOffered =
+    " hset hsetnx hmset hget hmget hgetall hdel hexists hincrby hincrbyfloat hkeys hvals hlen "
+    "lpush rpush lpop rpop blpop brpop lrange llen lindex lset lrem ltrim linsert lmove rpoplpush "
+    "sadd srem smembers sismember scard spop srandmember sunion sinter sdiff smove sscan "
+    "zadd zrem zscore zrange zrangebyscore zrevrange zrank zcard zcount zincrby zpopmin zpopmax "
+    "zscan xadd xread xreadgroup xrange xlen xgroup pfadd pfcount geoadd "
+    "eval evalsha eval_ro evalsha_ro script function fcall fcall_ro hscan ";
+
+bool IsNotOffered(std::string_view name) {
+  const std::string word = absl::AsciiStrToLower(std::string(Excerpt(name)));
+  return word.find(' ') == std::string::npos &&
+         kNotOffered.find(" " + word + " ") != std::string_view::npos;
+}
+
+}  // namespace
+
+const CommandTable<SessionCommand>& SessionCommands() {
+  static const CommandTable<SessionCommand> table{HandshakeCommands(), InfoCommands(),
+                                                  TransactionCommands(), SentinelCommands()};
+  return table;
+}
+
+const Signature* FindSignature(std::string_view name) {
+  if (const auto* command = DataCommands().Find(name)) return &command->signature;
+  if (const auto* command = SessionCommands().Find(name)) return &command->signature;
+  return nullptr;
+}
+
+std::string UnknownCommand(Args args) {
+  if (IsNotOffered(args[0])) {
+    return fmt::format(
+        "ERR unknown command '{}': Neap stores strings only, and has no hashes, lists, sets, "
+        "streams or scripts",
+        Excerpt(args[0]));
+  }
+  constexpr std::size_t kQuotedBytes = 128;
+  std::string quoted;
+  for (std::size_t i = 1; i < args.size() && quoted.size() < kQuotedBytes; ++i) {
+    quoted += fmt::format("'{}' ", Excerpt(args[i], kQuotedBytes - quoted.size()));
+  }
+  return fmt::format("ERR unknown command '{}', with args beginning with: {}", Excerpt(args[0]),
+                     quoted);
+}
+
+void UnknownSubcommand(Session& session, Args args, std::string_view offered) {
+  session.reply().Error("ERR unknown subcommand '{}', or wrong number of arguments. Neap has {}",
+                        Excerpt(args[1]), offered);
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,44 @@
+// redis/session_commands.h: the commands that the host answers itself, or must take a hand in.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <variant>
+
+#include "redis/session.h"
+#include "redis/signature.h"
+
+namespace neap::redis {
+
+struct SessionCommand {
+  enum Flags : std::uint8_t {
+    kNone = 0,
+    kBeforeLogin = 1,
+    kWhileSubscribed = 2,
+    kNotQueued = 4,   // Inside MULTI it runs at once.
+    kNotInBlock = 8,  // Inside MULTI it is an error.
+  };
+
+  Signature signature;
+  std::variant<void (*)(Session&, Args), Task<> (*)(Session&, Args)> run;
+  unsigned flags = kNone;
+};
+
+const CommandTable<SessionCommand>& SessionCommands();
+
+std::span<const SessionCommand> HandshakeCommands();
+std::span<const SessionCommand> InfoCommands();
+std::span<const SessionCommand> TransactionCommands();
+std::span<const SessionCommand> SentinelCommands();
+
+// The Redis whose replies these follow.
+inline constexpr std::string_view kRedisVersion = "7.0.15";
+
+// Null if there is no such command, here or on the primary.
+[[nodiscard]] const Signature* FindSignature(std::string_view name);
+[[nodiscard]] std::string UnknownCommand(Args args);
+void UnknownSubcommand(Session& session, Args args, std::string_view offered);
+
+void UnsubscribeFromAll(Session& session);
+
+}  // namespace neap::redis

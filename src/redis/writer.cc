@@ -1,0 +1,19 @@
+#include "redis/writer.h"
+
+namespace neap::redis {
+
+void Writer::Error(std::string_view message) {
+  out_.push_back('-');
+  // A message may quote the client, and a line break in it would be read as another reply.
+  for (const char c : message) out_.push_back(c == '\r' || c == '\n' ? ' ' : c);
+  out_.append("\r\n");
+}
+
+void Writer::Text(std::string_view text) {
+  if (!resp3_) return Bulk(text);
+  constexpr std::string_view kFormat = "txt:";
+  Line('=', kFormat.size() + text.size());
+  out_.append(kFormat).append(text).append("\r\n");
+}
+
+}  // namespace neap::redis

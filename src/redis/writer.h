@@ -1,0 +1,84 @@
+// redis/writer.h: appends RESP2 or RESP3 to a buffer.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <array>
+#include <charconv>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace neap::redis {
+
+enum class Protocol : std::uint8_t { kResp2, kResp3 };
+
+inline constexpr std::string_view kSyntaxError = "ERR syntax error";
+inline constexpr std::string_view kNotAnInteger = "ERR value is not an integer or out of range";
+// Not one of the words, such as TRYAGAIN, that make stock clients send a command again.
+inline constexpr std::string_view kOutcomeUnknown = "ERR outcome unknown";
+
+class Writer {
+ public:
+  Writer(std::string& out, Protocol protocol) : out_(out), resp3_(protocol == Protocol::kResp3) {}
+
+  void Ok() { out_.append("+OK\r\n"); }
+  void Status(std::string_view word) { out_.append("+").append(word).append("\r\n"); }
+  // `message` starts with its code, such as ERR.
+  void Error(std::string_view message);
+  template <class First, class... Rest>
+  void Error(fmt::format_string<First, Rest...> format, First&& first, Rest&&... rest) {
+    Error(fmt::format(format, std::forward<First>(first), std::forward<Rest>(rest)...));
+  }
+  void WrongArity(std::string_view command) {
+    Error("ERR wrong number of arguments for '{}' command", command);
+  }
+
+  void Integer(std::integral auto number) { Line(':', static_cast<std::int64_t>(number)); }
+  void Bulk(std::string_view bytes) {
+    Line('$', bytes.size());
+    out_.append(bytes).append("\r\n");
+  }
+  // Lines meant for a person.
+  void Text(std::string_view text);
+  void Null() { out_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
+  void NullArray() { out_.append(resp3_ ? "_\r\n" : "*-1\r\n"); }
+
+  // Each of these is followed by its items.
+  void Array(std::size_t items) { Line('*', items); }
+  void Set(std::size_t items) { Line(resp3_ ? '~' : '*', items); }
+  void Push(std::size_t items) { Line(resp3_ ? '>' : '*', items); }
+  void Map(std::size_t pairs) { resp3_ ? Line('%', pairs) : Array(2 * pairs); }
+
+  void Bulks(const auto& items) {
+    Array(std::size(items));
+    for (const auto& item : items) Bulk(item);
+  }
+  // A map whose keys and values are all strings.
+  void Fields(const auto& pairs) {
+    Map(std::size(pairs));
+    for (const auto& [name, value] : pairs) {
+      Bulk(name);
+      Bulk(value);
+    }
+  }
+
+  void Raw(std::string_view resp) { out_.append(resp); }
+
+  [[nodiscard]] std::size_t position() const { return out_.size(); }
+  void Rewind(std::size_t position) { out_.resize(position); }
+
+ private:
+  void Line(char type, std::integral auto number) {
+    std::array<char, 24> line{type};
+    char* end = std::to_chars(line.begin() + 1, line.end() - 2, number).ptr;
+    *end++ = '\r';
+    *end++ = '\n';
+    out_.append(line.data(), end - line.data());
+  }
+
+  std::string& out_;
+  bool resp3_;
+};
+
+}  // namespace neap::redis
