@@ -1,0 +1,176 @@
+// Databases in maps, behind redis::Backend, with faults to order.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "io/runtime.h"
+#include "redis/backend.h"
+
+namespace neap::redis {
+
+struct MemoryDatabase {
+  using Key = std::pair<FamilyIndex, std::string>;
+
+  static constexpr std::string_view kPassword = "secret";
+  static constexpr std::size_t kFamilies = 3;
+  // Small, so that commands have to go through several.
+  static constexpr std::size_t kPageKeys = 7;
+
+  std::map<Key, engine::Value> values;
+  std::map<Key, LogIndex> written_at;
+  engine::Mark mark;
+  Whereabouts whereabouts{"10.0.0.1:7400", {"10.0.0.2:7400", "10.0.0.3:7400"}};
+
+  // If this returns an error, the batch fails with it. With kUnknown it is applied first.
+  std::function<Result<>(const Batch&)> fault;
+  Duration delay{};
+  std::size_t batches = 0;
+  std::size_t reads = 0;
+};
+
+// Changes the database in place, and undoes that unless it is committed.
+class MemoryTransaction final : public engine::Transaction {
+ public:
+  using Key = MemoryDatabase::Key;
+
+  MemoryTransaction(MemoryDatabase& database, Instant now) : database_(database), now_(now) {}
+  ~MemoryTransaction() {
+    for (auto& [key, old] : undo_) {
+      database_.values.erase(key);
+      if (old) database_.values[key] = *old;
+    }
+  }
+
+  void Commit() {
+    if (!undo_.empty()) ++database_.mark.index;
+    for (const auto& [key, old] : undo_) database_.written_at[key] = database_.mark.index;
+    undo_.clear();
+  }
+
+  [[nodiscard]] Instant now() const override { return now_; }
+  [[nodiscard]] engine::Mark mark() const override { return database_.mark; }
+
+  Task<Result<std::optional<engine::Value>>> Get(FamilyIndex family,
+                                                 std::string_view key) override {
+    ++database_.reads;
+    const auto found = database_.values.find({family, std::string(key)});
+    if (found == database_.values.end() || !Live(found->second)) co_return std::nullopt;
+    co_return found->second;
+  }
+
+  Task<Result<engine::Page>> Scan(FamilyIndex family, engine::KeyRange range,
+                                  std::size_t limit) override {
+    engine::Page page;
+    for (auto at = database_.values.lower_bound({family, range.start}); Within(at, family, range);
+         ++at) {
+      if (page.items.size() == limit) {
+        page.next = at->first.second;
+        break;
+      }
+      if (Live(at->second)) page.items.push_back({Bytes(at->first.second), at->second.bytes});
+    }
+    co_return page;
+  }
+
+  Task<Result<engine::Tally>> Count(FamilyIndex family, std::string start) override {
+    NEAP_CO_LET(const auto page, co_await Scan(family, {start}, MemoryDatabase::kPageKeys));
+    co_return engine::Tally{page.items.size(), page.next};
+  }
+
+  std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key,
+                                   engine::Mark mark) override {
+    if (mark.epoch != database_.mark.epoch) return std::nullopt;
+    const auto found = database_.written_at.find({family, std::string(key)});
+    return found != database_.written_at.end() && found->second > mark.index;
+  }
+
+  void Put(FamilyIndex family, std::string_view key, std::string_view value,
+           std::optional<engine::Expiry> expiry) override {
+    Delete(family, key);
+    database_.values[{family, std::string(key)}] = {Bytes(std::string(value)), expiry};
+  }
+
+  void Delete(FamilyIndex family, std::string_view key) override {
+    Key name(family, key);
+    auto old = database_.values.extract(name);
+    undo_.try_emplace(std::move(name), old ? std::optional(old.mapped()) : std::nullopt);
+  }
+
+  void DeleteRange(FamilyIndex family, engine::KeyRange range) override {
+    for (auto at = database_.values.lower_bound({family, range.start});
+         Within(at, family, range);) {
+      Delete(family, (at++)->first.second);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool Live(const engine::Value& value) const {
+    return !value.expiry || *value.expiry > std::chrono::floor<std::chrono::milliseconds>(now_);
+  }
+
+  [[nodiscard]] bool Within(std::map<Key, engine::Value>::iterator at, FamilyIndex family,
+                            const engine::KeyRange& range) const {
+    return at != database_.values.end() && at->first.first == family &&
+           (!range.end || at->first.second < *range.end);
+  }
+
+  MemoryDatabase& database_;
+  Instant now_;
+  std::map<Key, std::optional<engine::Value>> undo_;
+};
+
+// Has the databases "acme" and "other". Their time stands still until a test moves it.
+class MemoryBackend final : public Backend {
+ public:
+  explicit MemoryBackend(io::Runtime& runtime) : runtime_(runtime) {}
+
+  Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database, std::string password) override {
+    if (!databases.contains(database) || password != MemoryDatabase::kPassword) {
+      co_return Fail(ErrorKind::kInvalid, "wrong database or password");
+    }
+    co_return std::make_unique<MemoryTenant>(*this, database);
+  }
+
+  Task<Result<Whereabouts>> Locate(std::string database) override {
+    ++locates;
+    co_return databases.at(database).whereabouts;
+  }
+
+  std::map<std::string, MemoryDatabase> databases{{"acme", {}}, {"other", {}}};
+  Instant now{1'800'000'000s};
+  std::size_t locates = 0;
+
+ private:
+  class MemoryTenant final : public Tenant {
+   public:
+    MemoryTenant(MemoryBackend& backend, std::string name)
+        : backend_(backend), name_(std::move(name)), database_(backend.databases.at(name_)) {}
+
+    [[nodiscard]] const std::string& name() const override { return name_; }
+    [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
+
+    Task<Result<>> Run(const Batch& batch, std::string& out) override {
+      ++database_.batches;
+      if (database_.delay > 0s) co_await io::Sleep(backend_.runtime_, database_.delay);
+      Result<> outcome = database_.fault ? database_.fault(batch) : Result<>();
+      if (!outcome && outcome.error().kind != ErrorKind::kUnknown) co_return outcome;
+      MemoryTransaction transaction(database_, backend_.now);
+      NEAP_CO_TRY(co_await Execute(batch, transaction, out));
+      transaction.Commit();
+      co_return outcome;
+    }
+
+   private:
+    MemoryBackend& backend_;
+    std::string name_;
+    MemoryDatabase& database_;
+  };
+
+  io::Runtime& runtime_;
+};
+
+}  // namespace neap::redis

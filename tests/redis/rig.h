@@ -1,0 +1,64 @@
+// A server on a simulated machine, and clients that see its raw bytes.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "redis/server.h"
+#include "sim/world.h"
+#include "tests/redis/memory_backend.h"
+
+namespace neap::redis {
+
+struct Rig {
+  static constexpr const char* kAddress = "10.0.0.1:7400";
+
+  explicit Rig(Server::Options options = {}) : server(host.runtime(), backend, options) {
+    NEAP_CHECK(server.Listen(host.network(), kAddress).has_value());
+  }
+
+  MemoryDatabase& acme() { return backend.databases.at("acme"); }
+
+  sim::World world;
+  sim::Machine& host = world.AddMachine("host");
+  sim::Machine& laptop = world.AddMachine("laptop");
+  MemoryBackend backend{host.runtime()};
+  Server server;
+};
+
+class Wire final : io::Stream::Receiver {
+ public:
+  explicit Wire(Rig& rig)
+      : rig_(rig), stream_(rig.laptop.network().Dial(Rig::kAddress, io::Audience::kTenants)) {
+    stream_->Start(*this);
+  }
+  Wire(Rig& rig, const std::string& database) : Wire(rig) {
+    NEAP_CHECK(Exchange("AUTH " + database + " secret\r\n") == "+OK\r\n");
+  }
+
+  void Send(std::string bytes) { stream_->Write(Bytes(std::move(bytes))); }
+  // What has come since the last call, after time for the server to answer.
+  std::string Take() {
+    rig_.world.RunFor(1s);
+    return std::exchange(received_, {});
+  }
+  std::string Exchange(std::string bytes) {
+    Send(std::move(bytes));
+    return Take();
+  }
+
+  [[nodiscard]] io::Stream& stream() { return *stream_; }
+  [[nodiscard]] bool closed() const { return closed_; }
+
+ private:
+  void OnData(std::string_view bytes) override { received_.append(bytes); }
+  void OnClosed(const Error& /*why*/) override { closed_ = true; }
+
+  Rig& rig_;
+  std::unique_ptr<io::Stream> stream_;
+  std::string received_;
+  bool closed_ = false;
+};
+
+}  // namespace neap::redis
