@@ -47,7 +47,8 @@ std::vector<Piece> Compactor::Step() {
   while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
-    if (rewrite && writer_->size_bytes() != before && SliceIsFull()) EndOutput();
+    const std::uint64_t added = writer_->size_bytes() - before;
+    if (rewrite && added > 0 && SliceIsFull(added)) EndOutput();
   }
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) EndOutput();
@@ -108,7 +109,7 @@ bool Compactor::Keeps(const Block& block, std::size_t at) const {
 
 // The output's size is unknown until its end, so this guesses that the rest of the input will
 // shrink as the part so far has, and shares what is left evenly among as few slices as fit.
-bool Compactor::SliceIsFull() const {
+bool Compactor::SliceIsFull(std::uint64_t block_bytes) const {
   std::uint64_t read_bytes = earlier_input_bytes_;
   for (const RunState& run : runs_) read_bytes += run.cursor->offset();
   const auto size = static_cast<double>(writer_->size_bytes());
@@ -118,7 +119,8 @@ bool Compactor::SliceIsFull() const {
   const double rest = static_cast<double>(input_bytes_ - read_bytes) * yield;
   // A slice somewhat too large is better than a sliver after it.
   if (rest < limit / 4) return size >= 1.25 * limit;
-  return size >= (size + rest) / std::ceil((size + rest) / limit);
+  const double share = (size + rest) / std::ceil((size + rest) / limit);
+  return size + (static_cast<double>(block_bytes) / 2) >= share;
 }
 
 void Compactor::StartOutput() {

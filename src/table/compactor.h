@@ -39,7 +39,7 @@ class Compactor {
   void TakeEntries(SweepCursor& cursor, const Block& block, std::optional<std::string_view> limit);
   [[nodiscard]] bool Keeps(const Block& block, std::size_t at) const;
 
-  [[nodiscard]] bool SliceIsFull() const;
+  [[nodiscard]] bool SliceIsFull(std::uint64_t block_bytes) const;
   void StartOutput();
   void EndOutput();
   Piece& TakePiece();

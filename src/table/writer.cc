@@ -41,8 +41,8 @@ std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to) {
   };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
-    to = from + 1;
-    while (fits(to + 1)) ++to;
+    const std::size_t wanted = std::exchange(to, from + 1);
+    while (to < wanted && fits(to + 1)) ++to;
   }
   block_.Copy(block, from, to);
   return to;
