@@ -1,0 +1,2 @@
+add_executable(audit main.cc)
+target_link_libraries(audit neap_audit neap_cli)
