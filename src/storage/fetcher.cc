@@ -44,18 +44,19 @@ Fetcher::Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder)
       small_{Semaphore(kSmallTransfers), {runtime, network}},
       large_{Semaphore(kLargeTransfers), {runtime, network}} {}
 
-Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, std::vector<Address> peers) {
+Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply) {
   while (in_transfer_.contains(file.get())) co_await transfer_ended_.Wait();
   if (folder_.Find(file->db(), file->id())) co_return {};
   const Turn turn(*this, file.get());
-  Transfer transfer{info.size_bytes <= kSmallFileBytes ? small_ : large_, file, info};
+  Transfer transfer{info.size_bytes <= kSmallFileBytes ? small_ : large_, file, info,
+                    std::move(supply)};
   const Semaphore::Permit permit = co_await transfer.route.transfers.Acquire();
-  co_return co_await Copy(transfer, std::move(peers));
+  co_return co_await Copy(transfer);
 }
 
-Task<Result<>> Fetcher::Copy(Transfer& transfer, std::vector<Address> peers) {
+Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   std::deque<Source> sources;
-  for (Address& peer : peers) sources.push_back({std::move(peer), kFirstPatience});
+  for (const Address& peer : transfer.supply.peers) sources.push_back({peer, kFirstPatience});
   std::string why = "no other host has it";
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
@@ -78,8 +79,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer, std::vector<Address> peers) {
       // If others sent a part, the fault may be theirs.
       if (transfer.senders.size() > 1) sources.push_back(source);
       for (Address& sender : std::exchange(transfer.senders, {})) {
-        scope_.Spawn(
-            Doubt(transfer.route, std::move(sender), {transfer.file->db(), transfer.info}));
+        scope_.Spawn(Doubt(transfer.route, std::move(sender), {transfer.supply.db, transfer.info}));
       }
       transfer.writer.reset();
     }
@@ -96,14 +96,17 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
   Scope calls;
   for (std::uint64_t asked = received; received < size_bytes; chunks.pop_front()) {
     for (; asked < size_bytes && chunks.size() < kChunksInFlight; asked += kChunkBytes) {
-      const ReadChunk request{transfer.file->db(), transfer.info.id, asked};
-      calls.Spawn(Deliver(transfer.route.dialer.Call(source.address, request, source.patience),
-                          chunks.emplace_back()));
+      const ReadChunk request{transfer.supply.db, transfer.info.id, asked};
+      rpc::Channel* const channel = transfer.supply.channel;
+      calls.Spawn(Deliver(
+          channel != nullptr ? channel->Call(request, source.patience)
+                             : transfer.route.dialer.Call(source.address, request, source.patience),
+          chunks.emplace_back()));
     }
     Result<Bytes> chunk = co_await chunks.front().Get();
     if (chunk && chunk->size() != std::min(kChunkBytes, size_bytes - received)) {
       chunk = Fail(ErrorKind::kDamaged, "its copy has the wrong size");
-      scope_.Spawn(Doubt(transfer.route, source.address, {transfer.file->db(), transfer.info}));
+      scope_.Spawn(Doubt(transfer.route, source.address, {transfer.supply.db, transfer.info}));
     }
     if (!chunk) co_return Result<Result<>>(tl::in_place, Failure(chunk.error()));
     if (transfer.senders.empty() || transfer.senders.back() != source.address) {

@@ -31,12 +31,19 @@ struct DoubtFile {
   FileInfo info;
 };
 
+// Where a file can be had.
+struct Supply {
+  DbId db{};  // Whose it is there.
+  std::vector<Address> peers;
+  rpc::Channel* channel = nullptr;  // If set, the only peer is at the other end of this.
+};
+
 class Fetcher {
  public:
   Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder);
 
   // Makes `file` sound, unless another call has by then.
-  Task<Result<>> Fetch(FileRef file, FileInfo info, std::vector<Address> peers);
+  Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply);
 
  private:
   // Small files are flushes, which commits wait for. They share no queue with large ones.
@@ -52,12 +59,13 @@ class Fetcher {
     Route& route;
     FileRef file;
     FileInfo info;
+    Supply supply;
     std::unique_ptr<FileWriter> writer;
     std::vector<Address> senders;  // Of the bytes in `writer`.
   };
   class Turn;
 
-  Task<Result<>> Copy(Transfer& transfer, std::vector<Address> peers);
+  Task<Result<>> Copy(Transfer& transfer);
   // The outer error is this host's, and the inner the source's.
   Task<Result<Result<>>> Pull(Transfer& transfer, Source source);
   static Task<> Doubt(Route& route, Address sender, DoubtFile doubt);

@@ -58,9 +58,13 @@ Task<Result<std::unique_ptr<FileWriter>>> FileStore::Create(DbId db, Instant flo
 
 Task<Result<FileRef>> FileStore::Fetch(DbId db, FileInfo info, std::vector<Address> peers,
                                        Instant floor) {
+  return FetchFrom(db, info, Supply{db, std::move(peers)}, floor);
+}
+
+Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor) {
   FileRef file = co_await folder_.Claim(db, info.id, floor);
   if (Find(db, info.id) && file->size_bytes() != info.size_bytes) ReportDamage(db, info.id);
-  const Result<> fetched = co_await fetcher_.Fetch(file, info, std::move(peers));
+  const Result<> fetched = co_await fetcher_.Fetch(file, info, std::move(supply));
   if (fetched) co_return file;
   // A passing read error on every host must not condemn all the copies.
   if (FileFolder::IsDamaged(*file) && co_await Check(file, info)) {

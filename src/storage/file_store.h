@@ -45,6 +45,8 @@ class FileStore {
   // damaged copy is replaced in place, so its refs stay good. A file that was here keeps its floor.
   // Calls for one file share one transfer; if its caller is cancelled, the next starts again.
   Task<Result<FileRef>> Fetch(DbId db, FileInfo info, std::vector<Address> peers, Instant floor);
+  // The same, perhaps from another database, or over a channel that outlives the call.
+  Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor);
   // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
   // kDamaged, which it also reports.
   Task<Result<>> Verify(DbId db, FileInfo info);
