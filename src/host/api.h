@@ -1,0 +1,142 @@
+// host/api.h: what operators' commands may ask of a host, at its peer address.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/records.h"
+#include "engine/manifest.h"
+#include "engine/report.h"
+#include "engine/shared.h"
+#include "io/disk.h"
+#include "redis/server.h"
+#include "replication/counters.h"
+#include "replication/messages.h"
+#include "rpc/channel.h"
+
+namespace neap::host {
+
+struct HostReport {
+  NodeName name;
+  std::string version;
+  Instant wall_time{};
+  Duration uptime{};
+  bool listed = false;      // It has read its part of the catalog since it started.
+  bool wound_back = false;  // The catalog is older than its replicas, so it changes nothing there.
+  replication::Condition condition;
+  io::DiskSpace disk;
+  Duration log_stalled_for{};
+  std::uint64_t replicas = 0;
+  std::uint64_t primaries = 0;
+  std::uint64_t log_memory_bytes = 0;
+  std::uint64_t cache_bytes = 0;
+  engine::Counters engines;
+  replication::Counters replication;
+  redis::Counters tenants;
+};
+
+struct DescribeHost {
+  static constexpr rpc::Type kType = 50;
+  using Reply = HostReport;
+};
+
+// A host's copy of the directory, which outlasts the catalog.
+struct ClusterReport {
+  std::vector<catalog::Node> nodes;
+  catalog::ClusterSettings settings;
+};
+
+struct DescribeCluster {
+  static constexpr rpc::Type kType = 51;
+  using Reply = ClusterReport;
+};
+
+enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
+
+struct ReplicaReport {
+  DbId id{};
+  std::optional<catalog::Database> record;  // If asked for, and if it has one.
+  Role role = Role::kNone;
+  bool serving = false;  // As the primary.
+  std::string obstacle;  // Why it neither serves nor backs a primary: a clause about "it".
+  replication::Standing standing{};
+  replication::Position last;
+  LogIndex committed = 0;
+  std::uint64_t bytes = 0;  // Of the files in its manifest.
+  std::uint64_t missing_files = 0;
+  // Nothing deleted before this is on the host's disk. Absent if none of the tenant's data is. It
+  // dips, even to Instant{}, while files of unknown age come or go; any earlier figure still holds.
+  std::optional<Instant> purged_through;
+  std::optional<engine::EngineReport> engine;  // From a primary that has started.
+};
+
+struct DescribeReplicas {
+  static constexpr rpc::Type kType = 52;
+  using Reply = std::vector<ReplicaReport>;  // Those that it lacks are left out.
+  std::vector<DbId> ids;                     // Empty means all.
+  bool with_records = false;
+};
+
+// The rewrites to come in the databases that the host leads.
+struct Forecast {
+  static constexpr rpc::Type kType = 53;
+  using Reply = std::vector<engine::Upcoming>;
+};
+
+// The record of a database that the host is a member of. kNotFound otherwise.
+struct FindDatabase {
+  static constexpr rpc::Type kType = 54;
+  using Reply = catalog::Database;
+  std::string name;
+};
+
+// Flushes the database if the host leads it, and rids the host's log of what is flushed. Repeat
+// it on every holder until each reports a purged_through that is late enough.
+struct Scour {
+  static constexpr rpc::Type kType = 55;
+  using Reply = ReplicaReport;
+  DbId id{};
+};
+
+struct Verified {
+  LogIndex committed = 0;
+  std::uint64_t manifest_checksum = 0;  // The same on all replicas, once an edit has reached them.
+  std::uint64_t files = 0;
+  std::uint64_t bytes = 0;
+  std::vector<std::string> problems;  // The files concerned are then fetched from a peer.
+};
+
+// Reads every file of the replica.
+struct Verify {
+  static constexpr rpc::Type kType = 56;
+  using Reply = Verified;
+  DbId id{};
+};
+
+// One moment of a database, all of it in files.
+struct Image {
+  engine::Manifest manifest;
+  Instant time{};
+};
+
+// To the primary. The files stay until the channel closes or falls idle: use host/images.h.
+struct Export {
+  static constexpr rpc::Type kType = 57;
+  using Reply = Image;
+  DbId id{};
+};
+
+// To a member of a new database whose origin has no source. The host calls back for the files over
+// the same channel (FileStore::Serve), and then stands for primary. If it dies before the database
+// has an in-sync set, import again.
+struct Import {
+  static constexpr rpc::Type kType = 58;
+  using Reply = rpc::Done;
+  DbId id{};
+  Image image;
+  DbId stored_as{};  // Whose the files are in the caller's store.
+};
+
+}  // namespace neap::host

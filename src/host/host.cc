@@ -1,0 +1,192 @@
+#include "host/host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/patience.h"
+#include "replication/timing.h"
+
+namespace neap::host {
+namespace {
+
+// Most of the log is then entries that have been flushed, which cost nothing to free.
+constexpr std::size_t kLogPerMemory = 2;
+// A host backs about twice as many databases as it leads.
+constexpr std::size_t kReplicasPerPrimary = 3;
+constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
+
+// The last of the disk is kept for deletes, and for the flushes and rewrites that free it.
+constexpr std::uint64_t kReserveShare = 50;
+constexpr std::uint64_t kLargestReserveBytes = 256 * kMiB;
+constexpr Duration kDiskCheckPause = 1s;
+
+constexpr Duration kHandOverStall = 2s;
+constexpr Duration kLongestScrubPause = 10s;
+
+}  // namespace
+
+Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Consensus& consensus,
+           Options options)
+    : runtime_(runtime),
+      disk_(disk),
+      network_(network),
+      options_(std::move(options)),
+      catalog_(runtime, consensus),
+      directory_(runtime, consensus),
+      files_(runtime, disk, network, {}),
+      cache_(options_.cache_bytes),
+      pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
+      engines_{runtime, files_, cache_, pool_,
+               engine::MemoryBudget({options_.memory_bytes,
+                                     std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
+      replicas_({options_.self.name, runtime, network, files_, catalog_, directory_, engines_,
+                 [this](catalog::Database record) { return CopySource(std::move(record)); }},
+                disk,
+                {.log_bytes = kLogPerMemory * options_.memory_bytes,
+                 .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
+      office_(replicas_),
+      router_(replicas_),
+      peers_(runtime, handlers_),
+      tenants_(runtime, router_, options_.tenants) {}
+
+Task<Result<>> Host::Run() {
+  NEAP_CO_TRY(co_await replicas_.Open());
+  NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
+  NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
+  spdlog::info("serving {} replicas", replicas_.all().size());
+  ServePeers();
+  scope_.Spawn(Register());
+  scope_.Spawn(FollowSettings());
+  scope_.Spawn(WatchDisk());
+  scope_.Spawn(Scrub());
+  co_return Failure(co_await replicas_.Run(handlers_));
+}
+
+void Host::ServePeers() {
+  files_.Serve(handlers_);
+  office_.Serve(handlers_);
+  router_.Serve(handlers_);
+  handlers_.On<DescribeHost>(
+      [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
+  control::Controller::Serve(handlers_, disk_, [this] {
+    std::vector<control::ReplicaUsage> usage;
+    for (const auto& [id, replica] : replicas_.all()) {
+      const bool current = replica->store().standing() == replication::Standing::kCurrent;
+      usage.push_back({id, FileBytes(*replica), current});
+    }
+    return usage;
+  });
+}
+
+Task<> Host::Register() {
+  io::Patience patience(runtime_, 100ms, 2s);
+  while (!co_await catalog_.Register(options_.self)) co_await patience.Pause();
+  controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
+}
+
+Task<> Host::FollowSettings() {
+  while (true) {
+    const bool paused = directory_.settings().pool_paused;
+    if (std::exchange(engines_.pool_paused, paused) != paused) replicas_.Reconsider();
+    co_await directory_.changed().Wait();
+  }
+}
+
+Task<> Host::WatchDisk() {
+  while (true) {
+    space_ = (co_await disk_.Space()).value_or(space_);
+    replication::Condition condition = replicas_.context().condition;
+    condition.disk_low =
+        space_.free_bytes < std::min(space_.total_bytes / kReserveShare, kLargestReserveBytes);
+    replicas_.SetCondition(condition);
+    co_await io::Sleep(runtime_, kDiskCheckPause);
+  }
+}
+
+// Rewrites read only the primary's files. This reads every copy, about once an interval.
+Task<> Host::Scrub() {
+  const replication::Replicas::Map& all = replicas_.all();
+  DbId last{runtime_.random().Next()};
+  for (Uptime rested_since = runtime_.Now();;) {
+    auto next = all.upper_bound(last);
+    if (next == all.end()) next = all.begin();
+    Duration wait = kLongestScrubPause;
+    if (next != all.end()) {
+      const Duration share = next->second->record().settings.interval / std::ssize(all);
+      wait = std::min(wait, rested_since + share - runtime_.Now());
+    }
+    if (wait > Duration::zero()) {
+      co_await io::Sleep(runtime_, wait);
+      continue;
+    }
+    last = next->first;
+    rested_since = runtime_.Now();
+    for (const std::string& problem : (co_await VerifyFiles(files_, next->second)).problems) {
+      spdlog::warn("scrub: {}", problem);
+    }
+  }
+}
+
+Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
+  if (!record.origin || !record.origin->source) {
+    co_return Fail(ErrorKind::kUnavailable, "it is waiting for its backup to be uploaded");
+  }
+  NEAP_CO_LET(const catalog::Database source, co_await catalog_.Get(*record.origin->source));
+  const catalog::Node* const primary = directory_.Find(source.config.primary);
+  if (primary == nullptr || source.dropped) {
+    co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
+  }
+  NEAP_CO_LET(CopiedImage copy,
+              co_await CopyImage(runtime_, network_, files_, primary->peer, source.id, record.id));
+  co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
+                              std::move(copy.files)};
+}
+
+// How many databases would be held up if this host stopped now, and could be spared that.
+std::size_t Host::CountDuties() const {
+  return std::ranges::count_if(replicas_.all(), [this](const auto& entry) {
+    const catalog::Database& record = entry.second->record();
+    return record.wanted.size() > 1 &&
+           std::ranges::count(record.config.in_sync, options_.self.name) > 0;
+  });
+}
+
+Task<> Host::HandOver() {
+  replicas_.SetCondition({.leaving = true, .disk_low = replicas_.context().condition.disk_low});
+  std::size_t duties = CountDuties();
+  for (Uptime progressed = runtime_.Now();
+       duties > 0 && runtime_.Now() - progressed < kHandOverStall;) {
+    co_await io::Sleep(runtime_, replication::kTick);
+    if (const std::size_t left = CountDuties(); left < std::exchange(duties, left)) {
+      progressed = runtime_.Now();
+    }
+  }
+  if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
+  co_await tenants_.Drain();
+}
+
+HostReport Host::Report() {
+  const replication::Context& context = replicas_.context();
+  HostReport report{.name = options_.self.name,
+                    .version = NEAP_VERSION,
+                    .wall_time = runtime_.WallTime(),
+                    .uptime = runtime_.Now() - context.started,
+                    .listed = replicas_.listed(),
+                    .wound_back = !context.wound_back.empty(),
+                    .condition = context.condition,
+                    .disk = space_,
+                    .log_stalled_for = context.log.stalled_for(),
+                    .log_memory_bytes = context.memory_bytes,
+                    .cache_bytes = cache_.size_bytes(),
+                    .engines = engines_.counters,
+                    .replication = context.counters,
+                    .tenants = tenants_.counters()};
+  for (const auto& [id, replica] : replicas_.all()) {
+    if (replica->store().member()) ++report.replicas;
+    if (replica->primary() != nullptr) ++report.primaries;
+  }
+  return report;
+}
+
+}  // namespace neap::host

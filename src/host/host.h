@@ -1,0 +1,72 @@
+// host/host.h: one host, put together from its parts.
+#pragma once
+
+#include <cstddef>
+
+#include "catalog/directory.h"
+#include "control/controller.h"
+#include "host/api.h"
+#include "host/office.h"
+#include "host/router.h"
+#include "io/consensus.h"
+#include "redis/server.h"
+#include "replication/replicas.h"
+#include "rpc/server.h"
+
+namespace neap::host {
+
+struct Options {
+  catalog::Node self;
+  std::size_t memory_bytes =
+      512 * kMiB;  // For the unflushed writes of the databases that it leads.
+  std::size_t cache_bytes = 512 * kMiB;
+  redis::Server::Options tenants;
+};
+
+// It may be destroyed at any moment, once its tasks have been cancelled.
+class Host {
+ public:
+  Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Consensus& consensus,
+       Options options);
+
+  // Recovers from the disk and serves. Returns only if it cannot go on.
+  Task<Result<>> Run();
+  // Gives up its primaries and its places in in-sync sets, as far as others can take them, and
+  // sees off its tenants. Then it can stop without holding anyone up.
+  Task<> HandOver();
+
+  [[nodiscard]] HostReport Report();
+  [[nodiscard]] replication::Replicas& replicas() { return replicas_; }
+
+ private:
+  Task<Result<replication::Seed>> CopySource(catalog::Database record);
+  void ServePeers();
+  Task<> Register();
+  Task<> FollowSettings();
+  Task<> WatchDisk();
+  Task<> Scrub();
+  [[nodiscard]] std::size_t CountDuties() const;
+
+  io::Runtime& runtime_;
+  io::Disk& disk_;
+  io::Network& network_;
+  Options options_;
+  io::DiskSpace space_;
+
+  catalog::Catalog catalog_;
+  catalog::Directory directory_;
+  storage::FileStore files_;
+  table::Cache cache_;
+  pool::Client pool_;
+  engine::Shared engines_;
+  rpc::Handlers handlers_;
+  replication::Replicas replicas_;
+  Office office_;
+  Router router_;
+  std::optional<control::Controller> controller_;
+  rpc::Server peers_;
+  redis::Server tenants_;
+  Scope scope_;
+};
+
+}  // namespace neap::host

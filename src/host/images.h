@@ -1,0 +1,53 @@
+// host/images.h: copying one moment of a database, for clones, backups and restores.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "host/api.h"
+#include "storage/file_store.h"
+
+namespace neap::host {
+
+struct CopiedImage {
+  Image image;
+  std::vector<storage::FileRef> files;
+};
+
+// Copies the files of `manifest` that `store` lacks, from the store at the other end of `channel`.
+// They belong to `from` there, and to `into` here.
+Task<Result<std::vector<storage::FileRef>>> CopyFiles(storage::FileStore& store,
+                                                      rpc::Channel& channel,
+                                                      const engine::Manifest& manifest, DbId from,
+                                                      DbId into);
+
+// Exports `from` at its primary's address, and copies the files.
+Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
+                                    storage::FileStore& store, Address primary, DbId from,
+                                    DbId into);
+
+// The exporting side: keeps files on disk while a channel is busy copying them.
+class Loans {
+ public:
+  explicit Loans(io::Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
+
+  void Lend(rpc::Channel& borrower, std::vector<storage::FileRef> files, Duration idle_limit);
+
+ private:
+  struct Loan {
+    std::weak_ptr<rpc::Channel> borrower;
+    std::vector<storage::FileRef> files;
+    Duration idle_limit;
+    Uptime heard;
+    std::uint64_t received_bytes = 0;
+  };
+
+  void Review();
+
+  io::Runtime& runtime_;
+  std::list<Loan> loans_;
+  io::Timer timer_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,96 @@
+#include "host/locator.h"
+
+#include "base/rare.h"
+#include "host/api.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kLookupLimit = 1s;
+constexpr Duration kLookupPause = 500ms;
+constexpr Duration kCatalogRest = 2s;
+constexpr std::size_t kHostsAtOnce = 64;
+constexpr std::size_t kMostRoutes = 50'000;
+
+}  // namespace
+
+bool Route::Learn(const catalog::Database& heard) {
+  if (heard.id != record.id || heard.version <= record.version) return false;
+  record = heard;
+  return true;
+}
+
+Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, bool fresh) {
+  NEAP_CO_LET(const catalog::Database record, co_await Look(name, fresh));
+  if (routes_.size() >= kMostRoutes) routes_.clear();
+  std::shared_ptr<Route>& route = routes_[name];
+  if (!route || route->record.id != record.id) route = std::make_shared<Route>(Route{record});
+  route->Learn(record);
+  if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
+  co_return route;
+}
+
+Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
+  io::Runtime& runtime = context_.runtime;
+  if (const auto* replica = replicas_.Find(name); replica != nullptr && !fresh) {
+    co_return replica->record();
+  }
+  bool catalog_answered = false;
+  if (runtime.Now() >= catalog_down_until_) {
+    Result<catalog::Database> record =
+        co_await io::WithTimeout(runtime, kLookupLimit, context_.catalog.FindLatest(name));
+    if (record) co_return record;
+    catalog_answered = record.error().kind == ErrorKind::kNotFound;
+    if (!catalog_answered) catalog_down_until_ = runtime.Now() + kCatalogRest;
+  }
+
+  // Even a catalog that answers may have been lost.
+  if (const auto* replica = replicas_.Find(name)) co_return replica->record();
+  if (!catalog_answered) {
+    if (Result<catalog::Database> record = co_await AskHosts(name)) co_return record;
+  }
+  if (const auto known = routes_.find(name); known != routes_.end())
+    co_return known->second->record;
+  if (catalog_answered) co_return Fail(ErrorKind::kNotFound, "there is no such database");
+  co_return Fail(ErrorKind::kUnavailable,
+                 "the catalog is out of reach, and no host knows the name");
+}
+
+Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
+  Rare<"host: a database was found without the catalog">();
+  const Semaphore::Permit turn = co_await searches_.Acquire();
+  std::vector<NodeName> hosts;
+  if (const auto known = routes_.find(name); known != routes_.end()) {
+    hosts = catalog::Members(known->second->record);
+  } else {
+    for (const auto& [host, node] : context_.directory.nodes()) {
+      if (node.role == catalog::Role::kHost) hosts.push_back(host);
+    }
+  }
+  Result<catalog::Database> newest = Fail(ErrorKind::kNotFound, "no host has it");
+  for (auto host = hosts.begin(); host != hosts.end() && !newest;) {
+    std::vector<Task<Result<catalog::Database>>> calls;
+    for (; host != hosts.end() && calls.size() < kHostsAtOnce; ++host) {
+      calls.push_back(context_.Call(context_.polls, *host, FindDatabase{name}, kLookupPause));
+    }
+    for (Result<catalog::Database>& found : co_await WhenAll(std::move(calls))) {
+      if (found && (!newest || found->version > newest->version)) newest = std::move(found);
+    }
+  }
+  co_return newest;
+}
+
+Task<> Locator::Refresh(Route& route) {
+  io::Runtime& runtime = context_.runtime;
+  if (runtime.Now() < std::max(route.next_lookup, catalog_down_until_)) co_return;
+  route.next_lookup = runtime.Now() + kLookupPause;
+  const Result<catalog::Database> record =
+      co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route.record.id));
+  if (record) {
+    route.Learn(*record);
+  } else {
+    catalog_down_until_ = runtime.Now() + kCatalogRest;
+  }
+}
+
+}  // namespace neap::host

@@ -1,0 +1,44 @@
+// host/locator.h: finds a database's record by its name, with or without the catalog.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "replication/replicas.h"
+
+namespace neap::host {
+
+// What a host knows of a database that its tenants use. Their connections share it.
+struct Route {
+  // Takes the record if it is newer, and says whether it was.
+  bool Learn(const catalog::Database& heard);
+
+  catalog::Database record;
+  Uptime next_lookup{};
+};
+
+class Locator {
+ public:
+  explicit Locator(replication::Replicas& replicas)
+      : replicas_(replicas), context_(replicas.context()) {}
+
+  // A member's record follows the catalog a moment behind. If that is not enough, ask for `fresh`.
+  // kNotFound if there is no such database.
+  Task<Result<std::shared_ptr<Route>>> Find(std::string name, bool fresh);
+  // Asks the catalog, unless that was done a moment ago.
+  Task<> Refresh(Route& route);
+
+ private:
+  Task<Result<catalog::Database>> Look(std::string name, bool fresh);
+  Task<Result<catalog::Database>> AskHosts(std::string name);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  std::map<std::string, std::shared_ptr<Route>> routes_;
+  Uptime catalog_down_until_{};
+  // Anyone can ask for a name that does not exist, and every host would then be asked.
+  Semaphore searches_{4};
+};
+
+}  // namespace neap::host

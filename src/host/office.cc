@@ -1,0 +1,157 @@
+#include "host/office.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace neap::host {
+namespace {
+
+using replication::Primary;
+using replication::Replica;
+using replication::Served;
+
+// A report on thousands of replicas lets tenants in between.
+constexpr std::size_t kReportsAtOnce = 128;
+
+ReplicaReport Describe(const Replica& replica, bool with_record) {
+  const replication::Store& store = replica.store();
+  ReplicaReport report{.id = store.id(),
+                       .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
+                       .obstacle = replica.Obstacle(),
+                       .standing = store.standing(),
+                       .last = store.history().last(),
+                       .committed = store.history().committed(),
+                       .bytes = FileBytes(replica),
+                       .missing_files = store.holdings().missing_files(),
+                       .purged_through = store.PurgedThrough()};
+  if (with_record && replica.record().version > 0) report.record = replica.record();
+  if (Primary* const primary = replica.primary()) {
+    report.role = Role::kPrimary;
+    report.serving = primary->serving();
+    if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
+  }
+  return report;
+}
+
+}  // namespace
+
+std::uint64_t FileBytes(const Replica& replica) {
+  std::uint64_t bytes = 0;
+  for (const engine::Family& family : replica.store().history().manifest().families) {
+    for (const engine::Slice& slice : family.slices) bytes += engine::SizeBytes(slice);
+  }
+  return bytes;
+}
+
+Task<Verified> VerifyFiles(storage::FileStore& files, std::shared_ptr<Replica> replica) {
+  const replication::Store& store = replica->store();
+  Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
+  for (const FileInfo& file : engine::Files(store.history().manifest())) {
+    if (!store.holdings().needs(file.id)) continue;  // It has been rewritten meanwhile.
+    ++verified.files;
+    verified.bytes += file.size_bytes;
+    if (Result<> sound = co_await files.Verify(store.id(), file); !sound) {
+      verified.problems.push_back(std::move(sound.error().message));
+    }
+  }
+  co_return verified;
+}
+
+template <class... Request>
+void Office::AnswerEach(rpc::Handlers& handlers) {
+  (handlers.On<Request>(
+       [this](rpc::Channel&, Request request) { return Answer(std::move(request)); }),
+   ...);
+}
+
+void Office::Serve(rpc::Handlers& handlers) {
+  AnswerEach<DescribeReplicas, DescribeCluster, Forecast, FindDatabase, Scour, Verify>(handlers);
+  handlers.On<Export>(
+      [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
+  handlers.On<Import>([this](rpc::Channel& channel, Import request) {
+    return Receive(channel, std::move(request));
+  });
+}
+
+Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request) {
+  if (request.ids.empty()) request.ids = replicas_.ids();
+  std::vector<ReplicaReport> reports;
+  for (const DbId id : request.ids) {
+    const Replica* const replica = replicas_.Find(id);
+    if (replica == nullptr) continue;
+    reports.push_back(Describe(*replica, request.with_records));
+    if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
+  }
+  co_return reports;
+}
+
+Task<Result<ClusterReport>> Office::Answer(DescribeCluster /*request*/) {
+  ClusterReport report{.settings = context_.directory.settings()};
+  for (const auto& [name, node] : context_.directory.nodes()) report.nodes.push_back(node);
+  co_return report;
+}
+
+Task<Result<std::vector<engine::Upcoming>>> Office::Answer(Forecast /*request*/) {
+  std::vector<engine::Upcoming> upcoming;
+  std::size_t visited = 0;
+  for (const DbId id : replicas_.ids()) {
+    Primary* const primary = replicas_.PrimaryOf(id);
+    if (primary == nullptr || primary->engine() == nullptr) continue;
+    std::ranges::copy(primary->engine()->Forecast(), std::back_inserter(upcoming));
+    if (++visited % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
+  }
+  co_return upcoming;
+}
+
+Task<Result<catalog::Database>> Office::Answer(FindDatabase request) {
+  const Replica* const replica = replicas_.Find(request.name);
+  if (replica == nullptr)
+    co_return Fail(ErrorKind::kNotFound, "{} has no such database", context_.self);
+  co_return replica->record();
+}
+
+Task<Result<ReplicaReport>> Office::Answer(Scour request) {
+  NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
+  if (Primary* const primary = replica->primary()) {
+    NEAP_CO_TRY(co_await primary->Use([](engine::Engine& engine) { return engine.Flush(); }));
+  }
+  if (replica->store().member()) NEAP_CO_TRY(co_await context_.log.Scour(request.id));
+  co_await context_.files.WaitRemoved(request.id);
+  co_return Describe(*replica, false);
+}
+
+Task<Result<Verified>> Office::Answer(Verify request) {
+  NEAP_CO_LET(std::shared_ptr<Replica> replica, replicas_.Require(request.id));
+  co_return co_await VerifyFiles(context_.files, std::move(replica));
+}
+
+Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
+  Image image;
+  Served served = Served::kMoved;
+  if (Primary* const primary = replicas_.PrimaryOf(request.id)) {
+    // A borrower that has died must not put off a purge.
+    const Duration interval = replicas_.Find(request.id)->record().settings.interval;
+    const Duration idle_limit = std::clamp<Duration>(interval / 4, 2s, 1min);
+    const auto take = [&](engine::Engine& engine) -> Task<Result<>> {
+      NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
+      image = {std::move(snapshot.manifest), primary->logged_time()};
+      loans_.Lend(channel, std::move(snapshot.files), idle_limit);
+      co_return {};
+    };
+    NEAP_CO_LET(served, co_await primary->Use(take));
+  }
+  if (served == Served::kDone) co_return image;
+  co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
+}
+
+Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
+  NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
+  NEAP_CO_LET(std::vector<storage::FileRef> files,
+              co_await CopyFiles(context_.files, channel, request.image.manifest, request.stored_as,
+                                 request.id));
+  replica->Plant({std::move(request.image.manifest), request.image.time, std::move(files)});
+  co_return rpc::Done{};
+}
+
+}  // namespace neap::host

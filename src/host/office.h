@@ -1,0 +1,41 @@
+// host/office.h: answers operators' calls about this host's replicas (host/api.h).
+#pragma once
+
+#include "host/api.h"
+#include "host/images.h"
+#include "replication/replicas.h"
+
+namespace neap::host {
+
+class Office {
+ public:
+  explicit Office(replication::Replicas& replicas)
+      : replicas_(replicas), context_(replicas.context()), loans_(context_.runtime) {}
+
+  void Serve(rpc::Handlers& handlers);
+
+ private:
+  Task<Result<std::vector<ReplicaReport>>> Answer(DescribeReplicas request);
+  Task<Result<ClusterReport>> Answer(DescribeCluster request);
+  Task<Result<std::vector<engine::Upcoming>>> Answer(Forecast request);
+  Task<Result<catalog::Database>> Answer(FindDatabase request);
+  Task<Result<ReplicaReport>> Answer(Scour request);
+  Task<Result<Verified>> Answer(Verify request);
+  Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
+  Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);
+
+  template <class... Request>
+  void AnswerEach(rpc::Handlers& handlers);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  Loans loans_;
+};
+
+[[nodiscard]] std::uint64_t FileBytes(const replication::Replica& replica);
+
+// Reads all of the replica's files, and has those that are damaged fetched from a peer.
+Task<Verified> VerifyFiles(storage::FileStore& files,
+                           std::shared_ptr<replication::Replica> replica);
+
+}  // namespace neap::host

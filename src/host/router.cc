@@ -1,0 +1,167 @@
+#include "host/router.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "io/patience.h"
+#include "replication/timing.h"
+
+namespace neap::host {
+namespace {
+
+using replication::kRequestLimit;
+
+// A rationed tenant may burst by this much of its rate, and then waits up to as long.
+constexpr Duration kRationWindow = 500ms;
+constexpr Duration kForwardLimit = kRequestLimit + 2 * kRationWindow;
+
+}  // namespace
+
+class Router::Tenant final : public redis::Tenant {
+ public:
+  Tenant(Router& router, std::shared_ptr<Route> route)
+      : router_(router), route_(std::move(route)) {}
+
+  [[nodiscard]] const std::string& name() const override { return route_->record.name; }
+  [[nodiscard]] std::size_t families() const override {
+    return route_->record.settings.families.size();
+  }
+  Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
+    return router_.Run(*route_, batch, out);
+  }
+
+ private:
+  Router& router_;
+  std::shared_ptr<Route> route_;
+};
+
+void Router::Serve(rpc::Handlers& handlers) {
+  handlers.On<Forward>([this](rpc::Channel&, Forward forward) -> Task<Result<Forwarded>> {
+    std::string out;
+    NEAP_CO_LET(auto redirect, co_await RunHere(forward.id, forward.batch, out));
+    co_return Forwarded{std::move(redirect), Bytes(std::move(out))};
+  });
+}
+
+Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
+                                                           std::string password) {
+  // The password may have been set a moment ago.
+  for (const bool fresh : {false, true}) {
+    if (!catalog::CheckName("database", database)) break;
+    Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, fresh);
+    if (!route && route.error().kind != ErrorKind::kNotFound) co_return Failure(route.error());
+    if (route && co_await passwords_.Accepts((*route)->record.passwords, password)) {
+      co_return std::make_unique<Tenant>(*this, std::move(*route));
+    }
+    if (replicas_.Find(database) == nullptr) break;
+  }
+  co_return Fail(ErrorKind::kInvalid, "there is no such database, or the password is wrong");
+}
+
+Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
+  NEAP_CO_LET(const std::shared_ptr<Route> route, co_await locator_.Find(database, false));
+  const catalog::Config& config = route->record.config;
+  const catalog::Node* const primary = context_.directory.Find(config.primary);
+  if (primary == nullptr) co_return Fail(ErrorKind::kUnavailable, "it has no primary yet");
+  redis::Whereabouts whereabouts{primary->client};
+  for (const NodeName& host : config.in_sync) {
+    const catalog::Node* const node = context_.directory.Find(host);
+    if (node != nullptr && node != primary) whereabouts.backups.push_back(node->client);
+  }
+  co_return whereabouts;
+}
+
+Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string& out) {
+  const DbId id = route.record.id;
+  const Uptime started = context_.runtime.Now();
+  io::Patience patience(context_.runtime, 1ms, 50ms);
+  std::string obstacle;
+  for (std::size_t misses = 0;;) {
+    const replication::Replica* const replica = replicas_.Find(id);
+    if (replica != nullptr) route.Learn(replica->record());
+    if (route.record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
+
+    // Every other try goes to some member, which may know of a new primary, or be it.
+    NodeName host = route.record.config.primary;
+    if (misses % 2 == 1 || host.empty()) {
+      const std::vector<NodeName> members = catalog::Members(route.record);
+      host = members[misses / 2 % members.size()];
+    }
+    NEAP_CO_LET(
+        std::optional<Redirect> redirect,
+        co_await (host == context_.self ? RunHere(id, batch, out) : RunAt(host, id, batch, out)));
+    if (!redirect) co_return {};
+
+    // A replica's own account says more than that a host cannot be reached.
+    if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
+      obstacle = std::move(redirect->obstacle);
+    }
+    if (redirect->record && route.Learn(*redirect->record)) {
+      misses = 0;
+      continue;
+    }
+    const Duration waited = context_.runtime.Now() - started;
+    if (waited >= kRequestLimit) co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
+    if (++misses % 2 == 0) co_await patience.Pause();
+    if (waited >= replication::kTick) co_await locator_.Refresh(route);
+  }
+}
+
+Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out) {
+  if (replicas_.PrimaryOf(id) != nullptr) {
+    NEAP_CO_LET(const Duration wait, Ration(replicas_.Find(id)->record(), batch.operations));
+    if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);
+  }
+  if (replication::Primary* const primary = replicas_.PrimaryOf(id)) {
+    if (const auto full = batch.grows ? primary->ShortOfSpace() : std::nullopt) {
+      co_return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
+    }
+    const std::size_t start = out.size();
+    const auto body = [&](engine::Transaction& transaction) {
+      out.resize(start);
+      return redis::Execute(batch, transaction, out);
+    };
+    const Result<replication::Served> served =
+        co_await primary->Serve({batch.writes, batch.grows}, body);
+    if (served == replication::Served::kDone) co_return std::nullopt;
+    out.resize(start);
+    NEAP_CO_TRY(served);
+  }
+  const replication::Replica* const replica = replicas_.Find(id);
+  if (replica == nullptr) co_return Redirect{fmt::format("{} has no replica of it", context_.self)};
+  co_return Redirect{replica->Obstacle(), replica->record()};
+}
+
+Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& batch,
+                                    std::string& out) {
+  // Over a link, so that a frozen primary is given up as soon as its backups give it up.
+  const std::shared_ptr<replication::Link> link = context_.links.To(host);
+  const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
+  if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
+
+  Result<Forwarded> reply = co_await link->channel()->Call(Forward{id, batch}, kForwardLimit);
+  if (!reply && reply.error().kind == ErrorKind::kUnknown && !batch.writes) {
+    Rare<"host: a forwarded read was sent again">();
+    co_return unreachable();
+  }
+  NEAP_CO_LET(Forwarded forwarded, std::move(reply));
+  out.append(forwarded.result.view());
+  co_return std::move(forwarded.redirect);
+}
+
+// How long the operations must wait, to keep the database within its limit.
+Result<Duration> Router::Ration(const catalog::Database& record, std::uint32_t operations) {
+  const std::uint64_t per_s = record.settings.max_operations_per_s;
+  if (per_s == 0) return Duration::zero();
+  const Uptime now = context_.runtime.Now();
+  Uptime& until = rationed_until_[record.id];
+  until = std::max(until, now - kRationWindow);
+  const Duration wait = until - now;
+  if (wait > kRationWindow) {
+    return Fail(ErrorKind::kUnavailable, "it is past its limit of {} operations a second", per_s);
+  }
+  until += Scale(1s, static_cast<double>(operations) / static_cast<double>(per_s));
+  return wait;
+}
+
+}  // namespace neap::host

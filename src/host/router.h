@@ -1,0 +1,65 @@
+// host/router.h: takes tenants' commands to their database's primary, on this host or another.
+//
+// It sends a write again only after hearing that it was not logged.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "catalog/password.h"
+#include "host/locator.h"
+#include "redis/backend.h"
+
+namespace neap::host {
+
+class Router final : public redis::Backend {
+ public:
+  explicit Router(replication::Replicas& replicas)
+      : replicas_(replicas),
+        context_(replicas.context()),
+        locator_(replicas),
+        passwords_(context_.runtime) {}
+
+  // Takes what other hosts forward.
+  void Serve(rpc::Handlers& handlers);
+
+  Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
+                                                     std::string password) override;
+  Task<Result<redis::Whereabouts>> Locate(std::string database) override;
+
+ private:
+  class Tenant;
+
+  // From a host that is not the primary. Nothing was logged.
+  struct Redirect {
+    std::string obstacle;
+    std::optional<catalog::Database> record;
+  };
+  struct Forwarded {
+    std::optional<Redirect> redirect;
+    Bytes result;
+  };
+  struct Forward {
+    static constexpr rpc::Type kType = 70;
+    using Reply = Forwarded;
+    DbId id{};
+    redis::Batch batch;
+  };
+  // Absent once the batch has run and its result has been appended.
+  using Attempt = Result<std::optional<Redirect>>;
+
+  Task<Result<>> Run(Route& route, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
+  [[nodiscard]] Result<Duration> Ration(const catalog::Database& record, std::uint32_t operations);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  Locator locator_;
+  catalog::PasswordChecker passwords_;
+  // For databases with a limit on operations: when those admitted so far will have been earned.
+  std::map<DbId, Uptime> rationed_until_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,73 @@
+// replication/context.h: what all the replicas on one host share.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "catalog/directory.h"
+#include "engine/engine.h"
+#include "replication/counters.h"
+#include "replication/links.h"
+#include "rpc/dialer.h"
+#include "storage/file_store.h"
+#include "storage/log.h"
+
+namespace neap::replication {
+
+// One moment of another database, with its files on this host under the new one's id.
+struct Seed {
+  engine::Manifest manifest;
+  Instant time{};
+  std::vector<storage::FileRef> files;
+};
+
+// The parts of the host that replication is given.
+struct Services {
+  NodeName self;
+  io::Runtime& runtime;
+  io::Network& network;
+  storage::FileStore& files;
+  catalog::Catalog& catalog;
+  const catalog::Directory& directory;
+  engine::Shared& engines;
+  // Copies the source named in a record's origin.
+  std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
+};
+
+struct Context : Services {
+  Context(Services services, storage::Log& shared_log);
+
+  [[nodiscard]] bool stalled() const;
+
+  // Calls a host over a channel that heartbeats do not share.
+  template <class Message>
+  Task<Result<typename Message::Reply>> Call(rpc::Dialer& dialer, NodeName host, Message message,
+                                             Duration limit) {
+    const catalog::Node* node = directory.Find(host);
+    if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
+    co_return co_await dialer.Call(node->peer, std::move(message), limit);
+  }
+
+  // One compare-and-swap. Returns the record as it then is, whether or not that applied.
+  Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next);
+
+  storage::Log& log;
+  Uptime started;
+  Condition condition;
+  Counters counters;
+  Links links;
+  rpc::Dialer polls;
+  rpc::Dialer snapshots;
+
+  // A handover holds up its database while the catalog changes, so few queue for that at once.
+  Semaphore handovers{32};
+  // Databases whose record in the catalog is older than the one here. While there are any, the
+  // catalog has been wound back, and changing it could bring a stale replica to power.
+  std::set<DbId> wound_back;
+
+  std::size_t memory_bytes = 0;  // Of the entries that all replicas keep.
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,135 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "io/patience.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+// Heartbeats and other tenants' entries queue behind whatever has been handed to the link.
+constexpr std::size_t kAppendBytes = 256 * kKiB;
+constexpr std::size_t kLinkBytes = kMiB;
+constexpr Duration kLinkFullPause = 1ms;
+
+constexpr Duration kRestoreLimit = 1min;
+// A transfer that stalls fails by itself, and one to a host that dies fails with the link.
+constexpr Duration kStockLimit = 1h;
+
+}  // namespace
+
+Follower::Follower(Context& context, const Store& store, Leader& leader, NodeName name)
+    : context_(context),
+      store_(store),
+      leader_(leader),
+      name_(std::move(name)),
+      link_(context.links.To(name_)),
+      since_(context.runtime.Now()),
+      resume_(context.runtime) {
+  link_->Watch(*this);
+  scope_.Spawn(Run());
+}
+
+bool Follower::failing() const {
+  if (sound()) return false;
+  const Uptime now = context_.runtime.Now();
+  if (link_->channel() == nullptr && now - link_->down_since() >= kSilence) return true;
+  return now - since_ >= kCatchUp;
+}
+
+Task<> Follower::Run() {
+  while (true) {
+    io::Patience patience(context_.runtime, 10ms, 500ms);
+    while (!attached_) {
+      while (link_->channel() == nullptr) co_await changed_.Wait();
+      if (!co_await Attach()) co_await patience.Pause();
+    }
+    while (attached_) co_await changed_.Wait();
+  }
+}
+
+Task<Result<>> Follower::Attach() {
+  const History& history = store_.history();
+  NEAP_CO_LET(Attached reply,
+              co_await link_->channel()->Call(
+                  replication::Attach{store_.record(), history.last().index}, kCatchUp));
+  if (reply.deposed_by) {
+    leader_.OnRecordHeard(std::move(*reply.deposed_by));
+    co_return Fail(ErrorKind::kUnavailable, "deposed");
+  }
+  const std::optional<LogIndex> match = history.Match(reply.outline);
+  if (!match) {
+    Rare<"replication: a replica caught up by files">();
+    ++context_.counters.snapshots_sent;
+    NEAP_CO_TRY(co_await context_.Call(
+        context_.snapshots, name_, Restore{store_.record(), history.ToSnapshot()}, kRestoreLimit));
+    co_return {};
+  }
+  sent_ = *match;
+  Update(true, {});
+  Send();
+  co_return {};
+}
+
+void Follower::Send() {
+  rpc::Channel* const to = channel();
+  if (to == nullptr) return;
+  const History& history = store_.history();
+  if (sent_ < history.base()) {
+    Rare<"replication: a backup fell behind a flush">();
+    return Update(false, {});
+  }
+  do {
+    if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
+    const Append append{store_.id(), sent_, history.committed(),
+                        history.After(sent_, kAppendBytes)};
+    to->Send(append);
+    sent_ += append.entries.size();
+  } while (sent_ < history.last().index);
+}
+
+void Follower::OnAck(const Ack& ack) {
+  if (!attached_) return;
+  Update(true, ack);
+  leader_.OnAck();
+}
+
+void Follower::OnDetach() {
+  if (attached_) Update(false, {});
+}
+
+void Follower::OnLinkChanged() {
+  if (link_->channel() == nullptr) OnDetach();
+  changed_.NotifyAll();
+  leader_.OnFollowerChanged();
+}
+
+void Follower::Update(bool attached, const Ack& ack) {
+  const bool was_sound = sound();
+  const bool was_attached = std::exchange(attached_, attached);
+  ack_ = ack;
+  if (sound() != was_sound) since_ = context_.runtime.Now();
+  if (sound() == was_sound && attached == was_attached) return;
+  changed_.NotifyAll();
+  leader_.OnFollowerChanged();
+}
+
+Task<Result<Stocked>> Follower::Supply(std::vector<FileInfo> files, Instant floor) const {
+  return channel()->Call(Stock{store_.id(), std::move(files), floor}, kStockLimit);
+}
+
+void Follower::OnSupplied(const Stocked& stocked) {
+  // It may yet be sent any of this replica's files.
+  const Instant own = store_.PurgedThrough().value_or(store_.history().time());
+  purged_through_ = std::min(stocked.purged_through.value_or(own), own);
+}
+
+void Follower::Expel() {
+  Rare<"replication: a backup could not store a file">();
+  Update(false, {});
+  since_ = context_.runtime.Now() - kCatchUp;
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,75 @@
+// replication/follower.h: a primary's view of one other member. It attaches the member, again and
+// again if need be, and streams the log to it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replication/store.h"
+
+namespace neap::replication {
+
+class Follower final : Link::Watcher {
+ public:
+  class Leader {
+   public:
+    virtual void OnAck() = 0;
+    // It attached or detached, or its soundness or its host's condition changed.
+    virtual void OnFollowerChanged() = 0;
+    virtual void OnRecordHeard(catalog::Database record) = 0;
+
+   protected:
+    ~Leader() = default;
+  };
+
+  Follower(Context& context, const Store& store, Leader& leader, NodeName name);
+
+  [[nodiscard]] const NodeName& name() const { return name_; }
+  [[nodiscard]] const Link& link() const { return *link_; }
+  // Null unless it is attached.
+  [[nodiscard]] rpc::Channel* channel() const { return attached_ ? link_->channel() : nullptr; }
+  [[nodiscard]] LogIndex held() const { return ack_.held; }
+  [[nodiscard]] bool sound() const { return attached_ && ack_.sound; }
+  // When sound() last changed.
+  [[nodiscard]] Uptime since() const { return since_; }
+  // It has not been sound for so long that writes should stop waiting for it.
+  [[nodiscard]] bool failing() const;
+  [[nodiscard]] std::optional<Instant> purged_through() const { return purged_through_; }
+
+  // Sends the entries and the commit that it lacks, as far as the link has room.
+  void Send();
+  void OnAck(const Ack& ack);
+  void OnDetach();
+  // Has it fetch the files. It must be attached. The task may outlive the follower.
+  Task<Result<Stocked>> Supply(std::vector<FileInfo> files, Instant floor) const;
+  void OnSupplied(const Stocked& stocked);
+  // Its disk refuses files, so it counts as failing until it has caught up again.
+  void Expel();
+
+  // Whether commits and leases need it. Membership decides.
+  bool required = false;
+
+ private:
+  void OnLinkChanged() override;
+  Task<> Run();
+  Task<Result<>> Attach();
+  void Update(bool attached, const Ack& ack);
+
+  Context& context_;
+  const Store& store_;
+  Leader& leader_;
+  NodeName name_;
+  std::shared_ptr<Link> link_;
+
+  bool attached_ = false;
+  LogIndex sent_ = 0;
+  Ack ack_;
+  Uptime since_;
+  std::optional<Instant> purged_through_;
+
+  io::Timer resume_;
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace neap::replication

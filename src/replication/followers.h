@@ -1,0 +1,56 @@
+// replication/followers.h: what a primary's followers allow it, taken together.
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "replication/follower.h"
+
+namespace neap::replication {
+
+// How many copies a write needs.
+[[nodiscard]] std::size_t Quorum(const catalog::Database& record);
+
+class Followers {
+ public:
+  Followers(Context& context, const Store& store, Follower::Leader& leader);
+
+  [[nodiscard]] auto begin() { return followers_.begin(); }
+  [[nodiscard]] auto end() { return followers_.end(); }
+  [[nodiscard]] auto begin() const { return followers_.begin(); }
+  [[nodiscard]] auto end() const { return followers_.end(); }
+  [[nodiscard]] Follower* Find(const NodeName& name);
+  // The one that is attached over this channel.
+  [[nodiscard]] Follower* Find(const rpc::Channel& channel);
+
+  // Follows the record's members, and requires those in sync. The record must be durable before
+  // the next commit, and no change to it may be in doubt. Others that were required stay so.
+  void Adopt(const catalog::Database& record);
+
+  // Enough are in sync, and all that are required are attached.
+  [[nodiscard]] bool Present() const;
+  // The last entry that enough copies hold, if the primary holds it.
+  [[nodiscard]] LogIndex Held() const;
+  // No other replica can have begun to serve.
+  [[nodiscard]] bool Leased() const;
+  // This host's time if a second clock agrees, and otherwise the latest that two clocks have
+  // passed.
+  [[nodiscard]] std::optional<Instant> AgreedTime() const;
+
+  // Returns once every required follower has the files, without suspending after it has checked.
+  Task<Result<>> Supply(std::vector<FileInfo> files);
+  // Call whenever a follower has changed.
+  void Wake() { changed_.NotifyAll(); }
+
+ private:
+  Context& context_;
+  const Store& store_;
+  Follower::Leader& leader_;
+  std::list<Follower> followers_;
+  std::vector<NodeName> in_sync_;
+  std::size_t quorum_ = 0;
+  Signal changed_;
+};
+
+}  // namespace neap::replication

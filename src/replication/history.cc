@@ -1,0 +1,115 @@
+#include "replication/history.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace neap::replication {
+namespace {
+
+std::size_t MemoryBytes(const Entry& entry) {
+  constexpr std::size_t kOverheadBytes = 128;
+  return entry.body.size() + kOverheadBytes;
+}
+
+}  // namespace
+
+History::History(Snapshot snapshot)
+    : manifest_(std::move(snapshot.manifest)),
+      base_(snapshot.base),
+      base_time_(snapshot.base_time),
+      committed_(snapshot.committed) {
+  for (Entry& entry : snapshot.entries) Append(std::move(entry));
+  NEAP_CHECK(base() <= committed_ && committed_ <= last().index);
+}
+
+Position History::last() const {
+  return entries_.empty() ? base_ : Position{entries_.back().epoch, base() + entries_.size()};
+}
+
+Instant History::time() const { return entries_.empty() ? base_time_ : entries_.back().time; }
+
+const Entry& History::at(LogIndex index) const {
+  NEAP_CHECK(base() < index && index <= last().index);
+  return entries_[index - base() - 1];
+}
+
+std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes) const {
+  std::vector<Entry> entries;
+  for (std::size_t bytes = 0; index < last().index && bytes < limit_bytes;) {
+    bytes += MemoryBytes(entries.emplace_back(at(++index)));
+  }
+  return entries;
+}
+
+void History::Append(Entry entry) {
+  NEAP_CHECK(entry.epoch >= last().epoch && entry.time >= time());
+  memory_bytes_ += MemoryBytes(entry);
+  entries_.push_back(std::move(entry));
+}
+
+void History::TruncateAfter(LogIndex index) {
+  NEAP_CHECK(index >= committed_);
+  while (last().index > index) {
+    memory_bytes_ -= MemoryBytes(entries_.back());
+    entries_.pop_back();
+  }
+}
+
+void History::Commit(LogIndex index, const Applied& applied) {
+  while (committed_ < index) {
+    const Entry& entry = at(++committed_);
+    if (!entry.is_edit) continue;
+    const engine::Edit edit = EditOf(entry);
+    const std::vector<FileId> dropped = engine::Apply(manifest_, edit);
+    if (applied) applied(edit, dropped);
+  }
+  while (base() < committed_) {
+    const Entry& first = entries_.front();
+    if (first.has_writes() && base() >= manifest_.flushed_index) break;
+    base_ = {first.epoch, base() + 1};
+    base_time_ = first.time;
+    memory_bytes_ -= MemoryBytes(first);
+    entries_.pop_front();
+  }
+}
+
+Snapshot History::ToSnapshot() const {
+  return {manifest_, base_, base_time_, committed_, After(base())};
+}
+
+Outline History::ToOutline() const {
+  Outline outline{{base_}, committed_};
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const std::uint64_t epoch = entry->epoch;
+    entry = std::ranges::upper_bound(entry, entries_.end(), epoch, {}, &Entry::epoch);
+    if (outline.epoch_ends.back().epoch == epoch) outline.epoch_ends.pop_back();
+    outline.epoch_ends.push_back({epoch, base() + (entry - entries_.begin())});
+  }
+  return outline;
+}
+
+std::optional<LogIndex> History::Match(const Outline& other) const {
+  // An epoch has one primary, so two logs agree on it for as far as both have it.
+  std::optional<LogIndex> match;
+  for (const Position& ours : ToOutline().epoch_ends) {
+    const auto theirs = std::ranges::find(other.epoch_ends, ours.epoch, &Position::epoch);
+    if (theirs != other.epoch_ends.end()) match = std::min(ours.index, theirs->index);
+  }
+  if (match && *match >= base() && *match >= other.committed) return match;
+  return std::nullopt;
+}
+
+engine::Edit EditOf(const Entry& entry) {
+  Result<engine::Edit> edit = Decode<engine::Edit>(entry.body);
+  NEAP_CHECK(entry.is_edit && edit.has_value());
+  return std::move(*edit);
+}
+
+std::optional<Instant> OldestWrite(const std::vector<Entry>& entries) {
+  const auto found = std::ranges::find_if(entries, &Entry::has_writes);
+  return found == entries.end() ? std::nullopt : std::optional(found->time);
+}
+
+}  // namespace neap::replication

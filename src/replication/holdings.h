@@ -1,0 +1,77 @@
+// replication/holdings.h: the files that one replica needs. It keeps those that it has, and
+// fetches from the other members those that are absent or damaged.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "replication/context.h"
+
+namespace neap::replication {
+
+class Holdings {
+ public:
+  // Keeps the references. `fetched` is called whenever an absent file has arrived.
+  Holdings(Context& context, const catalog::Database& record, std::function<void()> fetched)
+      : context_(context),
+        record_(record),
+        fetched_(std::move(fetched)),
+        expiry_(context.runtime) {}
+
+  void Need(const std::vector<FileInfo>& files);
+  // These return the last references, which the caller keeps until its log no longer needs them.
+  // `floor` is a time before which nothing deleted is in those files.
+  [[nodiscard]] std::vector<storage::FileRef> Release(const std::vector<FileId>& ids,
+                                                      Instant floor);
+  [[nodiscard]] std::vector<storage::FileRef> NeedOnly(const std::vector<FileInfo>& files,
+                                                       Instant floor);
+
+  [[nodiscard]] bool complete() const { return absent_.empty(); }
+  [[nodiscard]] bool needs(FileId id) const { return needed_.contains(id); }
+  [[nodiscard]] bool absent(FileId id) const { return absent_.contains(id); }
+  [[nodiscard]] std::size_t missing_files() const { return absent_.size() + damaged_.size(); }
+  void OnDamage(FileId id);
+
+  // Fetches files that an edit may soon need, and keeps them for a while.
+  Task<Result<>> Stock(std::vector<FileInfo> files, Instant floor);
+  // Files found on disk. They may belong to entries that this replica lost and will get back.
+  void KeepUntilSound(std::vector<storage::FileRef> files) { found_ = std::move(files); }
+  void OnSound() { found_ = {}; }
+
+  void Clear();
+
+ private:
+  struct Needed {
+    FileInfo info;
+    storage::FileRef file;
+  };
+  struct Spares {
+    Uptime until;
+    std::vector<storage::FileRef> files;
+  };
+
+  [[nodiscard]] std::vector<Address> Peers() const;
+  void Adopt(Needed& needed, storage::FileRef file);
+  void StartMending();
+  Task<> Mend();
+  Task<Result<>> Fetch(FileInfo info);
+  void ExpireSpares();
+
+  Context& context_;
+  const catalog::Database& record_;
+  std::function<void()> fetched_;
+
+  std::map<FileId, Needed> needed_;
+  std::set<FileId> absent_;
+  std::set<FileId> damaged_;
+
+  std::vector<storage::FileRef> found_;
+  std::vector<Spares> spares_;
+  io::Timer expiry_;
+  Scope mending_;
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,103 @@
+#include "replication/links.h"
+
+#include "base/rare.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr int kUnusedTicks = 50;
+
+}  // namespace
+
+void Link::OnPong(const Pong& pong, Uptime now) {
+  lease_until_ = pong.sent + kLease;
+  wall_time_ = pong.wall_time;
+  wall_time_read_ = now;
+  if (up_ && condition_ == pong.condition) return;
+  up_ = true;
+  condition_ = pong.condition;
+  Announce();
+}
+
+void Link::Drop(Uptime last_heard) {
+  if (!std::exchange(up_, false)) return;
+  down_since_ = last_heard;
+  Announce();
+}
+
+void Link::Announce() {
+  for (Watcher& watcher : watchers_) watcher.OnLinkChanged();
+}
+
+Links::Links(io::Runtime& runtime, io::Network& network, const catalog::Directory& directory,
+             std::function<bool()> muted)
+    : runtime_(runtime),
+      network_(network),
+      directory_(directory),
+      muted_(std::move(muted)),
+      timer_(runtime) {
+  handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
+    by_channel_.at(&channel)->OnPong(pong, runtime_.Now());
+  });
+}
+
+std::shared_ptr<Link> Links::To(const NodeName& peer) {
+  std::shared_ptr<Link>& link = links_[peer];
+  if (!link) {
+    link = std::make_shared<Link>(runtime_.Now());
+    Dial(peer, *link);
+  }
+  link->unused_ticks_ = 0;
+  if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
+  return link;
+}
+
+void Links::Tick() {
+  ++ticks_;
+  for (auto next = links_.begin(); next != links_.end();) {
+    const auto& [peer, link] = *next;
+    if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
+      by_channel_.erase(link->channel_.get());
+      next = links_.erase(next);
+    } else {
+      Tend(peer, *link);
+      ++next;
+    }
+  }
+  if (!links_.empty()) timer_.Set(kTick, [this] { Tick(); });
+}
+
+void Links::Tend(const NodeName& peer, Link& link) {
+  const bool ping_due = ticks_ % kTicksPerPing == 0;
+  if (!link.channel_ || link.channel_->closed()) {
+    link.Drop(runtime_.Now());
+    if (ping_due) Dial(peer, link);
+    return;
+  }
+  const std::uint64_t received = link.channel_->received_bytes();
+  const bool heard = std::exchange(link.received_bytes_, received) != received;
+  link.silent_ticks_ = heard ? 0 : link.silent_ticks_ + 1;
+  if (link.silent_ticks_ >= kSilentTicks || muted_()) {
+    Rare<"replication: a link fell silent">();
+    link.channel_->Close({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
+    link.Drop(runtime_.Now() - link.silent_ticks_ * kTick);
+  } else if (ping_due) {
+    link.channel_->Send(Ping{runtime_.Now()});
+  }
+}
+
+void Links::Dial(const NodeName& peer, Link& link) {
+  const catalog::Node* node = directory_.Find(peer);
+  if (node == nullptr || muted_()) return;
+  by_channel_.erase(link.channel_.get());
+  link.channel_ = std::make_shared<rpc::Channel>(
+      runtime_, network_.Dial(node->peer, io::Audience::kMembers), &handlers_);
+  by_channel_[link.channel_.get()] = &link;
+  link.received_bytes_ = 0;
+  link.silent_ticks_ = 0;
+  link.channel_->OnClose([this, &link](const Error&) { link.Drop(runtime_.Now()); });
+  link.channel_->Send(Ping{runtime_.Now()});
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,90 @@
+// replication/links.h: the channels that a host dials to its peers, each with one heartbeat for
+// all the databases that use it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "catalog/directory.h"
+#include "replication/messages.h"
+#include "rpc/channel.h"
+
+namespace neap::replication {
+
+class Link {
+ public:
+  class Watcher : public internal::Linked {
+   public:
+    // The link came up or went down, or the peer's condition changed.
+    virtual void OnLinkChanged() = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
+  explicit Link(Uptime now) : down_since_(now) {}
+
+  // Null unless the peer is answering. A channel that falls silent is closed.
+  [[nodiscard]] rpc::Channel* channel() const { return up_ ? channel_.get() : nullptr; }
+  [[nodiscard]] Uptime down_since() const { return down_since_; }
+
+  // These hold while it is up.
+  [[nodiscard]] Uptime lease_until() const { return lease_until_; }
+  [[nodiscard]] const Condition& condition() const { return condition_; }
+  // What the peer's clock reads, or a little less.
+  [[nodiscard]] Instant WallTime(Uptime now) const { return wall_time_ + (now - wall_time_read_); }
+
+  void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
+
+ private:
+  friend class Links;
+
+  void OnPong(const Pong& pong, Uptime now);
+  void Drop(Uptime last_heard);
+  void Announce();
+
+  std::shared_ptr<rpc::Channel> channel_;
+  bool up_ = false;
+  Uptime down_since_;
+  Uptime lease_until_{};
+  Condition condition_;
+  Instant wall_time_{};
+  Uptime wall_time_read_{};
+
+  std::uint64_t received_bytes_ = 0;
+  int silent_ticks_ = 0;
+  int unused_ticks_ = 0;
+  internal::LinkedList<Watcher> watchers_;
+};
+
+class Links {
+ public:
+  // While `muted` returns true, every link is down.
+  Links(io::Runtime& runtime, io::Network& network, const catalog::Directory& directory,
+        std::function<bool()> muted);
+
+  // It is kept up, and dialled again when need be, until a while after the last copy is gone.
+  [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
+
+  // For what peers send back over links.
+  [[nodiscard]] rpc::Handlers& handlers() { return handlers_; }
+  [[nodiscard]] const std::map<NodeName, std::shared_ptr<Link>>& all() const { return links_; }
+
+ private:
+  void Tick();
+  void Tend(const NodeName& peer, Link& link);
+  void Dial(const NodeName& peer, Link& link);
+
+  io::Runtime& runtime_;
+  io::Network& network_;
+  const catalog::Directory& directory_;
+  std::function<bool()> muted_;
+  rpc::Handlers handlers_;
+  std::map<NodeName, std::shared_ptr<Link>> links_;
+  std::map<const rpc::Channel*, Link*> by_channel_;
+  std::uint64_t ticks_ = 0;
+  io::Timer timer_;
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,253 @@
+#include "replication/membership.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "io/patience.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr Duration kFirstProbation = 250ms;
+constexpr Duration kLongestProbation = 30s;
+constexpr Duration kForgiveness = 1min;
+
+// The preferred primary gets its database back once it has been sound for this long.
+constexpr Duration kHeirSettled = 1s;
+// A handover holds requests back for no longer, even if the catalog is slow to answer.
+constexpr Duration kLongestPause = 1s;
+constexpr Duration kCatalogPause = 500ms;
+
+}  // namespace
+
+Membership::Membership(Context& context, Store& store, Followers& followers, Leader& leader,
+                       const Uptime& lease_over)
+    : context_(context),
+      store_(store),
+      followers_(followers),
+      leader_(leader),
+      lease_over_(lease_over) {
+  scope_.Spawn(Run());
+}
+
+Task<> Membership::Run() {
+  for (std::uint64_t adopted = 0;;) {
+    if (adopted != store_.record().version) {
+      const catalog::Database record = store_.record();
+      co_await store_.Synced();
+      followers_.Adopt(record);
+      adopted = record.version;
+      leader_.OnRequiredChanged();
+    } else {
+      co_await Step();
+    }
+  }
+}
+
+Task<> Membership::Step() {
+  std::erase_if(joining_, [this](const auto& joiner) {
+    Follower* const follower = followers_.Find(joiner.first);
+    if (follower == nullptr || InSync(joiner.first)) return true;
+    follower->required = follower->sound();
+    return !follower->required;
+  });
+  leader_.OnRequiredChanged();
+
+  const catalog::Database& record = store_.record();
+  if (std::vector<NodeName> next = NextInSync();
+      !std::ranges::is_permutation(next, record.config.in_sync)) {
+    co_await ChangeInSync(std::move(next));
+  } else if (std::ranges::any_of(followers_, [this](auto& each) { return Admissible(each); })) {
+    co_await Enlist();
+  } else if (record.accept_loss_on && !Blocked()) {
+    co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
+  } else if (Heir()) {
+    co_await HandOver();
+  } else if (Steady()) {
+    co_await changed_.Wait();
+  } else {
+    co_await io::WaitAtMost(context_.runtime, kTick, changed_);
+  }
+}
+
+bool Membership::InSync(const NodeName& host) const {
+  return std::ranges::count(store_.record().config.in_sync, host) > 0;
+}
+
+bool Membership::Wanted(const NodeName& host) const {
+  return std::ranges::count(store_.record().wanted, host) > 0;
+}
+
+bool Membership::Blocked() const {
+  const auto staying = std::ranges::count_if(followers_, [this](const Follower& follower) {
+    return InSync(follower.name()) && !follower.failing();
+  });
+  return static_cast<std::size_t>(staying) + (InSync(context_.self) ? 1 : 0) <
+         Quorum(store_.record());
+}
+
+bool Membership::Admissible(const Follower& follower) const {
+  const Uptime now = context_.runtime.Now();
+  // A joiner has granted no lease, so as primary it would not wait for an earlier one to end.
+  if (follower.required || !follower.sound() || now < lease_over_) return false;
+  if (Blocked()) return true;
+  const auto probation = probation_.find(follower.name());
+  return !follower.link().condition().leaving &&
+         (probation == probation_.end() || now - follower.since() >= probation->second.length);
+}
+
+// Whether nothing will need doing until something changes.
+bool Membership::Steady() const {
+  return std::ranges::all_of(followers_, [this](const Follower& follower) {
+    if (!follower.sound()) return !InSync(follower.name()) && (follower.failing() || !Blocked());
+    return InSync(follower.name()) && context_.runtime.Now() - follower.since() >= kHeirSettled;
+  });
+}
+
+std::vector<NodeName> Membership::NextInSync() const {
+  const catalog::Database& record = store_.record();
+  std::vector<NodeName> next = {context_.self};
+  bool undecided = false;
+  for (const Follower& follower : followers_) {
+    const auto joiner = joining_.find(follower.name());
+    const bool joined = joiner != joining_.end() && follower.held() >= joiner->second;
+    if (InSync(follower.name()) ? !follower.failing() : joined) {
+      next.push_back(follower.name());
+    } else if (!follower.failing()) {
+      undecided = true;
+    }
+  }
+  // A new database waits for all of its replicas, to be set up in one change.
+  if (record.config.in_sync.empty() && undecided) return {};
+  if (next.size() < Quorum(record)) return record.config.in_sync;
+
+  const bool all_wanted = std::ranges::all_of(
+      record.wanted, [&](const NodeName& host) { return std::ranges::count(next, host) > 0; });
+  for (const Follower& follower : followers_) {
+    const bool leaving = follower.sound() && follower.link().condition().leaving;
+    const bool spare = leaving || (all_wanted && !Wanted(follower.name()));
+    if (spare && next.size() > Quorum(record)) std::erase(next, follower.name());
+  }
+  return next;
+}
+
+std::optional<NodeName> Membership::Heir() const {
+  const bool must_go = context_.condition.leaving || !Wanted(context_.self);
+  for (const NodeName& host : store_.record().wanted) {
+    const Follower* const follower = followers_.Find(host);
+    if (follower != nullptr && InSync(host) && follower->sound() &&
+        !follower->link().condition().leaving &&
+        (must_go || context_.runtime.Now() - follower->since() >= kHeirSettled)) {
+      return host;
+    }
+    if (!must_go) break;
+  }
+  return std::nullopt;
+}
+
+Task<> Membership::Enlist() {
+  // With the catalog down an addition would stay in doubt, and writes would depend on one more
+  // host.
+  if (!store_.record().config.in_sync.empty() && !co_await CatalogAnswers()) co_return;
+  for (Follower& follower : followers_) {
+    if (!Admissible(follower)) continue;
+    follower.required = true;
+    joining_[follower.name()] = store_.history().last().index;
+  }
+}
+
+Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
+  const catalog::Config before = store_.record().config;
+  catalog::Database next = store_.record();
+  next.config.in_sync = std::move(in_sync);
+  next.accept_loss_on.reset();
+  for (catalog::Holder& holder : next.holders) {
+    const Follower* const follower = followers_.Find(holder.host);
+    if (follower == nullptr) continue;
+    holder.purged_through = follower->purged_through().value_or(holder.purged_through);
+  }
+  co_await Propose(std::move(next));
+  if (before.in_sync.empty() || before == store_.record().config) co_return;
+
+  spdlog::info("{}: in sync are {}", store_.record().name,
+               fmt::join(store_.record().config.in_sync, ", "));
+  const Uptime now = context_.runtime.Now();
+  for (const Follower& follower : followers_) {
+    const bool was_in_sync = std::ranges::count(before.in_sync, follower.name()) > 0;
+    if (!was_in_sync && InSync(follower.name())) {
+      Rare<"replication: a replica was admitted">();
+      ++context_.counters.admissions;
+    } else if (was_in_sync && !InSync(follower.name()) && !follower.sound()) {
+      Rare<"replication: a backup was evicted">();
+      ++context_.counters.evictions;
+      Probation& probation = probation_[follower.name()];
+      if (now - probation.evicted > kForgiveness) probation.length = {};
+      probation = {std::clamp(2 * probation.length, kFirstProbation, kLongestProbation), now};
+    }
+  }
+}
+
+Task<> Membership::HandOver() {
+  const Semaphore::Permit turn = co_await context_.handovers.Acquire();
+  if (!co_await CatalogAnswers()) co_return;
+  const bool quiet = co_await leader_.Pause();
+  if (const std::optional<NodeName> heir = Heir(); quiet && heir) {
+    catalog::Database next = store_.record();
+    ++next.config.epoch;
+    next.config.primary = *heir;
+    Rare<"replication: a primary handed over">();
+    ++context_.counters.handovers;
+    // Serving on is safe: to the heir, that is no different from deposing a live primary.
+    io::Timer resume(context_.runtime);
+    resume.Set(kLongestPause, [this] { leader_.Resume(); });
+    co_await Propose(std::move(next));
+  }
+  // Had it applied, this task would have ended with the primary.
+  leader_.Resume();
+  co_await io::WaitAtMost(context_.runtime, kCatalogPause, changed_);
+}
+
+Task<bool> Membership::CatalogAnswers() {
+  const Result<catalog::Database> record = co_await context_.catalog.Get(store_.id());
+  if (record) co_return true;
+  obstacle_ = record.error().message;
+  AskForTakeOver();
+  co_await io::Sleep(context_.runtime, kCatalogPause);
+  co_return false;
+}
+
+Task<> Membership::Propose(catalog::Database next) {
+  const catalog::Database current = store_.record();
+  io::Patience patience(context_.runtime, 100ms, 2 * kCatalogPause);
+  for (bool in_doubt = false;;) {
+    Result<catalog::Database> outcome = co_await context_.Swap(current, next);
+    if (outcome) {
+      obstacle_.clear();
+      leader_.OnRecordHeard(std::move(*outcome));
+      co_return co_await io::Yield(context_.runtime);  // For the record to be taken in.
+    }
+    obstacle_ = outcome.error().message;
+    in_doubt = in_doubt || outcome.error().kind == ErrorKind::kUnknown;
+    AskForTakeOver();
+    co_await (in_doubt ? patience.Pause() : io::Sleep(context_.runtime, kCatalogPause));
+    // Once the record has moved on, the swap has applied or never will.
+    if (!in_doubt || store_.record().version != current.version) co_return;
+    Rare<"replication: a change of configuration was in doubt">();
+  }
+}
+
+// If only this host is cut off from the catalog, a backup can unblock the database.
+void Membership::AskForTakeOver() {
+  if (followers_.Present()) return;
+  for (const Follower& follower : followers_) {
+    if (InSync(follower.name()) && follower.sound()) {
+      return follower.channel()->Send(TakeOver{store_.id()});
+    }
+  }
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,82 @@
+// replication/membership.h: a primary's changes to its database's configuration. It evicts backups
+// that fail, admits those that have caught up, and hands over to the primary that is wanted.
+//
+// It makes one change at a time, and always learns the outcome before the next. A follower is
+// required from before its addition is proposed until its removal is on disk.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/followers.h"
+
+namespace neap::replication {
+
+class Membership {
+ public:
+  class Leader : public Follower::Leader {
+   public:
+    virtual void OnRequiredChanged() = 0;
+    // Holds new requests back until Resume, and waits for those in flight. False if they take long.
+    virtual Task<bool> Pause() = 0;
+    virtual void Resume() = 0;
+
+   protected:
+    ~Leader() = default;
+  };
+
+  // An earlier primary may hold a lease until `lease_over`.
+  Membership(Context& context, Store& store, Followers& followers, Leader& leader,
+             const Uptime& lease_over);
+
+  // Call when the record, a follower or this host's condition has changed.
+  void Wake() { changed_.NotifyAll(); }
+  // Call on each acknowledgement.
+  void OnAck() {
+    if (!joining_.empty()) Wake();
+  }
+  // Why the last change could not be made. Empty if it was.
+  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  Task<> Run();
+  Task<> Step();
+
+  [[nodiscard]] bool InSync(const NodeName& host) const;
+  [[nodiscard]] bool Wanted(const NodeName& host) const;
+  [[nodiscard]] bool Blocked() const;
+  [[nodiscard]] bool Admissible(const Follower& follower) const;
+  [[nodiscard]] bool Steady() const;
+  [[nodiscard]] std::vector<NodeName> NextInSync() const;
+  [[nodiscard]] std::optional<NodeName> Heir() const;
+
+  Task<> Enlist();
+  Task<> ChangeInSync(std::vector<NodeName> in_sync);
+  Task<> HandOver();
+  Task<bool> CatalogAnswers();
+  Task<> Propose(catalog::Database next);
+  void AskForTakeOver();
+
+  Context& context_;
+  Store& store_;
+  Followers& followers_;
+  Leader& leader_;
+  const Uptime& lease_over_;
+
+  // Required but not yet in sync, each with the last entry that was logged without it.
+  std::map<NodeName, LogIndex> joining_;
+  // How long a follower must stay sound to be admitted. It grows if the follower keeps failing.
+  struct Probation {
+    Duration length{};
+    Uptime evicted{};
+  };
+  std::map<NodeName, Probation> probation_;
+  std::string obstacle_;
+
+  Signal changed_;
+  Scope scope_;
+};
+
+}  // namespace neap::replication

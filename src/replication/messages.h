@@ -1,0 +1,133 @@
+// replication/messages.h: what the replicas of a database say to each other.
+//
+// A host dials each peer that backs its databases, and that one channel carries the heartbeats and
+// the logs of all of them. Its order is what keeps leases simple: a Pong cannot overtake a Detach.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "catalog/records.h"
+#include "replication/history.h"
+#include "rpc/channel.h"
+
+namespace neap::replication {
+
+// What a host says about itself, for all of its databases.
+struct Condition {
+  bool leaving = false;   // It is about to stop, so should neither lead nor be waited for.
+  bool disk_low = false;  // It should be given nothing more to store.
+
+  bool operator==(const Condition&) const = default;
+};
+
+struct Ping {
+  static constexpr rpc::Type kType = 1;
+  Uptime sent{};
+};
+
+// Grants the sender of the Ping a lease on each database that is attached over this channel.
+struct Pong {
+  static constexpr rpc::Type kType = 2;
+  Uptime sent{};
+  Instant wall_time{};
+  Condition condition;
+};
+
+struct Attached {
+  std::optional<catalog::Database> deposed_by;  // If set, the backup has not attached.
+  Outline outline;
+};
+
+// Asks a replica to back the primary named in `record`, until a Detach or the channel's end.
+struct Attach {
+  static constexpr rpc::Type kType = 3;
+  using Reply = Attached;
+  catalog::Database record;
+  LogIndex last = 0;  // A backup that has this much has everything committed so far.
+};
+
+// Replaces whatever the backup has after the index `after`.
+struct Append {
+  static constexpr rpc::Type kType = 4;
+  DbId db{};
+  LogIndex after = 0;
+  LogIndex committed = 0;
+  std::vector<Entry> entries;
+};
+
+struct Ack {
+  static constexpr rpc::Type kType = 5;
+  DbId db{};
+  LogIndex held = 0;  // Entries up to here are on its disk, with the files that they add.
+  // It has Attach::last and every file, and would know so after a restart.
+  bool sound = false;
+
+  bool operator==(const Ack&) const = default;
+};
+
+// From either side.
+struct Detach {
+  static constexpr rpc::Type kType = 6;
+  catalog::Database record;
+  // From a primary that was serving this epoch and has stopped: nobody holds a lease now.
+  std::optional<std::uint64_t> resigned_epoch;
+};
+
+// For a replica that the primary's entries no longer reach. It then fetches the files itself.
+struct Restore {
+  static constexpr rpc::Type kType = 7;
+  using Reply = rpc::Done;
+  catalog::Database record;
+  Snapshot snapshot;
+};
+
+struct Stocked {
+  std::optional<Instant> purged_through;  // Of the whole replica.
+};
+
+// Has a backup fetch files that an edit is about to add.
+struct Stock {
+  static constexpr rpc::Type kType = 8;
+  using Reply = Stocked;
+  DbId db{};
+  std::vector<FileInfo> files;
+  Instant floor{};
+};
+
+// What a replica's log is worth in an election.
+enum class Standing : std::uint8_t {
+  kUnsound,    // It is new, or knows that it lost something.
+  kRestarted,  // It was sound when it last ran, but can't know that its disk is current.
+  kCurrent,    // It has been sound since it started.
+};
+
+struct Vote {
+  catalog::Database record;
+  Standing standing = Standing::kUnsound;
+  Position last;
+  bool led = false;      // It backs a live primary, or is one.
+  bool willing = false;  // To lead.
+};
+
+// Also a fence: the receiver stops backing any primary older than the one in `record`.
+struct Poll {
+  static constexpr rpc::Type kType = 9;
+  using Reply = Vote;
+  catalog::Database record;
+};
+
+// From a primary that needs a new configuration and cannot reach the catalog.
+struct TakeOver {
+  static constexpr rpc::Type kType = 10;
+  DbId db{};
+};
+
+// From a backup that is short of memory.
+struct FlushSoon {
+  static constexpr rpc::Type kType = 11;
+  DbId db{};
+};
+
+}  // namespace neap::replication

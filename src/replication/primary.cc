@@ -1,0 +1,251 @@
+#include "replication/primary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/rare.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
+constexpr Duration kLeasePause = 10ms;
+constexpr Duration kChoreLimit = 1min;
+constexpr Duration kDrainLimit = 150ms;
+
+}  // namespace
+
+Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
+                 std::function<void(catalog::Database)> heard)
+    : context_(context),
+      store_(store),
+      heard_(std::move(heard)),
+      epoch_(store.record().config.epoch),
+      first_index_(store.history().last().index + 1),
+      time_(store.history().time()),
+      abandoned_(context.runtime.Now()),
+      dispatch_(context.runtime),
+      followers_(context, store, *this),
+      membership_(context, store, followers_, *this, lease_over),
+      engine_(context.engines, store.id(), store.record().settings, store.history().manifest(),
+              *this),
+      requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
+      chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
+  NEAP_CHECK(store.record().config.primary == context.self);
+  Log(false, {});
+  scope_.Spawn(Start(lease_over));
+}
+
+Task<> Primary::Start(const Uptime& lease_over) {
+  const History& history = store_.history();
+  co_await Committed(first_index_);
+
+  std::size_t replayed_bytes = 0;
+  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
+  for (LogIndex index = flushed + 1; index <= history.last().index; ++index) {
+    const Entry& entry = history.at(index);
+    if (!entry.has_writes()) continue;
+    engine_.Replay(index, entry.time, entry.body);
+    replayed_bytes += entry.body.size();
+    if (replayed_bytes < kReplayBytesAtOnce) continue;
+    replayed_bytes = 0;
+    co_await io::Yield(context_.runtime);
+  }
+
+  while (context_.runtime.Now() < lease_over) {
+    co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
+  }
+  started_ = true;
+  engine_.Start();
+  readiness_.NotifyAll();
+}
+
+Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
+  Requests::Request request;
+  requests_.Add(request);
+  co_return co_await request.Run(Perform(request, intent, body));
+}
+
+Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent intent,
+                                engine::Engine::Body body) {
+  // What could not commit is not logged, so that the client can be told that it was not done.
+  while (paused_ || !serving()) co_await readiness_.Wait();
+  const LogIndex before = last().index;
+  NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
+  request.executed = true;
+  request.logged = intent.writes && awaited > before;
+  while (store_.history().committed() < awaited) co_await committed_.Wait();
+
+  // Committing an entry logged since the request came proves as much as a lease does.
+  while (awaited <= before && !followers_.Leased()) {
+    Rare<"replication: a read waited for a lease">();
+    co_await io::Sleep(context_.runtime, kLeasePause);
+  }
+  co_return {};
+}
+
+Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)> work) {
+  Requests::Request request;
+  chores_.Add(request);
+  co_return co_await request.Run(WhenStarted(std::move(work)));
+}
+
+Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
+  while (!started_) co_await readiness_.Wait();
+  co_await Committed(Log(false, {}));  // A deposed primary gets no further.
+  co_return co_await work(engine_);
+}
+
+Instant Primary::Now() {
+  time_ = std::max(time_, followers_.AgreedTime().value_or(time_));
+  return time_;
+}
+
+engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
+
+LogIndex Primary::Log(bool is_edit, Bytes body) {
+  store_.Append({epoch_, Now(), is_edit, std::move(body)});
+  if (!dispatch_.pending()) dispatch_.Set(Duration::zero(), [this] { Dispatch(); });
+  return last().index;
+}
+
+// All the entries of one turn of the loop go to the disk and to the backups together.
+void Primary::Dispatch() {
+  for (Follower& follower : followers_) follower.Send();
+  store_.Persist();
+}
+
+void Primary::Advance() {
+  const LogIndex held = std::min(store_.held(), followers_.Held());
+  // An inherited entry could still lose to a later epoch's, until one of this epoch follows it.
+  if (held < first_index_ || held <= store_.history().committed()) return;
+  bool edited = false;
+  store_.Commit(held, [&](const engine::Edit& edit) {
+    engine_.OnEdit(edit);
+    edited = true;
+  });
+  // Backups have nothing to do when a write commits, but an edit frees their files and memory.
+  if (edited) Dispatch();
+  committed_.NotifyAll();
+}
+
+Task<> Primary::Committed(LogIndex index) {
+  while (store_.history().committed() < index) co_await committed_.Wait();
+}
+
+Task<Instant> Primary::Settle() {
+  const Instant time = Now();
+  co_await Committed(time > logged_time() ? Log(false, {}) : last().index);
+  co_return time;
+}
+
+Task<> Primary::Ship(std::vector<FileInfo> files) {
+  (void)co_await followers_.Supply(std::move(files));  // Commit tries again, and reports.
+}
+
+Task<Result<>> Primary::Commit(engine::Edit edit) {
+  // First, so that any in-sync backup that logs the edit could go on to commit it alone.
+  NEAP_CO_TRY(co_await followers_.Supply(engine::NewFiles(edit)));
+  co_await Committed(Log(true, Bytes(Encode(edit))));
+  co_return {};
+}
+
+void Primary::OnRecord() {
+  membership_.Wake();
+  if (started_) engine_.OnSettings();
+}
+
+void Primary::OnAck(const rpc::Channel& channel, const Ack& ack) {
+  if (Follower* const follower = followers_.Find(channel)) follower->OnAck(ack);
+}
+
+void Primary::OnDetach(const rpc::Channel& channel) {
+  if (Follower* const follower = followers_.Find(channel)) follower->OnDetach();
+}
+
+void Primary::OnAck() {
+  Advance();
+  membership_.OnAck();
+}
+
+void Primary::OnFollowerChanged() {
+  const bool followed = std::ranges::any_of(followers_, [](const Follower& follower) {
+    return follower.required && follower.channel() != nullptr;
+  });
+  abandoned_ = followed ? Uptime::max() : std::min(abandoned_, context_.runtime.Now());
+  membership_.Wake();
+  followers_.Wake();
+  readiness_.NotifyAll();
+}
+
+void Primary::OnRequiredChanged() {
+  Advance();
+  OnFollowerChanged();
+}
+
+Task<bool> Primary::Pause() {
+  paused_ = true;
+  requests_.TurnAway();
+  const LogIndex in_flight = last().index;
+  const Uptime deadline = context_.runtime.Now() + kDrainLimit;
+  while (store_.history().committed() < in_flight) {
+    const Duration left = deadline - context_.runtime.Now();
+    if (left <= Duration::zero()) co_return false;
+    co_await io::WaitAtMost(context_.runtime, left, committed_);
+  }
+  co_return true;
+}
+
+void Primary::Resume() {
+  paused_ = false;
+  readiness_.NotifyAll();
+}
+
+void Primary::FlushSoon() {
+  if (!started_ || !scope_.empty()) return;
+  scope_.Spawn([](engine::Engine& engine) -> Task<> { (void)co_await engine.Flush(); }(engine_));
+}
+
+void Primary::Resign(const catalog::Database& record) {
+  store_.Persist();
+  const Detach detach{record, started_ ? std::optional(epoch_) : std::nullopt};
+  for (const Follower& follower : followers_) {
+    if (follower.channel() != nullptr) follower.channel()->Send(detach);
+  }
+}
+
+bool Primary::Accompanied() const {
+  return std::ranges::none_of(followers_, &Follower::required) ||
+         context_.runtime.Now() - 2 * kSilence < abandoned_;
+}
+
+std::optional<NodeName> Primary::ShortOfSpace() const {
+  if (context_.condition.disk_low) return context_.self;
+  for (const Follower& follower : followers_) {
+    if (follower.required && follower.link().condition().disk_low) return follower.name();
+  }
+  return std::nullopt;
+}
+
+std::string Primary::Obstacle() const {
+  std::vector<NodeName> awaited;
+  for (const Follower& follower : followers_) {
+    if (!follower.sound() && (follower.required || !followers_.Present())) {
+      awaited.push_back(follower.name());
+    }
+  }
+  if (awaited.empty()) {
+    return serving() ? "its disks are slow to answer" : "its new primary is starting";
+  }
+  std::string waiting = fmt::format("its primary, {}, needs a second copy and is waiting for {}",
+                                    context_.self, fmt::join(awaited, " or "));
+  if (membership_.obstacle().empty()) return waiting;
+  return fmt::format("its primary, {}, is waiting for {} or for the catalog: {}", context_.self,
+                     fmt::join(awaited, " and "), membership_.obstacle());
+}
+
+}  // namespace neap::replication

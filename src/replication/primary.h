@@ -1,0 +1,102 @@
+// replication/primary.h: a replica while it leads one epoch.
+//
+// It starts by committing an entry of its own, which commits whatever it inherited, and by waiting
+// out the last primary's lease. Then it builds the engine and serves.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "engine/engine.h"
+#include "replication/membership.h"
+#include "replication/requests.h"
+
+namespace neap::replication {
+
+class Primary final : engine::Journal, Membership::Leader {
+ public:
+  // The store must have every committed entry, and a record that names this host for a new epoch.
+  // An earlier primary may serve reads until `lease_over`; if that changes, call OnLeaseOver.
+  // `heard` is given any record that may be newer. It must not destroy the primary from inside.
+  Primary(Context& context, Store& store, const Uptime& lease_over,
+          std::function<void(catalog::Database)> heard);
+
+  // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
+  // failure but kUnknown, its writes never take effect.
+  Task<Result<Served>> Serve(engine::Intent intent, engine::Engine::Body body);
+  // Likewise for an operator's work on the engine, once the primary has shown that it is current.
+  Task<Result<Served>> Use(std::function<Task<Result<>>(engine::Engine&)> work);
+
+  [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+  // Null until it first serves.
+  [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
+  [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
+  // Why it is not serving, or not promptly.
+  [[nodiscard]] std::string Obstacle() const;
+  // Whether an in-sync backup follows it, or did a moment ago.
+  [[nodiscard]] bool Accompanied() const;
+  // A host that one of its copies is on and that is short of disk space.
+  [[nodiscard]] std::optional<NodeName> ShortOfSpace() const;
+
+  void OnStored() { Advance(); }
+  void OnRecord();
+  void OnLeaseOver() { OnFollowerChanged(); }
+  void OnAck(const rpc::Channel& channel, const Ack& ack);
+  void OnDetach(const rpc::Channel& channel);
+  void FlushSoon();
+  // Tells the backups that it is over. Destroy it next.
+  void Resign(const catalog::Database& record);
+
+  [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
+
+ private:
+  // For the engine.
+  [[nodiscard]] Instant Now() override;
+  [[nodiscard]] engine::Mark last() const override;
+  LogIndex Append(Bytes writes) override { return Log(false, std::move(writes)); }
+  Task<Instant> Settle() override;
+  Task<> Ship(std::vector<FileInfo> files) override;
+  Task<Semaphore::Permit> LockManifest() override { return manifest_lock_.Acquire(); }
+  Task<Result<>> Commit(engine::Edit edit) override;
+
+  // For the followers and the membership.
+  void OnAck() override;
+  void OnFollowerChanged() override;
+  void OnRecordHeard(catalog::Database record) override { heard_(std::move(record)); }
+  void OnRequiredChanged() override;
+  Task<bool> Pause() override;
+  void Resume() override;
+
+  Task<> Start(const Uptime& lease_over);
+  Task<Result<>> Perform(Requests::Request& request, engine::Intent intent,
+                         engine::Engine::Body body);
+  Task<Result<>> WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work);
+  LogIndex Log(bool is_edit, Bytes body);
+  void Dispatch();
+  void Advance();
+  Task<> Committed(LogIndex index);
+
+  Context& context_;
+  Store& store_;
+  std::function<void(catalog::Database)> heard_;
+  std::uint64_t epoch_;
+  LogIndex first_index_;
+  Instant time_;
+  bool started_ = false;
+  bool paused_ = false;
+  Uptime abandoned_;  // When the last in-sync backup stopped following, if all have.
+
+  Signal committed_;
+  Signal readiness_;
+  Semaphore manifest_lock_{1};
+  io::Timer dispatch_;
+  Followers followers_;
+  Membership membership_;
+  engine::Engine engine_;
+  Requests requests_;
+  Requests chores_;
+  Scope scope_;
+};
+
+}  // namespace neap::replication

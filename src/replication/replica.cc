@@ -1,0 +1,335 @@
+#include "replication/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/rare.h"
+#include "io/patience.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr Duration kPollLimit = 500ms;
+// A primary that is alive, or was just elected, attaches within this.
+constexpr Duration kFirstWait = 3 * kTick;
+
+}  // namespace
+
+Replica::Replica(Context& context, DbId id)
+    : context_(context),
+      store_(context, id, [this] { OnStored(); }),
+      granted_until_(context.started + kGrant) {}  // It can't know what it granted before.
+
+void Replica::Confirm(const catalog::Database& record) {
+  if (!confirmed_ && record.version < store_.record().version) {
+    context_.wound_back.insert(store_.id());
+    return;
+  }
+  if (record.version >= store_.record().version) context_.wound_back.erase(store_.id());
+  if (!std::exchange(confirmed_, true)) {
+    spent_epoch_ = record.config.epoch;
+    scope_.Spawn(Run());
+  }
+  Learn(record);
+}
+
+void Replica::Learn(catalog::Database record) {
+  if (!confirmed_ || record.version <= store_.record().version) return;
+  const bool new_epoch = record.config.epoch != store_.record().config.epoch;
+  const bool member = std::ranges::count(catalog::Members(record), context_.self) > 0;
+  if (primary_ && (new_epoch || !member)) {
+    primary_->Resign(record);
+    primary_.reset();
+  }
+  store_.SetRecord(std::move(record));
+  if (new_epoch || !member) StopBacking();
+  if (member) erased_ = false;
+  if (primary_) primary_->OnRecord();
+  changed_.NotifyAll();
+}
+
+void Replica::Plant(Seed seed) {
+  if (NeedsSeed() && !primary_) seed_ = std::move(seed);
+  changed_.NotifyAll();
+}
+
+void Replica::OnHostChanged() {
+  if (primary_) primary_->OnRecord();
+}
+
+std::string Replica::Obstacle() const {
+  if (const Result<> takes_part = CheckTakesPart(); !takes_part) return takes_part.error().message;
+  if (primary_) return primary_->serving() ? "" : primary_->Obstacle();
+  if (backup_) return "";
+  return obstacle_.empty() ? "it is choosing a primary" : obstacle_;
+}
+
+Task<> Replica::Run() {
+  while (true) {
+    if (!store_.member()) {
+      co_await Leave();
+    } else if (Orphaned()) {
+      co_await Campaign();
+    } else {
+      // Once the database has committed anything, no replica starts it from a seed again.
+      if (!NeedsSeed()) seed_.reset();
+      co_await changed_.Wait();
+    }
+  }
+}
+
+// ---- Backing a primary
+
+Result<> Replica::CheckTakesPart() const {
+  if (!confirmed_) {
+    return Fail(ErrorKind::kUnavailable, "{} has restarted, and has yet to find it in the catalog",
+                context_.self);
+  }
+  if (!store_.member() || erasing_) {
+    return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
+  }
+  if (context_.stalled())
+    return Fail(ErrorKind::kUnavailable, "{}'s disk is stalled", context_.self);
+  return {};
+}
+
+Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
+  const std::uint64_t epoch = attach.record.config.epoch;
+  Learn(std::move(attach.record));
+  if (epoch < record().config.epoch) return Attached{.deposed_by = record()};
+  NEAP_TRY(CheckTakesPart());
+  NEAP_CHECK(!primary_);
+
+  // The primary is starting afresh, and needs no Detach unless it comes by another way.
+  if (BacksOver(session.channel())) backup_.reset();
+  StopBacking();
+  backup_.emplace(store_, session, attach.last);
+  if (!is_linked()) session.Watch(*this);
+  granted_epoch_ = epoch;
+  changed_.NotifyAll();
+  return Attached{.outline = store_.history().ToOutline()};
+}
+
+Result<> Replica::OnRestore(Restore restore) {
+  const std::uint64_t epoch = restore.record.config.epoch;
+  Learn(std::move(restore.record));
+  NEAP_TRY(CheckTakesPart());
+  // One that was delayed must not undo entries that have been acknowledged since.
+  const Position last{epoch, restore.snapshot.base.index + restore.snapshot.entries.size()};
+  if (epoch < record().config.epoch || last <= store_.history().last()) return {};
+  StopBacking();
+  store_.Restore(std::move(restore.snapshot));
+  return {};
+}
+
+bool Replica::BacksOver(const rpc::Channel& channel) const {
+  return backup_ && &backup_->session().channel() == &channel;
+}
+
+void Replica::OnAppend(const rpc::Channel& channel, Append append) {
+  if (BacksOver(channel)) backup_->OnAppend(std::move(append));
+}
+
+void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {
+  if (primary_) primary_->OnDetach(channel);
+  if (BacksOver(channel)) StopBacking();
+  Learn(std::move(detach.record));
+  if (detach.resigned_epoch == granted_epoch_ && !backup_) {
+    granted_until_ = {};
+    if (primary_) primary_->OnLeaseOver();
+  }
+}
+
+void Replica::StopBacking() {
+  if (!backup_) return;
+  granted_until_ = std::max(granted_until_, backup_->session().granted_until());
+  // It goes ahead of the next Pong, which therefore grants nothing for this database.
+  backup_->session().channel().Send(Detach{record()});
+  backup_.reset();
+  unlink();
+  changed_.NotifyAll();
+}
+
+void Replica::OnSessionEnded(bool silent) {
+  if (silent) primary_fell_silent_ = context_.runtime.Now();
+  StopBacking();
+}
+
+void Replica::OnStored() {
+  if (primary_) primary_->OnStored();
+  if (backup_) backup_->Acknowledge();
+}
+
+// ---- Finding a primary
+
+// Whether the record gives this replica an epoch to lead.
+bool Replica::Named() const {
+  return record().config.primary == context_.self && record().config.epoch > spent_epoch_;
+}
+
+bool Replica::NeedsSeed() const { return record().origin && record().config.in_sync.empty(); }
+
+Vote Replica::OwnVote() const {
+  const bool has_data = !NeedsSeed() || seed_ || record().origin->source;
+  return {.record = record(),
+          .standing = store_.standing(),
+          .last = store_.history().last(),
+          .led = primary_ ? primary_->Accompanied() : backup_ || Named(),
+          .willing = !primary_ && has_data && !context_.condition.leaving};
+}
+
+Result<Vote> Replica::OnPoll(Poll poll) {
+  Learn(std::move(poll.record));
+  NEAP_TRY(CheckTakesPart());
+  return OwnVote();
+}
+
+Task<> Replica::Campaign() {
+  io::Runtime& runtime = context_.runtime;
+  obstacle_.clear();
+  const bool brand_new = record().config.epoch == 0;
+  if (brand_new && record().wanted.front() == context_.self && OwnVote().willing) {
+    (void)co_await Stand({{context_.self, OwnVote()}});
+  } else if (!Named() && !primary_fell_silent_) {
+    co_await io::WaitAtMost(runtime, brand_new ? kSilence : kFirstWait, changed_);
+  }
+
+  io::Patience patience(runtime, kTick / 2, kSilence);
+  for (Uptime unled_since = runtime.Now(); Orphaned();) {
+    if (Named()) {
+      co_await TakeOffice();
+      continue;
+    }
+    // Asking a primary that has just been silent for a second would only delay the answer.
+    const bool skip = primary_fell_silent_ && runtime.Now() - *primary_fell_silent_ < kSilence;
+    const catalog::Config asked = record().config;
+    Votes votes = co_await Canvass(skip ? asked.primary : "");
+    if (!Orphaned() || Named()) continue;
+    if (record().config != asked || Led(asked, votes)) unled_since = runtime.Now();
+
+    if (record().config == asked) {
+      Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
+      if (stood) stood = CheckTakesPart();
+      if (stood) stood = co_await Stand(std::move(votes));
+      if (!stood) obstacle_ = std::move(stood.error().message);
+    }
+    if (Orphaned() && !Named()) co_await io::WaitAtMost(runtime, patience.Next(), changed_);
+  }
+  primary_fell_silent_.reset();
+}
+
+Task<Votes> Replica::Canvass(const NodeName& skipped) {
+  std::vector<NodeName> voters = catalog::Members(record());
+  std::erase(voters, context_.self);
+  std::erase(voters, skipped);
+  std::vector<Task<Result<Vote>>> polls;
+  polls.reserve(voters.size());
+  for (const NodeName& voter : voters) {
+    polls.push_back(context_.Call(context_.polls, voter, Poll{record()}, kPollLimit));
+  }
+  std::vector<Result<Vote>> replies = co_await WhenAll(std::move(polls));
+
+  Votes votes;
+  for (std::size_t i = 0; i < voters.size(); ++i) {
+    if (!replies[i]) continue;
+    Learn(replies[i]->record);
+    votes[voters[i]] = std::move(*replies[i]);
+  }
+  votes[context_.self] = OwnVote();
+  co_return votes;
+}
+
+// If the outcome is unknown, the watch on the catalog or the next try tells.
+Task<Result<>> Replica::Stand(Votes votes) {
+  const catalog::Database current = record();
+  if (NeedsSeed() && !seed_) {
+    NEAP_CO_LET(seed_, co_await context_.copy_source(current));
+  }
+  catalog::Database next = Elected(current, votes, context_.self);
+  if (current.accept_loss_on == context_.self) excused_epoch_ = next.config.epoch;
+  NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
+  Learn(std::move(outcome));
+  co_return {};
+}
+
+Task<> Replica::TakeOffice() {
+  const catalog::Config config = record().config;
+  Votes votes = {{context_.self, OwnVote()}};
+  const bool excused =
+      excused_epoch_ == config.epoch && config.in_sync == std::vector{context_.self};
+  if (!excused && !HasEverything(config, votes, context_.self)) {
+    // The first poll came before the fence, so the old primary may have committed more since.
+    Rare<"replication: a primary recovered from restarted replicas">();
+    votes = co_await Canvass("");
+    if (!Orphaned() || record().config != config) co_return;
+  }
+  spent_epoch_ = config.epoch;
+  if (NeedsSeed() && !seed_) co_return;
+  if (excused) {
+    Rare<"replication: an operator accepted loss">();
+    spdlog::warn("{}: leading by an operator's override; writes may have been lost", record().name);
+  }
+  if (excused || HasEverything(config, votes, context_.self)) Lead();
+}
+
+void Replica::Lead() {
+  const catalog::Config& config = record().config;
+  if (NeedsSeed()) {
+    const Position base{config.epoch, seed_->manifest.flushed_index + 1};
+    store_.Restore({seed_->manifest, base, seed_->time, base.index});
+  }
+  if (config.epoch > 1) {
+    Rare<"replication: a new primary took over">();
+    ++context_.counters.elections;
+    spdlog::debug("{}: leading epoch {}", record().name, config.epoch);
+  }
+  store_.MarkCurrent();
+  // Nobody has served a database that has no in-sync set.
+  if (config.in_sync.empty()) granted_until_ = {};
+  primary_ = std::make_unique<Primary>(context_, store_, granted_until_, [this](auto heard) {
+    scope_.Spawn([](Replica& self, catalog::Database newer) -> Task<> {
+      co_return self.Learn(std::move(newer));
+    }(*this, std::move(heard)));
+  });
+}
+
+void Replica::OnTakeOver(const rpc::Channel& channel) {
+  const Votes votes = {{context_.self, OwnVote()}};
+  if (!BacksOver(channel) || !takeover_.empty() ||
+      !HasEverything(record().config, votes, context_.self)) {
+    return;
+  }
+  Rare<"replication: a primary asked a backup to take over">();
+  takeover_.Spawn([](Task<Result<>> stand) -> Task<> { (void)co_await stand; }(Stand(votes)));
+}
+
+// ---- Leaving
+
+Task<> Replica::Leave() {
+  io::Patience patience(context_.runtime, kTick, 5s);
+  seed_.reset();
+  erasing_ = true;
+  while (!co_await store_.Erase()) co_await patience.Pause();
+  erasing_ = false;
+
+  // A copy for a clone or a backup may still have some of the files.
+  while (!store_.member() && catalog::Holds(record(), context_.self)) {
+    if (!store_.PurgedThrough()) {
+      catalog::Database next = record();
+      std::erase_if(next.holders,
+                    [this](const auto& holder) { return holder.host == context_.self; });
+      if (Result<catalog::Database> outcome = co_await context_.Swap(record(), std::move(next))) {
+        Learn(std::move(*outcome));
+        continue;
+      }
+    }
+    co_await patience.Pause();
+  }
+  erased_ = !store_.member();
+  while (erased_) co_await changed_.Wait();
+}
+
+}  // namespace neap::replication

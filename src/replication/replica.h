@@ -1,0 +1,90 @@
+// replication/replica.h: one host's copy of one database, and the role that it plays: primary,
+// backup, or neither while it looks for a primary.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/backup.h"
+#include "replication/election.h"
+#include "replication/primary.h"
+
+namespace neap::replication {
+
+class Replica final : Session::Watcher {
+ public:
+  Replica(Context& context, DbId id);
+
+  [[nodiscard]] Store& store() { return store_; }
+  [[nodiscard]] const Store& store() const { return store_; }
+  [[nodiscard]] const catalog::Database& record() const { return store_.record(); }
+  // Null unless it has that role. They last until the caller next waits.
+  [[nodiscard]] Primary* primary() const { return primary_.get(); }
+  [[nodiscard]] const Backup* backup() const { return backup_ ? &*backup_ : nullptr; }
+  // Why it neither serves nor backs a primary. Empty if it does.
+  [[nodiscard]] std::string Obstacle() const;
+  [[nodiscard]] bool confirmed() const { return confirmed_; }
+  // This host has erased its copy, and the catalog says so.
+  [[nodiscard]] bool gone() const { return erased_; }
+
+  // A record read from the catalog since this process started. Until the first, the replica takes
+  // no part in anything: its disk may be old, and remember a primary that was deposed long ago.
+  void Confirm(const catalog::Database& record);
+  // A record from anywhere. Only a newer one counts.
+  void Learn(catalog::Database record);
+  // Gives a new database its first data.
+  void Plant(Seed seed);
+  void OnHostChanged();
+
+  Result<Attached> OnAttach(Session& session, Attach attach);
+  Result<> OnRestore(Restore restore);
+  void OnAppend(const rpc::Channel& channel, Append append);
+  void OnDetach(const rpc::Channel& channel, Detach detach);
+  Result<Vote> OnPoll(Poll poll);
+  void OnTakeOver(const rpc::Channel& channel);
+
+ private:
+  Task<> Run();
+  [[nodiscard]] Result<> CheckTakesPart() const;
+  [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
+  [[nodiscard]] bool Named() const;
+  [[nodiscard]] bool NeedsSeed() const;
+  [[nodiscard]] bool BacksOver(const rpc::Channel& channel) const;
+  [[nodiscard]] Vote OwnVote() const;
+
+  Task<> Campaign();
+  Task<Votes> Canvass(const NodeName& skipped);
+  Task<Result<>> Stand(Votes votes);
+  Task<> TakeOffice();
+  void Lead();
+
+  void StopBacking();
+  void OnSessionEnded(bool silent) override;
+  void OnStored();
+  Task<> Leave();
+
+  Context& context_;
+  Store store_;
+  bool confirmed_ = false;
+  bool erased_ = false;  // Since it was last a member.
+  bool erasing_ = false;
+
+  std::uint64_t spent_epoch_ = 0;  // It has led this epoch or a later one, or may have.
+  std::optional<std::uint64_t> excused_epoch_;  // An operator lets it lead this one as it is.
+  std::optional<Seed> seed_;
+  std::string obstacle_;
+
+  // It has promised not to serve before then, because an earlier primary may hold a lease.
+  Uptime granted_until_;
+  std::uint64_t granted_epoch_ = 0;
+  std::optional<Uptime> primary_fell_silent_;
+
+  Signal changed_;
+  std::optional<Backup> backup_;
+  std::unique_ptr<Primary> primary_;
+  Scope takeover_;
+  Scope scope_;
+};
+
+}  // namespace neap::replication

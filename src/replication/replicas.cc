@@ -1,0 +1,214 @@
+#include "replication/replicas.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/patience.h"
+
+namespace neap::replication {
+
+Replicas::Replicas(Services services, io::Disk& disk, Limits limits)
+    : limits_(limits),
+      log_(services.runtime, disk, *this, {.max_bytes = limits.log_bytes}),
+      context_(std::move(services), log_),
+      sessions_(context_.runtime, context_.condition, [this] { return context_.stalled(); }),
+      relief_(context_.runtime) {}
+
+Replicas::~Replicas() {
+  context_.files.OnDamage([](DbId, FileId) {});
+}
+
+Task<Result<>> Replicas::Open() {
+  NEAP_CO_LET(auto files, co_await context_.files.Open());
+  NEAP_CO_TRY(co_await log_.Open());
+  if (unreadable_) co_return Failure(*unreadable_);
+  for (const auto& [id, found] : files) Ensure(id);
+  for (const auto& [id, replica] : replicas_) {
+    replica->store().OnOpened(std::move(files[id]));
+    unlisted_.insert(id);
+  }
+  context_.files.OnDamage([this](DbId db, FileId file) {
+    if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
+  });
+  co_return {};
+}
+
+Task<Error> Replicas::Run(rpc::Handlers& handlers) {
+  HandleAsBackup(handlers);
+  HandleAsPrimary(context_.links.handlers());
+  scope_.Spawn(context_.catalog.Follow(
+      context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
+      [this] { OnListed(); }));
+  return failure_.Get();
+}
+
+Replica* Replicas::Find(DbId id) const {
+  const auto found = replicas_.find(id);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+Replica* Replicas::Find(const std::string& name) const {
+  const auto named = by_name_.find(name);
+  Replica* const replica = named == by_name_.end() ? nullptr : Find(named->second);
+  return replica != nullptr && replica->store().member() ? replica : nullptr;
+}
+
+Primary* Replicas::PrimaryOf(DbId id) const {
+  Replica* const replica = Find(id);
+  return replica == nullptr ? nullptr : replica->primary();
+}
+
+std::vector<DbId> Replicas::ids() const {
+  std::vector<DbId> ids;
+  ids.reserve(replicas_.size());
+  for (const auto& [id, replica] : replicas_) ids.push_back(id);
+  return ids;
+}
+
+Replica& Replicas::Ensure(DbId id) {
+  std::shared_ptr<Replica>& replica = replicas_[id];
+  if (!replica) replica = std::make_shared<Replica>(context_, id);
+  return *replica;
+}
+
+Result<std::shared_ptr<Replica>> Replicas::Require(DbId id) const {
+  if (const auto found = replicas_.find(id); found != replicas_.end()) return found->second;
+  return Fail(ErrorKind::kUnavailable, "{} has no replica of it", context_.self);
+}
+
+void Replicas::SetCondition(Condition condition) {
+  if (std::exchange(context_.condition, condition) != condition) Reconsider();
+}
+
+void Replicas::Reconsider() {
+  for (const auto& [id, replica] : replicas_) replica->OnHostChanged();
+}
+
+// ---- The log
+
+void Replicas::Replay(DbId db, Bytes record) {
+  if (Result<> replayed = Ensure(db).store().Replay(record); !replayed) {
+    unreadable_ = std::move(replayed.error());
+  }
+}
+
+void Replicas::OnLost(std::optional<DbId> db) {
+  spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");
+  if (db) return Ensure(*db).store().OnRecordsLost(true);
+  for (const auto& [id, replica] : replicas_) replica->store().OnRecordsLost(false);
+}
+
+storage::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }
+
+void Replicas::OnDurable(DbId db) {
+  if (Replica* replica = Find(db)) replica->store().OnDurable();
+}
+
+// ---- The catalog
+
+void Replicas::OnRecord(DbId id, const catalog::Database* record) {
+  if (record == nullptr) {
+    if (replicas_.contains(id) && unlisted_.insert(id).second) scope_.Spawn(Trace(id));
+    return;
+  }
+  unlisted_.erase(id);
+  if (!record->dropped) by_name_[record->name] = id;
+  Ensure(id).Confirm(*record);
+}
+
+void Replicas::OnListed() {
+  if (std::exchange(listed_, true)) return;
+  for (const DbId id : unlisted_) scope_.Spawn(Trace(id));
+}
+
+// Being left out of the catalog is no reason to erase anything, because the catalog may have been
+// lost. Only the database's own record can say that this host is no longer a member.
+Task<> Replicas::Trace(DbId id) {
+  io::Patience patience(context_.runtime, 1s, 30s);
+  while (unlisted_.contains(id)) {
+    const std::shared_ptr<Replica> replica = replicas_.at(id);
+    if (replica->store().member() || !replica->confirmed()) {
+      const Result<catalog::Database> record = co_await context_.catalog.Get(id);
+      if (record) replica->Confirm(*record);
+    }
+    if (replica->gone() && unlisted_.erase(id) > 0) {
+      if (const auto named = by_name_.find(replica->record().name);
+          named != by_name_.end() && named->second == id) {
+        by_name_.erase(named);
+      }
+      replicas_.erase(id);
+    } else {
+      co_await patience.Pause();
+    }
+  }
+}
+
+// ---- Peers
+
+void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
+  handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) { sessions_.OnPing(channel, ping); });
+  handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
+    Session* const session = sessions_.Find(channel);
+    if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
+    NEAP_CO_LET(const auto replica, Require(attach.record.id));
+    co_return replica->OnAttach(*session, std::move(attach));
+  });
+  handlers.On<Restore>([this](rpc::Channel&, Restore restore) -> Task<Result<rpc::Done>> {
+    NEAP_CO_LET(const auto replica, Require(restore.record.id));
+    NEAP_CO_TRY(replica->OnRestore(std::move(restore)));
+    co_return rpc::Done{};
+  });
+  handlers.On<Append>([this](rpc::Channel& channel, Append append) {
+    if (Replica* replica = Find(append.db)) replica->OnAppend(channel, std::move(append));
+    if (context_.memory_bytes > limits_.memory_bytes && !relief_.pending()) {
+      relief_.Set(kTick, [this] { RelieveMemory(); });
+    }
+  });
+  handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
+    NEAP_CO_LET(const auto replica, Require(stock.db));
+    NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock.files), stock.floor));
+    co_return Stocked{replica->store().PurgedThrough()};
+  });
+  handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
+    NEAP_CO_LET(const auto replica, Require(poll.record.id));
+    co_return replica->OnPoll(std::move(poll));
+  });
+  handlers.On<TakeOver>([this](rpc::Channel& channel, TakeOver asked) {
+    if (Replica* replica = Find(asked.db)) replica->OnTakeOver(channel);
+  });
+  for (rpc::Handlers* either : {&handlers, &context_.links.handlers()}) {
+    either->On<Detach>([this](rpc::Channel& channel, Detach detach) {
+      if (Replica* replica = Find(detach.record.id)) replica->OnDetach(channel, std::move(detach));
+    });
+  }
+}
+
+void Replicas::HandleAsPrimary(rpc::Handlers& handlers) {
+  handlers.On<Ack>([this](rpc::Channel& channel, Ack ack) {
+    if (Primary* primary = PrimaryOf(ack.db)) primary->OnAck(channel, ack);
+  });
+  handlers.On<FlushSoon>([this](rpc::Channel&, FlushSoon asked) {
+    if (Primary* primary = PrimaryOf(asked.db)) primary->FlushSoon();
+  });
+}
+
+// Each primary keeps to its own host's budget, but many of them may have their backups here.
+void Replicas::RelieveMemory() {
+  const auto bytes = [](const Replica* replica) {
+    return replica->store().history().memory_bytes();
+  };
+  std::vector<const Replica*> backups;
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->backup() != nullptr) backups.push_back(replica.get());
+  }
+  std::ranges::sort(backups, std::greater(), bytes);
+  std::size_t left_bytes = context_.memory_bytes;
+  for (const Replica* replica : backups) {
+    if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
+    left_bytes -= bytes(replica);
+    replica->backup()->session().channel().Send(FlushSoon{replica->store().id()});
+  }
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,45 @@
+#include "replication/sessions.h"
+
+namespace neap::replication {
+
+void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
+  if (muted_()) return channel.Close({ErrorKind::kUnknown, "this host's log is stalled"});
+  Session*& session = by_channel_[&channel];
+  if (session == nullptr) session = &sessions_.emplace_back(channel.shared_from_this());
+  session->last_ping_ = runtime_.Now();
+  channel.Send(Pong{ping.sent, runtime_.WallTime(), condition_});
+  if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
+}
+
+Session* Sessions::Find(const rpc::Channel& channel) const {
+  const auto found = by_channel_.find(&channel);
+  return found == by_channel_.end() ? nullptr : found->second;
+}
+
+void Sessions::Tick() {
+  for (auto session = sessions_.begin(); session != sessions_.end();) {
+    const std::uint64_t received = session->channel().received_bytes();
+    const bool heard = std::exchange(session->received_bytes_, received) != received;
+    session->silent_ticks_ = heard ? 0 : session->silent_ticks_ + 1;
+    const bool silent = session->silent_ticks_ >= kSilentTicks;
+    if (silent || session->channel().closed()) {
+      End(*session, silent);
+      session = sessions_.erase(session);
+    } else {
+      ++session;
+    }
+  }
+  if (!sessions_.empty()) timer_.Set(kTick, [this] { Tick(); });
+}
+
+void Sessions::End(Session& session, bool silent) {
+  session.channel().Close({ErrorKind::kUnknown, "the peer stopped sending heartbeats"});
+  by_channel_.erase(&session.channel());
+  while (!session.watchers_.empty()) {
+    Session::Watcher& watcher = session.watchers_.front();
+    session.watchers_.pop_front();
+    watcher.OnSessionEnded(silent);
+  }
+}
+
+}  // namespace neap::replication

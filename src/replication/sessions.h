@@ -1,0 +1,67 @@
+// replication/sessions.h: the other ends of peers' links. They answer heartbeats, and so grant
+// leases.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "replication/messages.h"
+#include "replication/timing.h"
+#include "rpc/channel.h"
+
+namespace neap::replication {
+
+class Session {
+ public:
+  class Watcher : public internal::Linked {
+   public:
+    // The session is destroyed after this. `silent`: the peer stopped talking, but did not hang up.
+    virtual void OnSessionEnded(bool silent) = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
+  explicit Session(std::shared_ptr<rpc::Channel> channel) : channel_(std::move(channel)) {}
+
+  [[nodiscard]] rpc::Channel& channel() const { return *channel_; }
+  // When the leases granted so far are surely over.
+  [[nodiscard]] Uptime granted_until() const { return last_ping_ + kGrant; }
+
+  void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
+
+ private:
+  friend class Sessions;
+
+  std::shared_ptr<rpc::Channel> channel_;
+  Uptime last_ping_{};
+  std::uint64_t received_bytes_ = 0;
+  int silent_ticks_ = 0;
+  internal::LinkedList<Watcher> watchers_;
+};
+
+class Sessions {
+ public:
+  // While `muted` returns true, it hangs up on everyone.
+  Sessions(io::Runtime& runtime, const Condition& condition, std::function<bool()> muted)
+      : runtime_(runtime), condition_(condition), muted_(std::move(muted)), timer_(runtime) {}
+
+  void OnPing(rpc::Channel& channel, const Ping& ping);
+  // Null unless a Ping has come over the channel.
+  [[nodiscard]] Session* Find(const rpc::Channel& channel) const;
+
+ private:
+  void Tick();
+  void End(Session& session, bool silent);
+
+  io::Runtime& runtime_;
+  const Condition& condition_;
+  std::function<bool()> muted_;
+  std::list<Session> sessions_;
+  std::map<const rpc::Channel*, Session*> by_channel_;
+  io::Timer timer_;
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,234 @@
+#include "replication/store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/rare.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+
+bool IsMember(const catalog::Database& record, const NodeName& host) {
+  return std::ranges::count(catalog::Members(record), host) > 0;
+}
+
+}  // namespace
+
+Store::Store(Context& context, DbId id, std::function<void()> progressed)
+    : context_(context),
+      progressed_(std::move(progressed)),
+      record_{.id = id},
+      holdings_(context, record_, [this] { progressed_(); }) {}
+
+Result<> Store::Replay(const Bytes& bytes) {
+  Decoder decoder(bytes);
+  const auto version = decoder.Take<std::uint8_t>();
+  auto record = decoder.Take<Record>();
+  if (version != kFormatVersion || decoder.failed()) {
+    return Fail(ErrorKind::kInvalid, "the log was written by a later version of Neap");
+  }
+  if (auto* whole = std::get_if<Whole>(&record)) {
+    record_ = std::move(whole->record);
+    standing_ = whole->witness ? Standing::kRestarted : Standing::kUnsound;
+    history_ = History(std::move(whole->snapshot));
+  } else if (auto* suffix = std::get_if<Suffix>(&record)) {
+    // It can fail to fit only if the checkpoint is lost, which OnRecordsLost is about to hear.
+    if (suffix->after > history_.last().index || suffix->after < history_.committed()) return {};
+    history_.TruncateAfter(suffix->after);
+    for (Entry& entry : suffix->entries) history_.Append(std::move(entry));
+    history_.Commit(suffix->committed);
+  } else if (auto* newer = std::get_if<catalog::Database>(&record)) {
+    record_ = std::move(*newer);
+  } else {
+    standing_ = Standing::kRestarted;
+  }
+  return {};
+}
+
+void Store::OnRecordsLost(bool checkpoint_too) {
+  Rare<"replication: a replica lost part of its log">();
+  standing_ = Standing::kUnsound;
+  if (checkpoint_too) history_ = History();
+}
+
+void Store::OnOpened(std::vector<storage::FileRef> files) {
+  member_ = IsMember(record_, context_.self);
+  persisted_ = durable_ = history_.last().index;
+  holdings_.Need(NeededFiles());
+  holdings_.KeepUntilSound(std::move(files));
+  CountMemory();
+}
+
+storage::Summary Store::Summarize() const {
+  const Record whole = Whole{record_, standing_ != Standing::kUnsound, history_.ToSnapshot()};
+  return {Serialize(whole), OldestWrite(std::get<Whole>(whole).snapshot.entries)};
+}
+
+void Store::OnDurable() {
+  while (!unsynced_.empty() && unsynced_.front().lsn <= context_.log.durable()) {
+    durable_ = unsynced_.front().last;
+    unsynced_.pop_front();
+  }
+  progressed_();
+}
+
+LogIndex Store::held() const {
+  if (holdings_.complete()) return durable_;
+  for (LogIndex index = history_.committed() + 1; index <= durable_; ++index) {
+    const Entry& entry = history_.at(index);
+    if (!entry.is_edit) continue;
+    for (const FileInfo& file : engine::NewFiles(EditOf(entry))) {
+      if (holdings_.absent(file.id)) return index - 1;
+    }
+  }
+  return durable_;
+}
+
+bool Store::sound() const {
+  return standing_ == Standing::kCurrent && holdings_.complete() &&
+         witness_lsn_ <= context_.log.durable();
+}
+
+std::optional<Instant> Store::PurgedThrough() const {
+  std::optional<Instant> least;
+  for (const std::optional<Instant>& floor :
+       {engine::PurgedThrough(history_.manifest()), context_.files.Floor(id()),
+        context_.log.OldestData(id())}) {
+    if (floor) least = std::min(*floor, least.value_or(*floor));
+  }
+  return least;
+}
+
+void Store::SetRecord(catalog::Database record) {
+  NEAP_CHECK(record.id == id());
+  if (record.settings.interval < record_.settings.interval && context_.log.OldestData(id())) {
+    context_.log.ShortenKeep(record.settings.interval / 4);
+  }
+  record_ = std::move(record);
+  member_ = IsMember(record_, context_.self);
+  if (member_ && !erasing_) Write(Serialize(record_));
+}
+
+void Store::Append(Entry entry) {
+  if (entry.is_edit) holdings_.Need(engine::NewFiles(EditOf(entry)));
+  history_.Append(std::move(entry));
+  CountMemory();
+}
+
+void Store::TruncateAfter(LogIndex index) {
+  if (index == history_.last().index) return;
+  Rare<"replication: an uncommitted tail was dropped">();
+  history_.TruncateAfter(index);
+  changed_ = true;
+  persisted_ = std::min(persisted_, index);
+  durable_ = std::min(durable_, index);
+  for (Unsynced& unsynced : unsynced_) unsynced.last = std::min(unsynced.last, index);
+  Retire(holdings_.NeedOnly(NeededFiles(), ManifestFloor()));
+  CountMemory();
+}
+
+void Store::Persist() {
+  if (persisted_ == history_.last().index && !changed_) return;
+  const Record suffix = Suffix{persisted_, history_.committed(), history_.After(persisted_)};
+  persisted_ = history_.last().index;
+  changed_ = false;
+  Write(Serialize(suffix), OldestWrite(std::get<Suffix>(suffix).entries));
+}
+
+void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
+  NEAP_CHECK(index <= persisted_);
+  for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
+    if (!history_.at(next).is_edit) continue;
+    const Instant floor = ManifestFloor();
+    history_.Commit(next, [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
+      Retire(holdings_.Release(dropped, floor));
+      if (applied) applied(edit);
+    });
+    // After a crash the manifest must not go back to files that are gone, so they stay until the
+    // commit is on disk. It also lets the log be rid of the writes that a flush covers.
+    changed_ = true;
+    Persist();
+  }
+  history_.Commit(index);
+  CountMemory();
+}
+
+void Store::Restore(Snapshot snapshot) {
+  Replace(History(std::move(snapshot)));
+  const storage::Summary summary = Summarize();
+  Write(summary.record, summary.data_from);
+}
+
+void Store::Replace(History history) {
+  const Instant floor = ManifestFloor();
+  history_ = std::move(history);
+  Retire(holdings_.NeedOnly(NeededFiles(), floor));
+  persisted_ = history_.last().index;
+  durable_ = 0;
+  for (Unsynced& unsynced : unsynced_) unsynced.last = 0;
+  CountMemory();
+}
+
+void Store::MarkCurrent() {
+  if (std::exchange(standing_, Standing::kCurrent) == Standing::kUnsound) {
+    Write(Serialize(Witness{}));
+    witness_lsn_ = last_lsn_;
+  }
+  holdings_.OnSound();
+}
+
+Task<Result<>> Store::Erase() {
+  erasing_ = true;
+  standing_ = Standing::kUnsound;
+  // The files go last, so that a crash leaves no manifest without them.
+  NEAP_CO_TRY(co_await context_.log.Erase(id()));
+  Replace(History());
+  holdings_.Clear();
+  unsynced_.clear();
+  obsolete_.clear();
+  erasing_ = false;
+  if (member_) Write(Serialize(record_));
+  co_await context_.files.WaitRemoved(id());
+  co_return {};
+}
+
+std::string Store::Serialize(const Record& record) {
+  std::string bytes;
+  Encoder encoder(bytes);
+  encoder.Put(kFormatVersion);
+  encoder.Put(record);
+  return bytes;
+}
+
+void Store::Write(std::string_view record, std::optional<Instant> data_from) {
+  NEAP_CHECK(!erasing_);
+  last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4);
+  unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {})});
+}
+
+Instant Store::ManifestFloor() const {
+  return engine::PurgedThrough(history_.manifest()).value_or(Instant{});
+}
+
+std::vector<FileInfo> Store::NeededFiles() const {
+  std::vector<FileInfo> files = engine::Files(history_.manifest());
+  for (const Entry& entry : history_.After(history_.committed())) {
+    if (!entry.is_edit) continue;
+    std::ranges::copy(engine::NewFiles(EditOf(entry)), std::back_inserter(files));
+  }
+  return files;
+}
+
+void Store::Retire(std::vector<storage::FileRef> files) {
+  std::ranges::move(files, std::back_inserter(obsolete_));
+}
+
+void Store::CountMemory() {
+  context_.memory_bytes -= std::exchange(counted_bytes_, history_.memory_bytes());
+  context_.memory_bytes += counted_bytes_;
+}
+
+}  // namespace neap::replication

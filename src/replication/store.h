@@ -1,0 +1,112 @@
+// replication/store.h: all that one replica keeps on disk: its record, its log and its files.
+//
+// A change shows in memory at once, and is written to the host's shared log.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "replication/context.h"
+#include "replication/history.h"
+#include "replication/holdings.h"
+
+namespace neap::replication {
+
+class Store {
+ public:
+  // `progressed` is called from the loop when held() or sound() may have changed.
+  Store(Context& context, DbId id, std::function<void()> progressed);
+
+  // While the host opens its log, in this order.
+  [[nodiscard]] Result<> Replay(const Bytes& bytes);
+  void OnRecordsLost(bool checkpoint_too);
+  void OnOpened(std::vector<storage::FileRef> files);
+
+  [[nodiscard]] storage::Summary Summarize() const;
+  void OnDurable();
+
+  [[nodiscard]] DbId id() const { return record_.id; }
+  [[nodiscard]] const catalog::Database& record() const { return record_; }
+  [[nodiscard]] const History& history() const { return history_; }
+  [[nodiscard]] Holdings& holdings() { return holdings_; }
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+  [[nodiscard]] Standing standing() const { return standing_; }
+  [[nodiscard]] bool member() const { return member_; }
+
+  // The entries up to here are durable, and so are the files that they add.
+  [[nodiscard]] LogIndex held() const;
+  // It is current, has all of its files, and would come back from a crash as a witness.
+  [[nodiscard]] bool sound() const;
+  // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
+  // has none of the tenant's data.
+  [[nodiscard]] std::optional<Instant> PurgedThrough() const;
+
+  void SetRecord(catalog::Database record);
+  // These two are written by the next Persist, so that many entries make one record.
+  void Append(Entry entry);
+  void TruncateAfter(LogIndex index);
+  void Persist();
+  // Calls `applied` after each edit. The entries must have been persisted.
+  void Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied = nullptr);
+  void Restore(Snapshot snapshot);
+  // Notes that this replica has every committed entry.
+  void MarkCurrent();
+
+  // Waits until all that has been written is durable.
+  Task<> Synced() { return context_.log.WaitDurable(last_lsn_); }
+  // Removes everything but the record, which stays in memory only. After a failure, call it again.
+  Task<Result<>> Erase();
+
+ private:
+  // The records in the shared log. docs/formats/replica.md describes them.
+  struct Whole {
+    catalog::Database record;
+    bool witness = false;
+    Snapshot snapshot;
+  };
+  struct Suffix {
+    LogIndex after = 0;
+    LogIndex committed = 0;
+    std::vector<Entry> entries;
+  };
+  struct Witness {};
+  using Record = std::variant<Whole, Suffix, catalog::Database, Witness>;
+
+  // What may happen once a record is durable.
+  struct Unsynced {
+    storage::Lsn lsn = 0;
+    LogIndex last = 0;
+    std::vector<storage::FileRef> obsolete;
+  };
+
+  [[nodiscard]] static std::string Serialize(const Record& record);
+  void Write(std::string_view record, std::optional<Instant> data_from = std::nullopt);
+  void Replace(History history);
+  [[nodiscard]] Instant ManifestFloor() const;
+  [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
+  void Retire(std::vector<storage::FileRef> files);
+  void CountMemory();
+
+  Context& context_;
+  std::function<void()> progressed_;
+  catalog::Database record_;
+  bool member_ = false;
+  bool erasing_ = false;
+  Standing standing_ = Standing::kUnsound;
+  History history_;
+  Holdings holdings_;
+
+  LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
+  bool changed_ = false;    // In another way that the next Persist must record.
+  LogIndex durable_ = 0;
+  storage::Lsn last_lsn_ = 0;
+  storage::Lsn witness_lsn_ = 0;
+  std::deque<Unsynced> unsynced_;
+  std::vector<storage::FileRef> obsolete_;  // Until the next Write.
+  std::size_t counted_bytes_ = 0;
+};
+
+}  // namespace neap::replication
