@@ -1,1 +1,5 @@
-neap_part(engine USES neap_io neap_schedule)
+find_package(absl REQUIRED GLOBAL)
+neap_part(engine
+  USES neap_pool neap_schedule neap_storage neap_table absl::btree absl::inlined_vector
+  TESTS_USE neap_sim
+)

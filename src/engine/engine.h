@@ -42,9 +42,10 @@ class Engine {
          Journal& journal);
   ~Engine();
 
-  // Before Start: each logged entry of writes after the manifest's `flushed_index`, in order.
+  // Once every inherited edit has been applied: each entry of writes after the manifest's
+  // `flushed_index`, in order.
   void Replay(LogIndex index, Instant time, Bytes writes);
-  // The database is back in service, and every edit in its log has been applied.
+  // Comes after Replay. The database is back in service: flushes and jobs may begin.
   void Start();
   // Right after each Apply to the manifest, before Start too.
   void OnEdit(const Edit& edit);

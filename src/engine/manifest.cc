@@ -66,6 +66,7 @@ void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) 
 std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
   std::vector<FileId> left;
   if (!Fits(manifest, edit)) return left;
+  ++manifest.edits;
   // Backwards, so that each splice leaves the positions of the rest alone.
   for (auto splice = edit.splices.rbegin(); splice != edit.splices.rend(); ++splice) {
     Apply(manifest, *splice, left);

@@ -43,6 +43,7 @@ struct Manifest {
   std::vector<Family> families;  // Those that never had a file may be missing from the end.
   LogIndex flushed_index = 0;
   schedule::DatabaseState schedule;
+  std::uint64_t edits = 0;  // How many have changed it.
 
   bool operator==(const Manifest&) const = default;
 };

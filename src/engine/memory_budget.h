@@ -48,6 +48,7 @@ class MemoryBudget {
 
   explicit MemoryBudget(Limits limits) : limits_(limits) {}
 
+  [[nodiscard]] const Limits& limits() const { return limits_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 
  private:

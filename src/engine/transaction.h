@@ -15,23 +15,19 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "table/entry.h"
+#include "table/range_set.h"
 
 namespace neap::engine {
 
-inline constexpr std::size_t kMaxKeyBytes = 64 * kKiB;
-inline constexpr std::size_t kMaxValueBytes = 16 * kMiB;
-
-// Unix milliseconds, with the whole range that Redis allows.
-using Expiry = std::chrono::sys_time<std::chrono::milliseconds>;
+using table::Expiry;
+using table::KeyRange;
+using table::kMaxKeyBytes;
+using table::kMaxValueBytes;
 
 struct Value {
   Bytes bytes;
   std::optional<Expiry> expiry;  // The key is gone once the database's time reaches this.
-};
-
-struct KeyRange {
-  std::string start;
-  std::optional<std::string> end;  // Excluded. Absent means no end.
 };
 
 struct Page {

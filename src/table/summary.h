@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
+#include "table/entry.h"
 #include "table/range_set.h"
 
 namespace neap::table {
@@ -13,6 +15,7 @@ struct Counts {
   std::uint64_t entries = 0;  // Tombstones too.
   std::uint64_t tombstones = 0;
   std::uint64_t deleted_ranges = 0;
+  std::optional<Expiry> first_expiry;  // Absent if no entry expires.
 
   bool operator==(const Counts&) const = default;
 };

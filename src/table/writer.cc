@@ -74,6 +74,10 @@ void Writer::AddLine(const Child& line) {
   last_key_ = line.last_key;
   counts_.entries += line.entries;
   counts_.tombstones += line.tombstones;
+  if (line.first_expiry) {
+    counts_.first_expiry =
+        std::min(*line.first_expiry, counts_.first_expiry.value_or(Expiry::max()));
+  }
   section_block_bytes_ += line.extent.size_bytes;
   Encoder(section_index_).Put(line);
 

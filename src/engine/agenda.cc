@@ -1,0 +1,272 @@
+#include "engine/agenda.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "engine/joining.h"
+#include "engine/merge_policy.h"
+
+namespace neap::engine {
+namespace {
+
+// Jobs at once, by lane. An erasure makes every slice due at the same moment, so it gets few.
+constexpr std::array<std::size_t, 4> kMostRunning = {16, 64, 8, 32};
+
+// A timer runs on a clock that never steps, so it looks at the time again this often per interval.
+constexpr int kLooksPerInterval = 8;
+
+constexpr Duration kResumeRetry = 1s;
+
+}  // namespace
+
+Agenda::Agenda(const Context& context, Tree& tree, Jobs& jobs)
+    : context_(context), tree_(tree), jobs_(jobs), timer_(context.shared.runtime) {}
+
+void Agenda::Start() {
+  started_ = true;
+  OnSettings();
+}
+
+void Agenda::OnSettings() {
+  if (!started_) return;
+  const Settings& settings = context_.settings;
+  if (!reviewed_ || reviewed_->interval != settings.interval) {
+    // Their waits were shares of the old interval.
+    for (auto& [id, entry] : entries_) entry.retries[kPeriodic].reset();
+    if (tree_.slice_count() > 0) {
+      ++resuming_;
+      scope_.Spawn(Resume());
+    }
+  }
+  if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
+    for (auto& [id, entry] : entries_) entry.slice->runs.back()->rewritten = false;
+  }
+  if (std::exchange(reviewed_, settings) != settings) ReviewAll();
+  Wake();
+}
+
+void Agenda::OnSchedule() {
+  if (started_) ReviewAll();
+}
+
+// Periodic rewrites wait until the schedule has stored how it will catch up, so that restarting
+// again and again cannot put them off.
+Task<> Agenda::Resume() {
+  for (;; co_await io::Sleep(context_.shared.runtime, kResumeRetry)) {
+    const Semaphore::Permit lock = co_await context_.journal.LockManifest();
+    const Settings& settings = context_.settings;
+    std::vector<std::vector<schedule::SliceState>> states(tree_.families());
+    std::vector<schedule::FamilySlices> families;
+    for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+      for (const SliceRef& slice : tree_.slices(family)) states[family].push_back(slice->state);
+      families.push_back({settings.families[family], states[family]});
+    }
+    const schedule::DatabaseState& stored = context_.manifest.schedule;
+    const schedule::DatabaseState resumed = schedule::Resume(
+        stored, settings.identity, settings.interval, families, context_.journal.Now());
+    if (resumed == stored || co_await tree_.Commit({}, {.schedule = resumed})) break;
+  }
+  --resuming_;
+  Wake();
+}
+
+void Agenda::ReviewAll() {
+  for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+    for (const SliceRef& slice : tree_.slices(family)) OnSlice(slice);
+  }
+}
+
+void Agenda::OnSlice(const SliceRef& slice) {
+  if (!started_) return;
+  const SliceId id{slice->family, slice->state.number};
+  Entry& entry = entries_[id];
+  entry.slice = slice;
+  Review(entry);
+  if (slice->gone) entries_.erase(id);
+}
+
+Agenda::Entry* Agenda::Find(const LiveSlice& slice) {
+  return slice.gone ? nullptr : &entries_.at({slice.family, slice.state.number});
+}
+
+void Agenda::Review(Entry& entry) {
+  const LiveSlice& slice = *entry.slice;
+  const SliceId id{slice.family, slice.state.number};
+  for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
+    const std::optional<Instant> due = Due(entry, lane);
+    std::optional<Instant>& listed = entry.due[lane];
+    // Work caused by writes keeps its place in the queue.
+    if (due == listed || (due && listed && (lane == kSplit || lane == kMerge))) continue;
+    if (listed) queues_[lane].erase({*listed, id});
+    listed = due;
+    if (listed) queues_[lane].emplace(*listed, id);
+    Wake();
+  }
+
+  const std::size_t pile = slice.runs.size() > kMostRuns ? slice.runs.size() : 0;
+  if (entry.pile > 0) piles_.erase(piles_.find(entry.pile));
+  if (pile > 0) piles_.insert(pile);
+  entry.pile = pile;
+}
+
+std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
+  const LiveSlice& slice = *entry.slice;
+  const Settings& settings = context_.settings;
+  const bool resting = entry.retries[lane] && entry.retries[lane]->rest->pending();
+  if (slice.gone || resting || (lane == kMerge ? entry.taking_merge : entry.rewriting)) {
+    return std::nullopt;
+  }
+  if (lane == kPeriodic) return SteeringOf(context_, slice.family).Trigger(slice.state);
+  if (lane == kErasure) {
+    if (slice.state.purged_through < settings.purge_before) return settings.purge_before;
+    return std::nullopt;
+  }
+  const bool wanted = lane == kSplit
+                          ? Oversize(slice)
+                          : RunsToMerge(slice.FreeSizes(slice.runs), settings.slice_bytes) > 0;
+  return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
+}
+
+bool Agenda::Oversize(const LiveSlice& slice) const {
+  const RunFile& oldest = *slice.runs.back();
+  const bool indivisible = oldest.rewritten || oldest.record().counts.entries == 1;
+  // Large values can leave a slice over its limit. Then it has to double before it is tried again.
+  const std::uint64_t limit =
+      std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
+  return SizeBytes(slice.runs) / 2 >= limit;
+}
+
+Instant Agenda::NextRewrite(const LiveSlice& slice) const {
+  const Instant trigger = SteeringOf(context_, slice.family).Trigger(slice.state);
+  const Instant erasure = context_.settings.purge_before;
+  return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
+}
+
+void Agenda::Wake() {
+  if (std::exchange(awake_, true)) return;
+  timer_.Set(Duration::zero(), [this] { Dispatch(); });
+}
+
+void Agenda::Dispatch() {
+  awake_ = true;
+  const Instant now = context_.journal.Now();
+  Instant next = Instant::max();
+  for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
+    if (lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused)) continue;
+    while (!queues_[lane].empty() && running_[lane] < kMostRunning[lane]) {
+      const auto [due, id] = *queues_[lane].begin();
+      if (due > now) {
+        next = std::min(next, due);
+        break;
+      }
+      Begin(entries_.at(id), lane, now);
+    }
+  }
+  awake_ = false;
+  if (next == Instant::max()) return;
+  // The least wait keeps it from spinning while the database's time lags behind this host's.
+  const Duration most = context_.settings.interval / kLooksPerInterval;
+  timer_.Set(std::max<Duration>(std::min(next - now, most), 1ms), [this] { Dispatch(); });
+}
+
+void Agenda::Begin(Entry& entry, Lane lane, Instant now) {
+  ++running_[lane];
+  const Ask ask = entry.retries[lane] ? entry.retries[lane]->ask : Ask{.first = now};
+  if (lane == kMerge) {
+    entry.taking_merge = true;
+    Review(entry);
+    scope_.Spawn(Merge(entry.slice, ask));
+    return;
+  }
+  // A join has more ways to fail, so a rewrite that has had to wait goes alone.
+  std::vector<SliceRef> slices = {entry.slice};
+  if (lane == kPeriodic && ask.refusals == 0) slices = WithSmallNeighbours(entry.slice, now);
+  for (const SliceRef& slice : slices) {
+    Entry& taken = *Find(*slice);
+    taken.rewriting = true;
+    Review(taken);
+  }
+  scope_.Spawn(Rewrite(entry.slice, std::move(slices), lane, ask));
+}
+
+std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant now) {
+  const std::vector<SliceRef>& all = tree_.slices(slice->family);
+  const schedule::Steering steering = SteeringOf(context_, slice->family);
+  const auto describe = [&](std::size_t position) -> std::optional<Joinable> {
+    if (position >= all.size() || Find(*all[position])->rewriting) return std::nullopt;
+    const Duration left = steering.Deadline(all[position]->state) - now;
+    return Joinable{SizeBytes(all[position]->runs),
+                    std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
+  };
+  const auto [first, last] = SlicesToJoin(slice->position, context_.settings.slice_bytes, describe);
+  return {all.begin() + first, all.begin() + last + 1};
+}
+
+Task<> Agenda::Merge(SliceRef slice, Ask ask) {
+  const Result<> merged = co_await jobs_.Merge(slice, ask, [this, slice] {
+    if (Entry* entry = Find(*slice)) {
+      entry->taking_merge = false;
+      Review(*entry);
+    }
+  });
+  End(slice, kMerge, ask, merged);
+}
+
+Task<> Agenda::Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, Ask ask) {
+  const schedule::Cause cause = lane == kSplit     ? schedule::Cause::kWrites
+                                : lane == kErasure ? schedule::Cause::kErasure
+                                                   : schedule::Cause::kPeriodic;
+  const Result<> rewritten = co_await jobs_.Rewrite(slices, cause, ask);
+  for (const SliceRef& slice : slices) {
+    Entry* entry = Find(*slice);
+    if (entry == nullptr) continue;
+    entry->rewriting = false;
+    // It has done whatever any other job was waiting to do.
+    if (rewritten) entry->retries = {};
+    Review(*entry);
+  }
+  End(due, lane, ask, rewritten);
+}
+
+void Agenda::End(const SliceRef& slice, Lane lane, Ask ask, const Result<>& result) {
+  --running_[lane];
+  Wake();
+  (lane == kMerge || lane == kSplit ? merge_failure_ : rewrite_failure_) =
+      result ? "" : result.error().message;
+  Entry* entry = Find(*slice);
+  if (entry == nullptr) return;
+
+  std::unique_ptr<Retry>& retry = entry->retries[lane];
+  if (result) {
+    retry.reset();
+  } else {
+    Rare<"engine: job to be retried">();
+    io::Runtime& runtime = context_.shared.runtime;
+    if (!retry) {
+      const Settings& settings = context_.settings;
+      const std::uint64_t salt = runtime.random().Next();
+      retry = std::make_unique<Retry>(
+          Retry{ask,
+                lane == kPeriodic
+                    ? schedule::Backoff::Periodic(settings.identity, salt, settings.interval)
+                    : schedule::Backoff::Urgent(settings.identity, salt),
+                std::make_unique<io::Timer>(runtime)});
+    }
+    ++retry->ask.refusals;
+    retry->rest->Set(retry->backoff.Next(), [this, entry] { Review(*entry); });
+  }
+  Review(*entry);
+}
+
+void Agenda::Describe(EngineReport& report) const {
+  report.merges_running = running_[kMerge] + running_[kSplit];
+  report.rewrites_running = running_[kPeriodic] + running_[kErasure];
+  if (report.due_slices == 0) return;
+  if (context_.shared.pool_paused) {
+    report.why_waiting = "the pool is paused";
+  } else if (!rewrite_failure_.empty()) {
+    report.why_waiting = "the last attempt failed, and is being retried: " + rewrite_failure_;
+  }
+}
+
+}  // namespace neap::engine

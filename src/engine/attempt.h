@@ -1,0 +1,88 @@
+// engine/attempt.h: one try at a transaction. It buffers the writes, and remembers enough of the
+// reads to tell whether they still hold when it ends.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <bitset>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "engine/context.h"
+#include "engine/memtable.h"
+#include "engine/transaction.h"
+#include "engine/tree.h"
+#include "engine/view.h"
+
+namespace neap::engine {
+
+class Attempt final : public Transaction {
+ public:
+  Attempt(const Context& context, const Memtables& memtables, Tree& tree);
+
+  [[nodiscard]] Instant now() const override { return now_; }
+  [[nodiscard]] Mark mark() const override { return start_; }
+
+  Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
+  Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) override;
+  Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
+  std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
+
+  void Put(FamilyIndex family, std::string_view key, std::string_view value,
+           std::optional<Expiry> expiry) override;
+  void Delete(FamilyIndex family, std::string_view key) override;
+  void DeleteRange(FamilyIndex family, KeyRange range) override;
+
+  // Whether anything logged since it began may have changed what it read.
+  [[nodiscard]] bool Outdated() const;
+
+  [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
+  [[nodiscard]] Bytes TakeWrites();
+  // The newest log entry that it read.
+  [[nodiscard]] LogIndex observed_index() const { return observed_index_; }
+  // The latest expiry among the keys that it found expired.
+  [[nodiscard]] std::optional<Expiry> last_expired() const { return last_expired_; }
+
+ private:
+  // A pipeline of this many commands allocates nothing to remember its reads.
+  static constexpr std::size_t kUsualReads = 16;
+
+  struct KeyRead {
+    FamilyIndex family;
+    std::uint32_t hash;
+  };
+
+  void Add(FamilyIndex family, const table::Entry& entry);
+  // Its own writes so far.
+  const std::shared_ptr<Memtable>& Own();
+  // Looks in memory. `holder` is set to the memtable that has the answer.
+  std::optional<FamilyKeys::Hit> FindLogged(FamilyIndex family, const HashedKey& key,
+                                            const std::shared_ptr<Memtable>*& holder);
+  // Whether a value with this expiry is still there.
+  bool Alive(const std::optional<Expiry>& expiry);
+  Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
+  [[nodiscard]] bool OutdatedBy(const Memtable& memtable) const;
+
+  const Context& context_;
+  const Memtables& memtables_;
+  Tree& tree_;
+  Instant now_;
+  Mark start_;
+
+  std::string writes_;
+  std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
+  std::size_t own_bytes_ = 0;
+  std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.
+
+  absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
+  absl::InlinedVector<FamilyIndex, 2> scanned_;
+  std::size_t scans_ = 0;
+  LogIndex observed_index_ = 0;
+  std::optional<Expiry> last_expired_;
+  Expiry first_to_expire_ = Expiry::max();  // Among the keys that it found alive.
+};
+
+}  // namespace neap::engine

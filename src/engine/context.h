@@ -1,0 +1,36 @@
+// engine/context.h: what every piece of one engine needs.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "engine/journal.h"
+#include "engine/manifest.h"
+#include "engine/settings.h"
+#include "engine/shared.h"
+#include "table/entry.h"
+
+namespace neap::engine {
+
+[[nodiscard]] inline Expiry ToExpiry(Instant time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time);
+}
+
+struct Context {
+  // The time that files may be expired by. It needs no commit of its own: the edit that installs
+  // them is logged later, so at this time or after, and counts only once it has committed.
+  [[nodiscard]] Instant Horizon() const { return exclusive_since.value_or(journal.Now()); }
+
+  Shared& shared;
+  DbId db;
+  const Settings& settings;
+  const Manifest& manifest;
+  Journal& journal;
+  // The time of the transaction that is holding off writers. Nothing may expire under it either.
+  std::optional<Instant> exclusive_since;
+  Instant in_service{};  // When the engine was started.
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,197 @@
+#include "engine/engine.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare.h"
+#include "engine/agenda.h"
+#include "engine/attempt.h"
+#include "engine/context.h"
+#include "engine/flusher.h"
+#include "engine/jobs.h"
+#include "engine/memtable.h"
+#include "engine/throttle.h"
+#include "engine/tree.h"
+
+namespace neap::engine {
+namespace {
+
+// A transaction's hold on Parts::writers.
+class Turn {
+ public:
+  explicit Turn(Context& context) : context_(context) {}
+  Turn(const Turn&) = delete;
+  Turn& operator=(const Turn&) = delete;
+  ~Turn() {
+    if (held()) context_.exclusive_since.reset();
+  }
+
+  [[nodiscard]] bool held() const { return permit_ != nullptr; }
+  Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(); }
+
+ private:
+  Context& context_;
+  Semaphore::Permit permit_;
+};
+
+}  // namespace
+
+// Each part's tasks use only the parts before it, so they can be destroyed in reverse at any time.
+struct Engine::Parts {
+  explicit Parts(const Context& given) : context(given) {}
+
+  [[nodiscard]] Result<> CheckQuota();
+  [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
+  LogIndex Log(Attempt& attempt);
+
+  Context context;
+  Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
+  Tree tree{context};
+  Flusher flusher{context, memtables, tree};
+  Jobs jobs{context, memtables, tree, flusher};
+  Agenda agenda{context, tree, jobs};
+  Throttle throttle{context, flusher, agenda};
+  // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
+  Semaphore writers{1};
+};
+
+Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
+               Journal& journal)
+    : parts_(std::make_unique<Parts>(Context{shared, db, settings, manifest, journal})) {}
+
+Engine::~Engine() = default;
+
+void Engine::Replay(LogIndex index, Instant time, Bytes writes) {
+  parts_->memtables.active()->Add(index, time, std::move(writes));
+  parts_->flusher.OnMemory();
+}
+
+void Engine::Start() {
+  parts_->context.in_service = parts_->context.journal.Now();
+  parts_->flusher.Start();
+  parts_->agenda.Start();
+}
+
+void Engine::OnEdit(const Edit& edit) {
+  Parts& parts = *parts_;
+  if (!parts.tree.Apply(edit, [&](const SliceRef& slice) { parts.agenda.OnSlice(slice); })) return;
+  if (edit.schedule) parts.agenda.OnSchedule();
+  if (edit.flushed_index) {
+    parts.memtables.ForgetFrozen();
+    parts.flusher.OnMemory();
+  }
+}
+
+void Engine::OnSettings() {
+  parts_->flusher.OnSettings();
+  parts_->agenda.OnSettings();
+}
+
+Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
+  Parts& parts = *parts_;
+  if (intent.grows) NEAP_CO_TRY(parts.CheckQuota());
+  if (intent.writes && parts.throttle.engaged()) NEAP_CO_TRY(co_await parts.throttle.Wait());
+
+  Turn turn(parts.context);
+  {
+    Attempt attempt(parts.context, parts.memtables, parts.tree);
+    NEAP_CO_TRY(co_await body(attempt));
+    if (parts.MustWaitForTurn(attempt)) co_await turn.Take(parts.writers);
+    if (!attempt.Outdated()) co_return parts.Log(attempt);
+  }
+
+  // With writers held off and expiry held still, the second attempt cannot be outdated.
+  Rare<"engine: transaction run again">();
+  ++parts.context.shared.counters.transactions_rerun;
+  if (!turn.held()) co_await turn.Take(parts.writers);
+  Attempt attempt(parts.context, parts.memtables, parts.tree);
+  parts.context.exclusive_since = attempt.now();
+  NEAP_CO_TRY(co_await body(attempt));
+  co_return parts.Log(attempt);
+}
+
+Result<> Engine::Parts::CheckQuota() {
+  const std::uint64_t limit = context.settings.max_bytes;
+  if (limit == 0 || tree.size_bytes() + memtables.memory_bytes() < limit) return {};
+  // Unflushed writes shrink when they are flushed, so only files count for certain.
+  if (tree.size_bytes() < limit) {
+    if (memtables.active()->memory_bytes() > limit / 16) flusher.Request();
+    return {};
+  }
+  return Fail(
+      ErrorKind::kInvalid,
+      "the database's files hold {} bytes and its limit is {}; deleted data counts until it "
+      "is purged",
+      tree.size_bytes(), limit);
+}
+
+bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
+  if (writers.idle()) return false;
+  // A key that this attempt found expired may be alive for the one that holds the turn.
+  return attempt.has_writes() ||
+         (context.exclusive_since && attempt.last_expired() > ToExpiry(*context.exclusive_since));
+}
+
+LogIndex Engine::Parts::Log(Attempt& attempt) {
+  Journal& journal = context.journal;
+  if (attempt.has_writes()) {
+    Bytes writes = attempt.TakeWrites();
+    context.shared.counters.logged_bytes += writes.size();
+    throttle.Charge(writes.size());
+    const LogIndex index = journal.Append(writes);
+    memtables.active()->Add(index, journal.logged_time(), std::move(writes));
+    flusher.OnMemory();
+    return index;
+  }
+  if (!attempt.last_expired()) return attempt.observed_index();
+  // A later primary, whose clock may be behind, must not find the key alive again.
+  if (attempt.last_expired() > ToExpiry(journal.logged_time())) return journal.Append({});
+  return journal.last().index;
+}
+
+Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }
+
+Task<Result<Snapshot>> Engine::TakeSnapshot() { co_return co_await parts_->flusher.TakeSnapshot(); }
+
+std::size_t Engine::memory_bytes() const { return parts_->memtables.memory_bytes(); }
+
+EngineReport Engine::Report() const {
+  const Context& context = parts_->context;
+  const Instant now = context.journal.Now();
+  EngineReport report{.unflushed_bytes = memory_bytes()};
+  for (FamilyIndex index = 0; index < parts_->tree.families(); ++index) {
+    const std::string& name = context.settings.families[index];
+    FamilyReport family{name, schedule::Phase(context.settings.identity, name)};
+    const schedule::Steering steering = SteeringOf(context, index);
+    for (const SliceRef& slice : parts_->tree.slices(index)) {
+      const Instant next = parts_->agenda.NextRewrite(*slice);
+      const Instant purged = slice->state.purged_through;
+      family.bytes += SizeBytes(slice->runs);
+      family.runs += slice->runs.size();
+      ++family.slices;
+      family.purged_through = std::min(family.purged_through.value_or(purged), purged);
+      family.next_rewrite = std::min(family.next_rewrite.value_or(next), next);
+      report.lateness = std::max(
+          report.lateness, now - std::max(steering.Deadline(slice->state), context.in_service));
+      if (next > now) continue;
+      ++report.due_slices;
+      report.due_bytes += SizeBytes(slice->runs);
+    }
+    report.families.push_back(std::move(family));
+  }
+  parts_->agenda.Describe(report);
+  if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
+  return report;
+}
+
+std::vector<Upcoming> Engine::Forecast() const {
+  std::vector<Upcoming> upcoming;
+  for (FamilyIndex family = 0; family < parts_->tree.families(); ++family) {
+    for (const SliceRef& slice : parts_->tree.slices(family)) {
+      upcoming.push_back({parts_->agenda.NextRewrite(*slice), SizeBytes(slice->runs)});
+    }
+  }
+  return upcoming;
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,103 @@
+#include "engine/excerpt.h"
+
+#include <algorithm>
+#include <span>
+
+#include "engine/writes.h"
+
+namespace neap::engine {
+namespace {
+
+using Items = std::span<const Excerpt::Item>;
+using Ranges = std::span<const Excerpt::Deleted>;
+
+Items From(Items items, std::string_view start) {
+  return {std::partition_point(items.begin(), items.end(),
+                               [&](const auto& item) { return EntryOf(item.write).key < start; }),
+          items.end()};
+}
+
+Ranges From(Ranges ranges, std::string_view start) {
+  return {std::partition_point(ranges.begin(), ranges.end(),
+                               [&](const auto& each) { return !each.range.EndsAfter(start); }),
+          ranges.end()};
+}
+
+class ItemCursor final : public table::Cursor {
+ public:
+  explicit ItemCursor(Items items) { MoveTo(items); }
+
+  void Next() override { MoveTo(rest_.subspan(1)); }
+  void SkipTo(std::string_view key) override { MoveTo(From(rest_, key)); }
+
+ private:
+  // Writes lie in the order of the log, so each step would otherwise miss the CPU's cache.
+  static constexpr std::size_t kPrefetchAhead = 8;
+  static constexpr std::size_t kCacheLineBytes = 64;
+
+  void MoveTo(Items rest) {
+    rest_ = rest;
+    state_ = rest.empty() ? State::kDone : State::kReady;
+    if (rest.size() > kPrefetchAhead) {
+      const std::string_view ahead = rest[kPrefetchAhead].write;
+      __builtin_prefetch(&ahead.front());
+      __builtin_prefetch(&ahead[std::min(ahead.size() - 1, kCacheLineBytes)]);
+      __builtin_prefetch(&ahead.back());
+    }
+    if (ready()) entry_ = EntryOf(rest.front().write);
+  }
+
+  Items rest_;
+};
+
+}  // namespace
+
+LogIndex Excerpt::newest_index() const {
+  LogIndex newest = 0;
+  for (const Item& item : items) newest = std::max(newest, item.index);
+  for (const Deleted& each : deleted) newest = std::max(newest, each.index);
+  return newest;
+}
+
+std::optional<std::string> Excerpt::FirstKeyFrom(std::string_view start) const {
+  std::optional<std::string> first;
+  if (const Items rest = From(items, start); !rest.empty()) first = EntryOf(rest[0].write).key;
+  if (const Ranges rest = From(deleted, start); !rest.empty()) {
+    const auto key = std::max<std::string_view>(rest[0].range.start, start);
+    if (!first || key < *first) first = key;
+  }
+  return first;
+}
+
+Excerpt Excerpt::Within(const table::KeyRange& bounds) const {
+  Items inside = From(items, bounds.start);
+  if (bounds.end) inside = inside.first(inside.size() - From(inside, *bounds.end).size());
+  Excerpt part{.items = {inside.begin(), inside.end()}};
+  for (const Deleted& each : From(deleted, bounds.start)) {
+    if (!bounds.EndsAfter(each.range.start)) break;
+    part.deleted.push_back(each);
+  }
+  return part;
+}
+
+void Excerpt::ForgetRanges(LogIndex index) {
+  std::erase_if(deleted, [&](const Deleted& each) { return each.index <= index; });
+}
+
+void Excerpt::ForgetItems(LogIndex index, std::string_view first, std::string_view last) {
+  const auto begin = items.end() - std::ssize(From(items, first));
+  const auto end = std::partition_point(
+      begin, items.end(), [&](const Item& item) { return EntryOf(item.write).key <= last; });
+  items.erase(std::remove_if(begin, end, [&](const Item& item) { return item.index <= index; }),
+              end);
+}
+
+std::unique_ptr<table::Cursor> Excerpt::Scan() const { return std::make_unique<ItemCursor>(items); }
+
+table::RangeSet Excerpt::DeletedRanges() const {
+  table::RangeSet ranges;
+  for (const Deleted& each : deleted) ranges.Add(each.range);
+  return ranges;
+}
+
+}  // namespace neap::engine

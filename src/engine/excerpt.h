@@ -1,0 +1,49 @@
+// engine/excerpt.h: part of one family's memtable, in key order, as it was at one moment.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "table/cursor.h"
+#include "table/range_set.h"
+
+namespace neap::engine {
+
+// It points into its memtable, which must outlive it.
+struct Excerpt {
+  struct Item {
+    std::string_view write;  // Encoded.
+    LogIndex index = 0;
+  };
+  struct Deleted {
+    table::KeyRange range;
+    LogIndex index = 0;
+  };
+
+  [[nodiscard]] bool empty() const { return items.empty() && deleted.empty(); }
+  [[nodiscard]] LogIndex newest_index() const;
+
+  // The least key from `start` on that it writes or deletes.
+  [[nodiscard]] std::optional<std::string> FirstKeyFrom(std::string_view start) const;
+  // Its items in `bounds`, and the whole of each deleted range that reaches into them.
+  [[nodiscard]] Excerpt Within(const table::KeyRange& bounds) const;
+  // Forgets the range deletes logged up to `index`, and the items that were, from `first` to
+  // `last`.
+  void ForgetRanges(LogIndex index);
+  void ForgetItems(LogIndex index, std::string_view first, std::string_view last);
+
+  // The excerpt must outlive the cursor unchanged.
+  [[nodiscard]] std::unique_ptr<table::Cursor> Scan() const;
+  [[nodiscard]] table::RangeSet DeletedRanges() const;
+
+  std::vector<Item> items;       // Each is newer than any range that covers it.
+  std::vector<Deleted> deleted;  // No two overlap.
+  // Set if it was cut short: it is complete only before this key.
+  std::optional<std::string> stop;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,84 @@
+#include "engine/memtable.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "engine/writes.h"
+
+namespace neap::engine {
+namespace {
+
+// Bookkeeping, here and in the log, besides the bytes themselves.
+constexpr std::size_t kEntryOverheadBytes = 128;
+constexpr std::size_t kKeyOverheadBytes = 56;
+
+// About a tenth of a millisecond of work.
+constexpr std::size_t kKeysOrderedAtOnce = 512;
+
+}  // namespace
+
+void Memtable::Add(LogIndex index, Instant time, Bytes writes) {
+  for (std::string_view rest = writes.view(); !rest.empty();) {
+    const char* const start = rest.data();
+    const Write write = TakeWrite(rest);
+    if (write.family >= families_.size()) families_.resize(write.family + 1);
+    std::unique_ptr<FamilyKeys>& family = families_[write.family];
+    if (!family) family = std::make_unique<FamilyKeys>();
+
+    if (write.deletes_range) {
+      family->Delete(write.entry.key, write.end, index);
+      clears_family_ |= write.entry.key.empty() && !write.end;
+      memory_bytes_ += kKeyOverheadBytes;
+    } else {
+      const std::size_t before = family->keys();
+      family->Add(hasher_(write.entry.key), {start, rest.data()}, index);
+      memory_bytes_ += (family->keys() - before) * kKeyOverheadBytes;
+    }
+  }
+  memory_bytes_ += writes.size() + kEntryOverheadBytes;
+  entries_.push_back({index, time, std::move(writes)});
+}
+
+void Memtable::AddAll(const Memtable& later) {
+  for (const Entry& entry : later.entries_) Add(entry.index, entry.time, entry.writes);
+}
+
+Task<> Memtable::Order(io::Runtime& runtime, FamilyIndex family) const {
+  FamilyKeys* const ordered = keys(family);
+  if (ordered == nullptr) co_return;
+  // The backlog shrinks at each step, however fast new keys arrive.
+  for (std::size_t backlog = ordered->unordered_keys(); backlog > kKeysOrderedAtOnce;) {
+    backlog -= kKeysOrderedAtOnce;
+    ordered->Order(ordered->unordered_keys() - backlog);
+    co_await io::Yield(runtime);
+    backlog = std::min(backlog, ordered->unordered_keys());
+  }
+}
+
+Memtables::Memtables(KeyHasher hasher) : hasher_(hasher), active_(NewMemtable()) {}
+
+std::shared_ptr<Memtable> Memtables::NewMemtable() const {
+  return std::make_shared<Memtable>(hasher_);
+}
+
+std::size_t Memtables::memory_bytes() const {
+  return active_->memory_bytes() + (frozen_ ? frozen_->memory_bytes() : 0);
+}
+
+void Memtables::Freeze() {
+  NEAP_CHECK(!frozen_);
+  frozen_ = std::exchange(active_, NewMemtable());
+}
+
+void Memtables::Thaw() {
+  frozen_->AddAll(*active_);
+  active_ = std::exchange(frozen_, nullptr);
+}
+
+void Memtables::ForgetFrozen() {
+  if (frozen_ && !frozen_->empty()) forgotten_index_ = frozen_->newest_index();
+  frozen_.reset();
+}
+
+}  // namespace neap::engine

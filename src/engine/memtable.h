@@ -1,0 +1,99 @@
+// engine/memtable.h: unflushed writes. It shares the log's bytes, and adds an index for each
+// family.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/task.h"
+#include "base/time.h"
+#include "engine/family_keys.h"
+#include "io/runtime.h"
+
+namespace neap::engine {
+
+// The seed is secret, so that a tenant cannot choose keys that collide.
+class KeyHasher {
+ public:
+  explicit KeyHasher(std::uint64_t seed) : seed_(seed) {}
+  HashedKey operator()(std::string_view key) const {
+    return {key, static_cast<std::uint32_t>(Checksum(key, seed_))};
+  }
+
+ private:
+  std::uint64_t seed_;
+};
+
+class Memtable {
+ public:
+  explicit Memtable(KeyHasher hasher) : hasher_(hasher) {}
+
+  // Entries come in the order of the log.
+  void Add(LogIndex index, Instant time, Bytes writes);
+  void AddAll(const Memtable& later);
+
+  // Null if the family has no writes here.
+  [[nodiscard]] FamilyKeys* keys(FamilyIndex family) const {
+    return family < families_.size() ? families_[family].get() : nullptr;
+  }
+  // Orders the family's keys, a few at a time, so that FamilyKeys::Cut has little left to do.
+  Task<> Order(io::Runtime& runtime, FamilyIndex family) const;
+
+  // These need an entry.
+  [[nodiscard]] Instant oldest_time() const { return entries_.front().time; }
+  [[nodiscard]] LogIndex newest_index() const { return entries_.back().index; }
+
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+  // Whether some write deletes the whole of a family.
+  [[nodiscard]] bool clears_family() const { return clears_family_; }
+
+ private:
+  struct Entry {
+    LogIndex index;
+    Instant time;
+    Bytes writes;
+  };
+
+  KeyHasher hasher_;
+  std::vector<Entry> entries_;
+  std::vector<std::unique_ptr<FamilyKeys>> families_;
+  std::size_t memory_bytes_ = 0;
+  bool clears_family_ = false;
+};
+
+// The memtable that takes writes, and during a flush the one before it.
+class Memtables {
+ public:
+  explicit Memtables(KeyHasher hasher);
+
+  [[nodiscard]] HashedKey Hash(std::string_view key) const { return hasher_(key); }
+  [[nodiscard]] std::shared_ptr<Memtable> NewMemtable() const;
+
+  [[nodiscard]] const std::shared_ptr<Memtable>& active() const { return active_; }
+  [[nodiscard]] const std::shared_ptr<Memtable>& frozen() const { return frozen_; }  // Or null.
+  [[nodiscard]] std::size_t memory_bytes() const;
+  // The last write that this engine has flushed.
+  [[nodiscard]] LogIndex forgotten_index() const { return forgotten_index_; }
+
+  void Freeze();
+  // The flush failed: the frozen memtable takes writes again.
+  void Thaw();
+  // A flush has committed.
+  void ForgetFrozen();
+
+ private:
+  KeyHasher hasher_;
+  std::shared_ptr<Memtable> active_;
+  std::shared_ptr<Memtable> frozen_;
+  LogIndex forgotten_index_ = 0;
+};
+
+}  // namespace neap::engine

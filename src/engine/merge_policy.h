@@ -1,0 +1,22 @@
+// engine/merge_policy.h: which of a slice's newest runs to join, and where. Pure functions of their
+// sizes, newest first. journal/merge-policy.md has the measurements behind the numbers.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace neap::engine {
+
+// Past this many runs a slice is merged even if that gains little.
+inline constexpr std::size_t kMostRuns = 12;
+
+// How many runs the next flush should fold into its own. They total a few MB at most.
+[[nodiscard]] std::size_t RunsToFold(std::span<const std::uint64_t> sizes,
+                                     std::uint64_t slice_bytes);
+
+// How many runs the pool should merge: none, or more bytes than a flush would fold.
+[[nodiscard]] std::size_t RunsToMerge(std::span<const std::uint64_t> sizes,
+                                      std::uint64_t slice_bytes);
+
+}  // namespace neap::engine

@@ -1,0 +1,78 @@
+#include "engine/view.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "table/merging_cursor.h"
+
+namespace neap::engine {
+
+View::View(FamilyIndex family, KeyRange range, const Place& place,
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
+    : rest_(std::move(range)), visits_left_(limits.visits) {
+  StopAt(place.bounds.end);
+  if (place.slice) runs_ = place.slice->runs;
+  for (const std::shared_ptr<Memtable>& memtable : memtables) {
+    FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
+    if (keys == nullptr) continue;
+    Excerpt excerpt = keys->Cut(rest_, limits);
+    StopAt(excerpt.stop);
+    if (excerpt.empty()) continue;
+    table::RangeSet deleted = excerpt.DeletedRanges();
+    unflushed_.push_back({memtable, std::move(excerpt), std::move(deleted)});
+  }
+}
+
+void View::StopAt(const std::optional<std::string>& key) {
+  if (!key || !rest_.EndsAfter(*key)) return;
+  rest_.end = key;
+  cut_short_ = true;
+}
+
+LogIndex View::newest_index() const {
+  LogIndex newest = 0;
+  for (const Unflushed& each : unflushed_) newest = std::max(newest, each.excerpt.newest_index());
+  return newest;
+}
+
+std::optional<std::string> View::Beyond() const { return cut_short_ ? rest_.end : std::nullopt; }
+
+Task<Result<std::optional<std::string>>> View::Walk(Visitor visit) {
+  Result<bool> ended = co_await Advance(visit);
+  if (!ended && ended.error().kind == ErrorKind::kDamaged) {
+    NEAP_CO_TRY(co_await AwaitRepairs(runs_));
+    ended = co_await Advance(visit);
+  }
+  NEAP_CO_TRY(ended);
+  if (*ended || rest_.empty()) co_return Beyond();
+  co_return rest_.start;
+}
+
+Task<Result<bool>> View::Advance(Visitor visit) {
+  std::vector<table::MergingCursor::Layer> layers;
+  for (const Unflushed& each : unflushed_) {
+    auto& layer = layers.emplace_back(each.excerpt.Scan(), &each.deleted);
+    if (layer.cursor->ready() && layer.cursor->entry().key < rest_.start) {
+      layer.cursor->SkipTo(rest_.start);
+    }
+  }
+  for (const auto& run : runs_) {
+    layers.push_back({run->reader().Scan(rest_.start), &run->summary().deleted});
+  }
+  for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
+    if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
+    if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;
+    const table::Entry& entry = cursor.entry();
+    rest_.start.assign(entry.key).push_back('\0');
+    if ((!entry.tombstone && !visit(entry)) || --visits_left_ == 0) co_return false;
+  }
+}
+
+const table::Counts* View::WholeRun() const {
+  if (!unflushed_.empty() || runs_.size() != 1) return nullptr;
+  const table::Summary& summary = runs_.front()->summary();
+  const bool whole = rest_.Contains(summary.first_key) && rest_.Contains(summary.last_key);
+  return whole ? &summary.counts : nullptr;
+}
+
+}  // namespace neap::engine

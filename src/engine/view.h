@@ -1,0 +1,58 @@
+// engine/view.h: the start of a key range at one moment: excerpts of the memtables over the runs of
+// one slice. Later writes and edits do not change it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstddef>
+#include <initializer_list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/excerpt.h"
+#include "engine/memtable.h"
+#include "engine/transaction.h"
+#include "engine/tree.h"
+
+namespace neap::engine {
+
+class View {
+ public:
+  // Returns whether to go on.
+  using Visitor = absl::FunctionRef<bool(const table::Entry&)>;
+
+  // `place` is where the range starts. The memtables come newest first, and may be null.
+  View(FamilyIndex family, KeyRange range, const Place& place,
+       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
+
+  [[nodiscard]] LogIndex newest_index() const;
+
+  // Visits its values in order, expired ones too. Returns where to go on, unless that was all of
+  // the range.
+  Task<Result<std::optional<std::string>>> Walk(Visitor visit);
+  // The counts of its one run, if it is exactly that. Otherwise null.
+  [[nodiscard]] const table::Counts* WholeRun() const;
+  // Where to go on after all of it.
+  [[nodiscard]] std::optional<std::string> Beyond() const;
+
+ private:
+  struct Unflushed {
+    std::shared_ptr<Memtable> memtable;
+    Excerpt excerpt;
+    table::RangeSet deleted;
+  };
+
+  void StopAt(const std::optional<std::string>& key);
+  // Moves the start of `rest_` along as it goes. Returns whether it reached the end.
+  Task<Result<bool>> Advance(Visitor visit);
+
+  KeyRange rest_;
+  bool cut_short_ = false;  // Whether `rest_` ends before the range that was asked for.
+  std::size_t visits_left_;
+  std::vector<Unflushed> unflushed_;
+  Runs runs_;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,59 @@
+#include "engine/writes.h"
+
+#include <cstdint>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace neap::engine {
+namespace {
+
+// Stored: add kinds at the end.
+enum class Kind : std::uint8_t { kPut, kPutExpiring, kDelete, kDeleteRange };
+
+// The most that a write's numbers take.
+constexpr std::size_t kOverheadBytes = 24;
+
+Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view key) {
+  Encoder encoder(out);
+  encoder.Put(kind);
+  encoder.Put(family);
+  encoder.Put(key);
+  return encoder;
+}
+
+}  // namespace
+
+void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry) {
+  if (out.empty()) out.reserve(entry.key.size() + entry.value.size() + kOverheadBytes);
+  if (entry.tombstone) {
+    Begin(out, Kind::kDelete, family, entry.key);
+    return;
+  }
+  Encoder encoder = Begin(out, entry.expiry ? Kind::kPutExpiring : Kind::kPut, family, entry.key);
+  if (entry.expiry) encoder.Put(*entry.expiry);
+  encoder.Put(entry.value);
+}
+
+void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted) {
+  Begin(out, Kind::kDeleteRange, family, deleted.start).Put(deleted.end);
+}
+
+Write TakeWrite(std::string_view& rest) {
+  const Bytes input(nullptr, rest);
+  Decoder decoder(input);
+  Write write;
+  const auto kind = decoder.Take<Kind>();
+  decoder.Get(write.family);
+  decoder.Get(write.entry.key);
+  if (kind == Kind::kPutExpiring) write.entry.expiry = decoder.Take<table::Expiry>();
+  write.entry.tombstone = kind >= Kind::kDelete;
+  if (!write.entry.tombstone) decoder.Get(write.entry.value);
+  write.deletes_range = kind == Kind::kDeleteRange;
+  if (write.deletes_range) decoder.Get(write.end);
+  NEAP_CHECK(kind <= Kind::kDeleteRange && !decoder.failed());
+  rest = decoder.rest();
+  return write;
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,32 @@
+// engine/writes.h: a transaction's writes, as the log and the memtable both hold them
+// (docs/formats/writes.md). Encoded writes may be joined end to end.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "table/entry.h"
+#include "table/range_set.h"
+
+namespace neap::engine {
+
+// It points into the encoded bytes.
+struct Write {
+  FamilyIndex family = 0;
+  table::Entry entry;
+  // A range delete is a tombstone for its first key, with these two.
+  bool deletes_range = false;
+  std::optional<std::string_view> end;
+};
+
+void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry);
+void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted);
+
+// Removes the first write from `rest`, which AppendWrite must have made.
+[[nodiscard]] Write TakeWrite(std::string_view& rest);
+
+[[nodiscard]] inline table::Entry EntryOf(std::string_view write) { return TakeWrite(write).entry; }
+
+}  // namespace neap::engine
