@@ -1,0 +1,168 @@
+#include "tests/host/cluster.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog/password.h"
+#include "pool/worker.h"
+#include "redis/client.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kReplyLimit = 15s;
+
+catalog::Node NodeOf(const sim::Machine& machine, catalog::Role role) {
+  return {.name = machine.name(),
+          .role = role,
+          .peer = machine.name() + ":2",
+          .client = machine.name() + ":1"};
+}
+
+Task<> Ignore(Task<Result<>> run) { std::ignore = co_await run; }
+
+std::string Value(std::string_view tag, std::size_t key) {
+  return fmt::format("{}-{:0200}", tag, key);
+}
+
+}  // namespace
+
+Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
+    : world_(seed),
+      hosts_(hosts),
+      worker_(&world_.AddMachine("worker")),
+      client_(&world_.AddMachine("client")),
+      catalog_(client_->runtime(), client_->consensus()) {
+  spdlog::set_level(spdlog::level::off);
+  catalog::Database record{.id = kDb,
+                           .name = "acme",
+                           .created = world_.WallTime(),
+                           .settings = {.families = {"default"},
+                                        .interval = kInterval,
+                                        .slice_bytes = 16 * kKiB,
+                                        .compression = Compression::kNone},
+                           .passwords = {catalog::HashPassword("secret", 1, world_.random())}};
+  for (std::size_t host = 0; host < hosts; ++host) {
+    machines_.push_back(&world_.AddMachine(fmt::format("host-{}", host)));
+    if (host < 3) record.wanted.push_back(machine(host).name());
+    Start(host);
+  }
+  StartWorker();
+  NEAP_CHECK(world_.Run(catalog_.Register(NodeOf(worker(), catalog::Role::kWorker))));
+  NEAP_CHECK(world_.Run(catalog_.Create(std::move(record))));
+  NEAP_CHECK(Settle());
+}
+
+replication::Replica& Cluster::replica(std::size_t host) {
+  replication::Replica* const replica = hosts_[host]->replicas().Find(kDb);
+  NEAP_CHECK(replica != nullptr);
+  return *replica;
+}
+
+catalog::Database Cluster::Record() { return world_.Run(catalog_.Get(kDb)).value(); }
+
+std::vector<NodeName> Cluster::InSync() {
+  std::vector<NodeName> in_sync = Record().config.in_sync;
+  std::ranges::sort(in_sync);
+  return in_sync;
+}
+
+void Cluster::Start(std::size_t host) {
+  sim::Machine& on = machine(host);
+  hosts_[host] = &on.Start<Host>(on.runtime(), on.disk(), on.network(), on.consensus(),
+                                 Options{.self = NodeOf(on, catalog::Role::kHost),
+                                         .memory_bytes = 256 * kKiB,
+                                         .cache_bytes = 64 * kKiB});
+  on.Spawn(Ignore(hosts_[host]->Run()));
+}
+
+void Cluster::StartWorker() {
+  const pool::Worker::Options options{.address = NodeOf(worker(), catalog::Role::kWorker).peer};
+  worker().Spawn(
+      Ignore(worker().Start<pool::Worker>(worker().runtime(), worker().network(), options).Run()));
+}
+
+void Cluster::Change(const std::function<void(catalog::Database&)>& change) {
+  NEAP_CHECK(world_.Run(catalog_.Update(kDb, [&](catalog::Database& record) {
+    change(record);
+    return Result<>();
+  })));
+}
+
+void Cluster::CutOff(std::size_t host) {
+  for (sim::Machine* other : machines_) {
+    if (other != &machine(host)) sim::World::Cut(machine(host), *other);
+  }
+  machine(host).consensus().conditions().reachable = false;
+}
+
+bool Cluster::Settle() {
+  for (int tries = 0; tries < 600; ++tries) {
+    world_.RunFor(100ms);
+    if (!catalog::Settled(Record())) continue;
+    for (std::size_t host = 0; host < hosts_.size(); ++host) {
+      if (!machine(host).running()) continue;
+      const replication::Primary* const primary = hosts_[host]->replicas().PrimaryOf(kDb);
+      if (primary != nullptr && primary->serving()) return true;
+    }
+  }
+  return false;
+}
+
+Task<std::string> Cluster::Send(std::size_t host, std::vector<std::string> command) {
+  redis::Client client(client_->runtime(), client_->network(),
+                       NodeOf(machine(host), catalog::Role::kHost).client);
+  if (const Result<> in = co_await client.LogIn("acme", "secret", kReplyLimit); !in) {
+    co_return "(no login) " + in.error().message;
+  }
+  client.Send(std::vector<std::string_view>(command.begin(), command.end()));
+  const Result<redis::Reply> reply = co_await client.Receive(kReplyLimit);
+  if (!reply || reply->outcome_unknown()) co_return "(unknown)";
+  switch (reply->kind) {
+    case redis::Reply::Kind::kNull:
+      co_return "(nil)";
+    case redis::Reply::Kind::kInteger:
+      co_return std::to_string(reply->integer);
+    case redis::Reply::Kind::kError:
+      co_return "-" + reply->text;
+    default:
+      co_return reply->text;
+  }
+}
+
+void Cluster::Fill(std::size_t host, std::size_t keys, std::string_view tag) {
+  for (std::size_t key = 0; key < keys; ++key) {
+    ASSERT_EQ(Do(host, {"SET", fmt::format("key-{}", key), Value(tag, key)}), "OK");
+  }
+}
+
+void Cluster::ExpectFilled(std::size_t host, std::size_t keys, std::string_view tag) {
+  for (std::size_t key = 0; key < keys; ++key) {
+    ASSERT_EQ(Do(host, {"GET", fmt::format("key-{}", key)}), Value(tag, key));
+  }
+}
+
+std::vector<std::string> Cluster::Search(std::string_view bytes) {
+  std::vector<std::string> found;
+  for (sim::Machine* host : machines_) {
+    for (const std::string& path : host->disk().Search(bytes)) {
+      found.push_back(host->name() + "/" + path);
+    }
+  }
+  return found;
+}
+
+std::vector<std::string> Cluster::StrayAndMissingFiles(std::size_t host) {
+  std::vector<std::string> odd = machine(host).disk().Paths();
+  std::erase_if(odd, [](const std::string& path) { return !path.starts_with("files/"); });
+  for (const FileInfo& file : engine::Files(replica(host).store().history().manifest())) {
+    const std::string id = fmt::format("{:016x}", static_cast<std::uint64_t>(file.id));
+    const auto named = [&](const std::string& path) { return path.find(id) != std::string::npos; };
+    if (std::erase_if(odd, named) == 0) odd.push_back("missing " + id);
+  }
+  return odd;
+}
+
+}  // namespace neap::host

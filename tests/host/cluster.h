@@ -1,0 +1,63 @@
+// A simulated cluster with one database, "acme", for tests that tell one story each.
+#pragma once
+
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "host/host.h"
+#include "sim/world.h"
+
+namespace neap::host {
+
+class Cluster {
+ public:
+  static constexpr Duration kInterval = 20s;
+  // The interval, and the lateness that is allowed.
+  static constexpr Duration kPurgeBound = kInterval + kInterval / 20;
+  static constexpr DbId kDb{1};
+
+  // The database is on the first three hosts, and host 0 leads it.
+  explicit Cluster(std::size_t hosts = 3, std::uint64_t seed = 1);
+
+  [[nodiscard]] sim::World& world() { return world_; }
+  [[nodiscard]] sim::Machine& machine(std::size_t host) { return *machines_[host]; }
+  [[nodiscard]] sim::Machine& worker() { return *worker_; }
+  // The host must be running.
+  [[nodiscard]] replication::Replica& replica(std::size_t host);
+  [[nodiscard]] catalog::Database Record();
+  [[nodiscard]] std::vector<NodeName> InSync();
+
+  void Start(std::size_t host);
+  void StartWorker();
+  void Change(const std::function<void(catalog::Database&)>& change);
+  // Cuts a host off from the other hosts and the catalog, but not from clients.
+  void CutOff(std::size_t host);
+  // Waits until the database is where it is wanted, and serving.
+  [[nodiscard]] bool Settle();
+
+  // One command on a new connection. The reply as text: "OK", "7", "(nil)", "-ERR ...".
+  Task<std::string> Send(std::size_t host, std::vector<std::string> command);
+  std::string Do(std::size_t host, std::vector<std::string> command) {
+    return world_.Run(Send(host, std::move(command)));
+  }
+  // Sets key-0, key-1 and so on to values that start with `tag`, and checks that they are so.
+  void Fill(std::size_t host, std::size_t keys, std::string_view tag);
+  void ExpectFilled(std::size_t host, std::size_t keys, std::string_view tag);
+
+  // The files, on any host, that hold these bytes.
+  [[nodiscard]] std::vector<std::string> Search(std::string_view bytes);
+  // The host's run files that its manifest does not name, and those it names that are not there.
+  [[nodiscard]] std::vector<std::string> StrayAndMissingFiles(std::size_t host);
+
+ private:
+  sim::World world_;
+  std::vector<sim::Machine*> machines_;
+  std::vector<Host*> hosts_;
+  sim::Machine* worker_;
+  sim::Machine* client_;
+  catalog::Catalog catalog_;
+};
+
+}  // namespace neap::host

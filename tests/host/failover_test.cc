@@ -1,0 +1,224 @@
+// Hosts die, freeze, are cut off and come back with the wrong disks.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+Task<> Keep(Task<std::string> reply, std::string& kept) { kept = co_await reply; }
+
+class Failover : public ::testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(cluster_.Do(0, {"SET", "k", "first"}), "OK"); }
+
+  // Starts a command, whose reply will be in `reply_`.
+  void Begin(std::size_t host, std::vector<std::string> command) {
+    scope_.Spawn(Keep(cluster_.Send(host, std::move(command)), reply_));
+  }
+  [[nodiscard]] LogIndex Held(std::size_t host) { return cluster_.replica(host).store().held(); }
+  void LosePower(std::initializer_list<std::size_t> hosts) {
+    for (const std::size_t host : hosts) cluster_.machine(host).LosePower();
+  }
+
+  Cluster cluster_{4};
+  sim::World& world_ = cluster_.world();
+  std::string reply_;
+  Scope scope_;
+};
+
+TEST_F(Failover, AnyHostForwards) {
+  for (std::size_t host = 0; host < 4; ++host) {
+    EXPECT_EQ(cluster_.Do(host, {"INCR", "n"}), std::to_string(host + 1));
+  }
+}
+
+TEST_F(Failover, AKilledOrFrozenHostCostsUnderTwoSeconds) {
+  for (const std::size_t victim : {0, 1}) {
+    for (const bool frozen : {false, true}) {
+      sim::Machine& machine = cluster_.machine(victim);
+      frozen ? machine.runtime().Pause() : machine.Kill();
+      const Duration start = world_.elapsed();
+      while (cluster_.Do(3, {"SET", "k", "next"}) != "OK") ASSERT_LT(world_.elapsed() - start, 2s);
+      EXPECT_LT(world_.elapsed() - start, 2s);
+      frozen ? machine.runtime().Resume() : cluster_.Start(victim);
+      ASSERT_TRUE(cluster_.Settle());
+    }
+  }
+}
+
+TEST_F(Failover, AWriteThatABackupStoredButNeverSawCommitSurvives) {
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
+  ASSERT_LT(cluster_.replica(1).store().history().committed(), Held(1));
+  LosePower({0, 1, 2});
+  cluster_.Start(1);
+  cluster_.Start(2);
+  world_.RunFor(3s);
+  EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "second");
+}
+
+TEST_F(Failover, TwoReplicasRecoverEvenIfOneHasAnOldDisk) {
+  const sim::Disk::Image old = cluster_.machine(0).disk().TakeImage();
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
+  LosePower({0, 1, 2});
+  cluster_.machine(0).disk().Restore(old);
+
+  cluster_.Start(0);
+  world_.RunFor(30s);
+  EXPECT_THAT(cluster_.Do(0, {"GET", "k"}), StartsWith("-TRYAGAIN"));
+  cluster_.Start(1);
+  world_.RunFor(3s);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "second");
+}
+
+TEST_F(Failover, AnEmptyDiskIsNoWitnessAndCatchesUpByFiles) {
+  cluster_.Fill(0, 600, "old");
+  LosePower({0, 1, 2});
+  cluster_.machine(0).disk().Restore({});
+  cluster_.Start(0);
+  cluster_.Start(1);
+  world_.RunFor(30s);
+  EXPECT_THAT(cluster_.Do(0, {"GET", "k"}), AllOf(StartsWith("-TRYAGAIN"), HasSubstr("host-2")));
+
+  cluster_.Start(2);
+  ASSERT_TRUE(cluster_.Settle());
+  cluster_.ExpectFilled(0, 600, "old");
+}
+
+TEST_F(Failover, TheLastCopyStandingCatchesUpANewOneIfItStayedUp) {
+  cluster_.Fill(0, 600, "old");
+  LosePower({0});
+  ASSERT_EQ(cluster_.Do(2, {"GET", "k"}), "first");
+  LosePower({1});
+  cluster_.Change(
+      [](catalog::Database& record) { record.wanted = {"host-2", "host-3", "host-0"}; });
+  world_.RunFor(15s);
+  EXPECT_THAT(cluster_.InSync(), ElementsAre("host-2", "host-3"));
+  cluster_.ExpectFilled(3, 600, "old");
+}
+
+TEST_F(Failover, ACopyThatMayLackWritesLeadsOnlyIfAnOperatorSaysSo) {
+  LosePower({2});
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
+  LosePower({1, 0});
+  cluster_.machine(0).disk().Restore({});
+  cluster_.Start(0);
+  cluster_.Start(2);
+  world_.RunFor(1min);
+  EXPECT_THAT(cluster_.Do(0, {"GET", "k"}),
+              AllOf(StartsWith("-TRYAGAIN"), HasSubstr("accept-loss")));
+
+  cluster_.Change([](catalog::Database& record) { record.accept_loss_on = "host-2"; });
+  world_.RunFor(5s);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "first");
+  EXPECT_FALSE(cluster_.Record().accept_loss_on);
+}
+
+TEST_F(Failover, AnIsolatedPrimaryAcknowledgesNothingAndServesNothingStale) {
+  cluster_.CutOff(0);
+  Begin(0, {"SET", "lost", "x"});
+  world_.RunFor(100ms);
+  while (cluster_.Do(1, {"SET", "k", "second"}) != "OK") {
+  }
+  EXPECT_THAT(cluster_.Do(0, {"GET", "k"}), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(reply_, "(unknown)");
+
+  world_.Heal();
+  ASSERT_TRUE(cluster_.Settle());
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "second");
+  EXPECT_EQ(cluster_.Do(0, {"GET", "lost"}), "(nil)");
+}
+
+TEST_F(Failover, AWriteInFlightWhenItsPrimaryIsDeposedIsNotCalledUndone) {
+  const LogIndex before = Held(1);
+  Begin(0, {"INCR", "n"});
+  ASSERT_TRUE(
+      world_.RunUntil([&] { return cluster_.replica(1).store().history().last().index > before; }));
+  cluster_.machine(0).runtime().Pause();
+  world_.RunFor(3s);
+  ASSERT_EQ(cluster_.Do(1, {"GET", "n"}), "1");
+
+  cluster_.machine(0).network().ResetConnections();
+  cluster_.machine(0).runtime().Resume();
+  world_.RunFor(10s);
+  EXPECT_THAT(reply_, ::testing::AnyOf("1", "(unknown)"));
+  EXPECT_EQ(cluster_.Do(0, {"GET", "n"}), "1");
+}
+
+TEST_F(Failover, APrimaryThatSleptThroughAMoveFindsNoBackups) {
+  cluster_.machine(0).runtime().Pause();
+  cluster_.machine(0).consensus().conditions().reachable = false;
+  const sim::Disk::Image old = cluster_.machine(1).disk().TakeImage();
+  while (cluster_.Do(1, {"SET", "k", "second"}) != "OK") {
+  }
+  LosePower({1});
+  cluster_.machine(1).disk().Restore(old);
+  cluster_.Start(1);
+  cluster_.machine(0).runtime().Resume();
+  for (int read = 0; read < 20; ++read) EXPECT_NE(cluster_.Do(0, {"GET", "k"}), "first");
+}
+
+TEST_F(Failover, ABackupCutOffAloneIsEvictedAndDoesNotDeposeThePrimary) {
+  const std::uint64_t epoch = cluster_.Record().config.epoch;
+  sim::World::Cut(cluster_.machine(0), cluster_.machine(1));
+  world_.RunFor(1min);
+  EXPECT_EQ(cluster_.Record().config.epoch, epoch);
+  EXPECT_THAT(cluster_.InSync(), ElementsAre("host-0", "host-2"));
+}
+
+TEST_F(Failover, APrimaryWithAStalledDiskIsReplaced) {
+  cluster_.machine(0).disk().Stall(1min);
+  EXPECT_EQ(cluster_.Do(1, {"SET", "k", "second"}), "(unknown)");
+  EXPECT_EQ(cluster_.Do(1, {"SET", "k", "third"}), "OK");
+  EXPECT_THAT(cluster_.InSync(), ElementsAre("host-1", "host-2"));
+}
+
+TEST_F(Failover, ABackupTakesOverFromAPrimaryThatCannotEvict) {
+  cluster_.machine(0).consensus().conditions().reachable = false;
+  LosePower({1});
+  world_.RunFor(15s);
+  EXPECT_EQ(cluster_.Do(2, {"SET", "k", "second"}), "OK");
+}
+
+TEST_F(Failover, AMoveUnderLoadFailsNoRequest) {
+  cluster_.Change(
+      [](catalog::Database& record) { record.wanted = {"host-3", "host-1", "host-2"}; });
+  Duration longest{};
+  for (int n = 1; n <= 1500; ++n) {
+    const Duration start = world_.elapsed();
+    ASSERT_EQ(cluster_.Do(n % 4, {"INCR", "n"}), std::to_string(n));
+    longest = std::max(longest, world_.elapsed() - start);
+  }
+  EXPECT_EQ(cluster_.Record().config.primary, "host-3");
+  EXPECT_LT(longest, 200ms);
+  world_.RunFor(2s);
+  EXPECT_FALSE(catalog::Holds(cluster_.Record(), "host-0"));
+  EXPECT_THAT(cluster_.machine(0).disk().Search("first"), ElementsAre());
+}
+
+TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {
+  cluster_.Fill(0, 200, "old");
+  world_.consensus().SetDown(true);
+  cluster_.Fill(3, 200, "new");
+  cluster_.machine(0).network().ResetConnections();
+  world_.RunFor(Cluster::kPurgeBound);
+  cluster_.ExpectFilled(3, 200, "new");
+  EXPECT_THAT(cluster_.Search("old-0"), ElementsAre());
+
+  LosePower({1});
+  world_.RunFor(5s);
+  EXPECT_THAT(cluster_.Do(0, {"SET", "k", "v"}),
+              AllOf(StartsWith("-TRYAGAIN"), HasSubstr("catalog")));
+  world_.consensus().SetDown(false);
+  world_.RunFor(5s);
+  EXPECT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
+}
+
+}  // namespace
+}  // namespace neap::host

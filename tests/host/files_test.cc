@@ -1,0 +1,184 @@
+// Jobs are cut off, files are damaged, clocks jump and disks fill, and the files still come right.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr Duration kInterval = Cluster::kInterval;
+
+void ExpectOnlyLiveFiles(Cluster& cluster) {
+  // At some moment, that is. Rewrites keep coming.
+  EXPECT_TRUE(cluster.world().RunUntil(
+      [&] {
+        return cluster.StrayAndMissingFiles(0).empty() && cluster.StrayAndMissingFiles(1).empty() &&
+               cluster.StrayAndMissingFiles(2).empty();
+      },
+      kInterval / 2))
+      << ::testing::PrintToString(cluster.StrayAndMissingFiles(0));
+}
+
+std::string FileWith(Cluster& cluster, std::size_t host, std::string_view bytes) {
+  for (const std::string& path : cluster.machine(host).disk().Search(bytes)) {
+    if (path.starts_with("files/")) return path;
+  }
+  return "";
+}
+
+TEST(Files, ADeletedKeyLeavesAllThreeCopiesWithinOneInterval) {
+  Cluster cluster;
+  ASSERT_EQ(cluster.Do(0, {"SET", "a-doomed-name", "a-doomed-value"}), "OK");
+  cluster.Fill(0, 400, "kept");
+  cluster.world().RunFor(2 * kInterval);
+  for (std::size_t host = 0; host < 3; ++host)
+    ASSERT_NE(FileWith(cluster, host, "a-doomed-value"), "");
+
+  const Instant deleted = cluster.world().WallTime();
+  ASSERT_EQ(cluster.Do(0, {"DEL", "a-doomed-name"}), "1");
+  ASSERT_TRUE(cluster.world().RunUntil(
+      [&] {
+        if (cluster.Search("a-doomed-").empty()) return true;
+        for (std::size_t host = 0; host < 3; ++host) {
+          if (cluster.machine(host).disk().Search("a-doomed-value").empty()) continue;
+          EXPECT_LE(cluster.replica(host).store().PurgedThrough().value(), deleted + 10ms);
+        }
+        return false;
+      },
+      Cluster::kPurgeBound));
+  cluster.ExpectFilled(0, 400, "kept");
+}
+
+// Whichever step the power fails at, the delete holds, no live file is lost and none is left over.
+TEST(Files, PowerMayFailAtEveryStepOfARewrite) {
+  for (int steps = 1; steps < 24; ++steps) {
+    SCOPED_TRACE(steps);
+    Cluster cluster(3, steps);
+    sim::World& world = cluster.world();
+    cluster.Fill(0, 20, "kept");
+    ASSERT_EQ(cluster.Do(0, {"SET", "doomed", "a-doomed-value"}), "OK");
+    world.RunFor(kInterval / 3);
+    ASSERT_EQ(cluster.Do(0, {"DEL", "doomed"}), "1");
+    world.RunFor(kInterval / 3);
+
+    cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
+    const auto changes = [&] {
+      return cluster.machine(0).disk().changes() + cluster.machine(1).disk().changes();
+    };
+    const auto before = changes();
+    ASSERT_TRUE(world.RunUntil([&] { return changes() >= before + steps; }));
+    for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+    for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+    ASSERT_TRUE(cluster.Settle());
+
+    EXPECT_EQ(cluster.Do(0, {"GET", "doomed"}), "(nil)");
+    cluster.ExpectFilled(0, 20, "kept");
+    world.RunFor(kInterval / 2);
+    ExpectOnlyLiveFiles(cluster);
+    EXPECT_THAT(cluster.Search("a-doomed-value"), IsEmpty());
+  }
+}
+
+TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 20, "kept");
+  world.RunFor(kInterval / 3);
+  // The catalog is down, so the primary waits for the frozen backup instead of evicting it.
+  cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.StrayAndMissingFiles(0).empty(); }));
+  world.consensus().SetDown(true);
+  cluster.machine(2).runtime().Pause();
+  world.RunFor(kInterval / 8);
+  ASSERT_THAT(cluster.StrayAndMissingFiles(1), Not(IsEmpty()));
+  world.RunFor(kInterval / 4);
+  ASSERT_THAT(cluster.StrayAndMissingFiles(1), IsEmpty());
+
+  cluster.machine(2).runtime().Resume();
+  world.consensus().SetDown(false);
+  ASSERT_TRUE(cluster.Settle());
+  world.RunFor(1s);
+  ExpectOnlyLiveFiles(cluster);
+  cluster.machine(0).LosePower();
+  world.RunFor(2s);
+  cluster.ExpectFilled(1, 20, "kept");
+}
+
+TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 400, "kept");
+  world.RunFor(kInterval);
+  for (std::size_t round = 0; round < 24; ++round) {
+    ASSERT_TRUE(world.RunUntil([&] { return !cluster.StrayAndMissingFiles(0).empty(); }));
+    world.RunFor(world.random().Between(0ms, 5ms));
+    const std::size_t victim = round % 4;
+    (victim == 3 ? cluster.worker() : cluster.machine(victim)).Kill();
+    victim == 3 ? cluster.StartWorker() : cluster.Start(victim);
+    ASSERT_TRUE(cluster.Settle());
+  }
+  ExpectOnlyLiveFiles(cluster);
+  cluster.ExpectFilled(0, 400, "kept");
+}
+
+TEST(Files, DamageIsFoundByAReadOrByTheScrubAndMended) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "kept");
+  cluster.world().RunFor(kInterval / 3);
+  cluster.worker().Kill();  // Or a rewrite would replace the file.
+  cluster.machine(0).Kill();
+  for (std::size_t host = 0; host < 2; ++host) {
+    sim::Disk& disk = cluster.machine(host).disk();
+    const std::string path = FileWith(cluster, host, "kept-");
+    disk.FlipBit(path, disk.Contents(path).find("kept-"));
+  }
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.Settle());
+  cluster.ExpectFilled(0, 20, "kept");
+  EXPECT_THAT(cluster.machine(0).disk().Search("jept-"), IsEmpty());
+  cluster.world().RunFor(2 * kInterval);
+  EXPECT_THAT(cluster.Search("jept-"), IsEmpty());
+}
+
+TEST(Files, AClockAYearAheadExpiresNothingAndStopsNoRewrite) {
+  for (std::size_t wrong = 0; wrong < 4; ++wrong) {
+    SCOPED_TRACE(wrong);
+    Cluster cluster;
+    sim::Runtime& clock = (wrong == 3 ? cluster.worker() : cluster.machine(wrong)).runtime();
+    ASSERT_EQ(cluster.Do(0, {"SET", "lasting", "v", "EX", "3600"}), "OK");
+    ASSERT_EQ(cluster.Do(0, {"SET", "doomed", "a-doomed-value"}), "OK");
+    clock.SetClockError(std::chrono::days(365));
+    cluster.world().RunFor(2 * kInterval);
+    EXPECT_EQ(cluster.Do(0, {"GET", "lasting"}), "v");
+
+    clock.SetClockError({});
+    ASSERT_EQ(cluster.Do(0, {"DEL", "doomed"}), "1");
+    cluster.world().RunFor(Cluster::kPurgeBound);
+    EXPECT_THAT(cluster.Search("a-doomed-value"), IsEmpty());
+    EXPECT_EQ(cluster.Do(0, {"GET", "lasting"}), "v");
+  }
+}
+
+TEST(Files, ADiskThatIsNearlyFullRefusesGrowthButNotDeletes) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "kept");
+  sim::Disk& disk = cluster.machine(1).disk();
+  const std::uint64_t capacity = disk.conditions().capacity_bytes;
+  disk.conditions().capacity_bytes = disk.UsedBytes() + disk.UsedBytes() / 100;
+  cluster.world().RunFor(1500ms);
+  EXPECT_THAT(cluster.Do(0, {"SET", "k", "v"}), HasSubstr("host-1 is short of disk space"));
+  EXPECT_EQ(cluster.Do(0, {"DEL", "key-19"}), "1");
+
+  disk.conditions().capacity_bytes = capacity;
+  cluster.world().RunFor(1500ms);
+  EXPECT_EQ(cluster.Do(0, {"SET", "k", "v"}), "OK");
+  cluster.ExpectFilled(0, 19, "kept");
+}
+
+}  // namespace
+}  // namespace neap::host

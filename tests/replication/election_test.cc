@@ -1,0 +1,74 @@
+#include "replication/election.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace neap::replication {
+namespace {
+
+using ::testing::ElementsAre;
+
+const catalog::Database kRecord{
+    .name = "acme", .wanted = {"a", "b", "c"}, .config = {4, "a", {"a", "b", "c"}}};
+
+Vote Current(LogIndex last) { return {{}, Standing::kCurrent, {4, last}, false, true}; }
+Vote Restarted(LogIndex last, std::uint64_t epoch = 4) {
+  return {{}, Standing::kRestarted, {epoch, last}, false, true};
+}
+Vote Unsound() { return {.willing = true}; }
+
+// Who would stand, this long after finding that nobody leads.
+std::string Standers(const Votes& votes, Duration after,
+                     const catalog::Database& record = kRecord) {
+  std::string standers;
+  for (const auto& [host, vote] : votes) {
+    if (MayStand(record, votes, host, after)) standers += host;
+  }
+  return standers;
+}
+
+TEST(Election, TheMostWantedSurvivorStandsFirst) {
+  const Votes votes = {{"b", Current(7)}, {"c", Current(9)}};
+  EXPECT_EQ(Standers(votes, 0s), "b");
+  EXPECT_EQ(Standers(votes, 1s), "bc");
+  EXPECT_THAT(Elected(kRecord, votes, "b").config.in_sync, ElementsAre("b", "c"));
+}
+
+TEST(Election, NobodyStandsWhileAnInSyncReplicaIsLed) {
+  Votes votes = {{"b", Current(7)}, {"c", Current(7)}};
+  votes["c"].led = true;
+  EXPECT_EQ(Standers(votes, 1h), "");
+}
+
+TEST(Election, ASurvivorThatReachesNobodyWaitsToBeEvicted) {
+  EXPECT_EQ(Standers({{"b", Current(7)}}, 9s), "");
+  EXPECT_EQ(Standers({{"b", Current(7)}}, 10s), "b");
+}
+
+TEST(Election, OfTwoRestartedOnlyTheLaterLogLeadsAfterAWaitForTheThird) {
+  const Votes votes = {{"a", Restarted(90, 3)}, {"c", Restarted(9)}};
+  EXPECT_EQ(Standers(votes, 0s), "");
+  EXPECT_EQ(Standers(votes, 1h), "c");
+  EXPECT_THAT(Elected(kRecord, votes, "c").config.in_sync, ElementsAre("a", "b", "c"));
+}
+
+TEST(Election, OneRestartedReplicaIsNeverEnough) {
+  EXPECT_EQ(Standers({{"a", Restarted(9)}}, 1h), "");
+  EXPECT_EQ(Standers({{"a", Restarted(9)}, {"b", Unsound()}}, 1h), "");
+  catalog::Database evicted = kRecord;
+  evicted.config.in_sync = {"a", "c"};
+  EXPECT_EQ(Standers({{"a", Restarted(9)}, {"b", Current(5)}}, 1h, evicted), "");
+}
+
+TEST(Election, AnOverrideCostsNothingIfItWasNotNeeded) {
+  catalog::Database record = kRecord;
+  record.accept_loss_on = "b";
+  const Votes alone = {{"b", Restarted(5)}};
+  EXPECT_EQ(Standers(alone, 0s, record), "b");
+  EXPECT_THAT(Elected(record, alone, "b").config.in_sync, ElementsAre("b"));
+  const Votes both = {{"b", Restarted(5)}, {"c", Restarted(5)}};
+  EXPECT_THAT(Elected(record, both, "b").config.in_sync, ElementsAre("a", "b", "c"));
+}
+
+}  // namespace
+}  // namespace neap::replication
