@@ -174,9 +174,9 @@ const std::shared_ptr<Memtable>& Attempt::Own() {
 bool Attempt::Outdated() const {
   if (context_.journal.last().index == start_.index) return false;
   if (key_reads_.empty() && scans_ == 0) return false;
+  if (first_to_expire_ <= ToExpiry(context_.journal.logged_time())) return true;
   // One scan sees one moment.
   if (key_reads_.empty() && scans_ == 1 && !has_writes()) return false;
-  if (first_to_expire_ <= ToExpiry(context_.journal.logged_time())) return true;
   if (memtables_.forgotten_index() > start_.index) return true;
   return OutdatedBy(*memtables_.active()) ||
          (memtables_.frozen() && OutdatedBy(*memtables_.frozen()));

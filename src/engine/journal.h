@@ -28,19 +28,14 @@ class Journal {
   // The log keeps the bytes until a flush covers them, so share them rather than copy.
   virtual LogIndex Append(Bytes writes) = 0;
 
-  // Logs Now() if need be, waits until every entry logged before the call is committed, and returns
-  // that time. Every later entry, under any primary, has that time or a later one. So it is safe to
-  // expire by, and to record as `purged_through` for inputs that hold every write logged so far.
-  virtual Task<Instant> Settle() = 0;
-
   // Copies new local files to the other replicas, so that Commit has nothing large to wait for.
   virtual Task<> Ship(std::vector<FileInfo> files) = 0;
 
   // The manifest changes only inside a Commit, and only the holder of this permit may call that.
   virtual Task<Semaphore::Permit> LockManifest() = 0;
 
-  // Makes the edit's new files durable on every in-sync replica, logs the edit and waits until it
-  // is committed and applied. After a failure the edit was not logged.
+  // Makes the edit's new files durable on every in-sync replica, logs the edit at Now() and waits
+  // until it is committed and applied. After a failure the edit was not logged.
   virtual Task<Result<>> Commit(Edit edit) = 0;
 
  protected:

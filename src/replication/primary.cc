@@ -137,12 +137,6 @@ Task<> Primary::Committed(LogIndex index) {
   while (store_.history().committed() < index) co_await committed_.Wait();
 }
 
-Task<Instant> Primary::Settle() {
-  const Instant time = Now();
-  co_await Committed(time > logged_time() ? Log(false, {}) : last().index);
-  co_return time;
-}
-
 Task<> Primary::Ship(std::vector<FileInfo> files) {
   (void)co_await followers_.Supply(std::move(files));  // Commit tries again, and reports.
 }

@@ -55,7 +55,6 @@ class Primary final : engine::Journal, Membership::Leader {
   [[nodiscard]] Instant Now() override;
   [[nodiscard]] engine::Mark last() const override;
   LogIndex Append(Bytes writes) override { return Log(false, std::move(writes)); }
-  Task<Instant> Settle() override;
   Task<> Ship(std::vector<FileInfo> files) override;
   Task<Semaphore::Permit> LockManifest() override { return manifest_lock_.Acquire(); }
   Task<Result<>> Commit(engine::Edit edit) override;

@@ -71,6 +71,9 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
     for (auto& [key, cell] : expected) {
       if (Gone(cell)) cell = kTombstone;
       counts.tombstones += cell.tombstone ? 1 : 0;
+      if (cell.expiry && cell.expiry < counts.first_expiry.value_or(Expiry::max())) {
+        counts.first_expiry = cell.expiry;
+      }
     }
     const Model merged = bench_.Read(files[0]);
     ASSERT_EQ(merged.cells, expected);
