@@ -1,0 +1,67 @@
+// The data, options and report that Neap's side of the rewrite benchmark shares with RocksDB's.
+//
+// Round 0 writes every key. Each later round changes some, and is followed by one timed rewrite,
+// whose output the next round starts from.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace neap::rewrite_bench {
+
+struct Workload {
+  // With no value, the key is deleted.
+  using Visit = std::function<void(std::string_view key, std::optional<std::string_view> value)>;
+
+  // Exits on a wrong command line.
+  static Workload FromFlags(int argc, char** argv);
+
+  // Both go in key order.
+  void Changes(int round, const Visit& visit) const;
+  void Live(int round, const Visit& visit) const;
+
+  std::filesystem::path folder;
+  std::uint64_t seed = 1;
+  std::uint64_t keys = 2'000'000;
+  std::size_t value_bytes = 100;
+  bool json = false;
+  double changed = 0.1;
+  bool contiguous = false;
+  int rounds = 3;
+  Compression compression = Compression::kLz4;
+};
+
+// Over all rounds.
+struct Totals {
+  void Print() const;
+
+  std::uint64_t input_bytes = 0;
+  std::uint64_t last_output_bytes = 0;
+  double rewriter_cpu_s = 0;
+  double three_copies_cpu_s = 0;
+};
+
+// Tells whether two sequences of keys and values are the same.
+class Digest {
+ public:
+  void Add(std::string_view key, std::string_view value);
+  // Exits unless it has been given what is live after the workload's last round.
+  void Check(const Workload& workload) const;
+
+ private:
+  std::uint64_t hash_ = 0;
+};
+
+// User and system time of all of a process's threads.
+double CpuSeconds(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID);
+
+[[noreturn]] void Die(std::string_view why);
+
+}  // namespace neap::rewrite_bench
