@@ -114,7 +114,6 @@ Result<> CreateAuthority(const fs::path& folder) {
 
 Result<> IssueCredentials(const fs::path& authority, const fs::path& folder,
                           const std::vector<std::string>& machine_names) {
-  // etcd's JSON gateway calls etcd itself over loopback, with this certificate.
   std::string names = "DNS:localhost,IP:127.0.0.1";
   for (const std::string& name : machine_names) {
     names += fmt::format(",{}:{}", IsIpAddress(name) ? "IP" : "DNS", name);

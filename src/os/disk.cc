@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -210,12 +209,7 @@ class Disk final : public io::Disk {
 
 Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder) {
   NEAP_TRY(CreatePrivateFolder(folder));
-  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock) return Refused("open the folder", folder.native());
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return Refused("lock the folder", folder.native());
-    return Fail(ErrorKind::kSystem, "another process is using the folder {}", folder.native());
-  }
+  NEAP_LET(Descriptor lock, LockFolder(folder));
   return std::make_unique<Disk>(runtime, fs::absolute(folder), std::move(lock));
 }
 

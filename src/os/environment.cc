@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include "os/etcd.h"
-#include "os/network.h"
 
 namespace neap::os {
 namespace {
@@ -29,8 +28,6 @@ Result<std::unique_ptr<Environment>> Environment::Open(const Access& access) {
   made->etcd_ = std::make_unique<Etcd>(made->runtime_, *made->network_, std::move(endpoints));
   return made;
 }
-
-io::Network& Environment::network() { return *network_; }
 
 io::Consensus& Environment::consensus() { return *etcd_; }
 

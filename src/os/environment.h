@@ -7,13 +7,14 @@
 #include <memory>
 
 #include "io/consensus.h"
-#include "io/network.h"
+
 #include "os/access.h"
+#include "os/network.h"
 #include "os/runtime.h"
 
 namespace neap::os {
 
-class Network;
+
 class Etcd;
 
 class Environment {
@@ -23,7 +24,7 @@ class Environment {
   ~Environment();
 
   [[nodiscard]] Runtime& runtime() { return runtime_; }
-  [[nodiscard]] io::Network& network();
+  [[nodiscard]] Network& network() { return *network_; }
   [[nodiscard]] io::Consensus& consensus();
   [[nodiscard]] Etcd& etcd() { return *etcd_; }
 

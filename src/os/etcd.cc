@@ -1,7 +1,6 @@
 #include "os/etcd.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 
 #include <set>
 
@@ -20,16 +19,7 @@ constexpr std::size_t kMaxSenders = 4;
 constexpr Duration kQueueLimit = 5s;
 constexpr int kPageItems = 5000;
 
-// The gateway writes bytes as base64 and 64-bit numbers as strings, and omits what is zero or
-// empty.
-
 std::string Encode(const std::string& bytes) { return absl::Base64Escape(bytes); }
-
-const Json& Field(const Json& object, const char* name) {
-  static const Json kAbsent;
-  const auto found = object.find(name);
-  return found == object.end() ? kAbsent : *found;
-}
 
 const Json& First(const Json& array) { return array.empty() ? array : array.front(); }
 
@@ -37,11 +27,6 @@ std::string BytesOf(const Json& json) {
   std::string bytes;
   if (json.is_string()) absl::Base64Unescape(json.get_ref<const std::string&>(), &bytes);
   return bytes;
-}
-
-Revision RevisionOf(const Json& json) {
-  Revision revision = 0;
-  return json.is_string() && absl::SimpleAtoi(json.get<std::string>(), &revision) ? revision : 0;
 }
 
 Item ItemOf(const Json& pair) {
@@ -81,7 +66,6 @@ std::size_t SizeOf(const Item& item) { return item.key.size() + item.value.value
 // Reports a watch message's events, and advances `seen` past them.
 Result<> Follow(const Json& message, Revision& seen,
                 const std::function<void(const Item&)>& changed) {
-  const Revision now = RevisionOf(Field(Field(message, "header"), "revision"));
   if (Field(message, "compact_revision").is_string()) {
     return Fail(ErrorKind::kNotFound, "etcd has compacted the changes after revision {}", seen);
   }
@@ -90,11 +74,11 @@ Result<> Follow(const Json& message, Revision& seen,
   }
   if (Field(message, "created") == true) return {};  // Earlier events are yet to come.
   const Json& events = Field(message, "events");
-  if (events.empty()) seen = std::max(seen, now);
+  if (events.empty()) seen = std::max(seen, RevisionOf(message));
   for (const Json& event : events) {
     Item item = ItemOf(Field(event, "kv"));
     if (Field(event, "type") == "DELETE") item.value.reset();
-    seen = RevisionOf(Field(Field(event, "kv"), "mod_revision"));
+    seen = NumberOf(Field(Field(event, "kv"), "mod_revision"));
     changed(item);
   }
   return {};
@@ -120,9 +104,7 @@ Task<Result<Etcd::Listing>> Etcd::List(std::string prefix) {
     const Result<Json> page = co_await gateway_.Read("/v3/kv/range", std::move(request));
     // Even if etcd refused: the revision was compacted meanwhile, and another try may work.
     if (!page) co_return Fail(ErrorKind::kUnavailable, "{}", page.error().message);
-    if (listing.revision == 0) {
-      listing.revision = RevisionOf(Field(Field(*page, "header"), "revision"));
-    }
+    if (listing.revision == 0) listing.revision = RevisionOf(*page);
     for (const Json& pair : Field(*page, "kvs")) listing.items.push_back(ItemOf(pair));
     more = Field(*page, "more") == true;
   }
@@ -159,9 +141,9 @@ Task<Result<Etcd::Swapped>> Etcd::Swap(Item guard, std::vector<Item> changes) {
 
 Task<Error> Etcd::Watch(std::string prefix, Revision after,
                         std::function<void(const Item&)> changed) {
-  const std::size_t clusters_seen = gateway_.clusters_seen();
+  const std::size_t replacements = gateway_.replacements();
   const auto receive = [&](const Json& message) -> Result<> {
-    if (clusters_seen != 0 && gateway_.clusters_seen() != clusters_seen) {
+    if (gateway_.replacements() != replacements) {
       return Fail(ErrorKind::kNotFound, "etcd was replaced");
     }
     return Follow(message, after, changed);
@@ -183,7 +165,7 @@ Task<Result<>> Etcd::ReplaceMember(std::string peer_url) {
   NEAP_CO_LET(const Json list, co_await gateway_.Read("/v3/cluster/member/list", Json::object()));
   for (const Json& member : Field(list, "members")) {
     if (Field(member, "peerURLs") != urls) continue;
-    if (!member.contains("name")) co_return {};  // Added, and yet to start.
+    if (!member.contains("clientURLs")) co_return {};  // Added, and yet to start.
     NEAP_CO_TRY(
         co_await gateway_.Write("/v3/cluster/member/remove", {{"ID", Field(member, "ID")}}));
   }

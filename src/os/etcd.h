@@ -3,8 +3,8 @@
 // Calls made at the same time travel together: each Swap becomes a transaction nested in a larger
 // one, so a failover of thousands of databases costs etcd a few dozen log entries.
 //
-// Once another etcd cluster is found in place of the first, every Swap is refused: its guard came
-// from a catalog that no longer exists.
+// Once etcd is found to have been replaced, by another cluster or from a snapshot, every Swap is
+// refused: its guard came from a catalog that no longer exists.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,6 @@
 #include "os/etcd_gateway.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "os/http_socket.h"
@@ -25,6 +26,21 @@ Result<Json> ParseObject(const std::string& text) {
 }
 
 }  // namespace
+
+const Json& Field(const Json& object, const char* name) {
+  static const Json kAbsent;
+  const auto found = object.find(name);
+  return found == object.end() ? kAbsent : *found;
+}
+
+std::int64_t NumberOf(const Json& field) {
+  std::int64_t number = 0;
+  return field.is_string() && absl::SimpleAtoi(field.get<std::string>(), &number) ? number : 0;
+}
+
+std::int64_t RevisionOf(const Json& reply) {
+  return NumberOf(Field(Field(reply, "header"), "revision"));
+}
 
 Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& urls) {
   if (urls.empty()) return Fail(ErrorKind::kInvalid, "no etcd endpoint is given");
@@ -63,11 +79,10 @@ Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
 
 Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
   NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
-  if (last_cluster_ != first_cluster_) {
+  if (replacements_ > 0) {
     co_return Fail(ErrorKind::kUnavailable,
-                   "etcd was replaced (its cluster id was {} and is now {}), so this process will "
-                   "not change the catalog. Restart it once the catalog has been rebuilt",
-                   first_cluster_, last_cluster_);
+                   "etcd was replaced ({}), so this process will not change the catalog. Restart it "
+                   "once the catalog has been rebuilt", replaced_);
   }
   co_return co_await Call(std::move(line), path, request);
 }
@@ -123,20 +138,27 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
   }
 }
 
-// A linearizable read shows that the member has a quorum. It also tells which cluster this is
-// before anything is written, and that can't change while the connection lasts.
+// A linearizable read shows that the member has a quorum. It also tells, before anything is written
+// over this connection, whether this is still the same etcd: not another cluster, nor this one put
+// back from a snapshot.
 Task<Result<>> EtcdGateway::Probe(Line& line) {
+  const std::int64_t reached = revision_;
+  const std::size_t replacements = replacements_;
   NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", {{"key", "AA=="}}));
-  const Json cluster = reply.value("header", Json())["cluster_id"];
+  const Json& cluster = Field(Field(reply, "header"), "cluster_id");
   if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
-  if (cluster == last_cluster_) co_return {};
-  last_cluster_ = cluster;
-  idle_.clear();
-  if (++clusters_seen_ == 1) first_cluster_ = last_cluster_;
-  if (last_cluster_ != first_cluster_) {
-    spdlog::error("etcd was replaced: its cluster id was {} and is now {}", first_cluster_,
-                  last_cluster_);
+  const bool went_back = replacements == replacements_ && RevisionOf(reply) < reached;
+  if (!cluster_.empty() && (cluster != cluster_ || went_back)) {
+    replaced_ = cluster == cluster_
+                    ? fmt::format("its revision went back from {} to {}", reached, RevisionOf(reply))
+                    : fmt::format("its cluster id was {} and is now {}", cluster_,
+                                  cluster.get<std::string>());
+    spdlog::error("etcd was replaced: {}", replaced_);
+    ++replacements_;
+    revision_ = RevisionOf(reply);
+    idle_.clear();
   }
+  cluster_ = cluster;
   co_return {};
 }
 
@@ -161,6 +183,7 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   }
   NEAP_CO_LET(Json reply, co_await Parse(std::move(parser.get().body())));
   const http::status status = parser.get().result();
+  revision_ = std::max(revision_, RevisionOf(reply));
   if (status == http::status::ok) co_return reply;
   // Even "no space" may come after a write has been applied.
   co_return Fail(status == http::status::bad_request ? ErrorKind::kInvalid : ErrorKind::kUnknown,

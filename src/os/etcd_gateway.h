@@ -22,6 +22,12 @@ struct Endpoint {
 
 Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& urls);
 
+// The gateway omits what is zero or empty, and writes 64-bit numbers as strings. So an absent field
+// is null, and its number is zero.
+const nlohmann::json& Field(const nlohmann::json& object, const char* name);
+std::int64_t NumberOf(const nlohmann::json& field);
+std::int64_t RevisionOf(const nlohmann::json& reply);
+
 class EtcdGateway {
  public:
   using Json = nlohmann::json;
@@ -40,8 +46,8 @@ class EtcdGateway {
   Task<Error> Stream(std::string path, Json request, Duration silence,
                      std::function<Result<>(const Json&)> receive);
 
-  // Changes whenever another etcd cluster is found in place of the last one.
-  [[nodiscard]] std::size_t clusters_seen() const { return clusters_seen_; }
+  // How often etcd was found to have been replaced. After the first time, every Write is refused.
+  [[nodiscard]] std::size_t replacements() const { return replacements_; }
 
  private:
   struct Line {
@@ -62,9 +68,11 @@ class EtcdGateway {
   const std::vector<Endpoint> endpoints_;
   std::size_t current_;
   std::vector<Line> idle_;  // All to the current endpoint.
-  std::string first_cluster_;
-  std::string last_cluster_;
-  std::size_t clusters_seen_ = 0;
+
+  std::string cluster_;
+  std::int64_t revision_ = 0;  // The highest that it has reported.
+  std::size_t replacements_ = 0;
+  std::string replaced_;  // How that last showed.
 };
 
 }  // namespace neap::os

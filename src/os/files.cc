@@ -1,6 +1,7 @@
 #include "os/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -56,6 +57,14 @@ Result<> CreatePrivateFolder(const fs::path& path) {
   }
   // Even if it exists: whoever made it may have died before syncing.
   return SyncFolder(parent);
+}
+
+Result<Descriptor> LockFolder(const fs::path& path) {
+  Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) return Refused("open the folder", path.native());
+  if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0) return folder;
+  if (errno != EWOULDBLOCK) return Refused("lock the folder", path.native());
+  return Fail(ErrorKind::kUnavailable, "another process is using the folder {}", path.native());
 }
 
 Result<> SyncFolder(const fs::path& path) {

@@ -23,6 +23,9 @@ Result<> WritePrivateFile(const std::filesystem::path& path, std::string_view te
 // Creates the folder, for its owner alone, and any missing parents. Durable on return.
 Result<> CreatePrivateFolder(const std::filesystem::path& path);
 
+// Keeps other processes that ask the same out of a folder, for as long as the result lives.
+Result<Descriptor> LockFolder(const std::filesystem::path& path);
+
 // Makes the names in a folder durable.
 Result<> SyncFolder(const std::filesystem::path& path);
 

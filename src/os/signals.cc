@@ -23,17 +23,19 @@ StopSignals::StopSignals(Runtime& runtime)
     : signals_(signalfd(-1, &kStopSet, SFD_CLOEXEC | SFD_NONBLOCK)),
       watch_(runtime, signals_.get(), [this](std::uint32_t) {
         signalfd_siginfo signal{};
-        if (read(signals_.get(), &signal, sizeof(signal)) > 0) received_ = true;
+        if (read(signals_.get(), &signal, sizeof(signal)) > 0 && !received()) {
+ received_ = static_cast<int>(signal.ssi_signo);}
         changed_.NotifyAll();
       }) {
-  pthread_sigmask(SIG_BLOCK, &kStopSet, nullptr);
+  pthread_sigmask(SIG_BLOCK, &kStopSet, &mask_before_);
   watch_.Want(EPOLLIN);
 }
 
-StopSignals::~StopSignals() { pthread_sigmask(SIG_UNBLOCK, &kStopSet, nullptr); }
+StopSignals::~StopSignals() { pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr); }
 
-Task<> StopSignals::Wait() {
-  while (!received_) co_await changed_.Wait();
+Task<int> StopSignals::Wait() {
+  while (!received()) co_await changed_.Wait();
+  co_return received_;
 }
 
 }  // namespace neap::os

@@ -1,6 +1,8 @@
 // os/signals.h: the requests to stop that a process gets from outside.
 #pragma once
 
+#include <csignal>
+
 #include "base/task.h"
 #include "os/descriptor.h"
 #include "os/runtime.h"
@@ -13,14 +15,15 @@ class StopSignals {
   explicit StopSignals(Runtime& runtime);
   ~StopSignals();
 
-  // Returns once one has come.
-  Task<> Wait();
-  [[nodiscard]] bool received() const { return received_; }
+  // Returns the first to come, once it has.
+  Task<int> Wait();
+  [[nodiscard]] bool received() const { return received_ != 0; }
 
  private:
+  sigset_t mask_before_{};
   Descriptor signals_;
   Watch watch_;
-  bool received_ = false;
+  int received_ = 0;
   Signal changed_;
 };
 

@@ -1,0 +1,230 @@
+#include "cli/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "catalog/catalog.h"
+#include "cli/layout.h"
+#include "cli/local_layout.h"
+#include "cli/output.h"
+#include "cli/service.h"
+#include "os/etcd.h"
+#include "os/files.h"
+#include "os/http_client.h"
+#include "os/network.h"
+#include "os/process.h"
+#include "os/signals.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Node = ClusterFile::Node;
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kProbeLimit = 1s;
+constexpr Duration kEtcdStartLimit = 45s;
+constexpr Duration kStartLimit = 10min;  // A host may have a long log to replay.
+// A node that was there already but doesn't answer is either paused, or about to be gone.
+constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kStopLimit = 5s;
+
+os::Process ProcessOf(const Node& node) { return {node.pid, node.started}; }
+
+// Hosts and workers get SIGINT, as there is nobody left to hand over to.
+std::size_t Stop(std::vector<Node> nodes) {
+  std::erase_if(nodes, [](const Node& node) { return !IsRunning(node); });
+  for (const Node& node : nodes) {
+    ProcessOf(node).Send(SIGINT);
+    ProcessOf(node).Send(SIGCONT);
+  }
+  for (Duration waited{}; std::ranges::any_of(nodes, IsRunning); waited += kPollInterval) {
+    for (const Node& node : nodes) {
+      if (waited >= kStopLimit) ProcessOf(node).Send(SIGKILL);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return nodes.size();
+}
+
+Result<> CheckCanStart(const ClusterFile& cluster) {
+  for (const Node& node : cluster.nodes) {
+    if (IsRunning(node)) continue;
+    if (node.role == kEtcd) NEAP_TRY(FindEtcd());
+    for (const Address& address : {node.client, node.http, node.peer}) {
+      const Result<> free = address.empty() ? Result<>() : os::CheckCanListen(address);
+      if (free) continue;
+      return Fail(ErrorKind::kSystem, "{} {}{}", node.name, free.error().message,
+                  node.pid == 0 ? ". Choose other ports with --port" : "");
+    }
+  }
+  return {};
+}
+
+void ApplySettings(const LocalClusterOptions& options, catalog::ClusterSettings& settings) {
+  engine::Settings& defaults = settings.defaults;
+  defaults.interval = options.interval.value_or(defaults.interval);
+  defaults.slice_bytes = options.slice_bytes.value_or(defaults.slice_bytes);
+  defaults.compression = options.compression.value_or(defaults.compression);
+  settings.worker_bytes_per_s = options.worker_bytes_per_s.value_or(settings.worker_bytes_per_s);
+  settings.replicas = options.replicas.value_or(settings.replicas);
+  settings.replace_after = options.replace_after.value_or(settings.replace_after);
+}
+
+// One run of `neap up`.
+class Launch {
+ public:
+  Launch(os::Environment& environment, ClusterFile& cluster, const LocalClusterOptions& options)
+      : environment_(environment),
+        runtime_(environment.runtime()),
+        cluster_(cluster),
+        options_(options),
+        signals_(runtime_) {}
+
+  Task<Result<>> Run(bool change_settings) {
+    // A member that lost its folder needs the others to let it back in, so they go first.
+    NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd && HasEtcdData(node.dir); }));
+    NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd; }));
+    if (change_settings) {
+      catalog::Catalog catalog(runtime_, environment_.consensus());
+      NEAP_CO_TRY(co_await catalog.UpdateSettings([this](auto& settings) -> Result<> {
+        ApplySettings(options_, settings);
+        return {};
+      }));
+    }
+    co_return co_await StartAll([](const Node& node) { return node.role != kEtcd; });
+  }
+
+  [[nodiscard]] const std::vector<Node>& started() const { return started_; }
+
+ private:
+  Task<Result<>> StartAll(bool (*chosen)(const Node&)) {
+    std::vector<Node*> waiting;
+    for (Node& node : cluster_.nodes) {
+      if (chosen(node) && !settled_.contains(node.name)) waiting.push_back(&node);
+    }
+    for (const Uptime began = runtime_.Now(); !waiting.empty();) {
+      NEAP_CO_TRY(SpawnMissing(waiting));
+      std::vector<Task<Result<>>> probes;
+      probes.reserve(waiting.size());
+      for (const Node* node : waiting) probes.push_back(io::WithTimeout(runtime_, kProbeLimit, Probe(*node)));
+      const std::vector<Result<>> answers = co_await WhenAll(std::move(probes));
+      for (std::size_t i = 0; i < waiting.size(); ++i) {
+        NEAP_CO_TRY(Judge(*waiting[i], answers[i], runtime_.Now() - began));
+      }
+      std::erase_if(waiting, [this](const Node* node) { return settled_.contains(node->name); });
+      if (signals_.received()) co_return Fail(ErrorKind::kUnavailable, "interrupted");
+      if (waiting.empty()) break;
+      progress_.Show(fmt::format("Waiting for {}, such as {}", Count(waiting.size(), "node"),
+                                 waiting.front()->name));
+      co_await io::Sleep(runtime_, kPollInterval);
+    }
+    co_return {};
+  }
+
+  Result<> SpawnMissing(const std::vector<Node*>& nodes) {
+    const std::size_t before = started_.size();
+    for (Node* node : nodes) {
+      if (IsRunning(*node)) continue;
+      if (Started(*node)) return Fail(ErrorKind::kSystem, "{}", DescribeExit(*node));
+      const fs::path program = fs::read_symlink("/proc/self/exe");
+      NEAP_LET(const os::Process process,
+               os::Spawn({program, "serve", node->role, "--config", ConfigPath(*node)}, LogPath(*node)));
+      node->pid = process.pid;
+      node->started = process.started;
+      started_.push_back(*node);
+    }
+    return started_.size() == before ? Result<>() : WriteClusterFile(ClusterFilePath(options_.dir), cluster_);
+  }
+
+  Task<Result<>> Probe(const Node& node) {
+    if (node.role == kEtcd) {
+      os::Etcd member(runtime_, environment_.network(), {{node.client}});
+      NEAP_CO_TRY(co_await member.Get("/"));
+      co_return {};
+    }
+    NEAP_CO_LET(const os::HttpResponse response,
+                co_await os::HttpGet(environment_.network(), node.http, "/ready"));
+    if (response.status == 200) co_return {};
+    co_return Fail(ErrorKind::kUnavailable, "it is still starting");
+  }
+
+  Result<> Judge(const Node& node, const Result<>& answer, Duration waited) {
+    if (!IsRunning(node)) return {};
+    if (answer) {
+      settled_.insert(node.name);
+    } else if (!Started(node) && waited > kSilenceLimit) {
+      progress_.Clear();
+      fmt::print(stderr, "{} is running (pid {}) but not ready: {}\n", node.name, node.pid,
+                 answer.error().message);
+      settled_.insert(node.name);
+    } else if (waited > (node.role == kEtcd ? kEtcdStartLimit : kStartLimit)) {
+      return Fail(ErrorKind::kUnavailable, "{} did not become ready: {}. See {}", node.name,
+                  answer.error().message, LogPath(node).native());
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool Started(const Node& node) const {
+    return std::ranges::count(started_, node.name, &Node::name) > 0;
+  }
+
+  os::Environment& environment_;
+  os::Runtime& runtime_;
+  ClusterFile& cluster_;
+  const LocalClusterOptions& options_;
+  os::StopSignals signals_;
+  ProgressLine progress_;
+  std::vector<Node> started_;
+  std::set<NodeName> settled_;
+};
+
+}  // namespace
+
+Result<ClusterFile> StartLocalCluster(const LocalClusterOptions& given) {
+  LocalClusterOptions options = given;
+  options.dir = fs::weakly_canonical(fs::absolute(given.dir));
+  const bool is_new = !fs::exists(ClusterFilePath(options.dir));
+  if (is_new) {  // So that a mistake leaves no folder behind.
+    NEAP_TRY(PlanLocalCluster(options).and_then(CheckCanStart));
+    NEAP_TRY(os::CreatePrivateFolder(options.dir));
+  }
+  NEAP_LET(const os::Descriptor lock, os::LockFolder(options.dir));
+  NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
+  NEAP_TRY(CheckCanStart(cluster));
+  NEAP_TRY(WriteLocalFiles(cluster, options));
+
+  if (is_new && CountNodes(cluster, kHost) == 2) options.replicas = options.replicas.value_or(2);
+  const bool change_settings = is_new || options.interval || options.slice_bytes ||
+                               options.compression || options.worker_bytes_per_s ||
+                               options.replicas || options.replace_after;
+  NEAP_LET(const auto environment, os::Environment::Open(cluster.access));
+  Launch launch(*environment, cluster, options);
+  const Result<> launched = environment->runtime().Run(launch.Run(change_settings));
+  if (launched) return cluster;
+  Stop(launch.started());
+  return Failure(launched.error());
+}
+
+Result<std::size_t> StopLocalCluster(const fs::path& dir) {
+  if (!fs::exists(ClusterFilePath(dir))) {
+    return Fail(ErrorKind::kNotFound, "there is no cluster in {}", dir.native());
+  }
+  NEAP_LET(const os::Descriptor lock, os::LockFolder(dir));
+  NEAP_LET(const ClusterFile cluster, ReadClusterFile(ClusterFilePath(dir)));
+  return Stop(cluster.nodes);
+}
+
+bool IsRunning(const Node& node) { return ProcessOf(node).Running(); }
+
+std::string DescribeExit(const Node& node) {
+  std::ifstream log(LogPath(node));
+  std::string last;
+  for (std::string line; std::getline(log, line);) last = line;
+  return fmt::format("{} has exited. {} ends with:\n  {}", node.name, LogPath(node).native(), last);
+}
+
+}  // namespace neap::cli

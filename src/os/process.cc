@@ -1,0 +1,110 @@
+#include "os/process.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "os/files.h"
+
+namespace neap::os {
+namespace {
+
+struct Status {
+  std::string started;
+  bool exited = false;
+};
+
+std::optional<Status> ReadStatus(int pid) {
+  const Result<std::string> boot = ReadFile("/proc/sys/kernel/random/boot_id");
+  const Result<std::string> stat = ReadFile(fmt::format("/proc/{}/stat", pid));
+  if (!boot || !stat || stat->empty()) return std::nullopt;
+  // proc(5), counted from the field after the program's name, which may itself hold spaces.
+  constexpr std::size_t kState = 0;
+  constexpr std::size_t kThreads = 17;
+  constexpr std::size_t kStartTime = 19;
+  const std::vector<std::string> fields = absl::StrSplit(stat->substr(stat->rfind(')') + 2), ' ');
+  return Status{.started = boot->substr(0, boot->find('\n')) + "/" + fields.at(kStartTime),
+                .exited = fields.at(kState) == "Z" && fields.at(kThreads) == "1"};
+}
+
+std::vector<char*> Pointers(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  for (std::size_t i = 0; i < words.size(); ++i) pointers[i] = words[i].data();
+  return pointers;
+}
+
+}  // namespace
+
+bool Process::Running() const {
+  const std::optional<Status> status = ReadStatus(pid);
+  if (!status || status->started != started) return false;
+  if (status->exited) waitpid(pid, nullptr, WNOHANG);
+  return !status->exited;
+}
+
+void Process::Send(int signal) const {
+  if (Running()) kill(pid, signal);
+}
+
+Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::path& log) {
+  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!output) return Refused("write", log.native());
+
+  // Nothing else is inherited: a pipe left open would keep whoever ran us waiting for its end.
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  int pid = 0;
+  const int error =
+      posix_spawn(&pid, command[0].c_str(), &files, &attributes, Pointers(command).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  errno = error;
+  if (error != 0) return Refused("run", command[0]);
+  return Process{pid, ReadStatus(pid).value_or(Status{}).started};
+}
+
+Failure Execute(std::vector<std::string> command) {
+  execv(command[0].c_str(), Pointers(command).data());
+  return Refused("run", command[0]);
+}
+
+std::optional<std::filesystem::path> FindProgram(std::string_view name) {
+  const char* search = std::getenv("PATH");
+  for (const absl::string_view folder : absl::StrSplit(search ? search : "/usr/bin", ':')) {
+    std::filesystem::path program = std::filesystem::path(std::string(folder)) / name;
+    if (access(program.c_str(), X_OK) == 0) return program;
+  }
+  return std::nullopt;
+}
+
+std::uint64_t MemoryBytes() {
+  const std::uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  // The last line is "0::/path" under cgroup v2.
+  std::string group = ReadFile("/proc/self/cgroup").value_or("");
+  absl::StripAsciiWhitespace(&group);
+  const std::string path = "/sys/fs/cgroup" + group.substr(group.rfind(':') + 1) + "/memory.max";
+  std::uint64_t limit = 0;
+  return absl::SimpleAtoi(ReadFile(path).value_or(""), &limit) ? std::min(machine, limit) : machine;
+}
+
+}  // namespace neap::os
