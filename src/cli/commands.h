@@ -6,6 +6,9 @@
 namespace neap::cli {
 
 // A cluster.
+void AddUpCommands(CLI::App& neap);
+void AddInitCommand(CLI::App& neap);
+void AddServeCommands(CLI::App& neap);
 
 // Operating.
 

@@ -35,8 +35,8 @@ std::string ZoneIn(const std::string& entry) {
   return zone;
 }
 
-Result<> AddMachines(ClusterFile& cluster, const std::string& role, const std::vector<std::string>& entries,
-                     int port) {
+Result<> AddMachines(ClusterFile& cluster, const std::string& role,
+                     const std::vector<std::string>& entries, int port) {
   std::vector<std::string> machines;
   for (const std::string& entry : entries) {
     const std::string& machine = machines.emplace_back(role == kHost ? MachineIn(entry) : entry);
@@ -108,7 +108,8 @@ Result<> Init(const InitOptions& options) {
   for (const auto& [machine, nodes] : nodes_on) table.Add({machine, nodes});
   table.Print();
   fmt::print(
-      "\nCopy the contents of {0}/machines/MACHINE to /etc/neap on each machine, and start each of\n"
+      "\nCopy the contents of {0}/machines/MACHINE to /etc/neap on each machine, and start each "
+      "of\n"
       "its nodes there: for host-0, `systemctl enable --now neap-host@0`. To operate from here:\n"
       "  export NEAP_CLUSTER={0}/cluster.json\n"
       "Keep {0}/authority private. It is needed only to add machines.\n",
@@ -119,8 +120,9 @@ Result<> Init(const InitOptions& options) {
 }  // namespace
 
 void AddInitCommand(CLI::App& neap) {
-  auto [command, options] = AddCommand(
-      neap, "init", "Make credentials and config files for real machines, or for more of them", Init);
+  auto [command, options] =
+      AddCommand(neap, "init",
+                 "Make credentials and config files for real machines, or for more of them", Init);
   command.add_option("--dir", options.dir, "Where to write them")->type_name("PATH")->required();
   const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
     command.add_option(flag, list, help)->type_name("MACHINE,...")->delimiter(',')->required();

@@ -86,7 +86,8 @@ class Launch {
 
   Task<Result<>> Run(bool change_settings) {
     // A member that lost its folder needs the others to let it back in, so they go first.
-    NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd && HasEtcdData(node.dir); }));
+    NEAP_CO_TRY(co_await StartAll(
+        [](const Node& node) { return node.role == kEtcd && HasEtcdData(node.dir); }));
     NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd; }));
     if (change_settings) {
       catalog::Catalog catalog(runtime_, environment_.consensus());
@@ -110,7 +111,8 @@ class Launch {
       NEAP_CO_TRY(SpawnMissing(waiting));
       std::vector<Task<Result<>>> probes;
       probes.reserve(waiting.size());
-      for (const Node* node : waiting) probes.push_back(io::WithTimeout(runtime_, kProbeLimit, Probe(*node)));
+      for (const Node* node : waiting)
+        probes.push_back(io::WithTimeout(runtime_, kProbeLimit, Probe(*node)));
       const std::vector<Result<>> answers = co_await WhenAll(std::move(probes));
       for (std::size_t i = 0; i < waiting.size(); ++i) {
         NEAP_CO_TRY(Judge(*waiting[i], answers[i], runtime_.Now() - began));
@@ -131,13 +133,15 @@ class Launch {
       if (IsRunning(*node)) continue;
       if (Started(*node)) return Fail(ErrorKind::kSystem, "{}", DescribeExit(*node));
       const fs::path program = fs::read_symlink("/proc/self/exe");
-      NEAP_LET(const os::Process process,
-               os::Spawn({program, "serve", node->role, "--config", ConfigPath(*node)}, LogPath(*node)));
+      NEAP_LET(
+          const os::Process process,
+          os::Spawn({program, "serve", node->role, "--config", ConfigPath(*node)}, LogPath(*node)));
       node->pid = process.pid;
       node->started = process.started;
       started_.push_back(*node);
     }
-    return started_.size() == before ? Result<>() : WriteClusterFile(ClusterFilePath(options_.dir), cluster_);
+    return started_.size() == before ? Result<>()
+                                     : WriteClusterFile(ClusterFilePath(options_.dir), cluster_);
   }
 
   Task<Result<>> Probe(const Node& node) {

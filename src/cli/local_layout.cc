@@ -25,7 +25,8 @@ Result<ClusterFile> ReadExisting(const LocalClusterOptions& options) {
   }
   NEAP_LET(const os::HostPort first, os::SplitAddress(cluster.nodes.front().client));
   if (options.port.value_or(first.port) != first.port) {
-    return Fail(ErrorKind::kInvalid, "the cluster in {} has its ports from {}; --port can't move it",
+    return Fail(ErrorKind::kInvalid,
+                "the cluster in {} has its ports from {}; --port can't move it",
                 options.dir.native(), first.port);
   }
   if (options.tls && cluster.access.tls != true) {
@@ -99,7 +100,8 @@ Result<> WriteLocalFiles(const ClusterFile& cluster, const LocalClusterOptions& 
   std::size_t hosts = 0;
   for (const ClusterFile::Node& node : cluster.nodes) {
     const fs::path config = ConfigPath(node);
-    for (const fs::path& folder : {fs::path(node.dir), config.parent_path(), LogPath(node).parent_path()}) {
+    for (const fs::path& folder :
+         {fs::path(node.dir), config.parent_path(), LogPath(node).parent_path()}) {
       if (!fs::exists(folder)) NEAP_TRY(os::CreatePrivateFolder(folder));
     }
     if (node.role == kEtcd || !fs::exists(config)) {

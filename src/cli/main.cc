@@ -8,6 +8,9 @@ void AddCommands(CLI::App& neap) {
   neap.set_version_flag("--version", "neap " NEAP_VERSION);
 
   // A cluster.
+  AddUpCommands(neap);
+  AddInitCommand(neap);
+  AddServeCommands(neap);
 
   // Operating.
 

@@ -20,7 +20,8 @@ constexpr std::string_view kPathType = "PATH";
 Result<Address> ParseAddress(std::string_view text) {
   NEAP_LET(const os::HostPort parts, os::SplitAddress(text));
   if (parts.host != "0.0.0.0" && parts.host != "::") return Address(text);
-  return Fail(ErrorKind::kInvalid, "others must be able to reach this node at '{}', so name the machine", text);
+  return Fail(ErrorKind::kInvalid,
+              "others must be able to reach this node at '{}', so name the machine", text);
 }
 
 Result<NodeName> ParseName(std::string_view text) {
@@ -39,7 +40,9 @@ void AddAddress(CLI::App& command, const std::string& flag, Address& target, con
 }
 
 void AddPath(CLI::App& command, const std::string& flag, fs::path& target, const char* help) {
-  command.add_option_function<std::string>(flag, [&target](const auto& text) { target = text; }, help)
+  command
+      .add_option_function<std::string>(
+          flag, [&target](const auto& text) { target = text; }, help)
       ->type_name(std::string(kPathType))
       ->group(kNeeded);
 }
@@ -51,14 +54,16 @@ Result<std::vector<std::string>> Words(const toml::node& value) {
   if (const auto* flag = value.as_boolean()) return std::vector{fmt::format("{}", flag->get())};
   const auto* list = value.as_array();
   if (list == nullptr || !list->is_homogeneous(toml::node_type::string)) {
-    return Fail(ErrorKind::kInvalid, "expected text, a whole number, true, false or a list of text");
+    return Fail(ErrorKind::kInvalid,
+                "expected text, a whole number, true, false or a list of text");
   }
   std::vector<std::string> words;
   for (const toml::node& item : *list) words.push_back(item.as_string()->get());
   return words;
 }
 
-Result<> Apply(CLI::App& command, std::string key, const toml::node& value, const fs::path& folder) {
+Result<> Apply(CLI::App& command, std::string key, const toml::node& value,
+               const fs::path& folder) {
   std::ranges::replace(key, '_', '-');
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || (option->get_group() != kNeeded && option->get_group() != kOptional)) {
@@ -120,16 +125,19 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   command.option_defaults()->group(kOptional);
   AddParsed(command, "--zone", config.zone, ParseName, "Replicas are kept in different zones")
       ->type_name("NAME");
-  command.add_option("--tls", config.access.tls, "TLS between nodes (default: on, except on loopback)");
+  command.add_option("--tls", config.access.tls,
+                     "TLS between nodes (default: on, except on loopback)");
   command.add_option("--client-tls", config.access.client_tls,
                      "TLS for tenants and HTTP (default: on, except on loopback)");
   command.add_option("--log-level", config.log_level, "The least to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
   if (role == kHost) {
     AddParsed(command, "--memory", config.memory_bytes, ParseMemory,
-              "For writes not yet flushed (default: an eighth of the machine's)")->type_name("SIZE");
+              "For writes not yet flushed (default: an eighth of the machine's)")
+        ->type_name("SIZE");
     AddParsed(command, "--cache", config.cache_bytes, ParseMemory,
-              "For blocks of files (default: a quarter of the machine's)")->type_name("SIZE");
+              "For blocks of files (default: a quarter of the machine's)")
+        ->type_name("SIZE");
   } else {
     command.add_option("--slots", config.slots, "Jobs to run at once (default: one for each core)")
         ->check(CLI::Range(1, 1024));

@@ -2,8 +2,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
 #include <fmt/chrono.h>
+#include <csignal>
 
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -93,8 +93,8 @@ Result<> RunNode(const NodeConfig& config, decltype(MakeWorker) make) {
     if (!address.empty()) NEAP_TRY(os::CheckCanListen(address));
   }
   NEAP_LET(const std::unique_ptr<Service> service, make(*environment, config));
-  os::HttpServer http(runtime,
-                      [&](os::HttpRequest request) { return Answer(*service, std::move(request)); });
+  os::HttpServer http(
+      runtime, [&](os::HttpRequest request) { return Answer(*service, std::move(request)); });
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);
 
@@ -116,9 +116,10 @@ Result<> Serve(const ServeOptions& options) {
 
 void AddServeCommands(CLI::App& neap) {
   CLI::App& serve = AddGroup(neap, "serve", "Run one node in this process");
-  for (const auto& [role, summary] : {std::pair(kHost, "Hold replicas and serve tenants"),
-                                      std::pair(kWorker, "Run merges and rewrites for the pool"),
-                                      std::pair(kEtcd, "Run one member of etcd, set up for Neap")}) {
+  for (const auto& [role, summary] :
+       {std::pair(kHost, "Hold replicas and serve tenants"),
+        std::pair(kWorker, "Run merges and rewrites for the pool"),
+        std::pair(kEtcd, "Run one member of etcd, set up for Neap")}) {
     auto [command, options] = AddCommand(serve, role, summary, Serve);
     options.command = &command;
     command.add_option("--config", options.file, "A TOML file of settings; flags override it")

@@ -1,4 +1,8 @@
 // cli/serve_worker.cc: a worker as a member of a cluster.
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog.h"
@@ -18,6 +22,37 @@ pool::Worker::Options OptionsFor(const NodeConfig& config) {
   options.limits.slots = slots;
   options.limits.queue = std::max(options.limits.queue, slots);
   return options;
+}
+
+std::string FormatMetrics(const pool::WorkerStats& stats) {
+  prometheus::Registry registry;
+  const auto gauge = [&](const std::string& name, const char* help, double value) {
+    prometheus::BuildGauge()
+        .Name("neap_worker_" + name)
+        .Help(help)
+        .Register(registry)
+        .Add({}, value);
+  };
+  const auto count = [&](const std::string& name, const char* help,
+                         const prometheus::Labels& labels, double value) {
+    auto& family =
+        prometheus::BuildCounter().Name("neap_worker_" + name).Help(help).Register(registry);
+    family.Add(labels).Increment(value);
+  };
+  gauge("slots", "Jobs that can run at once.", stats.slots);
+  gauge("running_jobs", "Jobs that are running.", stats.running);
+  gauge("queued_jobs", "Jobs admitted and waiting for a slot.", stats.queued);
+  gauge("rate_limit_bytes", "The cap on input in a second, or 0 for none.", stats.rate_bytes_per_s);
+  for (const auto& [kind, jobs, bytes] :
+       {std::tuple("merge", stats.merges_finished, stats.merge_input_bytes),
+        std::tuple("rewrite", stats.rewrites_finished, stats.rewrite_input_bytes)}) {
+    count("finished_jobs_total", "Jobs finished.", {{"kind", kind}}, jobs);
+    count("input_bytes_total", "Bytes of files taken in.", {{"kind", kind}}, bytes);
+  }
+  count("output_bytes_total", "Bytes of files sent back.", {}, stats.output_bytes);
+  count("refused_jobs_total", "Jobs refused for want of room.", {}, stats.jobs_refused);
+  count("failed_jobs_total", "Jobs that failed or were abandoned.", {}, stats.jobs_failed);
+  return prometheus::TextSerializer().Serialize(registry.Collect());
 }
 
 class WorkerService final : public Service {
@@ -42,9 +77,11 @@ class WorkerService final : public Service {
 
   Task<> HandOver() override { return worker_.Drain(kDrainLimit); }
 
-  [[nodiscard]] bool ready() const override { return directory_.Find(self_.name) != nullptr && registered_; }
+  [[nodiscard]] bool ready() const override {
+    return directory_.Find(self_.name) != nullptr && registered_;
+  }
 
-  Task<std::string> Metrics() override { co_return ""; }
+  Task<std::string> Metrics() override { co_return FormatMetrics(worker_.stats()); }
 
  private:
   Task<> FollowRate() {
@@ -75,7 +112,8 @@ class WorkerService final : public Service {
 
 }  // namespace
 
-Result<std::unique_ptr<Service>> MakeWorker(os::Environment& environment, const NodeConfig& config) {
+Result<std::unique_ptr<Service>> MakeWorker(os::Environment& environment,
+                                            const NodeConfig& config) {
   return std::make_unique<WorkerService>(environment, config);
 }
 

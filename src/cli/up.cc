@@ -77,8 +77,10 @@ void AddUpCommands(CLI::App& neap) {
   const CLI::Range few(1, 1000);
   up.add_option("--dir", options.dir, "The cluster's folder")->type_name("PATH")->required();
   up.add_flag("--detach", options.detach, "Return once it serves, and leave it running");
-  up.add_option("--hosts", cluster.hosts, "How many hosts; may be raised later (default: 3)")->check(few);
-  up.add_option("--workers", cluster.workers, "How many workers; likewise (default: 2)")->check(CLI::Range(0, 1000));
+  up.add_option("--hosts", cluster.hosts, "How many hosts; may be raised later (default: 3)")
+      ->check(few);
+  up.add_option("--workers", cluster.workers, "How many workers; likewise (default: 2)")
+      ->check(CLI::Range(0, 1000));
   up.add_option("--etcd-members", cluster.etcd_members, "How many etcd members (default: 1)")
       ->check(CLI::IsMember({1, 3, 5}));
   up.add_option("--port", cluster.port, "The first of its ports on loopback (default: 7400)")
@@ -101,7 +103,8 @@ void AddUpCommands(CLI::App& neap) {
   AddSize(up, "--cache", cluster.cache_bytes, "A host's memory for blocks of files");
   up.add_option("--slots", cluster.slots, "Jobs that a worker runs at once")->check(few);
 
-  auto [down, stop] = AddCommand(neap, "down", "Stop a cluster on this machine; its data stays", Down);
+  auto [down, stop] =
+      AddCommand(neap, "down", "Stop a cluster on this machine; its data stays", Down);
   down.add_option("--dir", stop.dir, "The cluster's folder")->type_name("PATH")->required();
 }
 

@@ -14,7 +14,6 @@
 
 namespace neap::os {
 
-
 class Etcd;
 
 class Environment {

@@ -80,9 +80,11 @@ Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
 Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
   NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
   if (replacements_ > 0) {
-    co_return Fail(ErrorKind::kUnavailable,
-                   "etcd was replaced ({}), so this process will not change the catalog. Restart it "
-                   "once the catalog has been rebuilt", replaced_);
+    co_return Fail(
+        ErrorKind::kUnavailable,
+        "etcd was replaced ({}), so this process will not change the catalog. Restart it "
+        "once the catalog has been rebuilt",
+        replaced_);
   }
   co_return co_await Call(std::move(line), path, request);
 }
@@ -149,10 +151,10 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
   if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
   const bool went_back = replacements == replacements_ && RevisionOf(reply) < reached;
   if (!cluster_.empty() && (cluster != cluster_ || went_back)) {
-    replaced_ = cluster == cluster_
-                    ? fmt::format("its revision went back from {} to {}", reached, RevisionOf(reply))
-                    : fmt::format("its cluster id was {} and is now {}", cluster_,
-                                  cluster.get<std::string>());
+    replaced_ = cluster == cluster_ ? fmt::format("its revision went back from {} to {}", reached,
+                                                  RevisionOf(reply))
+                                    : fmt::format("its cluster id was {} and is now {}", cluster_,
+                                                  cluster.get<std::string>());
     spdlog::error("etcd was replaced: {}", replaced_);
     ++replacements_;
     revision_ = RevisionOf(reply);

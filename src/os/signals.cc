@@ -24,7 +24,8 @@ StopSignals::StopSignals(Runtime& runtime)
       watch_(runtime, signals_.get(), [this](std::uint32_t) {
         signalfd_siginfo signal{};
         if (read(signals_.get(), &signal, sizeof(signal)) > 0 && !received()) {
- received_ = static_cast<int>(signal.ssi_signo);}
+          received_ = static_cast<int>(signal.ssi_signo);
+        }
         changed_.NotifyAll();
       }) {
   pthread_sigmask(SIG_BLOCK, &kStopSet, &mask_before_);

@@ -1,0 +1,55 @@
+# Each target first installs the Debian or Ubuntu packages that it needs and that are missing.
+#
+#   make            builds build/neap
+#   make demo       shows a fleet through a power loss
+#   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
+#   make bench      runs the benchmarks
+#   make lint       checks formatting, and runs clang-tidy, flake8 and mypy
+#   make package    builds a .deb in build/
+
+PRESET ?= release
+JOBS ?= $(shell nproc)
+BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+PYTHON := /usr/bin/python3
+NEED := packaging/install-packages
+CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
+
+# An end-to-end test runs a whole cluster, which wants a few cores to itself.
+CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+
+.PHONY: neap configure demo test bench lint package clean
+
+neap: configure
+	cmake --build $(BUILD) -j $(JOBS) --target neap
+
+configure:
+	@$(NEED) build run $(if $(filter release,$(PRESET)),,lint)
+	@test -f $(BUILD)/build.ninja || cmake --preset $(PRESET)
+
+demo: neap
+	$(BUILD)/neap demo
+
+test: configure
+	@$(NEED) test
+	cmake --build $(BUILD) -j $(JOBS)
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error
+	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \
+	  $(if $(filter release,$(PRESET)),,-m 'not release_only')
+
+bench: neap
+	tools/bench/run
+
+lint: configure
+	@$(NEED) test lint
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(PYTHON) -m flake8
+	find tools -name '*.py' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
+	cmake --build $(BUILD) -j $(JOBS) --target neap
+	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|tools)/'
+
+package: neap
+	@$(NEED) package
+	cd $(BUILD) && cpack
+
+clean:
+	rm -rf build build-asan build-tsan
