@@ -1,0 +1,93 @@
+#include "os/disk.h"
+
+#include "tests/os/fixture.h"
+
+namespace neap::os {
+namespace {
+
+using io::Lane;
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+struct DiskTest : OsTest {
+  template <class T>
+  T Do(Task<Result<T>> task) {
+    return Must(runtime.Run(std::move(task)));
+  }
+  std::shared_ptr<io::File> Put(const std::string& path, std::string text) {
+    auto file = Do(disk->Create(path));
+    Do(file->WriteAndSync(0, Bytes(std::move(text)), Lane::kCommit));
+    return file;
+  }
+
+  Runtime runtime;
+  std::unique_ptr<io::Disk> disk = Must(OpenDisk(runtime, folder() / "a" / "node"));
+};
+
+TEST_F(DiskTest, ReadsWhatWasWritten) {
+  Do(Put("f", "hello")->Write(5, Bytes(" world"), Lane::kBulk));
+  const auto file = Do(disk->Open("f"));
+  EXPECT_EQ(Do(file->Read(6, 100, Lane::kRead)).view(), "world");
+  EXPECT_EQ(Do(file->Read(50, 1, Lane::kRead)).view(), "");
+  EXPECT_EQ(file->ReadCached(6, 100), std::nullopt);
+  // Some file systems can't tell what is cached.
+  EXPECT_EQ(file->ReadCached(0, 5).value_or(Bytes("hello")).view(), "hello");
+  EXPECT_THAT(runtime.Run(file->Write(0, Bytes("x"), Lane::kBulk)),
+              FailsWith(ErrorKind::kSystem, "node/f"));
+}
+
+TEST_F(DiskTest, AReplacedOrRemovedFileStaysReadable) {
+  const auto first = Put("f", "first");
+  const auto second = Put("f", "2nd");
+  Do(disk->Remove("f"));
+  EXPECT_EQ(Do(first->Read(0, 9, Lane::kRead)).view(), "first");
+  EXPECT_EQ(Do(second->Read(0, 9, Lane::kRead)).view(), "2nd");
+}
+
+TEST_F(DiskTest, ListsFilesByName) {
+  Do(disk->CreateFolder("d"));
+  Do(disk->CreateFolder("d"));
+  Do(disk->CreateFolder("d/inner"));
+  Put("d/b", "bb");
+  Put("c", "c");
+  Do(disk->Rename("c", "d/a"));
+  EXPECT_THAT(Do(disk->List("d")), ElementsAre(FieldsAre("a", 1), FieldsAre("b", 2)));
+  EXPECT_THAT(Do(disk->List("")), ElementsAre());
+  const io::DiskSpace space = Do(disk->Space());
+  EXPECT_LT(space.free_bytes, space.total_bytes);
+}
+
+TEST_F(DiskTest, MissingPathsAreNotFound) {
+  const auto not_found = FailsWith(ErrorKind::kNotFound, "node/none");
+  EXPECT_THAT(runtime.Run(disk->Open("none")), not_found);
+  EXPECT_THAT(runtime.Run(disk->Create("none/f")), not_found);
+  EXPECT_THAT(runtime.Run(disk->Remove("none")), not_found);
+  EXPECT_THAT(runtime.Run(disk->Rename("none", "f")), not_found);
+  EXPECT_THAT(runtime.Run(disk->List("none")), not_found);
+  EXPECT_THAT(runtime.Run(disk->SyncFolder("none")), not_found);
+}
+
+// A sync of a folder that does not exist fails, which shows which sync a caller was given.
+TEST_F(DiskTest, AFolderSyncNeverJoinsOneThatBeganBeforeIt) {
+  Scope cancelled;
+  cancelled.Spawn([](io::Disk& on) -> Task<> { (void)co_await on.SyncFolder("d"); }(*disk));
+  RunReady();
+  std::this_thread::sleep_for(20ms);  // It has failed by now, but the loop has not heard.
+  cancelled.Cancel();
+  fs::create_directory(folder() / "a/node/d");
+
+  std::vector<Task<Result<>>> syncs;
+  syncs.reserve(100);
+  for (int i = 0; i < 100; ++i) syncs.push_back(disk->SyncFolder("d"));
+  EXPECT_TRUE(runtime.Run(AllSucceed(std::move(syncs))));
+}
+
+TEST_F(DiskTest, OneFolderHasOneUser) {
+  EXPECT_THAT(OpenDisk(runtime, folder() / "a/node"),
+              FailsWith(ErrorKind::kUnavailable, "another process is using"));
+  disk.reset();
+  EXPECT_TRUE(OpenDisk(runtime, folder() / "a/node"));
+}
+
+}  // namespace
+}  // namespace neap::os

@@ -1,0 +1,242 @@
+// These run against real etcd processes.
+#include "os/etcd.h"
+
+#include <csignal>
+
+#include "os/process.h"
+#include "tests/os/fixture.h"
+
+namespace neap::os {
+namespace {
+
+using Item = io::Consensus::Item;
+using Swapped = io::Consensus::Swapped;
+using testing::ElementsAre;
+
+struct EtcdTest : OsTest {
+  struct Member {
+    Address client;
+    Address peer;
+    Process process;
+  };
+
+  ~EtcdTest() override {
+    for (Member& member : members) Kill(member);
+  }
+
+  void StartCluster(std::size_t size) {
+    Access access{.credentials = CredentialsOf("ours")};
+    while (members.size() < size) {
+      members.push_back({FreeAddress(), FreeAddress()});
+      access.etcd.push_back("https://" + members.back().client);
+    }
+    environment = Must(Environment::Open(access));
+    for (Member& member : members) Start(member);
+    AwaitQuorum();
+  }
+
+  void Start(Member& member, const std::string& token = "first") {
+    std::string all;
+    for (const Member& each : members) all += fmt::format(",{0}=http://{0}", each.peer);
+    const fs::path credentials = CredentialsOf("ours");
+    member.process = Must(Spawn({FindProgram("etcd").value(),
+                                 "--name",
+                                 member.peer,
+                                 "--data-dir",
+                                 folder() / member.peer,
+                                 "--listen-client-urls",
+                                 "https://" + member.client,
+                                 "--advertise-client-urls",
+                                 "https://" + member.client,
+                                 "--listen-peer-urls",
+                                 "http://" + member.peer,
+                                 "--initial-advertise-peer-urls",
+                                 "http://" + member.peer,
+                                 "--initial-cluster",
+                                 all.substr(1),
+                                 "--initial-cluster-token",
+                                 token,
+                                 "--cert-file",
+                                 credentials / kCertificateFile,
+                                 "--key-file",
+                                 credentials / kKeyFile,
+                                 "--trusted-ca-file",
+                                 credentials / kAuthorityFile,
+                                 "--client-cert-auth",
+                                 "--election-timeout=500"},
+                                folder() / "log"));
+  }
+
+  static void Kill(const Member& member) {
+    member.process.Send(SIGKILL);
+    while (member.process.Running()) std::this_thread::sleep_for(1ms);
+  }
+
+  void AwaitQuorum() {
+    RunUntil(runtime(), [&] { return runtime().Run(etcd().Get("any")).has_value(); });
+  }
+
+  [[nodiscard]] Runtime& runtime() const { return environment->runtime(); }
+  [[nodiscard]] Etcd& etcd() const { return environment->etcd(); }
+
+  template <class T>
+  T Do(Task<Result<T>> task) {
+    return Must(runtime().Run(std::move(task)));
+  }
+  Task<Result<Swapped>> Add(const std::string& key, const std::string& value) const {
+    return etcd().Swap({key, std::nullopt}, {{key, value}});
+  }
+  // Tries until it is known to be there.
+  void Settle(const std::string& key) const {
+    RunUntil(runtime(), [&] { return runtime().Run(Add(key, "v")).has_value(); });
+  }
+
+  Task<> Watch(std::string prefix, io::Consensus::Revision after) {
+    watch_ended = co_await etcd().Watch(prefix, after, [this](const Item& item) {
+      watched.push_back(item.key + "=" + item.value.value_or("gone"));
+    });
+  }
+
+  std::vector<Member> members;
+  std::unique_ptr<Environment> environment;
+  std::vector<std::string> watched;
+  std::optional<Error> watch_ended;
+  Scope scope;
+};
+
+TEST_F(EtcdTest, SwapsOnlyIfTheGuardHolds) {
+  StartCluster(1);
+  const std::string binary("\0\xff\n", 3);
+  EXPECT_EQ(Do(etcd().Get("a")), std::nullopt);
+  EXPECT_FALSE(Do(etcd().Swap({"a", ""}, {{"a", "x"}})).applied);
+  EXPECT_TRUE(Do(etcd().Swap({"a", std::nullopt}, {{"a", ""}, {binary, binary}})).applied);
+  EXPECT_EQ(Do(etcd().Get(binary)), binary);
+  EXPECT_EQ(Do(Add("a", "again")).found, "");
+  EXPECT_TRUE(Do(etcd().Swap({"a", ""}, {{"a", std::nullopt}, {"b", "1"}})).applied);
+  EXPECT_EQ(Do(etcd().Swap({"a", ""}, {{"b", "2"}})).found, std::nullopt);
+  EXPECT_EQ(Do(etcd().Get("b")), "1");
+  EXPECT_TRUE(Do(Add("a", "back")).applied);
+  EXPECT_EQ(Do(etcd().List("")).items.size(), 3);
+  EXPECT_THAT(runtime().Run(Add("big", std::string(2 * kMiB, 'x'))),
+              FailsWith(ErrorKind::kInvalid, "too large"));
+}
+
+TEST_F(EtcdTest, OneOfManySwapsOfAKeyWins) {
+  StartCluster(1);
+  std::vector<Task<Result<Swapped>>> swaps;
+  swaps.reserve(300);
+  for (int i = 0; i < 300; ++i) swaps.push_back(Add(std::to_string(i % 10), std::to_string(i)));
+  const auto outcomes = runtime().Run(WhenAll(std::move(swaps)));
+  for (int i = 0; i < 300; ++i) {
+    const auto stored = Do(etcd().Get(std::to_string(i % 10)));
+    const Swapped outcome = Must(outcomes[i]);
+    EXPECT_EQ(outcome.applied, stored == std::to_string(i));
+    EXPECT_TRUE(outcome.applied || outcome.found == stored);
+  }
+}
+
+TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
+  StartCluster(1);
+  constexpr int kCount = 1500;
+  std::vector<Task<Result<Swapped>>> swaps;
+  for (int i = 0; i < kCount; ++i) {
+    std::vector<Item> changes;
+    for (int copy = 0; copy < (i % 500 == 0 ? 127 : 4); ++copy) {
+      changes.push_back(
+          {fmt::format("p/{}/{}", copy, i), std::string(i % 500 == 1 ? 200'000 : 9, 'v')});
+    }
+    swaps.push_back(etcd().Swap({changes[0].key, std::nullopt}, changes));
+  }
+  for (const auto& outcome : runtime().Run(WhenAll(std::move(swaps)))) {
+    ASSERT_TRUE(Must(outcome).applied);
+  }
+  Do(Add("p0", "just past the prefix"));
+  const auto listing = Do(etcd().List("p/"));
+  EXPECT_EQ(listing.items.size(), 4 * kCount + 3 * 123);
+  EXPECT_TRUE(std::ranges::is_sorted(listing.items, {}, &Item::key));
+  EXPECT_LT(listing.revision, kCount / 20);
+}
+
+TEST_F(EtcdTest, AWatchResumesAfterARestart) {
+  StartCluster(1);
+  Do(Add("w/old", "0"));
+  const auto after = Do(etcd().List("w/")).revision;
+  Do(etcd().Swap({"w/old", "0"}, {{"w/old", std::nullopt}, {"w/new", "1"}, {"x", "2"}}));
+  scope.Spawn(Watch("w/", after));
+  RunUntil(runtime(), [&] { return watched.size() == 2; });
+
+  Kill(members[0]);
+  EXPECT_THAT(runtime().Run(etcd().Get("x")),
+              FailsWith(ErrorKind::kUnavailable, "cannot reach etcd"));
+  EXPECT_THAT(runtime().Run(Add("y", "")), FailsWith(ErrorKind::kUnavailable, members[0].client));
+  Start(members[0]);
+  Settle("w/later");
+  RunUntil(runtime(), [&] { return watched.size() >= 3; });
+  EXPECT_THAT(watched, ElementsAre("w/old=gone", "w/new=1", "w/later=v"));
+  EXPECT_FALSE(watch_ended);
+}
+
+TEST_F(EtcdTest, AWatchEndsIfItsHistoryIsGone) {
+  StartCluster(1);
+  for (const char* key : {"a", "b", "c"}) Do(Add(key, ""));
+  EtcdGateway gateway(runtime(), environment->network(), {{members[0].client}});
+  Do(gateway.Write("/v3/kv/compaction", {{"revision", 4}}));
+  runtime().Run(Watch("", 1));
+  EXPECT_THAT(watch_ended->message, testing::HasSubstr("compacted"));
+}
+
+TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
+  StartCluster(3);
+  scope.Spawn(Watch("k", Do(etcd().List("k")).revision));
+  std::vector<std::string> expected;
+  for (Member& member : members) {
+    Kill(member);
+    const std::string key = fmt::format("k{}", expected.size());
+    Settle(key);
+    expected.push_back(key + "=v");
+    RunUntil(runtime(), [&] { return watched.size() >= expected.size(); });
+    Start(member);
+  }
+  EXPECT_EQ(watched, expected);
+}
+
+TEST_F(EtcdTest, ASwapThatGetsNoAnswerIsUnknown) {
+  StartCluster(1);
+  members[0].process.Send(SIGSTOP);
+  std::this_thread::sleep_for(100ms);
+  EXPECT_THAT(runtime().Run(Add("a", "1")), FailsWith(ErrorKind::kUnknown, "no answer"));
+}
+
+struct ReplacedTest : EtcdTest, testing::WithParamInterface<const char*> {};
+
+// With the first token again, the cluster id is the same, as after going back to a snapshot.
+INSTANTIATE_TEST_SUITE_P(ByToken, ReplacedTest, testing::Values("first", "second"));
+
+TEST_P(ReplacedTest, SwapsAreRefusedAndWatchesEnd) {
+  StartCluster(1);
+  Do(Add("a", "1"));
+  scope.Spawn(Watch("", 0));
+  RunUntil(runtime(), [&] { return !watched.empty(); });
+  Kill(members[0]);
+  fs::remove_all(folder() / members[0].peer);
+  Start(members[0], GetParam());
+  AwaitQuorum();
+  EXPECT_THAT(runtime().Run(Add("b", "2")),
+              FailsWith(ErrorKind::kUnavailable, "etcd was replaced"));
+  EXPECT_EQ(Do(etcd().Get("b")), std::nullopt);
+  RunUntil(runtime(), [&] { return watch_ended.has_value(); });
+}
+
+TEST_F(EtcdTest, AnotherClustersCredentialsAreRefused) {
+  StartCluster(1);
+  // It trusts our authority, so it is etcd that has to refuse.
+  const fs::path other = CredentialsOf("other");
+  fs::copy(CredentialsOf("ours") / kAuthorityFile, other, fs::copy_options::overwrite_existing);
+  const auto stranger =
+      Must(Environment::Open({.etcd = {"https://" + members[0].client}, .credentials = other}));
+  EXPECT_THAT(stranger->runtime().Run(stranger->consensus().Get("a")),
+              FailsWith(ErrorKind::kUnavailable, "cannot reach etcd"));
+}
+
+}  // namespace
+}  // namespace neap::os

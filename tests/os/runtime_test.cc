@@ -1,0 +1,128 @@
+#include "os/runtime.h"
+
+#include <sys/eventfd.h>
+
+#include <csignal>
+#include <map>
+#include <set>
+
+#include "os/process.h"
+#include "os/signals.h"
+#include "tests/os/fixture.h"
+
+namespace neap::os {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Timers, MatchAnOrderedMapUnderRandomUse) {
+  Timers timers;
+  Random random(1);
+  std::map<Uptime, Timers::Id> model;
+  std::vector<Timers::Id> stale;
+  std::vector<Uptime> fired;
+  for (Uptime now{}; now < Uptime(100s); now += 10ms) {
+    for (int i = 0; i < 3; ++i) {
+      const Uptime at = now + random.Between(1us, 5s);
+      if (!model.contains(at)) model[at] = timers.AddAt(at, [&, at] { fired.push_back(at); });
+    }
+    const auto doomed = std::next(model.begin(), random.Below(model.size()));
+    timers.Cancel(stale.emplace_back(doomed->second));
+    model.erase(doomed);
+    timers.Cancel(stale[random.Below(stale.size())]);
+
+    std::vector<Uptime> due;
+    for (; !model.empty() && model.begin()->first <= now; model.erase(model.begin())) {
+      due.push_back(model.begin()->first);
+      stale.push_back(model.begin()->second);
+    }
+    timers.RunDue(now);
+    ASSERT_EQ(std::exchange(fired, {}), due);
+  }
+}
+
+TEST(Runtime, RunsCallbacksWithoutDelayAfterTheEventsThatAreReady) {
+  Runtime runtime;
+  std::vector<std::string> order;
+  const Descriptor ready(eventfd(1, 0));
+  Watch watch(runtime, ready.get(), [&](std::uint32_t) { order.emplace_back("event"); });
+  watch.Want(EPOLLIN);
+  runtime.Schedule(0s, [&] {
+    order.emplace_back("first");
+    runtime.Schedule(0s, [&] { order.emplace_back("next turn"); });
+  });
+  runtime.Cancel(runtime.Schedule(0s, [&] { order.emplace_back("cancelled"); }));
+  runtime.Schedule(0s, [&] { order.emplace_back("second"); });
+  runtime.Run(io::Yield(runtime));
+  runtime.Run(io::Yield(runtime));
+  EXPECT_THAT(order, ElementsAre("event", "first", "second", "event", "next turn"));
+}
+
+TEST(Runtime, WakesForATimerSetBeforeOrAfterTheAlarm) {
+  Runtime runtime;
+  runtime.Schedule(Duration::max(), [] { FAIL(); });
+  runtime.Schedule(1h, [] { FAIL(); });
+  const auto early = runtime.Schedule(20ms, [] {});
+  runtime.Run(io::Offload(runtime, [] { return 0; }));
+  runtime.Cancel(early);
+  const Uptime before = runtime.Now();
+  runtime.Run(io::Sleep(runtime, 40ms));
+  EXPECT_GE(runtime.Now() - before, 40ms);
+}
+
+TEST(Runtime, AWatchDestroyedInTheSameTurnIsNotCalled) {
+  Runtime runtime;
+  const std::array ready{Descriptor(eventfd(1, 0)), Descriptor(eventfd(1, 0))};
+  std::array<std::unique_ptr<Watch>, 2> watches;
+  int calls = 0;
+  for (const int i : {0, 1}) {
+    watches[i] = std::make_unique<Watch>(runtime, ready[i].get(), [&, i](std::uint32_t) {
+      ++calls;
+      watches[1 - i].reset();
+    });
+    watches[i]->Want(EPOLLIN);
+  }
+  runtime.Run(io::Yield(runtime));
+  EXPECT_EQ(calls, 1);
+}
+
+TEST(ThreadPool, WorkInSequenceNeedsOneThreadAndIsDestroyedOnTheLoop) {
+  Runtime runtime;
+  ThreadPool& pool = runtime.AddPool("test", 8);
+  std::set<std::thread::id> workers;
+  std::set<std::thread::id> destroyers;
+  for (int i = 0; i < 200; ++i) {
+    std::shared_ptr<void> witness(nullptr,
+                                  [&](void*) { destroyers.insert(std::this_thread::get_id()); });
+    workers.insert(runtime.Run(
+        pool.Await([witness = std::move(witness)] { return std::this_thread::get_id(); })));
+  }
+  EXPECT_EQ(workers.size(), 1);
+  EXPECT_FALSE(workers.contains(std::this_thread::get_id()));
+  EXPECT_THAT(destroyers, ElementsAre(std::this_thread::get_id()));
+}
+
+TEST(StopSignals, ReportTheSignal) {
+  Runtime runtime;
+  StopSignals signals(runtime);
+  ASSERT_EQ(raise(SIGTERM), 0);
+  EXPECT_EQ(runtime.Run(signals.Wait()), SIGTERM);
+}
+
+using ProcessTest = OsTest;
+
+TEST_F(ProcessTest, APidThatWasReusedIsLeftAlone) {
+  Runtime runtime;
+  const Process process = Must(Spawn({"/bin/sleep", "60"}, folder() / "log"));
+  const Process earlier{process.pid, "another boot/1"};
+  EXPECT_FALSE(earlier.Running());
+  earlier.Send(SIGKILL);
+  runtime.Run(io::Sleep(runtime, 20ms));
+  EXPECT_TRUE(process.Running());
+  process.Send(SIGKILL);
+  RunUntil(runtime, [&] { return !process.Running(); });
+  EXPECT_THAT(Spawn({"/no/such"}, folder() / "log"), FailsWith(ErrorKind::kNotFound, "/no/such"));
+}
+
+}  // namespace
+}  // namespace neap::os
