@@ -30,6 +30,9 @@ class Runtime final : public io::Runtime {
   void Resume() { timeline_.Resume(actor_); }
   [[nodiscard]] bool paused() const { return actor_.paused; }
 
+  // Whether the event that is running is this machine's.
+  [[nodiscard]] bool acting() const { return timeline_.acting() == &actor_; }
+
   // For the machine's devices: an event of its process, after `delay` of true time.
   void After(Duration delay, Callback callback);
   [[nodiscard]] Timeline& timeline() { return timeline_; }

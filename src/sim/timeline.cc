@@ -67,8 +67,10 @@ bool Timeline::Step(Duration limit) {
     }
     now_ = due.time;
     ++events_run_;
-    Release (*slot)();
+    acting_ = slot->actor;
+    std::invoke(Release(*slot));
     RunReady();
+    acting_ = nullptr;
     return true;
   }
   now_ = std::max(now_, limit);

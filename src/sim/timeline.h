@@ -39,6 +39,8 @@ class Timeline {
   // Since the world began.
   [[nodiscard]] Duration now() const { return now_; }
   [[nodiscard]] Random& random() { return random_; }
+  // Whose event is running, if anyone's.
+  [[nodiscard]] const Actor* acting() const { return acting_; }
   [[nodiscard]] std::uint64_t events_run() const { return events_run_; }
 
   // Events due at the same time run in the order that they were added.
@@ -72,6 +74,7 @@ class Timeline {
 
   Duration now_{};
   Random random_;
+  const Actor* acting_ = nullptr;
   std::uint64_t events_added_ = 0;
   std::uint64_t events_run_ = 0;
   std::vector<Slot> slots_;

@@ -1,0 +1,140 @@
+#include "torture/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog/layout.h"
+#include "catalog/password.h"
+
+namespace neap::torture {
+namespace {
+
+constexpr Duration kRestartGap = 500ms;
+constexpr Duration kWorkerDrain = 2s;
+
+}  // namespace
+
+Cluster::Cluster(sim::World& world, Setup setup)
+    : world_(world),
+      setup_(std::move(setup)),
+      outside_(world.AddMachine("outside")),
+      catalog_(outside_.runtime(), outside_.consensus()) {
+  NEAP_CHECK(world_.Run(catalog_.UpdateSettings([this](auto& settings) -> Result<> {
+    settings = setup_.cluster;
+    return {};
+  })));
+  for (std::size_t i = 0; i < setup_.hosts; ++i)
+    hosts_.push_back(&AddNode(catalog::Role::kHost, i));
+  for (std::size_t i = 0; i < setup_.workers; ++i) {
+    workers_.push_back(&AddNode(catalog::Role::kWorker, i));
+  }
+  for (std::size_t i = 0; i < setup_.databases; ++i) CreateDatabase(i);
+}
+
+Node& Cluster::AddNode(catalog::Role role, std::size_t number) {
+  const bool host = role == catalog::Role::kHost;
+  const NodeName name = fmt::format("{}-{}", host ? "host" : "worker", number);
+  Node& node = nodes_.emplace_back(Node{
+      world_.AddMachine(name),
+      {.name = name, .role = role, .peer = name + ":7402", .client = host ? name + ":7400" : ""}});
+  NEAP_CHECK(world_.Run(catalog_.Register(node.record)));
+  Start(node);
+  return node;
+}
+
+void Cluster::CreateDatabase(std::size_t number) {
+  Random& random = world_.random();
+  const Tenant& tenant = tenants_.emplace_back(
+      Tenant{{fmt::format("db{}", number), "secret", setup_.families}, DbId{random.Next()}});
+  catalog::Database record{
+      .id = tenant.id,
+      .name = tenant.name,
+      .created = world_.WallTime(),
+      .settings = setup_.cluster.defaults,
+      .passwords = {catalog::HashPassword(tenant.password, catalog::kRoundsIfGenerated, random)}};
+  record.settings.identity = {random.Next(), random.Next()};
+  for (std::uint32_t family = 0; family <= tenant.families; ++family) {
+    record.settings.families.push_back(fmt::format("family{}", family));
+  }
+  for (std::size_t i = random.Below(hosts_.size());
+       record.wanted.size() < setup_.cluster.replicas;) {
+    record.wanted.push_back(hosts_[i++ % hosts_.size()]->name());
+  }
+  NEAP_CHECK(world_.Run(catalog_.Create(record)));
+}
+
+Node& Cluster::Host(const NodeName& name) const {
+  return **std::ranges::find(hosts_, name, &Node::name);
+}
+
+std::vector<Address> Cluster::ClientAddresses() const {
+  std::vector<Address> addresses;
+  addresses.reserve(hosts_.size());
+  for (const Node* host : hosts_) addresses.push_back(host->record.client);
+  return addresses;
+}
+
+std::vector<catalog::Database> Cluster::Records() const {
+  std::vector<catalog::Database> records;
+  for (const auto& [key, value] : world_.consensus().List(catalog::layout::kDatabases).items) {
+    records.push_back(catalog::layout::FromValue<catalog::Database>(key, value.value()).value());
+  }
+  return records;
+}
+
+void Cluster::Start(Node& node) {
+  node.enabled = true;
+  if (node.machine.running()) return;
+  node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
+}
+
+Task<> Cluster::RunHost(Node& node) {
+  sim::Machine& machine = node.machine;
+  co_await io::Yield(machine.runtime());  // A paused machine starts nothing.
+  node.host = &machine.Start<host::Host>(
+      machine.runtime(), machine.disk(), machine.network(), machine.consensus(),
+      host::Options{node.record, setup_.memory_bytes, setup_.cache_bytes});
+  spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
+  Exit(node);
+}
+
+Task<> Cluster::RunWorker(Node& node) {
+  sim::Machine& machine = node.machine;
+  co_await io::Yield(machine.runtime());
+  node.worker = &machine.Start<pool::Worker>(machine.runtime(), machine.network(),
+                                             pool::Worker::Options{node.record.peer, {2, 2}});
+  NEAP_CHECK(co_await node.worker->Run());
+}
+
+void Cluster::Stop(Node& node, bool power_lost) {
+  power_lost ? node.machine.LosePower() : node.machine.Kill();
+  node.host = nullptr;
+  node.worker = nullptr;
+  node.enabled = false;
+}
+
+void Cluster::Terminate(Node& node) {
+  node.enabled = false;
+  node.machine.Spawn(Wind(node));
+}
+
+Task<> Cluster::Wind(Node& node) {
+  co_await io::Yield(node.machine.runtime());
+  if (node.host != nullptr) co_await node.host->HandOver();
+  if (node.worker != nullptr) co_await node.worker->Drain(kWorkerDrain);
+  Exit(node);
+}
+
+void Cluster::Exit(Node& node) {
+  node.machine.runtime().After(0s, [this, &node] {
+    const bool enabled = node.enabled;
+    Stop(node, false);
+    node.enabled = enabled;
+    world_.timeline().After(kRestartGap, [this, &node] {
+      if (node.enabled) Start(node);
+    });
+  });
+}
+
+}  // namespace neap::torture

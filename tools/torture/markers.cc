@@ -1,0 +1,129 @@
+#include "torture/markers.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/rare.h"
+#include "redis/client.h"
+
+namespace neap::torture {
+namespace {
+
+enum Way : std::uint8_t { kDel, kOverwrite, kExpiry, kDelRange, kFlush };
+constexpr std::array<std::string_view, 5> kWays = {"DEL", "an overwrite", "expiry", "DELRANGE",
+                                                   "FLUSHDB"};
+constexpr Duration kPatience = 5s;
+constexpr Duration kTimeToLive = 700ms;
+// How far a database's time may be ahead of the truth, with one wrong clock.
+constexpr Duration kTimeError = 200ms;
+// A run file leaves out the start that a key shares with the one before it.
+constexpr std::size_t kSharedKeyBytes = 4;
+
+Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
+  NEAP_CO_LET(const redis::Reply reply, co_await call);
+  if (reply.kind == redis::Reply::Kind::kError) {
+    co_return Fail(ErrorKind::kUnavailable, "{}", reply.text);
+  }
+  co_return {};
+}
+
+Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key) {
+  switch (way) {
+    case kDel:
+      return client.Call({"DEL", key}, kPatience);
+    case kOverwrite:
+      return client.Call({"SET", key, "new"}, kPatience);
+    case kExpiry:
+      return client.Call({"PEXPIRE", key, std::to_string(kTimeToLive / 1ms)}, kPatience);
+    case kDelRange:
+      return client.Call({"DELRANGE", key, key + "~"}, kPatience);
+    default:
+      return client.Call({"FLUSHDB"}, kPatience);
+  }
+}
+
+}  // namespace
+
+// Too random for compression to hide.
+std::string Markers::RandomWord() {
+  std::string word(16, ' ');
+  for (char& letter : word) letter = static_cast<char>('0' + runtime_.random().Below('z' - '0'));
+  return word;
+}
+
+Task<> Markers::Plant(Tenant tenant) {
+  while (true) {
+    if (!co_await PlantOne(tenant)) co_await io::Sleep(runtime_, 200ms);
+  }
+}
+
+// A marker is given up if any step fails, since a write with an unknown outcome may land later.
+Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
+  Random& random = runtime_.random();
+  const auto way = static_cast<Way>(random.Below(kWays.size()));
+  const std::string key = RandomWord();
+  const std::string value = RandomWord();
+  const std::uint64_t family = way == kFlush ? tenant.families : random.Below(tenant.families);
+
+  const std::vector<Address> hosts = cluster_.ClientAddresses();
+  redis::Client client(runtime_, cluster_.outside().network(), hosts[random.Below(hosts.size())]);
+  NEAP_CO_TRY(co_await client.LogIn(tenant.name, tenant.password, kPatience));
+  NEAP_CO_TRY(co_await Expect(client.Call({"SELECT", std::to_string(family)}, kPatience)));
+  NEAP_CO_TRY(co_await Expect(client.Call({"SET", key, value}, kPatience)));
+  // Sometimes long enough for the value to reach a run file.
+  const Duration interval = cluster_.setup().cluster.defaults.interval;
+  co_await io::Sleep(runtime_, random.Between(0ms, random.Chance(0.3) ? interval / 2 : 300ms));
+  const bool found = std::ranges::any_of(cluster_.hosts(), [&](const Node* host) {
+    return !host->machine.disk().Search(value).empty();
+  });
+  if (found) Rare<"torture: marker found before its deletion">();
+  NEAP_CO_TRY(co_await Expect(Delete(client, way, key)));
+
+  const Instant when =
+      cluster_.world().WallTime() + kTimeError + (way == kExpiry ? kTimeToLive : 0s);
+  deleted_.push_back({tenant.id, value, fmt::format("a value deleted by {}", kWays[way]), when});
+  if (way != kOverwrite) {
+    deleted_.push_back({tenant.id, key.substr(kSharedKeyBytes),
+                        fmt::format("a key deleted by {}", kWays[way]), when});
+  }
+  co_return {};
+}
+
+Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, std::string_view promise) {
+  const std::vector<std::string> paths = host.machine.disk().Search(marker.bytes);
+  if (paths.empty()) return {};
+  return Fail(ErrorKind::kDamaged,
+              "{}: {} is still on disk\n{}, deleted by {:.3f} s, is in {} on {}", promise,
+              marker.what, marker.bytes, ToSeconds(marker.when - sim::kGenesis), paths[0],
+              host.name());
+}
+
+Result<> Markers::CheckClaims() {
+  for (Node* host : cluster_.hosts()) {
+    if (host->host == nullptr || !host->host->replicas().listed()) continue;
+    std::map<DbId, Instant> claims;
+    for (const auto& [id, replica] : host->host->replicas().all()) {
+      claims[id] = replica->store().PurgedThrough().value_or(Instant::max());
+    }
+    for (Deleted& marker : deleted_) {
+      if (claims.contains(marker.database) && claims[marker.database] <= marker.when) continue;
+      if (!marker.vouched.insert(host).second) continue;
+      NEAP_TRY(CheckAbsent(marker, *host, "purged_through claims too much"));
+    }
+  }
+  return {};
+}
+
+Result<> Markers::CheckGone(Instant time) {
+  const auto due = [&](const Deleted& marker) { return marker.when < time; };
+  for (const Deleted& marker : deleted_) {
+    if (!due(marker)) continue;
+    for (const Node* host : cluster_.hosts()) {
+      NEAP_TRY(CheckAbsent(marker, *host, "a purge deadline was missed"));
+    }
+  }
+  purged_ += std::erase_if(deleted_, due);
+  return {};
+}
+
+}  // namespace neap::torture

@@ -1,0 +1,290 @@
+#include "torture/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "torture/invariants.h"
+
+namespace neap::torture {
+namespace {
+
+// Leases allow for clocks whose rates differ by far more.
+constexpr double kMostDrift = 0.01;
+
+}  // namespace
+
+Nemesis::Nemesis(Cluster& cluster)
+    : cluster_(cluster), world_(cluster.world()), random_(world_.random()) {
+  for (const Fault fault : {&Nemesis::Kill,           &Nemesis::CutPower,
+                            &Nemesis::CutAllPower,    &Nemesis::KillPrimaryAndAnother,
+                            &Nemesis::StopGracefully, &Nemesis::Pause,
+                            &Nemesis::HarmWorker,     &Nemesis::CutOneWay,
+                            &Nemesis::CutFromHosts,   &Nemesis::Isolate,
+                            &Nemesis::Delay,          &Nemesis::BreakConnections,
+                            &Nemesis::StopConsensus,  &Nemesis::CutFromConsensus,
+                            &Nemesis::UpsetConsensus, &Nemesis::StallDisk,
+                            &Nemesis::FailDisk,       &Nemesis::FillDisk,
+                            &Nemesis::EmptyDisk,      &Nemesis::RollBackDisk,
+                            &Nemesis::FlipBit,        &Nemesis::StepClock}) {
+    if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
+  }
+  const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
+  for (Node* host : cluster.hosts()) {
+    host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);
+    host->machine.runtime().SetClockError(random_.Between(-kClockError, kClockError));
+    host->machine.disk().conditions().sync_latency.most = sync;
+  }
+}
+
+void Nemesis::Strike() {
+  if (repertoire_.empty()) return;
+  Node& host = Target();
+  AwaitMoment(host);
+  std::invoke(repertoire_[random_.Below(repertoire_.size())], this, host);
+}
+
+void Nemesis::Relent() {
+  for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
+}
+
+// A primary more often than not.
+Node& Nemesis::Target() {
+  const std::vector<catalog::Database> records = cluster_.Records();
+  const NodeName& primary = records[random_.Below(records.size())].config.primary;
+  return primary.empty() || random_.Chance(0.5) ? AnyOf(cluster_.hosts()) : cluster_.Host(primary);
+}
+
+// Most moments are idle. The ones that matter are between two steps on a disk, or just after a
+// configuration has changed.
+void Nemesis::AwaitMoment(Node& host) {
+  const sim::Disk& disk = host.machine.disk();
+  const auto changes = disk.changes() + 1 + random_.Below(8);
+  const auto revision = world_.consensus().revision();
+  const std::array<std::function<bool()>, 3> moments = {
+      [] { return true; }, [&] { return disk.changes() >= changes; },
+      [&] { return world_.consensus().revision() > revision; }};
+  if (world_.RunUntil(moments[random_.Below(moments.size())], 1500ms) && random_.Chance(0.5)) {
+    world_.RunFor(random_.Between(0ms, 10ms));
+  }
+}
+
+void Nemesis::Inflict(const std::string& what, std::function<void()> undo) {
+  constexpr std::array<Duration, 5> kLongest = {200ms, 1500ms, 1500ms, 5s, 15s};
+  const Duration lasts = random_.Between(1ms, kLongest[random_.Below(kLongest.size())]);
+  spdlog::warn("FAULT {} for {:.3f} s", what, ToSeconds(lasts));
+  undos_[++faults_] = std::move(undo);
+  world_.timeline().After(lasts, [this, what, number = faults_] {
+    if (const auto found = undos_.extract(number)) {
+      spdlog::warn("FAULT ends: {}", what);
+      found.mapped()();
+    }
+  });
+}
+
+void Nemesis::Crash(Node& node, bool power_lost) {
+  cluster_.Stop(node, power_lost);
+  Inflict(node.name() + (power_lost ? " loses power" : " is killed"),
+          [this, &node] { cluster_.Start(node); });
+}
+
+void Nemesis::Kill(Node& host) { Crash(host, false); }
+
+void Nemesis::CutPower(Node& host) { Crash(host, true); }
+
+void Nemesis::CutAllPower(Node& host) {
+  for (Node* node : cluster_.hosts()) Crash(*node, true);
+  for (Node* node : cluster_.workers()) Crash(*node, true);
+  StopConsensus(host);
+}
+
+void Nemesis::KillPrimaryAndAnother(Node& host) {
+  Crash(host, random_.Chance(0.5));
+  world_.RunFor(random_.Between(0ms, random_.Chance(0.5) ? 20ms : 1500ms));
+  Crash(Target(), random_.Chance(0.5));
+}
+
+void Nemesis::StopGracefully(Node& host) {
+  cluster_.Terminate(host);
+  Inflict(host.name() + " is told to stop", [this, &host] { cluster_.Start(host); });
+}
+
+void Nemesis::Pause(Node& host) {
+  host.machine.runtime().Pause();
+  Inflict(host.name() + " is paused", [&host] { host.machine.runtime().Resume(); });
+}
+
+void Nemesis::HarmWorker(Node&) {
+  constexpr std::array kHarms = {&Nemesis::Kill,    &Nemesis::CutPower, &Nemesis::Pause,
+                                 &Nemesis::Isolate, &Nemesis::Delay,    &Nemesis::StopGracefully};
+  Node& worker = AnyOf(cluster_.workers());
+  (void)world_.RunUntil(
+      [&] { return worker.worker != nullptr && worker.worker->stats().running > 0; }, 2s);
+  world_.RunFor(random_.Between(0ms, 2ms));
+  std::invoke(kHarms[random_.Below(kHarms.size())], this, worker);
+}
+
+void Nemesis::CutOneWay(Node& host) {
+  Node* from = &host;
+  Node* to = &AnyOf(cluster_.hosts());
+  if (from == to) return;
+  if (random_.Chance(0.5)) std::swap(from, to);
+  from->machine.network().Cut(to->machine.network());
+  Inflict(fmt::format("{} cannot send to {}", from->name(), to->name()),
+          [from, to] { from->machine.network().Heal(to->machine.network()); });
+}
+
+// Clients still reach it, so a deposed primary gets every chance to answer them.
+void Nemesis::CutFromHosts(Node& host) {
+  for (Node* other : cluster_.hosts()) {
+    if (other != &host) sim::World::Cut(host.machine, other->machine);
+  }
+  Inflict(host.name() + " is cut off from the hosts", [this, &host] {
+    for (Node* other : cluster_.hosts()) {
+      host.machine.network().Heal(other->machine.network());
+      other->machine.network().Heal(host.machine.network());
+    }
+  });
+  if (random_.Chance(0.5)) CutFromConsensus(host);
+}
+
+void Nemesis::Isolate(Node& host) {
+  world_.Isolate(host.machine);
+  Inflict(host.name() + " is isolated", [this] { world_.Heal(); });
+}
+
+void Nemesis::Delay(Node& host) {
+  sim::Network::Conditions& conditions = host.machine.network().conditions();
+  conditions.latency = {1ms, random_.Between(5ms, 100ms), 0.03, 1500ms};
+  conditions.split_chance = 0.5;
+  Inflict(host.name() + " sends slowly", [&conditions] { conditions = {}; });
+}
+
+void Nemesis::BreakConnections(Node& host) {
+  const bool silently = random_.Chance(0.5);
+  if (silently) {
+    host.machine.network().SilenceConnections(random_.Fraction());
+  } else {
+    host.machine.network().ResetConnections(random_.Fraction());
+  }
+  Inflict(host.name() + (silently ? " has connections die" : " has connections reset"), [] {});
+}
+
+void Nemesis::StopConsensus(Node&) {
+  world_.consensus().SetDown(true);
+  Inflict("etcd is down", [this] { world_.consensus().SetDown(false); });
+}
+
+void Nemesis::CutFromConsensus(Node& host) {
+  sim::Consensus::Conditions& conditions = host.machine.consensus().conditions();
+  conditions.reachable = false;
+  Inflict(host.name() + " cannot reach etcd", [this, &conditions] {
+    conditions.reachable = true;
+    if (random_.Chance(0.5)) world_.consensus().Compact();
+  });
+}
+
+void Nemesis::UpsetConsensus(Node&) {
+  for (sim::Machine& machine : world_.machines()) {
+    machine.consensus().conditions() = {.latency = {1ms, 50ms, 0.1, 1s},
+                                        .watch_lag = {1ms, random_.Between(1ms, 5s)},
+                                        .lost_request_chance = 0.1,
+                                        .lost_reply_chance = 0.25,
+                                        .late_swap_chance = 0.25};
+  }
+  Inflict("etcd is slow and loses replies", [this] {
+    for (sim::Machine& machine : world_.machines()) machine.consensus().conditions() = {};
+  });
+}
+
+void Nemesis::StallDisk(Node& host) {
+  const Duration stall = random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
+  host.machine.disk().Stall(stall);
+  Inflict(fmt::format("{} has its disk stall {:.3f} s", host.name(), ToSeconds(stall)),
+          [&host] { host.machine.disk().Stall(0s); });
+}
+
+void Nemesis::FailDisk(Node& host) {
+  using Conditions = sim::Disk::Conditions;
+  constexpr std::array<std::pair<std::string_view, double Conditions::*>, 3> kFailures = {
+      {{"reads", &Conditions::read_error_chance},
+       {"writes", &Conditions::write_error_chance},
+       {"syncs", &Conditions::sync_error_chance}}};
+  const auto [what, member] = kFailures[random_.Below(kFailures.size())];
+  double& chance = host.machine.disk().conditions().*member;
+  chance = random_.Chance(0.5) ? 0.02 : 0.3;
+  Inflict(fmt::format("{} has {} fail", host.name(), what), [&chance] { chance = 0; });
+}
+
+void Nemesis::FillDisk(Node& host) {
+  std::uint64_t& capacity = host.machine.disk().conditions().capacity_bytes;
+  capacity = host.machine.disk().UsedBytes() + random_.Below(20 * kKiB);
+  Inflict(host.name() + " has its disk fill",
+          [&capacity] { capacity = sim::Disk::Conditions().capacity_bytes; });
+}
+
+bool Nemesis::FlipsRemain() const {
+  const sim::Disk::Image image = victim_->machine.disk().TakeImage();
+  return std::ranges::any_of(flips_, [&](const Flip& flip) {
+    const auto file = image.files.find(flip.path);
+    return file != image.files.end() && flip.offset < file->second.size() &&
+           file->second[flip.offset] == flip.byte;
+  });
+}
+
+bool Nemesis::MayDamage(Node& host) {
+  if (victim_ != &host) {
+    if (victim_ != nullptr && (FlipsRemain() || !CheckSettled(cluster_))) return false;
+    flips_.clear();
+    images_.erase(victim_ != nullptr ? victim_->name() : "");
+  }
+  victim_ = &host;
+  return true;
+}
+
+void Nemesis::EmptyDisk(Node& host) {
+  if (!MayDamage(host)) return;
+  Crash(host, true);
+  spdlog::warn("FAULT {} has an empty disk", host.name());
+  host.machine.disk().Restore({});
+}
+
+// The first time takes the image, and a later time restores it.
+void Nemesis::RollBackDisk(Node& host) {
+  if (images_.try_emplace(host.name(), host.machine.disk().TakeImage()).second) {
+    spdlog::warn("FAULT {} has its disk copied", host.name());
+    world_.RunFor(random_.Between(0ms, 1s));
+    if (random_.Chance(0.5)) return;
+  }
+  if (!MayDamage(host)) return;
+  Crash(host, true);
+  spdlog::warn("FAULT {} has its disk rolled back", host.name());
+  host.machine.disk().Restore(images_.extract(host.name()).mapped());
+}
+
+void Nemesis::FlipBit(Node& host) {
+  sim::Disk& disk = host.machine.disk();
+  const std::vector<std::string> paths = disk.Paths();
+  if (paths.empty()) return;
+  const std::string& path = paths[random_.Below(paths.size())];
+  if (disk.Contents(path).empty() || !MayDamage(host)) return;
+  const std::size_t offset = random_.Below(disk.Contents(path).size());
+  disk.FlipBit(path, offset, random_.Below(8));
+  flips_.push_back({path, offset, disk.Contents(path)[offset]});
+  Inflict(fmt::format("{} has a bit flip at {} of {}", host.name(), offset, path), [] {});
+  // Damage to the log shows only at the next start.
+  if (random_.Chance(0.5)) Crash(host, random_.Chance(0.5));
+}
+
+void Nemesis::StepClock(Node& host) {
+  if (wrong_clock_ != nullptr) return;
+  wrong_clock_ = random_.Chance(0.2) ? &AnyOf(cluster_.workers()) : &host;
+  constexpr std::array<Duration, 4> kSteps = {2s, 1min, 24h * 365, 24h * 365};
+  const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.7) ? 1 : -1);
+  wrong_clock_->machine.runtime().SetClockError(step);
+  Inflict(fmt::format("{} has its clock step {} s", wrong_clock_->name(), ToSeconds(step)),
+          [this] { std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s); });
+}
+
+}  // namespace neap::torture

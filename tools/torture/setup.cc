@@ -1,0 +1,54 @@
+#include "torture/setup.h"
+
+#include <initializer_list>
+
+namespace neap::torture {
+namespace {
+
+// Keeps a trial to a fraction of a second, however long or short its storm.
+constexpr std::size_t kRequestsInStorm = 2500;
+
+template <class T>
+T OneOf(Random& random, std::initializer_list<T> choices) {
+  return choices.begin()[random.Below(choices.size())];
+}
+
+}  // namespace
+
+Setup Setup::Draw(Random& random) {
+  Setup setup;
+  setup.hosts = OneOf<std::size_t>(random, {3, 3, 3, 4, 4, 5, 6});
+  setup.workers = 1 + random.Below(2);
+  setup.databases = 1 + random.Below(3);
+  setup.families = 1 + random.Below(3);
+  setup.cluster.replace_after = OneOf<Duration>(random, {3s, 10s, 10min});
+  engine::Settings& defaults = setup.cluster.defaults;
+  defaults.interval = OneOf<Duration>(random, {8s, 15s, 30s});
+  defaults.slice_bytes = OneOf(random, {4 * kKiB, 16 * kKiB, 64 * kKiB});
+  defaults.compression = OneOf(
+      random, {Compression::kNone, Compression::kNone, Compression::kLz4, Compression::kZstd});
+  setup.memory_bytes = OneOf(random, {64 * kKiB, 256 * kKiB, 64 * kMiB});
+  setup.cache_bytes = OneOf(random, {16 * kKiB, 16 * kMiB});
+
+  setup.storm = OneOf<Duration>(random, {5s, 15s, 40s});
+  setup.fault_gap = OneOf<Duration>(random, {300ms, 1s, 3s});
+  setup.fault_share = OneOf(random, {0.1, 0.25, 0.25, 0.5, 1.0});
+
+  setup.clients = OneOf<std::size_t>(random, {3, 6, 12});
+  setup.keys = OneOf<std::size_t>(random, {8, 60, 300});
+  setup.value_bytes = OneOf<std::size_t>(random, {16, 200, 1000});
+  setup.think = 2 * setup.storm * setup.clients / kRequestsInStorm;
+  return setup;
+}
+
+std::string Setup::Describe() const {
+  return fmt::format(
+      "{} hosts with {} KiB, {} workers, {} databases of {} families, interval {} s, slices of {} "
+      "KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for {} s, {} s apart",
+      hosts, memory_bytes / kKiB, workers, databases, families,
+      ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
+      ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
+      ToSeconds(fault_gap));
+}
+
+}  // namespace neap::torture
