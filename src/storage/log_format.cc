@@ -77,6 +77,9 @@ Result<std::string_view> BodyOf(const Magic& magic, std::string_view file) {
   return body;
 }
 
+// No log gets this far. Counting on from a larger number could wrap around.
+constexpr Lsn kMaxLsn = Lsn{1} << 62;
+
 // Moves `offset` past the batch, if a sound one is there.
 std::optional<Batch> TakeBatch(const Bytes& segment, std::uint64_t salt, std::size_t& offset) {
   const std::string_view rest = segment.view().substr(offset);
@@ -92,7 +95,7 @@ std::optional<Batch> TakeBatch(const Bytes& segment, std::uint64_t salt, std::si
   const Bytes records = segment.Share(whole.substr(sizeof(BatchHeader)));
   Decoder decoder(records);
   while (!decoder.rest().empty()) batch.records.push_back(decoder.Take<Record>());
-  if (decoder.failed() || batch.records.empty()) return std::nullopt;
+  if (decoder.failed() || batch.records.empty() || batch.first_lsn > kMaxLsn) return std::nullopt;
   offset += whole.size();
   return batch;
 }
@@ -171,6 +174,7 @@ Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db) {
   NEAP_LET(const std::string_view body, BodyOf(kCheckpointMagic, bytes.view()));
   NEAP_LET(Checkpoint checkpoint, Decode<Checkpoint>(bytes.Share(body)));
   if (checkpoint.db != db) return Fail(ErrorKind::kDamaged, "it belongs to another database");
+  if (checkpoint.last > kMaxLsn) return Fail(ErrorKind::kDamaged, "it names an impossible record");
   return checkpoint;
 }
 

@@ -102,6 +102,8 @@ class SegmentReader {
       if (batch.first_lsn != found_.next_lsn) {
         Rare<"log: damaged batch">();
         Lose(fmt::format("record {} comes where {} should", batch.first_lsn, found_.next_lsn));
+        // Going back would leave records that lie after the log's end, and are never durable.
+        if (batch.first_lsn < found_.next_lsn) continue;
       }
       visit_(batch);
       found_.next_lsn = batch.first_lsn + batch.records.size();
@@ -116,6 +118,7 @@ class SegmentReader {
   void KeepLastBatch() {
     if (held_.batches.empty()) return;
     const Batch& last = held_.batches.back();
+    if (last.first_lsn + last.records.size() != found_.next_lsn) return;
     BatchBuilder& copy = found_.last_batch.emplace(last.first_lsn, last.written);
     for (const Record& record : last.records) copy.Add(record, last.keep_at_most);
   }
