@@ -120,7 +120,9 @@ Task<> Connection::AwaitReader(std::size_t max_unsent_bytes) {
       abandoned_ = session_.quitting = true;
       co_return;
     }
-    co_await io::WaitAtMost(runtime, deadline - runtime.Now(), session_.wake);
+    // A client that has stopped sending may still be reading, but its stream no longer calls back.
+    const Duration pause = input_ended_ ? 5ms : deadline - runtime.Now();
+    co_await io::WaitAtMost(runtime, pause, session_.wake);
     if (stream_->unsent_bytes() == 0) least = SIZE_MAX;
   }
 }
