@@ -8,6 +8,7 @@ neap_part(cli USES
   prometheus-cpp::core
   tomlplusplus::tomlplusplus
   neap_catalog
+  neap_model
   neap_os
   neap_pool
 )

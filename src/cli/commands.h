@@ -13,5 +13,6 @@ void AddServeCommands(CLI::App& neap);
 // Operating.
 
 // The simulator and the demo.
+void AddSimulateCommand(CLI::App& neap);
 
 }  // namespace neap::cli

@@ -15,6 +15,7 @@ void AddCommands(CLI::App& neap) {
   // Operating.
 
   // The simulator and the demo.
+  AddSimulateCommand(neap);
 }
 
 // CLI11 reports a mistyped command as a missing one, without naming it.

@@ -177,8 +177,10 @@ Client::~Client() = default;
 
 Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
   Result<Outcome> best = Fail(ErrorKind::kUnavailable, "the pool has no workers");
-  NEAP_CO_LET(const Offer offer, co_await MakeOffer(job));
-  for (const Address& worker : PickWorkers()) {
+  NEAP_CO_LET(Offer offer, co_await MakeOffer(job));
+  const std::vector<Address> workers = PickWorkers();
+  for (const Address& worker : workers) {
+    offer.claim.may_wait = &worker == &workers.back();
     std::unique_ptr<Line> line = TakeLine(worker);
     auto attempt = std::make_unique<Attempt>(*this, *line, job, on_start);
     Result<Outcome> outcome = co_await attempt->Run(worker, offer);

@@ -80,7 +80,7 @@ class Worker::Job final : public table::Outlet {
       ++(state_ == State::kRefused ? stats.jobs_refused : stats.jobs_failed);
     }
     worker_.jobs_.erase(ticket_);
-    worker_.admission_.Remove(ticket_, worker_.runtime_.Now());
+    worker_.admission_.Remove(ticket_);
     worker_.StartJobs();
     worker_.job_ended_.NotifyAll();
   }
@@ -180,7 +180,7 @@ Task<> Worker::Drain(Duration limit) {
   stats_.draining = true;
   for (const auto& [ticket, job] : jobs_) {
     if (job->state() != Job::State::kQueued) continue;
-    admission_.Remove(ticket, runtime_.Now());
+    admission_.Remove(ticket);
     job->set_state(Job::State::kRefused);
   }
   while (!jobs_.empty() && runtime_.Now() < deadline) {
@@ -196,7 +196,7 @@ Task<> Worker::Drain(Duration limit) {
 
 WorkerStats Worker::stats() const {
   WorkerStats stats = stats_;
-  stats.slots = options_.limits.slots;
+  stats.slots = admission_.slots();
   stats.running = admission_.running();
   stats.queued = admission_.queued();
   stats.rate_bytes_per_s = pacer_.rate();

@@ -3,9 +3,18 @@
 #include <algorithm>
 
 namespace neap::schedule {
+namespace {
+
+// In intervals. The longest wait adds to lateness when a dead pool returns, and spreads out the
+// retries that greet it.
+constexpr double kShortestWait = 0.001;
+constexpr double kLongestWait = 0.03;
+
+}  // namespace
 
 Backoff Backoff::Periodic(const Identity& identity, std::uint64_t salt, Duration interval) {
-  return {identity, salt, std::max(interval / 2000, 1us), std::max(interval / 50, 1us)};
+  return {identity, salt, std::max(Scale(interval, kShortestWait), 1us),
+          std::max(Scale(interval, kLongestWait), 1us)};
 }
 
 Backoff Backoff::Urgent(const Identity& identity, std::uint64_t salt) {
@@ -18,8 +27,8 @@ Backoff::Backoff(const Identity& identity, std::uint64_t salt, Duration least, D
       most_(most),
       ceiling_(least) {}
 
-Duration Backoff::Next() {
-  ceiling_ = std::min(ceiling_ * 2, most_);
+Duration Backoff::Next(Duration until_deadline) {
+  ceiling_ = std::min(ceiling_ * 2, std::max(most_, until_deadline / 2));
   return random_.Between(least_, ceiling_);
 }
 

@@ -1,12 +1,17 @@
 // schedule/load.h: what a worker says about itself. It is all that an engine learns of the pool.
 #pragma once
 
+#include <optional>
+
+#include "base/time.h"
+
 namespace neap::schedule {
 
-// Sent with every refusal and with every finished job. Only Admission writes it, and only this
-// part reads it.
+// Sent with every refusal and with every finished job.
 struct Load {
-  double busy = 0;  // The share of the recent past in which the worker had work, in [0, 1].
+  double busy = 0;  // The share of recent jobs that found no free slot, in [0, 1].
+  // Since it was last offered a job that was later than promised, if it ever was.
+  std::optional<Duration> since_flood;
 
   bool operator==(const Load&) const = default;
 };

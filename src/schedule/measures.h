@@ -33,6 +33,9 @@ struct Rewrite {
 // From its deadline, or from the return to service if that is later. Never negative.
 [[nodiscard]] Duration Lateness(const Rewrite& rewrite);
 
+// The lateness that is promised, in intervals, unless there was an outage or the pool refuses.
+inline constexpr double kUsualLateness = 0.05;
+
 // Demand is counted in bins of this share of an interval.
 inline constexpr std::size_t kBinsPerInterval = 100;
 

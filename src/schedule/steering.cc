@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <utility>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -10,12 +12,46 @@
 namespace neap::schedule {
 namespace {
 
+// Multiples of the golden ratio fill a circle evenly, however many there are.
 constexpr double kGoldenStep = 0.6180339887498949;
-constexpr double kEagerFraction = 0.5;
-constexpr double kLazyFraction = 0.025;
-constexpr double kLongestCatchUp = 0.56;
+
+// The share of its gap that a slice closes in one cycle. Closing more would crowd the pool when
+// steering begins. Drifting wastes half its fraction, which must stay under 2%.
+constexpr double kSteerFraction = 0.6;
+constexpr double kDriftFraction = 0.03;
+
+// In intervals: how long the pool must have been calm before a drifting slice steers again.
+// Steering home costs half a rewrite, which is 2% of the long patience.
+constexpr double kShortPatience = 2.5;
+constexpr double kLongPatience = 25;
+
+// A pool of twice the average load clears a whole fleet in half an interval. This leaves it room.
+constexpr double kLongestWait = 0.57;
+// A catch-up's window, in intervals, grows with the outage.
+constexpr double kShortestWindow = 0.03;
+constexpr double kWindowPerOutage = 1.5;
+// A backlog shorter than this needs no spreading.
+constexpr double kNegligible = 0.005;
+// Restarts can put a slice off no more often than this.
+constexpr std::size_t kMostCatchUps = 3;
 
 double Wrap(double turns) { return turns - std::floor(turns); }
+
+bool Drifts(const SliceState& slice) { return slice.pace != Pace::kSteering; }
+
+// The least that `of` gives for any slice.
+template <class Of>
+auto Least(const DatabaseState& database, const Identity& identity, Duration interval,
+           std::span<const FamilySlices> families, Of of) {
+  auto least = std::invoke_result_t<Of, Steering, SliceState>::max();
+  for (const FamilySlices& family : families) {
+    const Steering steering(identity, family.name, interval, database);
+    for (const SliceState& slice : family.slices) {
+      least = std::min(least, std::invoke(of, steering, slice));
+    }
+  }
+  return least;
+}
 
 }  // namespace
 
@@ -23,7 +59,9 @@ double Phase(const Identity& identity, std::string_view family) {
   return Random(Checksum(family, identity.phase_seed)).Fraction();
 }
 
-SliceState FirstSlice(Instant oldest_write) { return {.purged_through = oldest_write}; }
+SliceState FirstSlice(Instant oldest_write) {
+  return {.purged_through = oldest_write, .family_created = oldest_write};
+}
 
 std::vector<SliceState> SplitOff(const SliceState& first, std::size_t count,
                                  std::span<const std::uint32_t> taken) {
@@ -40,55 +78,124 @@ std::vector<SliceState> SplitOff(const SliceState& first, std::size_t count,
 }
 
 Steering::Steering(const Identity& identity, std::string_view family, Duration interval,
-                   const DatabaseState& database)
-    : identity_(identity),
-      phase_(Phase(identity, family)),
+                   DatabaseState database)
+    : phase_(Phase(identity, family)),
+      fan_turn_(Random(identity.copy_seed).Fraction()),
       interval_(interval),
-      database_(database) {
+      database_(std::move(database)) {
   NEAP_CHECK(interval > 0s);
-}
-
-Instant Steering::Deadline(const SliceState& slice) const {
-  return slice.purged_through + interval_;
 }
 
 double Steering::SlicePhase(const SliceState& slice) const {
   if (slice.number == 0) return phase_;
-  return Wrap(phase_ + Random(identity_.copy_seed).Fraction() + slice.number * kGoldenStep);
+  // A statement of its own, so that no compiler fuses it with the sum and rounds differently.
+  const double steps = slice.number * kGoldenStep;
+  return Wrap(phase_ + fan_turn_ + steps);
+}
+
+Duration Steering::Gap(const SliceState& slice, Instant time) const {
+  const Duration gap = (time.time_since_epoch() - Scale(interval_, SlicePhase(slice))) % interval_;
+  return gap < 0s ? gap + interval_ : gap;
 }
 
 Instant Steering::Steered(const SliceState& slice) const {
-  const double position =
-      ToSeconds(slice.purged_through.time_since_epoch() % interval_) / ToSeconds(interval_);
-  const double gap = Wrap(position - SlicePhase(slice));
-  return Deadline(slice) - Scale(interval_, gap * (slice.eager ? kEagerFraction : kLazyFraction));
+  const Instant deadline = Deadline(slice);
+  // A slice that resumes with only part of its cycle left steers by only that part.
+  const double room =
+      std::clamp(ToSeconds(deadline - database_.resumed) / ToSeconds(interval_), 0.0, 1.0);
+  const double fraction = Drifts(slice) ? kDriftFraction : kSteerFraction;
+  const Duration step = Scale(Gap(slice, slice.purged_through - slice.delay), fraction * room);
+  return deadline - (slice.delay + step) % interval_;
+}
+
+// A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
+// and mirror that into the same stretch. Since phases are even, so are the waits.
+Duration Steering::Wait(const SliceState& slice, const CatchUp& catch_up) const {
+  const Duration missed = Gap(slice, catch_up.returned);
+  const Duration wait =
+      std::min(interval_ - missed, Scale(missed, kLongestWait / (1 - kLongestWait)));
+  if (wait <= catch_up.window) return wait;
+  // It was not near its phase, or it could not have missed so much in so short an outage.
+  return Scale(catch_up.window, Random(missed.count()).Fraction());
 }
 
 Instant Steering::Trigger(const SliceState& slice) const {
-  const Duration overdue = database_.returned - Deadline(slice);
-  if (overdue <= 0s) return Steered(slice);
-  const Duration window = std::min(overdue, Scale(interval_, kLongestCatchUp));
-  return database_.returned + Scale(window, SlicePhase(slice));
+  Instant trigger = Steered(slice);
+  for (const CatchUp& catch_up : database_.catch_ups) {
+    if (trigger > catch_up.returned) continue;
+    trigger = catch_up.returned + Wait(slice, catch_up);
+    if (Deadline(slice) > catch_up.returned) trigger = std::min(trigger, Deadline(slice));
+  }
+  return trigger;
+}
+
+// The slice now lies at a time as good as any, and chasing its phase would be waste.
+SliceState Steering::Displaced(SliceState slice) const {
+  slice.delay = {};
+  // But a fleet's first load comes all at once, and its slices must not stay together.
+  if (slice.purged_through - slice.family_created < interval_) return slice;
+  const Duration undisturbed = slice.purged_through - slice.displaced;
+  if (undisturbed > interval_ || !Drifts(slice)) {
+    slice.pace = undisturbed < Scale(interval_, kLongPatience) ? Pace::kRestless : Pace::kDrifting;
+  }
+  slice.displaced = slice.purged_through;
+  return slice;
+}
+
+// Whether the writes that displaced it also flooded the pool, and seem to be over.
+bool Steering::LeftInHerd(const SliceState& slice, const Load& load) const {
+  const double patience = slice.pace == Pace::kRestless ? kLongPatience : kShortPatience;
+  return load.since_flood && *load.since_flood > Scale(interval_, patience) &&
+         *load.since_flood < slice.purged_through - slice.displaced;
 }
 
 SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purged_through,
                                Cause cause, const Replies& replies) const {
   NEAP_CHECK(!inputs.empty());
-  const SliceState& heir = *std::ranges::min_element(inputs, {}, &SliceState::number);
-  const bool eager = cause == Cause::kPeriodic ? heir.eager : replies.refusals > 0;
-  return {.number = heir.number, .purged_through = purged_through, .eager = eager};
+  const SliceState& before = *std::ranges::min_element(inputs, {}, &SliceState::number);
+  SliceState after = before;
+  after.purged_through = purged_through;
+  if (cause != Cause::kPeriodic) return Displaced(after);
+
+  const Instant aim = Steered(before);
+  const bool caught_up = Trigger(before) != aim;
+  const bool long_outage =
+      caught_up && database_.catch_ups.back().window >= Scale(interval_, kLongestWait);
+  if (long_outage || LeftInHerd(after, replies.load)) after.pace = Pace::kSteering;
+  // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
+  if (Drifts(after)) {
+    after.delay = {};
+  } else if (caught_up || Drifts(before)) {
+    after.delay = Gap(after, purged_through);
+  } else {
+    after.delay = std::max(purged_through - aim, Duration::zero());
+  }
+  return after;
 }
 
 DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Duration interval,
-                     std::span<const FamilySlices> families, Instant now) {
-  if (now < stored.returned + Scale(interval, kLongestCatchUp)) return stored;
-  for (const FamilySlices& family : families) {
-    const Steering steering(identity, family.name, interval, stored);
-    for (const SliceState& slice : family.slices) {
-      if (steering.Deadline(slice) < now) return {.returned = now};
-    }
+                     std::span<const FamilySlices> families, Instant now, Instant last_active) {
+  const auto least = [&](const DatabaseState& database, auto of) {
+    return Least(database, identity, interval, families, of);
+  };
+  // The database was away at least since its first missed trigger, unless it was there and refused.
+  const Instant left = std::max(least(stored, &Steering::Trigger), last_active);
+  const Duration outage = now - std::min(left, now);
+  const Duration negligible = Scale(interval, kNegligible);
+  const auto lag = [](const Steering& steering, const SliceState& slice) {
+    return steering.Steered(slice) - steering.Deadline(slice);
+  };
+  const bool begins = stored.resumed == Instant{} && least(stored, lag) < -negligible;
+  if (outage <= negligible && !begins) return stored;
+
+  DatabaseState next{.resumed = now, .catch_ups = stored.catch_ups};
+  const Instant first = least(next, &Steering::Steered);
+  std::erase_if(next.catch_ups, [&](const CatchUp& earlier) { return earlier.returned < first; });
+  if (first <= now && next.catch_ups.size() < kMostCatchUps) {
+    const Duration window = Scale(interval, kShortestWindow) + Scale(outage, kWindowPerOutage);
+    next.catch_ups.push_back({now, std::min(window, Scale(interval, kLongestWait))});
   }
-  return stored;
+  return next;
 }
 
 }  // namespace neap::schedule

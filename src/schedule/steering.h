@@ -16,19 +16,38 @@
 
 namespace neap::schedule {
 
+enum class Pace : std::uint8_t {
+  kSteering,  // It closes most of its gap in each cycle.
+  kDrifting,  // Writes displaced it and may again, so it closes very little.
+  kRestless,  // They did so more than once. It drifts, and is slower to stop.
+};
+
 // Stored with each slice.
 struct SliceState {
   // Its place in the family's fan. Unique among the family's live slices, and reused afterwards.
   std::uint32_t number = 0;
   Instant purged_through{};
-  bool eager = true;
+  // How long after its aim the last rewrite came. The next trigger takes all of it back.
+  Duration delay{};
+  Pace pace = Pace::kSteering;
+  Instant displaced{};  // When writes or an erasure last had it rewritten.
+  Instant family_created{};
 
   bool operator==(const SliceState&) const = default;
 };
 
+// Slices whose triggers passed before `returned` ask within `window` after it.
+struct CatchUp {
+  Instant returned{};
+  Duration window{};
+
+  bool operator==(const CatchUp&) const = default;
+};
+
 // Stored once for each database. A new database has the default.
 struct DatabaseState {
-  Instant returned{};
+  Instant resumed{};               // Steering reaches back no further than this.
+  std::vector<CatchUp> catch_ups;  // Oldest first.
 
   bool operator==(const DatabaseState&) const = default;
 };
@@ -60,11 +79,20 @@ struct Replies {
 class Steering {
  public:
   Steering(const Identity& identity, std::string_view family, Duration interval,
-           const DatabaseState& database);
+           DatabaseState database);
 
-  [[nodiscard]] Instant Deadline(const SliceState& slice) const;
+  [[nodiscard]] Instant Deadline(const SliceState& slice) const {
+    return slice.purged_through + interval_;
+  }
 
-  // When to first ask the pool. It may have passed.
+  // The point in the interval, in [0, 1), that the slice steers to.
+  [[nodiscard]] double SlicePhase(const SliceState& slice) const;
+
+  // Where steering alone puts the next rewrite: after `purged_through`, and by the deadline.
+  [[nodiscard]] Instant Steered(const SliceState& slice) const;
+
+  // When to first ask the pool. It may have passed. It is after the deadline only for a slice that
+  // was overdue when its database returned to service.
   [[nodiscard]] Instant Trigger(const SliceState& slice) const;
 
   // The state of a rewrite's first output. There are several inputs when slices join.
@@ -72,11 +100,14 @@ class Steering {
                                      Cause cause, const Replies& replies) const;
 
  private:
-  [[nodiscard]] Instant Steered(const SliceState& slice) const;
-  [[nodiscard]] double SlicePhase(const SliceState& slice) const;
+  // From the last time that the slice's phase came round until `time`.
+  [[nodiscard]] Duration Gap(const SliceState& slice, Instant time) const;
+  [[nodiscard]] SliceState Displaced(SliceState slice) const;
+  [[nodiscard]] bool LeftInHerd(const SliceState& slice, const Load& load) const;
+  [[nodiscard]] Duration Wait(const SliceState& slice, const CatchUp& catch_up) const;
 
-  Identity identity_;
   double phase_;
+  double fan_turn_;
   Duration interval_;
   DatabaseState database_;
 };
@@ -86,11 +117,14 @@ struct FamilySlices {
   std::span<const SliceState> slices;
 };
 
-// Call when the database returns to service, and when its interval changes. If the result differs
-// from `stored`, store it before asking for any periodic rewrite. It rarely differs unless
-// something is overdue.
+// Call when the database returns to service. `last_active` is the latest time at which it is known
+// to have been serving. If the result differs from `stored`, store it before asking for any
+// periodic rewrite. After a brief absence it seldom does.
 [[nodiscard]] DatabaseState Resume(const DatabaseState& stored, const Identity& identity,
                                    Duration interval, std::span<const FamilySlices> families,
-                                   Instant now);
+                                   Instant now, Instant last_active = {});
+
+// The state to store when the interval changes.
+[[nodiscard]] inline DatabaseState Retimed(Instant now) { return {.resumed = now}; }
 
 }  // namespace neap::schedule

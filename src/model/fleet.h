@@ -1,0 +1,108 @@
+// model/fleet.h: simulated engines. Each knows only what a real one does: its stored state, its own
+// clock and the pool's replies to its own jobs.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "model/agenda.h"
+#include "model/pool.h"
+#include "model/simulation.h"
+#include "schedule/backoff.h"
+
+namespace neap::model {
+
+class Fleet final : Pool::Client {
+ public:
+  // Every database starts out of service.
+  Fleet(const Scenario& scenario, const Options& options, Agenda& agenda);
+
+  [[nodiscard]] Pool& pool() { return pool_; }
+  [[nodiscard]] bool InService(std::uint32_t db) const { return engines_[db].running; }
+
+  // Stop loses all that the database has not stored. Lateness counts from a return to service.
+  void Stop(std::uint32_t db);
+  void ReturnToService(std::uint32_t db);
+
+  void Apply(const SetInterval& event);
+  void Apply(const Burst& event);
+  void Apply(const ClockSkew& event);
+  void Apply(const Migrate& event);
+
+  // Call for each Agenda::Kind::kSlice.
+  void Wake(std::uint32_t slice);
+
+  [[nodiscard]] Outcome Finish();
+
+ private:
+  struct Engine {
+    std::vector<std::uint32_t> families;
+    schedule::DatabaseState stored;
+    bool running = false;
+    Duration skew{};
+    Instant logged{};      // Its time never goes back before this.
+    Instant anchor{};      // See Policy::Trigger.
+    Instant in_service{};  // By the true clock.
+  };
+
+  // Families are cut into equal slices, which lie side by side in `slices_` and `states_`.
+  struct Cut {
+    std::uint32_t db;
+    std::uint32_t first;
+    std::uint32_t count;
+    std::uint64_t bytes;
+    schedule::Steering steering;
+  };
+
+  struct Job {
+    schedule::Cause cause;
+    schedule::Backoff backoff;
+    Instant asked{};  // By the true clock, as is `started`.
+    Instant started{};
+    Instant inputs_taken{};  // By the database's.
+    std::uint32_t refusals = 0;
+    std::optional<std::uint32_t> worker;
+  };
+
+  // Its times are by the true clock.
+  struct Slice {
+    std::uint32_t family = 0;
+    Instant purged_through{};
+    Instant trigger{};
+    Instant alarm{};  // Any other alarm for it is stale.
+    std::unique_ptr<Job> job;
+  };
+
+  void OnRefused(schedule::Ticket ticket) override;
+  void OnFinished(schedule::Ticket ticket, schedule::Load load) override;
+
+  [[nodiscard]] Instant Now(const Engine& engine) const;
+  [[nodiscard]] Instant TrueTrigger(std::uint32_t slice) const;
+  [[nodiscard]] std::uint64_t BytesOf(std::uint32_t slice) const;
+  [[nodiscard]] schedule::Rewrite Describe(std::uint32_t slice) const;
+  template <class Visit>
+  void ForEachSlice(std::uint32_t db, Visit visit);
+
+  void Start(std::uint32_t db);
+  void Replan(std::uint32_t db);
+  void Arm(std::uint32_t slice, Instant trigger);
+  void Begin(std::uint32_t slice, schedule::Cause cause);
+  void Ask(std::uint32_t slice);
+
+  const Scenario& scenario_;
+  const Options& options_;
+  Agenda& agenda_;
+  Random random_;
+  Pool pool_;
+  Duration interval_;
+  std::vector<Engine> engines_;
+  std::vector<Cut> cuts_;
+  std::vector<Slice> slices_;
+  std::vector<schedule::SliceState> states_;
+  schedule::Measures measures_;
+  Outcome outcome_;
+};
+
+}  // namespace neap::model

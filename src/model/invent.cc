@@ -1,0 +1,73 @@
+#include "model/invent.h"
+
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/result.h"
+
+namespace neap::model {
+namespace {
+
+// The standard library's distributions draw differently from one implementation to the next.
+double Exponential(Random& random) { return -std::log(1 - random.Fraction()); }
+
+double Normal(Random& random) {
+  const double radius = std::sqrt(2 * Exponential(random));
+  return radius * std::cos(2 * std::numbers::pi * random.Fraction());
+}
+
+}  // namespace
+
+Database NamedDatabase(std::string name) {
+  const schedule::Identity identity{.phase_seed = Checksum(name), .copy_seed = Checksum(name, 1)};
+  return {std::move(name), identity};
+}
+
+void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
+  const std::size_t first_db = scenario.databases.size();
+  const std::uint32_t originals = shape.databases - shape.clones;
+  std::vector<double> weights(std::size_t{shape.databases} * shape.families);
+  for (std::size_t i = 0; i < weights.size(); ++i) {
+    const bool cloned = i / shape.families >= originals;
+    weights[i] = cloned ? weights[i % shape.families] : std::exp(shape.sigma * Normal(random));
+  }
+  const double scale =
+      static_cast<double>(shape.bytes) / std::accumulate(weights.begin(), weights.end(), 0.0);
+
+  for (std::uint32_t i = 0; i < shape.databases; ++i) {
+    Database& database = scenario.databases.emplace_back(NamedDatabase(fmt::format("db-{}", i)));
+    if (i >= originals) {
+      database.identity.phase_seed = scenario.databases[first_db].identity.phase_seed;
+    }
+    for (std::uint32_t family = 0; family < shape.families; ++family) {
+      const double bytes = weights[std::size_t{i} * shape.families + family] * scale;
+      scenario.families.push_back({.db = static_cast<std::uint32_t>(first_db + i),
+                                   .name = fmt::format("cf-{}", family),
+                                   .bytes = static_cast<std::uint64_t>(std::ceil(bytes)),
+                                   .age = shape.age + shape.age_spread * random.Fraction()});
+    }
+  }
+}
+
+void AddScatteredBursts(Scenario& scenario, double at, double every, double share, Random& random) {
+  for (std::uint32_t family = 0; family < scenario.families.size(); ++family) {
+    double time = at;
+    while ((time += every * Exponential(random)) < scenario.intervals) {
+      scenario.events.emplace(time, Burst{family, share});
+    }
+  }
+}
+
+void AddWave(Scenario& scenario, double at, double tenants, double share, Random& random) {
+  const std::uint64_t seed = random.Next();
+  for (std::uint32_t family = 0; family < scenario.families.size(); ++family) {
+    if (Random(seed + scenario.families[family].db).Chance(tenants)) {
+      scenario.events.emplace(at, Burst{family, share});
+    }
+  }
+}
+
+}  // namespace neap::model

@@ -1,0 +1,64 @@
+// model/pool.h: simulated workers. Each has the shipped admission, and divides its speed equally
+// between its running jobs, as a real worker at its rate cap does.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/random.h"
+#include "model/agenda.h"
+#include "schedule/admission.h"
+
+namespace neap::model {
+
+class Pool {
+ public:
+  struct Job {
+    schedule::Ticket ticket = 0;
+    double bytes = 0;
+  };
+
+  // Its calls may not call the pool.
+  class Client {
+   public:
+    // The job was refused, or failed with its worker.
+    virtual void OnRefused(schedule::Ticket ticket) = 0;
+    virtual void OnFinished(schedule::Ticket ticket, schedule::Load load) = 0;
+
+   protected:
+    ~Client() = default;
+  };
+
+  Pool(Agenda& agenda, Client& client, std::uint32_t workers, double worker_bytes_per_s,
+       std::uint64_t seed);
+
+  // Tries workers picked at random. Returns the last one tried.
+  std::uint32_t Ask(const Job& job, schedule::Claim claim);
+  void Cancel(std::uint32_t worker, schedule::Ticket ticket);
+  // At zero the workers are dead, and every job fails.
+  void SetSpeed(double factor);
+  // Call for each Agenda::Kind::kWorker.
+  void Wake(std::uint32_t worker);
+
+ private:
+  struct Worker {
+    schedule::Admission admission{{.slots = schedule::kCappedSlots}};
+    std::vector<Job> queued;
+    std::vector<Job> running;  // With the bytes that were left at `updated`.
+    Instant updated{};
+    Instant alarm{};
+  };
+
+  [[nodiscard]] Uptime Now() const { return Uptime(agenda_.now().time_since_epoch()); }
+  void Progress(Worker& worker);
+  void StartJobs(std::uint32_t index);
+
+  Agenda& agenda_;
+  Client& client_;
+  Random random_;
+  std::vector<Worker> workers_;
+  double full_bytes_per_us_;
+  double bytes_per_us_;
+};
+
+}  // namespace neap::model

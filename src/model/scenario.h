@@ -1,0 +1,80 @@
+// model/scenario.h: a fleet, its pool and what happens to them. docs/simulator.md has the format.
+// Times are in initial intervals.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "schedule/identity.h"
+
+namespace neap::model {
+
+struct Database {
+  std::string name;
+  schedule::Identity identity;
+};
+
+struct Family {
+  std::uint32_t db = 0;  // In Scenario::databases.
+  std::string name;
+  std::uint64_t bytes = 0;
+  double age = 0;
+};
+
+struct PowerLoss {
+  double down = 0;
+  double restart_within = 0;
+};
+struct PoolCapacity {
+  double factor = 0;
+  double lasts = 0;
+};
+struct SetInterval {
+  double factor = 1;
+};
+struct Burst {
+  std::uint32_t family = 0;  // In Scenario::families.
+  double share = 1;
+};
+struct ClockSkew {
+  std::uint32_t db = 0;
+  double by = 0;
+};
+struct Migrate {
+  std::uint32_t db = 0;
+};
+
+using Event = std::variant<PowerLoss, PoolCapacity, SetInterval, Burst, ClockSkew, Migrate>;
+
+struct Scenario {
+  Duration interval{};
+  std::uint32_t intervals = 0;
+  std::uint64_t slice_bytes = kGiB;
+  std::uint32_t workers = 0;
+  double headroom = 0;  // The pool's speed, in fleets an interval.
+  bool charge_bursts = false;
+  std::vector<Database> databases;
+  std::vector<Family> families;
+  std::multimap<double, Event> events;  // By time.
+
+  [[nodiscard]] double FleetBytes() const {
+    double bytes = 0;
+    for (const Family& family : families) bytes += static_cast<double>(family.bytes);
+    return bytes;
+  }
+
+  [[nodiscard]] double WorkerBytesPerSecond() const {
+    return headroom * FleetBytes() / ToSeconds(interval) / workers;
+  }
+
+  [[nodiscard]] std::uint64_t Slices(const Family& family) const {
+    return (family.bytes + slice_bytes - 1) / slice_bytes;
+  }
+};
+
+}  // namespace neap::model

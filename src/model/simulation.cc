@@ -1,0 +1,110 @@
+#include "model/simulation.h"
+
+#include <algorithm>
+#include <map>
+
+#include "model/agenda.h"
+#include "model/fleet.h"
+
+namespace neap::model {
+namespace {
+
+// Far enough from 1970 that no age or skew reaches back before it.
+constexpr int kIntervalsBeforeStart = 50000;
+
+// Plays a scenario's events on a fleet.
+class Director {
+ public:
+  Director(const Scenario& scenario, const Options& options)
+      : scenario_(scenario),
+        random_(~options.seed),
+        agenda_(At(0), At(scenario.intervals)),
+        fleet_(scenario, options, agenda_),
+        returns_(scenario.databases.size(), At(0)) {}
+
+  Outcome Run() {
+    for (std::uint32_t db = 0; db < returns_.size(); ++db) fleet_.ReturnToService(db);
+    for (const auto& [at, event] : scenario_.events) {
+      if (at >= scenario_.intervals) break;
+      RunUntil(At(at));
+      std::visit([this](const auto& what) { Apply(what); }, event);
+    }
+    RunUntil(At(scenario_.intervals));
+    return fleet_.Finish();
+  }
+
+ private:
+  [[nodiscard]] Duration Span(double intervals) const {
+    return Scale(scenario_.interval, intervals);
+  }
+  [[nodiscard]] Instant At(double time) const { return StartOf(scenario_) + Span(time); }
+
+  void RunUntil(Instant limit) {
+    while (const auto alarm = agenda_.Next(limit)) {
+      switch (alarm->kind) {
+        case Agenda::Kind::kSlice:
+          fleet_.Wake(alarm->target);
+          break;
+        case Agenda::Kind::kWorker:
+          fleet_.pool().Wake(alarm->target);
+          break;
+        case Agenda::Kind::kReturn:
+          if (returns_[alarm->target] == alarm->at && !fleet_.InService(alarm->target)) {
+            fleet_.ReturnToService(alarm->target);
+          }
+          break;
+        case Agenda::Kind::kCapacityEnds:
+          UpdateSpeed();
+          break;
+      }
+    }
+  }
+
+  void Apply(const PowerLoss& event) {
+    // One power loss inside another cannot end it early.
+    power_returns_ = std::max(power_returns_, agenda_.now() + Span(event.down));
+    for (std::uint32_t db = 0; db < returns_.size(); ++db) {
+      fleet_.Stop(db);
+      const Instant back = power_returns_ + Span(event.restart_within * random_.Fraction());
+      returns_[db] = agenda_.Set(back, Agenda::Kind::kReturn, db);
+    }
+    // The workers restart too, and forget how busy they were.
+    fleet_.pool().SetSpeed(0);
+    UpdateSpeed();
+  }
+
+  void Apply(const PoolCapacity& event) {
+    const Instant end = agenda_.now() + Span(event.lasts);
+    factors_.emplace(agenda_.Set(end, Agenda::Kind::kCapacityEnds, 0), event.factor);
+    UpdateSpeed();
+  }
+
+  void Apply(const auto& event) { fleet_.Apply(event); }
+
+  void UpdateSpeed() {
+    factors_.erase(factors_.begin(), factors_.upper_bound(agenda_.now()));
+    double speed = 1;
+    for (const auto& [end, factor] : factors_) speed *= factor;
+    fleet_.pool().SetSpeed(speed);
+  }
+
+  const Scenario& scenario_;
+  Random random_;
+  Agenda agenda_;
+  Fleet fleet_;
+  Instant power_returns_{};
+  std::vector<Instant> returns_;            // When each database is next due back in service.
+  std::multimap<Instant, double> factors_;  // On the pool's speed, by when they end.
+};
+
+}  // namespace
+
+Instant StartOf(const Scenario& scenario) {
+  return Instant{} + scenario.interval * kIntervalsBeforeStart;
+}
+
+Outcome Simulate(const Scenario& scenario, const Options& options) {
+  return Director(scenario, options).Run();
+}
+
+}  // namespace neap::model
