@@ -15,15 +15,23 @@ constexpr std::array<std::size_t, 4> kMostRunning = {16, 64, 8, 32};
 // A timer runs on a clock that never steps, so it looks at the time again this often per interval.
 constexpr int kLooksPerInterval = 8;
 
+// Differences of less than one of these do not matter to the schedule.
+constexpr int kTicksPerInterval = 100;
+
 constexpr Duration kResumeRetry = 1s;
 
 }  // namespace
 
 Agenda::Agenda(const Context& context, Tree& tree, Jobs& jobs)
-    : context_(context), tree_(tree), jobs_(jobs), timer_(context.shared.runtime) {}
+    : context_(context),
+      tree_(tree),
+      jobs_(jobs),
+      last_active_(context.journal.logged_time()),
+      timer_(context.shared.runtime) {}
 
 void Agenda::Start() {
   started_ = true;
+  WatchClock(context_.journal.Now());
   OnSettings();
 }
 
@@ -35,7 +43,7 @@ void Agenda::OnSettings() {
     for (auto& [id, entry] : entries_) entry.retries[kPeriodic].reset();
     if (tree_.slice_count() > 0) {
       ++resuming_;
-      scope_.Spawn(Resume());
+      scope_.Spawn(Resume(/*retimed=*/reviewed_.has_value()));
     }
   }
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
@@ -51,7 +59,7 @@ void Agenda::OnSchedule() {
 
 // Periodic rewrites wait until the schedule has stored how it will catch up, so that restarting
 // again and again cannot put them off.
-Task<> Agenda::Resume() {
+Task<> Agenda::Resume(bool retimed) {
   for (;; co_await io::Sleep(context_.shared.runtime, kResumeRetry)) {
     const Semaphore::Permit lock = co_await context_.journal.LockManifest();
     const Settings& settings = context_.settings;
@@ -62,12 +70,23 @@ Task<> Agenda::Resume() {
       families.push_back({settings.families[family], states[family]});
     }
     const schedule::DatabaseState& stored = context_.manifest.schedule;
-    const schedule::DatabaseState resumed = schedule::Resume(
-        stored, settings.identity, settings.interval, families, context_.journal.Now());
+    const Instant now = context_.journal.Now();
+    const schedule::DatabaseState resumed =
+        retimed ? schedule::Retimed(now)
+                : schedule::Resume(stored, settings.identity, settings.interval, families, now,
+                                   last_active_);
     if (resumed == stored || co_await tree_.Commit({}, {.schedule = resumed})) break;
   }
   --resuming_;
   Wake();
+}
+
+// If the replicas' clocks all step back, the database's time waits for them. Rewrites must not.
+void Agenda::WatchClock(Instant now) {
+  const Duration offset = now.time_since_epoch() - context_.shared.runtime.Now().time_since_epoch();
+  if (abs(offset - clock_offset_) < context_.settings.interval / kTicksPerInterval) return;
+  clock_offset_ = offset;
+  for (auto& [id, entry] : entries_) Review(entry);
 }
 
 void Agenda::ReviewAll() {
@@ -79,7 +98,7 @@ void Agenda::ReviewAll() {
 void Agenda::OnSlice(const SliceRef& slice) {
   if (!started_) return;
   const SliceId id{slice->family, slice->state.number};
-  Entry& entry = entries_[id];
+  Entry& entry = entries_.try_emplace(id, Entry{.clock_offset = clock_offset_}).first->second;
   entry.slice = slice;
   Review(entry);
   if (slice->gone) entries_.erase(id);
@@ -116,7 +135,10 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
   if (slice.gone || resting || (lane == kMerge ? entry.taking_merge : entry.rewriting)) {
     return std::nullopt;
   }
-  if (lane == kPeriodic) return SteeringOf(context_, slice.family).Trigger(slice.state);
+  if (lane == kPeriodic) {
+    const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
+    return SteeringOf(context_, slice.family).Trigger(slice.state) - stood_still;
+  }
   if (lane == kErasure) {
     if (slice.state.purged_through < settings.purge_before) return settings.purge_before;
     return std::nullopt;
@@ -150,6 +172,7 @@ void Agenda::Wake() {
 void Agenda::Dispatch() {
   awake_ = true;
   const Instant now = context_.journal.Now();
+  WatchClock(now);
   Instant next = Instant::max();
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
     if (lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused)) continue;
@@ -222,7 +245,10 @@ Task<> Agenda::Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, As
     if (entry == nullptr) continue;
     entry->rewriting = false;
     // It has done whatever any other job was waiting to do.
-    if (rewritten) entry->retries = {};
+    if (rewritten) {
+      entry->retries = {};
+      entry->clock_offset = clock_offset_;
+    }
     Review(*entry);
   }
   End(due, lane, ask, rewritten);
@@ -253,9 +279,21 @@ void Agenda::End(const SliceRef& slice, Lane lane, Ask ask, const Result<>& resu
                 std::make_unique<io::Timer>(runtime)});
     }
     ++retry->ask.refusals;
-    retry->rest->Set(retry->backoff.Next(), [this, entry] { Review(*entry); });
+    const Duration early = lane == kPeriodic ? OnRefusal(*slice) : Duration::zero();
+    retry->rest->Set(retry->backoff.Next(early), [this, entry] { Review(*entry); });
   }
   Review(*entry);
+}
+
+// Returns how long there is until the slice's deadline.
+Duration Agenda::OnRefusal(const LiveSlice& slice) {
+  Journal& journal = context_.journal;
+  const Instant now = journal.Now();
+  // This tells the next primary that the wait was no outage, so that it adds no wait of its own.
+  if (now - journal.logged_time() > context_.settings.interval / kTicksPerInterval) {
+    journal.Append({});
+  }
+  return SteeringOf(context_, slice.family).Deadline(slice.state) - now;
 }
 
 void Agenda::Describe(EngineReport& report) const {

@@ -57,6 +57,7 @@ class Agenda {
     SliceRef slice;
     std::array<std::optional<Instant>, kLanes> due;  // Its place in each queue.
     std::array<std::unique_ptr<Retry>, kLanes> retries;
+    Duration clock_offset{};  // When it was last rewritten, or first seen.
     std::size_t pile = 0;
     bool rewriting = false;
     bool taking_merge = false;  // A merge has begun, and has yet to mark its inputs.
@@ -64,7 +65,8 @@ class Agenda {
   // A family and a slice's number in it.
   using SliceId = std::pair<FamilyIndex, std::uint32_t>;
 
-  Task<> Resume();
+  Task<> Resume(bool retimed);
+  void WatchClock(Instant now);
   void ReviewAll();
   void Review(Entry& entry);
   [[nodiscard]] std::optional<Instant> Due(const Entry& entry, Lane lane) const;
@@ -79,12 +81,16 @@ class Agenda {
   Task<> Merge(SliceRef slice, Ask ask);
   Task<> Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, Ask ask);
   void End(const SliceRef& slice, Lane lane, Ask ask, const Result<>& result);
+  Duration OnRefusal(const LiveSlice& slice);
 
   const Context& context_;
   Tree& tree_;
   Jobs& jobs_;
   bool started_ = false;
   std::optional<Settings> reviewed_;  // As of the last ReviewAll.
+  Instant last_active_;               // Before this engine.
+  // The database's time less this host's uptime. It falls while that time stands still.
+  Duration clock_offset_{};
   std::size_t resuming_ = 0;
   std::map<SliceId, Entry> entries_;
   std::array<std::set<std::pair<Instant, SliceId>>, kLanes> queues_;

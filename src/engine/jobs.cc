@@ -61,7 +61,7 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   // With nothing below them, tombstones can go. That is no purge: newer runs may lie above by now.
   const bool oldest = inputs.back() == slice->runs.back();
   pool::Job job{
-      .claim = {context_.db, schedule::Share::kMerge, ask.first},
+      .claim = ClaimFor(schedule::Share::kMerge, ask.first),
       .plan = {oldest ? table::Plan::Kind::kRewrite : table::Plan::Kind::kMerge,
                ToExpiry(context_.Horizon()), context_.settings.compression, kUnsplitBytes},
       .floor = slice->state.purged_through};
@@ -102,12 +102,12 @@ Task<Result<>> Jobs::RewriteReserved(std::vector<SliceRef>& slices, schedule::Ca
                       std::any_of(slices.begin(), slices.end(), [](const SliceRef& slice) {
                         return slice->runs.size() > kMostRuns + kMostRuns / 2;
                       });
-  taken.job.claim = urgent ? schedule::Claim{context_.db, schedule::Share::kMerge, ask.first}
-                           : schedule::Claim{context_.db, schedule::Share::kRewrite, deadline};
+  taken.job.claim = urgent ? ClaimFor(schedule::Share::kMerge, ask.first)
+                           : ClaimFor(schedule::Share::kRewrite, deadline);
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(taken.job)));
   for (const auto& run : done.outputs) run->rewritten = true;
   const schedule::SliceState state =
-      SteeringOf(context_, family).Rewritten(states, taken.time, cause, {ask.refusals, done.load});
+      SteeringOf(context_, family).Rewritten(states, taken.time, cause, done.load);
   NEAP_CO_TRY(co_await installer_.Install(Rewritten{slices, done.outputs, state, taken.index}));
 
   Counters& counters = context_.shared.counters;
@@ -178,6 +178,10 @@ Task<Result<std::optional<Jobs::Taken>>> Jobs::ReserveLocked(std::vector<SliceRe
     slice.reservation = std::make_unique<Reservation>(std::move(reservation));
   }
   co_return taken;
+}
+
+schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {
+  return {context_.db, share, due - context_.journal.Now(), context_.settings.interval};
 }
 
 Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job) {

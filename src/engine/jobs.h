@@ -56,6 +56,7 @@ class Jobs {
   Task<Result<std::optional<Taken>>> ReserveLocked(std::vector<SliceRef>& slices,
                                                    std::size_t most_keys);
   Task<Result<>> RewriteReserved(std::vector<SliceRef>& slices, schedule::Cause cause, Ask ask);
+  [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;
   Task<Result<Done>> RunInPool(pool::Job job);
   void Tell(FamilyIndex family, const Taken& taken, Ask ask) const;
 

@@ -182,6 +182,8 @@ void Fleet::Wake(std::uint32_t slice) {
 void Fleet::Begin(std::uint32_t slice, Cause cause) {
   const schedule::Identity& identity =
       scenario_.databases[cuts_[slices_[slice].family].db].identity;
+  // A real engine retries work caused by writes within seconds. That would take billions of asks to
+  // simulate a flood of them, and keep the workers no busier.
   slices_[slice].job = std::make_unique<Job>(
       Job{cause, schedule::Backoff::Periodic(identity, random_.Next(), interval_), agenda_.now()});
 }
@@ -237,8 +239,8 @@ void Fleet::OnFinished(schedule::Ticket ticket, schedule::Load load) {
   Engine& engine = engines_[cuts_[family].db];
   engine.logged = Now(engine);
   slices_[slice].purged_through = job->started;
-  states_[slice] = cuts_[family].steering.Rewritten({&states_[slice], 1}, job->inputs_taken,
-                                                    job->cause, {job->refusals, load});
+  states_[slice] =
+      cuts_[family].steering.Rewritten({&states_[slice], 1}, job->inputs_taken, job->cause, load);
   Arm(slice, TrueTrigger(slice));
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -13,6 +14,9 @@ namespace {
 
 // A host that answers pings, but not a read or a write, has a stuck disk.
 constexpr Duration kHostLimit = 60s;
+
+// Less than any core merges. It says how many slots a rate cap leaves work for.
+constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
 
 // One input, which is on the host unless it came with the offer.
 class HostFile final : public table::Source {
@@ -140,6 +144,15 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
       [this](rpc::Channel& channel, Offer offer) { return Serve(channel, std::move(offer)); });
   handlers_.On<GetStats>(
       [this](rpc::Channel&, GetStats) -> Task<Result<WorkerStats>> { co_return stats(); });
+  SetRate(options_.rate_bytes_per_s);
+}
+
+void Worker::SetRate(std::uint64_t bytes_per_s) {
+  pacer_.SetRate(bytes_per_s);
+  const std::size_t useful = schedule::kCappedSlots + bytes_per_s / kSlotBytesPerSecond;
+  const std::size_t slots = options_.limits.slots;
+  admission_.set_slots(bytes_per_s == 0 ? slots : std::min(slots, useful));
+  StartJobs();
 }
 
 Task<Result<>> Worker::Run() {

@@ -35,7 +35,7 @@ class Worker {
   Task<> Drain(Duration limit);
 
   // Caps the input bytes taken in each second, running jobs' too. Zero means no cap.
-  void SetRate(std::uint64_t bytes_per_s) { pacer_.SetRate(bytes_per_s); }
+  void SetRate(std::uint64_t bytes_per_s);
   [[nodiscard]] WorkerStats stats() const;
 
  private:

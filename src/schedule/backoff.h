@@ -16,10 +16,10 @@ inline constexpr int kWorkersPerAsk = 2;
 // `salt` is anything that differs between one database's jobs, such as a random number.
 class Backoff {
  public:
-  // For a rewrite that nobody is waiting for: the waits are small shares of the interval.
+  // For a periodic rewrite: the waits are small shares of the interval.
   [[nodiscard]] static Backoff Periodic(const Identity& identity, std::uint64_t salt,
                                         Duration interval);
-  // For a job that someone is waiting for: a merge or an erasure.
+  // For a job that someone is waiting for: a merge, a split or an erasure.
   [[nodiscard]] static Backoff Urgent(const Identity& identity, std::uint64_t salt);
 
   // Call after each refusal or failure. A job that is early can afford to wait longer.

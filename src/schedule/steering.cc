@@ -98,7 +98,7 @@ Duration Steering::Gap(const SliceState& slice, Instant time) const {
   return gap < 0s ? gap + interval_ : gap;
 }
 
-Instant Steering::Steered(const SliceState& slice) const {
+Instant Steering::Aim(const SliceState& slice) const {
   const Instant deadline = Deadline(slice);
   // A slice that resumes with only part of its cycle left steers by only that part.
   const double room =
@@ -106,6 +106,10 @@ Instant Steering::Steered(const SliceState& slice) const {
   const double fraction = Drifts(slice) ? kDriftFraction : kSteerFraction;
   const Duration step = Scale(Gap(slice, slice.purged_through - slice.delay), fraction * room);
   return deadline - (slice.delay + step) % interval_;
+}
+
+Instant Steering::Steered(const SliceState& slice) const {
+  return std::min(Aim(slice), Deadline(slice));
 }
 
 // A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
@@ -150,25 +154,24 @@ bool Steering::LeftInHerd(const SliceState& slice, const Load& load) const {
 }
 
 SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purged_through,
-                               Cause cause, const Replies& replies) const {
+                               Cause cause, const Load& load) const {
   NEAP_CHECK(!inputs.empty());
   const SliceState& before = *std::ranges::min_element(inputs, {}, &SliceState::number);
   SliceState after = before;
   after.purged_through = purged_through;
   if (cause != Cause::kPeriodic) return Displaced(after);
 
-  const Instant aim = Steered(before);
-  const bool caught_up = Trigger(before) != aim;
+  const bool caught_up = Trigger(before) != Steered(before);
   const bool long_outage =
       caught_up && database_.catch_ups.back().window >= Scale(interval_, kLongestWait);
-  if (long_outage || LeftInHerd(after, replies.load)) after.pace = Pace::kSteering;
+  if (long_outage || LeftInHerd(after, load)) after.pace = Pace::kSteering;
   // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
-  if (Drifts(after)) {
+  if (Drifts(after) || inputs.size() > 1) {
     after.delay = {};
   } else if (caught_up || Drifts(before)) {
     after.delay = Gap(after, purged_through);
   } else {
-    after.delay = std::max(purged_through - aim, Duration::zero());
+    after.delay = purged_through - Aim(before);
   }
   return after;
 }

@@ -28,6 +28,7 @@ struct SliceState {
   std::uint32_t number = 0;
   Instant purged_through{};
   // How long after its aim the last rewrite came. The next trigger takes all of it back.
+  // Negative if the clock went back.
   Duration delay{};
   Pace pace = Pace::kSteering;
   Instant displaced{};  // When writes or an erasure last had it rewritten.
@@ -56,12 +57,6 @@ enum class Cause : std::uint8_t {
   kPeriodic,  // Its trigger came.
   kWrites,    // It outgrew its size limit.
   kErasure,   // An operator asked.
-};
-
-// What the pool replied to one job.
-struct Replies {
-  std::uint32_t refusals = 0;  // Failed attempts count too.
-  Load load;                   // From the worker that ran it.
 };
 
 // The point in the interval, in [0, 1), that a family's first slice steers to.
@@ -95,13 +90,15 @@ class Steering {
   // was overdue when its database returned to service.
   [[nodiscard]] Instant Trigger(const SliceState& slice) const;
 
-  // The state of a rewrite's first output. There are several inputs when slices join.
+  // The state of a rewrite's first output. There are several inputs when slices join. `load`
+  // is from the worker that ran it.
   [[nodiscard]] SliceState Rewritten(std::span<const SliceState> inputs, Instant purged_through,
-                                     Cause cause, const Replies& replies) const;
+                                     Cause cause, const Load& load) const;
 
  private:
   // From the last time that the slice's phase came round until `time`.
   [[nodiscard]] Duration Gap(const SliceState& slice, Instant time) const;
+  [[nodiscard]] Instant Aim(const SliceState& slice) const;
   [[nodiscard]] SliceState Displaced(SliceState slice) const;
   [[nodiscard]] bool LeftInHerd(const SliceState& slice, const Load& load) const;
   [[nodiscard]] Duration Wait(const SliceState& slice, const CatchUp& catch_up) const;
@@ -122,7 +119,7 @@ struct FamilySlices {
 // periodic rewrite. After a brief absence it seldom does.
 [[nodiscard]] DatabaseState Resume(const DatabaseState& stored, const Identity& identity,
                                    Duration interval, std::span<const FamilySlices> families,
-                                   Instant now, Instant last_active = {});
+                                   Instant now, Instant last_active);
 
 // The state to store when the interval changes.
 [[nodiscard]] inline DatabaseState Retimed(Instant now) { return {.resumed = now}; }
