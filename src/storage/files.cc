@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
 constexpr std::size_t kMostUnsyncedBytes = kMiB;
+constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -36,6 +37,9 @@ Task<Result<Bytes>> ReadWhole(io::Disk& disk, std::string path, std::uint64_t si
     // Running out of descriptors, or lacking permission, says nothing about the file.
     if (file.error().kind != ErrorKind::kNotFound) co_return Failure(file.error());
     co_return Fail(ErrorKind::kDamaged, "{} is missing", path);
+  }
+  if (size_bytes <= kMostReadOnLoopBytes) {
+    if (std::optional<Bytes> cached = (*file)->ReadCached(0, size_bytes)) co_return *cached;
   }
   Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
   if (!bytes) bytes.error().kind = ErrorKind::kDamaged;

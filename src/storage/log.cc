@@ -11,8 +11,13 @@
 namespace neap::storage {
 namespace {
 
-// Each is a sync of its own, and commits share the disk with them.
-constexpr std::size_t kCheckpointsAtOnce = 4;
+// Commits hardly feel one checkpoint at a time, but several at once double their p99. So a round
+// writes only as many at once as it must, if each takes this long.
+constexpr Duration kCheckpointTime = 1ms;
+constexpr std::size_t kMostCheckpointsAtOnce = 8;
+
+// For a round that somebody is waiting for.
+constexpr Duration kHurriedRound = 1s;
 
 // A round starts after this much of the time allowed, and has the rest to finish in.
 constexpr double kShareBeforeRound = 0.75;
@@ -123,16 +128,17 @@ void Log::KeepAtMost(Uptime logged, Duration keep_at_most) {
   const Uptime due = logged + Scale(keep_at_most, kShareBeforeRound);
   if (due >= round_due_) return;
   round_due_ = due;
-  round_timer_.Set(std::max(due - runtime_.Now(), Duration::zero()), [this] { WantRound(); });
+  round_timer_.Set(std::max(due - runtime_.Now(), Duration::zero()),
+                   [this, keep_at_most] { WantRound(Scale(keep_at_most, 1 - kShareBeforeRound)); });
 }
 
-void Log::WantRound() {
-  round_wanted_ = true;
+void Log::WantRound(Duration time_allowed) {
+  round_wanted_ = std::min(time_allowed, round_wanted_.value_or(kLongestRound));
   round_asked_.NotifyAll();
 }
 
 Task<Result<>> Log::WaitForRound() {
-  WantRound();
+  WantRound(kHurriedRound);
   const std::uint64_t next = rounds_begun_ + 1;
   while (rounds_ended_ < next) {
     co_await round_attempted_.Wait();
@@ -171,7 +177,7 @@ Task<Result<>> Log::AdvanceRound() {
 Task<Result<>> Log::BeginRound() {
   NEAP_CO_LET(round_, co_await segments_.Roll());
   ++rounds_begun_;
-  round_wanted_ = false;
+  round_allowed_ = std::exchange(round_wanted_, std::nullopt).value_or(kHurriedRound);
   round_timer_.Clear();
   round_due_ = Uptime::max();
   data_since_.reset();
@@ -189,7 +195,8 @@ Task<Result<>> Log::WriteCheckpoints() {
   for (auto& [id, database] : databases_) {
     if (database.owed) owed.push_back(&database);
   }
-  NEAP_CO_TRY(co_await ForEach(owed.size(), kCheckpointsAtOnce,
+  const std::size_t needed = 1 + (owed.size() * kCheckpointTime / (round_allowed_ + 1us));
+  NEAP_CO_TRY(co_await ForEach(owed.size(), std::min(needed, kMostCheckpointsAtOnce),
                                [&](std::size_t i) { return WriteCheckpoint(*owed[i]); }));
   co_return co_await disk_.SyncFolder(kCheckpointFolder);
 }

@@ -89,6 +89,9 @@ class Log {
  private:
   class Recovery;
 
+  // The log grows while a round goes on, so even one with a distant deadline aims for this.
+  static constexpr Duration kLongestRound = 10s;
+
   struct Database {
     [[nodiscard]] std::optional<Instant> OldestData() const;
     // What its next record names as the one before.
@@ -113,7 +116,7 @@ class Log {
   void KeepAtMost(Uptime logged, Duration keep_at_most);
 
   // A round starts a new segment, checkpoints each database that changed, and frees the rest.
-  void WantRound();
+  void WantRound(Duration time_allowed = kLongestRound);
   Task<Result<>> WaitForRound();
   Task<> RunRounds();
   Task<Result<>> AdvanceRound();
@@ -135,8 +138,9 @@ class Log {
   std::optional<Uptime> data_since_;  // When the current segments first took tenant data.
   Uptime round_due_ = Uptime::max();
   io::Timer round_timer_;
-  bool round_wanted_ = false;
+  std::optional<Duration> round_wanted_;          // The time that it is allowed.
   std::optional<SegmentWriter::Boundary> round_;  // Of the one under way.
+  Duration round_allowed_{};
   std::uint64_t rounds_begun_ = 0;
   std::uint64_t rounds_ended_ = 0;
   Result<> round_outcome_;  // Of the latest attempt.
