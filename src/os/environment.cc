@@ -1,21 +1,10 @@
 #include "os/environment.h"
 
-#include <sys/resource.h>
+#include "os/process.h"
 
 #include "os/etcd.h"
 
 namespace neap::os {
-namespace {
-
-// The usual soft limit of 1,024 is there only for programs that use select().
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
 
 Environment::Environment() = default;
 Environment::~Environment() = default;

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -95,6 +96,13 @@ std::optional<std::filesystem::path> FindProgram(std::string_view name) {
     if (access(program.c_str(), X_OK) == 0) return program;
   }
   return std::nullopt;
+}
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 std::uint64_t MemoryBytes() {

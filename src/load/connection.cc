@@ -1,0 +1,133 @@
+#include "load/connection.h"
+
+namespace neap::load {
+namespace {
+
+using Kind = redis::Reply::Kind;
+
+constexpr Duration kAnswerLimit = 30s;
+
+Task<Result<redis::Reply>> Require(Task<Result<redis::Reply>> call) {
+  NEAP_CO_LET(redis::Reply reply, co_await call);
+  if (reply.kind == Kind::kError) co_return Fail(ErrorKind::kUnavailable, "{}", reply.text);
+  co_return reply;
+}
+
+}  // namespace
+
+Task<Result<>> Connection::Open() {
+  const std::vector<Address>& addresses = context_.target.addresses;
+  const Address& address = addresses[(stripe_.tenant + attempts_++) % addresses.size()];
+  NEAP_CO_LET(std::unique_ptr<redis::Client> client, co_await LogIn(address));
+  if (context_.target.sentinel) {
+    NEAP_CO_LET(const Address primary, co_await FindPrimary(*client));
+    if (primary != address) {
+      NEAP_CO_LET(client, co_await LogIn(primary));
+    }
+  }
+  NEAP_CO_TRY(
+      co_await Require(client->Call({"SELECT", std::to_string(stripe_.family)}, kAnswerLimit)));
+  client_ = std::move(client);
+  co_return {};
+}
+
+Task<Result<std::unique_ptr<redis::Client>>> Connection::LogIn(Address address) {
+  auto client = std::make_unique<redis::Client>(context_.runtime, context_.network, address);
+  if (const std::string& password = context_.target.password; !password.empty()) {
+    NEAP_CO_TRY(co_await client->LogIn(TenantName(stripe_.tenant), password, kAnswerLimit));
+  }
+  co_return client;
+}
+
+Task<Result<Address>> Connection::FindPrimary(redis::Client& client) {
+  const std::string name = TenantName(stripe_.tenant);
+  NEAP_CO_LET(
+      const redis::Reply reply,
+      co_await Require(client.Call({"SENTINEL", "GET-MASTER-ADDR-BY-NAME", name}, kAnswerLimit)));
+  if (reply.items.size() != 2) co_return Fail(ErrorKind::kUnavailable, "it has no primary");
+  co_return fmt::format("{}:{}", reply.items[0].text, reply.items[1].text);
+}
+
+void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {
+  if (!open()) return NoteFailure("not connected");
+  const std::uint64_t key = stripe_.first_key + index;
+  const Version version = operation == Operation::kSet ? ++keys_[index].sent : 0;
+  if (operation == Operation::kSet) {
+    client_->Send({"SET", KeyName(key), Value(context_.shape, key, version)});
+  } else {
+    client_->Send({operation == Operation::kGet ? "GET" : "DEL", KeyName(key)});
+  }
+  requests_.push_back({operation, index, version, due});
+}
+
+Task<bool> Connection::ReceiveAll() {
+  bool all_succeeded = true;
+  for (; waiting(); requests_.pop_front()) {
+    const Result<redis::Reply> reply = co_await client_->Receive(kAnswerLimit);
+    all_succeeded &= Settle(requests_.front(), reply);
+  }
+  co_return all_succeeded;
+}
+
+// A connection keeps its order, so every write before this request has been settled.
+bool Connection::Settle(const Request& request, const Result<redis::Reply>& reply) {
+  const bool writes = request.operation != Operation::kGet;
+  if (!reply || reply->kind == Kind::kError) {
+    if (writes && (!reply || reply->outcome_unknown())) {
+      in_doubt_.emplace(request.index, request.version);
+    }
+    NoteFailure(reply ? reply->text : reply.error().message);
+    return false;
+  }
+
+  Tally& tally = context_.tally;
+  const Duration latency = context_.runtime.Now() - request.due;
+  if (const Result<> right = Check(request, *reply); !right) {
+    if (tally.wrong++ == 0) {
+      tally.first_wrong = fmt::format("{} of {}: {}", KeyName(stripe_.first_key + request.index),
+                                      TenantName(stripe_.tenant), right.error().message);
+    }
+  } else if (writes) {
+    keys_[request.index].acknowledged = request.version;
+    tally.writes.Add(latency);
+    if (stripe_.quiet) tally.quiet_writes.Add(latency);
+  } else {
+    tally.reads.Add(latency);
+  }
+  return true;
+}
+
+Result<> Connection::Check(const Request& request, const redis::Reply& reply) const {
+  const Version acknowledged = keys_[request.index].acknowledged;
+  if (request.operation == Operation::kSet) {
+    if (reply.kind == Kind::kStatus && reply.text == "OK") return {};
+    return Fail(ErrorKind::kDamaged, "SET did not answer OK");
+  }
+  if (request.operation == Operation::kDelete) {
+    const auto doubt = in_doubt_.lower_bound({request.index, 0});
+    const bool in_doubt = doubt != in_doubt_.end() && doubt->first == request.index;
+    const int expected = acknowledged == 0 ? 0 : 1;
+    if (reply.kind == Kind::kInteger && (in_doubt || reply.integer == expected)) return {};
+    return Fail(ErrorKind::kDamaged, "DEL did not answer {}", expected);
+  }
+  const std::optional<Version> version =
+      reply.kind == Kind::kNull
+          ? 0
+          : VersionOf(context_.shape, stripe_.first_key + request.index, reply.text);
+  if (!version) return Fail(ErrorKind::kDamaged, "GET returned a value that was never written");
+  if (*version == acknowledged || in_doubt_.contains({request.index, *version})) return {};
+  return Fail(ErrorKind::kDamaged, "GET returned version {}, not {}", *version, acknowledged);
+}
+
+void Connection::NoteFailure(std::string_view why) {
+  if (context_.tally.failed++ > 0) return;
+  context_.tally.first_failed = fmt::format("{}: {}", TenantName(stripe_.tenant), why);
+}
+
+std::optional<std::string> Connection::ValueOf(std::uint64_t index) const {
+  const Version version = keys_[index].acknowledged;
+  if (version == 0) return std::nullopt;
+  return Value(context_.shape, stripe_.first_key + index, version);
+}
+
+}  // namespace neap::load

@@ -1,0 +1,82 @@
+// load/connection.h: sends requests for one stripe's keys, and checks every answer.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "load/fleet.h"
+#include "load/tally.h"
+#include "redis/client.h"
+
+namespace neap::load {
+
+// Any server that speaks the Redis protocol.
+struct Target {
+  std::vector<Address> addresses;  // Tenants are spread over them.
+  std::string password;            // Every tenant's. With none, there is no AUTH.
+  bool sentinel = false;           // Ask them for each tenant's primary, and go there.
+};
+
+enum class Operation : std::uint8_t { kGet, kSet, kDelete };
+
+// What the connections of one thread share.
+struct Context {
+  io::Runtime& runtime;
+  io::Network& network;
+  Target target;
+  Shape shape;
+  Tally tally;
+};
+
+class Connection {
+ public:
+  Connection(Context& context, const Stripe& stripe)
+      : context_(context), stripe_(stripe), keys_(stripe.keys) {}
+
+  [[nodiscard]] const Stripe& stripe() const { return stripe_; }
+  [[nodiscard]] bool open() const { return client_ && !client_->closed(); }
+  // Only while no request is waiting.
+  Task<Result<>> Open();
+
+  // `index` counts the stripe's keys. While the connection is closed, requests fail.
+  void Send(Operation operation, std::uint64_t index, Uptime due);
+  [[nodiscard]] bool waiting() const { return !requests_.empty(); }
+  // Tallies the requests that are waiting, and any sent meanwhile. False if one failed.
+  Task<bool> ReceiveAll();
+
+  // The key's last acknowledged value, if it has one.
+  [[nodiscard]] std::optional<std::string> ValueOf(std::uint64_t index) const;
+
+ private:
+  struct Key {
+    Version sent = 0;
+    Version acknowledged = 0;
+  };
+  struct Request {
+    Operation operation;
+    std::uint64_t index;
+    Version version;  // That it writes.
+    Uptime due;
+  };
+
+  Task<Result<std::unique_ptr<redis::Client>>> LogIn(Address address);
+  Task<Result<Address>> FindPrimary(redis::Client& client);
+  bool Settle(const Request& request, const Result<redis::Reply>& reply);
+  [[nodiscard]] Result<> Check(const Request& request, const redis::Reply& reply) const;
+  void NoteFailure(std::string_view why);
+
+  Context& context_;
+  Stripe stripe_;
+  std::unique_ptr<redis::Client> client_;
+  std::size_t attempts_ = 0;
+  std::deque<Request> requests_;
+  std::vector<Key> keys_;
+  // Writes whose outcome is unknown. Each may take effect at any time.
+  std::set<std::pair<std::uint64_t, Version>> in_doubt_;
+};
+
+}  // namespace neap::load

@@ -1,0 +1,30 @@
+#include "load/tally.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace neap::load {
+
+void Latencies::Add(const Latencies& more) {
+  samples_.insert(samples_.end(), more.samples_.begin(), more.samples_.end());
+}
+
+Duration Latencies::Percentile(double share) {
+  if (samples_.empty()) return {};
+  const auto rank = static_cast<std::size_t>(std::ceil(share * samples_.size()));
+  const auto at = samples_.begin() + (std::clamp<std::size_t>(rank, 1, samples_.size()) - 1);
+  std::ranges::nth_element(samples_, at);
+  return *at;
+}
+
+void Tally::Add(const Tally& more) {
+  reads.Add(more.reads);
+  writes.Add(more.writes);
+  quiet_writes.Add(more.quiet_writes);
+  failed += more.failed;
+  wrong += more.wrong;
+  if (first_failed.empty()) first_failed = more.first_failed;
+  if (first_wrong.empty()) first_wrong = more.first_wrong;
+}
+
+}  // namespace neap::load

@@ -1,0 +1,41 @@
+// load/tally.h: what became of a number of requests.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace neap::load {
+
+// Keeps every sample, so that percentiles are exact.
+class Latencies {
+ public:
+  void Add(Duration latency) { samples_.push_back(latency); }
+  void Add(const Latencies& more);
+
+  [[nodiscard]] std::size_t count() const { return samples_.size(); }
+  // The least sample that `share` of them do not exceed; zero if there are none.
+  [[nodiscard]] Duration Percentile(double share);
+
+ private:
+  std::vector<Duration> samples_;
+};
+
+struct Tally {
+  void Add(const Tally& more);
+  [[nodiscard]] std::uint64_t succeeded() const { return reads.count() + writes.count(); }
+
+  // Of requests that succeeded, from when each was due.
+  Latencies reads;
+  Latencies writes;
+  Latencies quiet_writes;  // These are among `writes` too.
+
+  std::uint64_t failed = 0;  // Refused, or never answered.
+  std::uint64_t wrong = 0;   // Answered with what no correct server could say.
+  std::string first_failed;
+  std::string first_wrong;
+};
+
+}  // namespace neap::load

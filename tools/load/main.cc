@@ -1,0 +1,162 @@
+// neap-load: loads any Redis-protocol server with a skewed fleet, and checks every answer.
+//
+// It takes steps from its input, a JSON object on each line, and answers each with one. So a script
+// can act on the servers between steps, while this program remembers what it wrote.
+//
+//   {"step": "fill"}
+//   {"step": "run", "seconds": 10, "write_share": 0.5, "rate": 20000}   or "pipeline": 16
+//   {"step": "read_back"}
+#include <iostream>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "load/driver.h"
+#include "os/credentials.h"
+#include "os/network.h"
+#include "os/process.h"
+#include "os/temporary_folder.h"
+
+namespace neap::load {
+namespace {
+
+using cli::Json;
+using Step = std::function<Task<Result<>>(Driver&)>;
+
+struct Options {
+  Target target;
+  Shape shape;
+  std::size_t threads = 1;
+  std::string credentials;
+};
+
+struct Shard {
+  os::Runtime runtime;
+  std::unique_ptr<os::Network> network;
+  std::unique_ptr<Driver> driver;
+  Result<> outcome;
+};
+
+// A network needs credentials even if nobody will ask for them.
+Result<os::Access> MakeUpAccess(const std::filesystem::path& folder) {
+  NEAP_TRY(os::CreateAuthority(folder / "authority"));
+  NEAP_TRY(os::IssueCredentials(folder / "authority", folder / "credentials", {"localhost"}));
+  return os::Access{.credentials = folder / "credentials", .client_tls = false};
+}
+
+Result<std::vector<Shard>> MakeShards(const Options& options) {
+  NEAP_LET(const os::TemporaryFolder scratch, os::TemporaryFolder::Create("neap-load"));
+  NEAP_LET(const os::Access access, options.credentials.empty()
+                                        ? MakeUpAccess(scratch.path())
+                                        : os::Access{.credentials = options.credentials});
+  const std::vector<Stripe> stripes = Stripes(options.shape);
+  std::vector<Shard> shards(std::min(options.threads, stripes.size()));
+  for (std::size_t i = 0; i < shards.size(); ++i) {
+    std::vector<Stripe> part;
+    for (std::size_t at = i; at < stripes.size(); at += shards.size()) part.push_back(stripes[at]);
+    Shard& shard = shards[i];
+    NEAP_LET(shard.network, os::Network::Open(shard.runtime, access));
+    shard.driver = std::make_unique<Driver>(shard.runtime, *shard.network, options.target,
+                                            options.shape, part);
+  }
+  return shards;
+}
+
+Result<Step> ParseStep(const Json& json) {
+  const std::string name = json.at("step");
+  if (name == "fill") return &Driver::Fill;
+  if (name == "read_back") return &Driver::ReadBack;
+  if (name != "run") return Fail(ErrorKind::kInvalid, "there is no step '{}'", name);
+  const Traffic usual;
+  const Traffic traffic{Scale(1s, json.at("seconds").get<double>()),
+                        json.value("write_share", usual.write_share),
+                        json.value("rate", usual.rate),
+                        std::max<std::size_t>(json.value("pipeline", usual.pipeline), 1)};
+  return [traffic](Driver& driver) -> Task<Result<>> {
+    co_await driver.Run(traffic);
+    co_return {};
+  };
+}
+
+Json Describe(Latencies& latencies) {
+  const auto ms = [&](double share) { return ToSeconds(latencies.Percentile(share)) * 1000; };
+  return {{"count", latencies.count()},
+          {"p50_ms", ms(0.5)},
+          {"p99_ms", ms(0.99)},
+          {"p999_ms", ms(0.999)},
+          {"max_ms", ms(1)}};
+}
+
+Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
+  const os::Runtime& clock = shards.front().runtime;
+  const Uptime start = clock.Now();
+  std::vector<std::jthread> threads;
+  threads.reserve(shards.size());
+  for (Shard& shard : shards) {
+    threads.emplace_back([&] { shard.outcome = shard.runtime.Run(step(*shard.driver)); });
+  }
+  threads.clear();
+  const double seconds = ToSeconds(clock.Now() - start);
+
+  Tally tally;
+  for (const Shard& shard : shards) {
+    NEAP_TRY(shard.outcome);
+    tally.Add(shard.driver->TakeTally());
+  }
+  return Json{{"seconds", seconds},
+              {"operations_per_s", tally.succeeded() / seconds},
+              {"reads", Describe(tally.reads)},
+              {"writes", Describe(tally.writes)},
+              {"quiet_writes", Describe(tally.quiet_writes)},
+              {"failed", tally.failed},
+              {"wrong", tally.wrong},
+              {"first_failed", tally.first_failed},
+              {"first_wrong", tally.first_wrong}};
+}
+
+Result<> TakeSteps(const Options& options) {
+  os::RaiseOpenFileLimit();
+  NEAP_LET(std::vector<Shard> shards, MakeShards(options));
+  NEAP_TRY(Take(&Driver::Connect, shards));
+  for (std::string line; std::getline(std::cin, line);) {
+    NEAP_LET(const Step step, ParseStep(Json::parse(line)));
+    NEAP_LET(const Json outcome, Take(step, shards));
+    std::cout << outcome << '\n' << std::flush;
+  }
+  return {};
+}
+
+int Main(int argc, char** argv) {
+  Options options;
+  Shape& shape = options.shape;
+  CLI::App app("Loads a Redis-protocol server, by steps that it reads from its input.",
+               "neap-load");
+  app.option_defaults()->always_capture_default();
+  app.add_option("address", options.target.addresses, "Where to connect")->required();
+  app.add_option("--password", options.target.password, "Of tenant-0, tenant-1 and so on");
+  app.add_option("--credentials", options.credentials, "A cluster's, for TLS beyond loopback");
+  app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
+  app.add_option("--tenants", shape.tenants)->check(CLI::PositiveNumber);
+  app.add_option("--families", shape.families, "For each tenant")->check(CLI::PositiveNumber);
+  cli::AddSize(app, "--size", shape.bytes, "Of all the values");
+  app.add_option("--value-bytes", shape.value_bytes)->check(CLI::Range(kLeastValueBytes, kGiB));
+  app.add_option("--skew", shape.skew, "The n-th tenant's share goes as 1 / n^skew");
+  app.add_option("--connections", shape.connections, "In all; at least one for each family");
+  app.add_option("--seed", shape.seed);
+  app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.callback([&] { cli::ExitIfFailed(TakeSteps(options)); });
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace neap::load
+
+int main(int argc, char** argv) {
+  try {
+    return neap::load::Main(argc, argv);
+  } catch (const std::exception& error) {
+    (void)std::fprintf(stderr, "neap-load: %s\n", error.what());
+    return neap::cli::kExitFailure;
+  }
+}
