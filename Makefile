@@ -3,7 +3,7 @@
 #   make            builds build/neap
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
-#   make bench      runs the benchmarks
+#   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
 #   make lint       checks formatting, and runs clang-tidy, flake8 and mypy
 #   make package    builds a .deb in build/
 
@@ -36,8 +36,10 @@ test: configure
 	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \
 	  $(if $(filter release,$(PRESET)),,-m 'not release_only')
 
-bench: neap
-	tools/bench/run
+bench: configure
+	@$(NEED) test
+	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load
+	$(PYTHON) -m tools.bench --build $(BUILD) $(BENCH)
 
 lint: configure
 	@$(NEED) test lint

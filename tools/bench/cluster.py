@@ -1,0 +1,60 @@
+"""A cluster of real processes on loopback, for the length of a benchmark."""
+
+import contextlib
+import csv
+import json
+import os
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from .harness import Setting
+
+
+def cpu_seconds(pid: int) -> float:
+    """The user and system time of all the process's threads."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+class Cluster:
+    def __init__(self, setting: Setting, folder: Path) -> None:
+        self.program = setting.build / "neap"
+        self.folder = folder
+
+    def neap(self, *arguments: object) -> str:
+        """Runs a command of the neap program, and returns what it prints."""
+        environment = os.environ | {"NEAP_CLUSTER": str(self.folder / "cluster.json")}
+        return subprocess.run([self.program, *map(str, arguments)], env=environment,
+                              stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def nodes(self, role: str) -> list[dict[str, Any]]:
+        nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if node["role"] == role]
+
+    def addresses(self) -> list[str]:
+        return [host["client"] for host in self.nodes("host")]
+
+    def cpu_seconds(self, role: str) -> float:
+        return sum(cpu_seconds(node["pid"]) for node in self.nodes(role))
+
+    def rewritten_bytes(self, since: float, until: float) -> int:
+        """The input of the periodic rewrites that finished between two Unix times."""
+        events = self.folder / "rewrites.csv"
+        self.neap("rewrites", "--events", events)
+        with events.open() as rows:
+            return sum(int(row["bytes"]) for row in csv.DictReader(rows)
+                       if since <= float(row["finished"]) < until)
+
+
+@contextlib.contextmanager
+def running_cluster(setting: Setting, *up_flags: object) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="neap-bench-", dir=setting.folder) as folder:
+        cluster = Cluster(setting, Path(folder) / "cluster")
+        cluster.neap("up", "--dir", cluster.folder, "--port", setting.port, "--detach", *up_flags)
+        try:
+            yield cluster
+        finally:
+            cluster.neap("down", "--dir", cluster.folder)

@@ -1,0 +1,27 @@
+"""What every benchmark case is given, and what it gives back."""
+
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Setting:
+    build: Path  # Holds the programs.
+    folder: Path  # For data, on the disk to be measured.
+    port: int  # This one and the next hundred are free.
+    seed: int  # Differs between runs, so that each has fresh data.
+
+
+# A case runs once, from nothing. Each figure's name gives its unit.
+Figures = dict[str, float]
+Case = Callable[[Setting], Figures]
+
+
+class BenchmarkError(Exception):
+    """The run's figures would mean nothing."""
+
+
+def progress(text: str) -> None:
+    print(f"  {text}", file=sys.stderr, flush=True)

@@ -1,0 +1,46 @@
+"""Drives neap-load (tools/load), which generates the requests and checks every answer."""
+
+import contextlib
+import json
+import subprocess
+from collections.abc import Iterator
+from typing import IO, Any
+
+from .harness import BenchmarkError, Setting
+
+Outcome = dict[str, Any]
+
+
+def tenant_names(count: int) -> list[str]:
+    return [f"tenant-{number}" for number in range(count)]
+
+
+class Load:
+    def __init__(self, steps: IO[str], outcomes: IO[str]) -> None:
+        self.steps = steps
+        self.outcomes = outcomes
+
+    def take(self, step: str, **fields: float) -> Outcome:
+        """A figure counts only if no answer was wrong, and no timed request failed."""
+        print(json.dumps({"step": step, **fields}), file=self.steps, flush=True)
+        line = self.outcomes.readline()
+        if not line:
+            raise BenchmarkError(f"neap-load stopped during '{step}'")
+        outcome: Outcome = json.loads(line)
+        if outcome["wrong"]:
+            raise BenchmarkError(f"{outcome['wrong']} wrong answers: {outcome['first_wrong']}")
+        if outcome["failed"] and step == "run":
+            raise BenchmarkError(f"{outcome['failed']} requests failed: {outcome['first_failed']}")
+        return outcome
+
+
+@contextlib.contextmanager
+def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iterator[Load]:
+    command = [setting.build / "neap-load", *addresses, "--seed", setting.seed, *flags]
+    with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          text=True) as process:
+        assert process.stdin and process.stdout
+        try:
+            yield Load(process.stdin, process.stdout)
+        finally:
+            process.kill()
