@@ -9,6 +9,7 @@ neap_part(cli USES
   tomlplusplus::tomlplusplus
   neap_catalog
   neap_model
+  neap_load
   neap_os
   neap_pool
 )

@@ -14,5 +14,6 @@ void AddServeCommands(CLI::App& neap);
 
 // The simulator and the demo.
 void AddSimulateCommand(CLI::App& neap);
+void AddDemoCommand(CLI::App& neap);
 
 }  // namespace neap::cli

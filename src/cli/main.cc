@@ -16,6 +16,7 @@ void AddCommands(CLI::App& neap) {
 
   // The simulator and the demo.
   AddSimulateCommand(neap);
+  AddDemoCommand(neap);
 }
 
 // CLI11 reports a mistyped command as a missing one, without naming it.
