@@ -94,6 +94,7 @@ Task<Result<Change>> Installer::Plan(const Merged& merged, Numbers& /*numbers*/)
 Task<Result<Change>> Installer::Plan(const Rewritten& rewritten, Numbers& numbers) {
   Change change{rewritten.slices.front()->family, rewritten.slices, NewStacks(rewritten, numbers)};
   std::vector<Stack>& stacks = change.after;
+  if (rewritten.slices.size() > 1) Rare<"engine: slices joined">();
   const Runs late = Latecomers(rewritten);
   if (late.empty()) co_return change;
   if (stacks.size() == 1 && !DeleteRanges(late)) {

@@ -8,10 +8,9 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
-#include <filesystem>
-#include <fstream>
 #include <sstream>
 
+#include "tests/base/transcript.h"
 #include "tests/redis/rig.h"
 
 namespace neap::redis {
@@ -76,25 +75,9 @@ class Player {
 class Transcript : public testing::TestWithParam<const char*> {};
 
 TEST_P(Transcript, Matches) {
-  const std::string path = fmt::format("tests/redis/transcripts/{}.txt", GetParam());
-  std::ifstream file(path);
-  ASSERT_TRUE(file) << path;
   Player player;
-  std::string expected;
-  std::string actual;
-  for (std::string line; std::getline(file, line);) {
-    expected += line + "\n";
-    if (line.starts_with(' ')) continue;
-    actual += line + "\n";
-    if (const std::string answer = player.Play(line); !answer.empty()) {
-      actual += "    " + answer + "\n";
-    }
-  }
-  if (std::getenv("NEAP_REWRITE") != nullptr) {  // NOLINT(concurrency-mt-unsafe): one thread
-    std::ofstream(path) << actual;
-  } else {
-    EXPECT_EQ(actual, expected);
-  }
+  CheckTranscript(fmt::format("tests/redis/transcripts/{}.txt", GetParam()),
+                  [&](const std::string& line) { return player.Play(line); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Redis, Transcript,

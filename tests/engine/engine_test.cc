@@ -1,0 +1,345 @@
+// What transcripts cannot show: overlapping work, faults, limits and the schedule.
+#include <gmock/gmock.h>
+
+#include "rpc/server.h"
+#include "tests/engine/rig.h"
+
+namespace neap::engine {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string Key(std::uint64_t number) { return fmt::format("key{:06}", number); }
+
+// Flushed values of 100 bytes.
+void Load(Rig& rig, const Stored& db, std::uint64_t keys) {
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (std::uint64_t i = 0; i < keys; ++i) {
+      transaction.Put(0, Key(i), Noise(rig.world.random(), 100), {});
+    }
+  }));
+  rig.Flush(db);
+  rig.world.RunFor(1s);
+}
+
+const std::vector<Slice>& Slices(const Stored& db) { return db.manifest.families.at(0).slices; }
+
+// Writes values to random keys for as long as the host runs.
+struct Writer {
+  Task<> Run(Rig& rig, const Stored& db) {
+    Random& random = rig.world.random();
+    for (;; co_await io::Sleep(rig.host().runtime(), pause)) {
+      const Result<> put =
+          co_await rig.Put(db, Key(random.Below(keys)), Noise(random, value_bytes));
+      if (put) {
+        ++written;
+      } else {
+        errors.push_back(put.error());
+      }
+    }
+  }
+
+  Duration pause{};
+  std::size_t value_bytes = 1000;
+  std::uint64_t keys = 1000;
+  std::uint64_t written = 0;
+  std::vector<Error> errors;
+};
+
+TEST(EngineTest, AReadWaitsOnlyForWhatItObserved) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  ASSERT_TRUE(rig.world.Run(rig.Put(db, "old", "1")));
+  const auto run = [&](std::string key, bool write) {
+    const auto body = [&](Transaction& transaction) -> Task<Result<>> {
+      if (write) transaction.Put(0, key, "2", {});
+      NEAP_CO_TRY(co_await transaction.Get(0, key));
+      co_return {};
+    };
+    return rig.world.Run(rig.engine(db).Transact({.writes = write}, body)).value();
+  };
+  EXPECT_EQ(run("new", true), 2);
+  EXPECT_EQ(db.committed, 1);
+  EXPECT_EQ(run("new", false), 2);
+  EXPECT_EQ(run("old", false), 1);
+  EXPECT_EQ(run("absent", false), 0);
+}
+
+TEST(EngineTest, AKeySeenExpiredStaysSoWhenTheClockGoesBack) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  ASSERT_TRUE(rig.Write(db, [](Transaction& transaction) {
+    transaction.Put(0, "k", "v", std::chrono::ceil<Expiry::duration>(transaction.now() + 1s));
+  }));
+  rig.world.RunFor(2s);
+  EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
+  EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
+  EXPECT_EQ(db.last.index, 2);  // The time was logged, once.
+  rig.StopHost();
+  rig.host().runtime().SetClockError(-1h);
+  rig.StartHost();
+  EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
+}
+
+TEST(EngineTest, ASlowTransactionOnAHotKeyRunsAtMostTwice) {
+  Writer hot{.keys = 1};
+  Rig rig({});
+  Stored& db = rig.Create({});
+  rig.host().Spawn(hot.Run(rig, db));
+  int runs = 0;
+  const auto body = [&](Transaction& transaction) -> Task<Result<>> {
+    ++runs;
+    NEAP_CO_TRY(co_await transaction.Get(0, Key(0)));
+    co_await io::Sleep(rig.host().runtime(), 100ms);
+    transaction.Put(0, Key(0), "slow", {});
+    co_return {};
+  };
+  EXPECT_TRUE(rig.world.Run(rig.Serve(db, {.writes = true}, body)));
+  EXPECT_EQ(runs, 2);
+  const std::uint64_t before = hot.written;
+  rig.world.RunFor(100ms);
+  EXPECT_GT(hot.written, before);
+}
+
+TEST(EngineTest, TellsWhetherAKeyWasWrittenForAsLongAsItCan) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  const auto since = [&](const std::string& key, Mark mark) {
+    std::optional<bool> written;
+    EXPECT_TRUE(rig.Write(db, [&](Transaction& t) { written = t.WrittenSince(0, key, mark); }));
+    return written;
+  };
+  ASSERT_TRUE(rig.world.Run(rig.Put(db, "a", "1")));
+  const Mark mark = db.last;
+  rig.Flush(db);
+  EXPECT_EQ(since("a", mark), false);
+  ASSERT_TRUE(rig.Write(db, [](Transaction& t) { t.DeleteRange(0, {"b", "c"}); }));
+  EXPECT_EQ(since("a", mark), false);
+  EXPECT_EQ(since("b", mark), true);
+  EXPECT_EQ(since("a", {mark.epoch + 1, mark.index}), std::nullopt);
+  rig.Flush(db);
+  EXPECT_EQ(since("b", mark), std::nullopt);
+}
+
+TEST(EngineTest, AReadOfADamagedFileWaitsForTheRepair) {
+  Rig rig({});
+  Stored& db = rig.Create({.compression = Compression::kNone});
+  Load(rig, db, 1000);
+  const std::optional<std::string> value = rig.Get(db, Key(500)).value();
+  const FileInfo file = Files(db.manifest).at(0);
+
+  sim::Machine& peer = rig.world.AddMachine("peer");
+  peer.disk().Restore(rig.host().disk().TakeImage());
+  auto& store = peer.Start<storage::FileStore>(peer.runtime(), peer.disk(), peer.network(),
+                                               storage::FileStore::Options{});
+  const auto held = rig.world.Run(store.Open());
+  auto& handlers = peer.Start<rpc::Handlers>();
+  store.Serve(handlers);
+  ASSERT_TRUE(peer.Start<rpc::Server>(peer.runtime(), handlers).Listen(peer.network(), "peer"));
+
+  rig.StopHost();
+  const std::string path = rig.PathOf(file.id);
+  rig.host().disk().FlipBit(path, rig.host().disk().Contents(path).find(value.value()));
+  rig.StartHost();
+  std::vector<FileId> reported;
+  rig.shared().store.OnDamage([&](DbId, FileId id) { reported.push_back(id); });
+  const auto unrepaired = rig.Get(db, Key(500));
+  ASSERT_FALSE(unrepaired);
+  EXPECT_THAT(unrepaired.error().message, HasSubstr("damaged"));
+  EXPECT_THAT(reported, testing::Contains(file.id));
+
+  // Writes and their flushes go on meanwhile.
+  ASSERT_TRUE(rig.world.Run(rig.Put(db, "other", "1")));
+  rig.Flush(db);
+
+  rig.host().Spawn([](Rig& host, DbId id, FileInfo info) -> Task<> {
+    co_await io::Sleep(host.host().runtime(), 200ms);
+    EXPECT_TRUE(co_await host.shared().store.Fetch(id, info, {"peer"}, {}));
+  }(rig, db.id, file));
+  EXPECT_EQ(rig.Get(db, Key(500)).value(), value);
+}
+
+TEST(EngineTest, ASnapshotIsOneMomentAndKeepsItsFiles) {
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 10s});
+  ASSERT_TRUE(rig.world.Run(rig.Put(db, "k", "v")));
+  std::optional<Snapshot> snapshot = rig.world.Run(rig.engine(db).TakeSnapshot()).value();
+  EXPECT_EQ(snapshot->manifest.flushed_index, 1);
+  rig.world.RunFor(11s);
+  EXPECT_NE(Files(db.manifest), Files(snapshot->manifest));
+  EXPECT_EQ(rig.host().disk().Paths().size(), 2);
+  snapshot.reset();
+  rig.world.RunFor(1s);
+  EXPECT_EQ(rig.host().disk().Paths().size(), 1);
+}
+
+TEST(EngineTest, TheQuotaRefusesGrowthButNotDeletes) {
+  Rig rig({});
+  Stored& db = rig.Create({.max_bytes = 100 * kKiB});
+  Result<> put;
+  std::uint64_t keys = 0;
+  while (put && keys < 1000)
+    put = rig.world.Run(rig.Put(db, Key(keys++), Noise(rig.world.random(), kKiB)));
+  ASSERT_FALSE(put);
+  EXPECT_EQ(put.error().kind, ErrorKind::kInvalid);
+  EXPECT_THAT(keys, testing::AllOf(testing::Ge(95), testing::Le(120)));
+  EXPECT_TRUE(rig.Write(db, [](Transaction& transaction) { transaction.DeleteRange(0, {}); }));
+  rig.world.RunFor(1s);
+  EXPECT_TRUE(rig.world.Run(rig.Put(db, "k", "v")));
+}
+
+TEST(PressureTest, WithThePoolGoneOnlyAHardWriterIsSlowedAndThenRefused) {
+  Writer hard;
+  Writer quiet{.pause = 50ms, .value_bytes = 100};
+  Rig rig({.memory = {.flush_bytes = 128 * kKiB}});
+  const Settings settings{.interval = 5s, .slice_bytes = 256 * kKiB};
+  Stored& db = rig.Create(settings);
+  rig.host().Spawn(quiet.Run(rig, rig.Create(settings)));
+  rig.StopPool();
+  rig.host().Spawn(hard.Run(rig, db));
+
+  std::vector<std::uint64_t> rates;
+  while (hard.errors.empty() && rates.size() < 100) {
+    rig.world.RunFor(3s);
+    rates.push_back(std::exchange(hard.written, 0));
+  }
+  ASSERT_GE(rates.size(), 5);
+  EXPECT_LT(rates[rates.size() / 2], rates[0] / 4);
+  EXPECT_GT(rates[rates.size() / 2], 0);
+  ASSERT_FALSE(hard.errors.empty());
+  EXPECT_EQ(hard.errors[0].kind, ErrorKind::kUnavailable);
+  EXPECT_THAT(hard.errors[0].message, HasSubstr("compaction pool"));
+  EXPECT_THAT(rig.engine(db).Report().why_slowed, HasSubstr("compaction pool"));
+  EXPECT_TRUE(rig.Get(db, Key(0)));
+
+  rig.world.RunFor(60s);
+  EXPECT_THAT(quiet.errors, IsEmpty());
+  rig.StartPool();
+  rig.world.RunFor(5s);
+  hard.errors.clear();
+  hard.written = 0;
+  rig.world.RunFor(3s);
+  EXPECT_THAT(hard.errors, IsEmpty());
+  EXPECT_GT(hard.written, rates[0] / 2);
+}
+
+TEST(PressureTest, MemoryStaysBoundedWhileFlushesFail) {
+  Writer hard;
+  Writer quiet{.pause = 50ms, .value_bytes = 10};
+  Rig rig({.memory = {.host_bytes = 256 * kKiB}});
+  Stored& db = rig.Create({});
+  rig.host().disk().conditions().capacity_bytes = 0;
+  rig.host().Spawn(hard.Run(rig, db));
+  rig.host().Spawn(quiet.Run(rig, rig.Create({})));
+  rig.world.RunFor(10s);
+  EXPECT_LT(rig.shared().memory.bytes(), 512 * kKiB);
+  EXPECT_THAT(quiet.errors, IsEmpty());
+  ASSERT_FALSE(hard.errors.empty());
+  EXPECT_THAT(hard.errors[0].message, HasSubstr("waiting to be flushed"));
+
+  rig.host().disk().conditions() = {};
+  rig.world.RunFor(5s);
+  EXPECT_TRUE(rig.world.Run(rig.Put(db, "k", "v")));
+}
+
+TEST(PressureTest, MergesDoNotWaitBehindASlowRewriteOfTheirSlice) {
+  Writer hard{.keys = 100};
+  Rig rig({.memory = {.flush_bytes = 64 * kKiB}, .workers = 2});
+  Stored& db = rig.Create({.interval = 60s, .slice_bytes = kMiB});
+  Load(rig, db, 5000);
+
+  // The rewrite can only go to a worker that crawls.
+  rig.StopPool();
+  rig.StartWorker(0).SetRate(10 * kKiB);
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+  rig.world.RunFor(3s);
+  rig.StartWorker(1);
+  rig.host().Spawn(hard.Run(rig, db));
+  rig.world.RunFor(10s);
+  EXPECT_THAT(rig.rewrites, IsEmpty());
+  EXPECT_GT(rig.shared().counters.merges, 0);
+  EXPECT_THAT(hard.errors, IsEmpty());
+  EXPECT_TRUE(rig.world.RunUntil([&] { return !rig.rewrites.empty(); }, 5min));
+}
+
+TEST(ScheduleTest, AHotDatabaseKeepsItsDeadlinesWithoutAFlushForEachRewrite) {
+  Writer writer{.pause = 20ms, .value_bytes = 100, .keys = 20000};
+  Rig rig({.workers = 4});
+  Stored& db = rig.Create({.interval = 20s, .slice_bytes = 16 * kKiB});
+  Load(rig, db, writer.keys);
+  ASSERT_GT(Slices(db).size(), 100);
+  rig.host().Spawn(writer.Run(rig, db));
+  rig.world.RunFor(8 * db.settings.interval);
+  rig.rewrites.clear();
+  rig.shared().counters = {};
+  rig.world.RunFor(2 * db.settings.interval);
+
+  ASSERT_GE(rig.rewrites.size(), 2 * Slices(db).size() - 10);
+  double waste = 0;
+  for (const schedule::Rewrite& rewrite : rig.rewrites) {
+    EXPECT_LT(schedule::Lateness(rewrite), db.settings.interval / 20);
+    waste += schedule::Waste(rewrite) / static_cast<double>(rig.rewrites.size());
+  }
+  EXPECT_LT(waste, 0.02);
+  EXPECT_LE(rig.shared().counters.flushes, 2 * 10);
+}
+
+TEST(ScheduleTest, AnErasureRewritesEverySliceOnceAndResultsShareCommits) {
+  Rig rig({.workers = 4});
+  Stored& db = rig.Create({.slice_bytes = 16 * kKiB});
+  Load(rig, db, 20000);
+  const std::uint64_t edits = db.edits_logged;
+  const std::size_t slices = Slices(db).size();
+  db.settings.purge_before = rig.world.WallTime();
+  rig.engine(db).OnSettings();
+  rig.world.RunFor(10s);
+  EXPECT_GE(PurgedThrough(db.manifest), db.settings.purge_before);
+  EXPECT_EQ(rig.shared().counters.rewrites, slices);
+  EXPECT_LT(db.edits_logged - edits, slices / 2);
+  EXPECT_THAT(rig.rewrites, IsEmpty());  // They were not periodic.
+}
+
+TEST(ScheduleTest, RestartingAgainAndAgainDoesNotPutOffTheCatchUp) {
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 100s, .slice_bytes = 16 * kKiB});
+  Load(rig, db, 5000);
+  rig.StopHost();
+  rig.world.RunFor(300s);
+  const Instant returned = rig.world.WallTime();
+  rig.StartHost();
+  EXPECT_GT(Slices(db).size(), 20);
+  rig.world.RunFor(10s);
+  EXPECT_LT(rig.rewrites.size(), Slices(db).size() / 2);
+  while (rig.world.WallTime() < returned + 60s) {
+    rig.StopHost();
+    rig.StartHost();
+    rig.world.RunFor(2s);
+  }
+  EXPECT_GE(PurgedThrough(db.manifest), returned);
+}
+
+TEST(ScheduleTest, ReportsWhyARewriteIsLate) {
+  Rig rig({});
+  Stored& db = rig.Create({.families = {"a", "unused"}, .interval = 100s});
+  Load(rig, db, 100);
+  rig.StopPool();
+  rig.world.RunFor(120s);
+  const EngineReport report = rig.engine(db).Report();
+  EXPECT_EQ(report.due_slices, 1);
+  EXPECT_GE(report.lateness, 20s);
+  EXPECT_THAT(report.why_waiting, HasSubstr("worker"));
+  EXPECT_EQ(report.families[0].bytes, SizeBytes(Slices(db)[0]));
+  EXPECT_EQ(report.families[1].next_rewrite, std::nullopt);
+
+  rig.StartPool();
+  rig.world.RunFor(5s);
+  ASSERT_EQ(rig.rewrites.size(), 1);
+  EXPECT_GT(rig.rewrites[0].refusals, 0);
+  EXPECT_LE(rig.rewrites[0].asked, rig.rewrites[0].purged_through + 100s);
+  EXPECT_EQ(rig.rewrites[0].started, PurgedThrough(db.manifest));
+  EXPECT_EQ(rig.engine(db).Report().why_waiting, "");
+}
+
+}  // namespace
+}  // namespace neap::engine
