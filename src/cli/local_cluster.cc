@@ -31,6 +31,8 @@ constexpr Duration kStartLimit = 10min;  // A host may have a long log to replay
 // A node that was there already but doesn't answer is either paused, or about to be gone.
 constexpr Duration kSilenceLimit = 3s;
 constexpr Duration kStopLimit = 5s;
+// A leader would spend longer trying to pass its place to members that are stopping too.
+constexpr Duration kEtcdStopLimit = 500ms;
 
 os::Process ProcessOf(const Node& node) { return {node.pid, node.started}; }
 
@@ -43,7 +45,8 @@ std::size_t Stop(std::vector<Node> nodes) {
   }
   for (Duration waited{}; std::ranges::any_of(nodes, IsRunning); waited += kPollInterval) {
     for (const Node& node : nodes) {
-      if (waited >= kStopLimit) ProcessOf(node).Send(SIGKILL);
+      if (waited >= (node.role == kEtcd ? kEtcdStopLimit : kStopLimit))
+        ProcessOf(node).Send(SIGKILL);
     }
     std::this_thread::sleep_for(kPollInterval);
   }

@@ -1,12 +1,9 @@
 // cli/serve_worker.cc: a worker as a member of a cluster.
-#include <prometheus/counter.h>
-#include <prometheus/gauge.h>
-#include <prometheus/registry.h>
-#include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "cli/metrics.h"
 #include "cli/service.h"
 #include "pool/worker.h"
 
@@ -25,34 +22,21 @@ pool::Worker::Options OptionsFor(const NodeConfig& config) {
 }
 
 std::string FormatMetrics(const pool::WorkerStats& stats) {
-  prometheus::Registry registry;
-  const auto gauge = [&](const std::string& name, const char* help, double value) {
-    prometheus::BuildGauge()
-        .Name("neap_worker_" + name)
-        .Help(help)
-        .Register(registry)
-        .Add({}, value);
-  };
-  const auto count = [&](const std::string& name, const char* help,
-                         const prometheus::Labels& labels, double value) {
-    auto& family =
-        prometheus::BuildCounter().Name("neap_worker_" + name).Help(help).Register(registry);
-    family.Add(labels).Increment(value);
-  };
-  gauge("slots", "Jobs that can run at once.", stats.slots);
-  gauge("running_jobs", "Jobs that are running.", stats.running);
-  gauge("queued_jobs", "Jobs admitted and waiting for a slot.", stats.queued);
-  gauge("rate_limit_bytes", "The cap on input in a second, or 0 for none.", stats.rate_bytes_per_s);
+  Metrics metrics("neap_worker_");
+  metrics.Gauge("slots", "Jobs that can run at once.", stats.slots);
+  metrics.Gauge("running_jobs", "Jobs that are running.", stats.running);
+  metrics.Gauge("queued_jobs", "Jobs admitted and waiting for a slot.", stats.queued);
+  metrics.Gauge("rate_limit_bytes", "The cap on input in a second, or 0.", stats.rate_bytes_per_s);
   for (const auto& [kind, jobs, bytes] :
        {std::tuple("merge", stats.merges_finished, stats.merge_input_bytes),
         std::tuple("rewrite", stats.rewrites_finished, stats.rewrite_input_bytes)}) {
-    count("finished_jobs_total", "Jobs finished.", {{"kind", kind}}, jobs);
-    count("input_bytes_total", "Bytes of files taken in.", {{"kind", kind}}, bytes);
+    metrics.Count("finished_jobs", "Jobs finished.", jobs, {{"kind", kind}});
+    metrics.Count("input_bytes", "Bytes of files taken in.", bytes, {{"kind", kind}});
   }
-  count("output_bytes_total", "Bytes of files sent back.", {}, stats.output_bytes);
-  count("refused_jobs_total", "Jobs refused for want of room.", {}, stats.jobs_refused);
-  count("failed_jobs_total", "Jobs that failed or were abandoned.", {}, stats.jobs_failed);
-  return prometheus::TextSerializer().Serialize(registry.Collect());
+  metrics.Count("output_bytes", "Bytes of files sent back.", stats.output_bytes);
+  metrics.Count("refused_jobs", "Jobs refused for want of room.", stats.jobs_refused);
+  metrics.Count("failed_jobs", "Jobs that failed or were abandoned.", stats.jobs_failed);
+  return metrics.Text();
 }
 
 class WorkerService final : public Service {
@@ -77,11 +61,8 @@ class WorkerService final : public Service {
 
   Task<> HandOver() override { return worker_.Drain(kDrainLimit); }
 
-  [[nodiscard]] bool ready() const override {
-    return directory_.Find(self_.name) != nullptr && registered_;
-  }
-
-  Task<std::string> Metrics() override { co_return FormatMetrics(worker_.stats()); }
+  [[nodiscard]] bool ready() override { return registered_ && directory_.ready(); }
+  [[nodiscard]] std::string ReportMetrics() override { return FormatMetrics(worker_.stats()); }
 
  private:
   Task<> FollowRate() {

@@ -19,9 +19,9 @@ class Service {
   // Passes its work to other nodes, in a bounded time.
   virtual Task<> HandOver() = 0;
 
-  [[nodiscard]] virtual bool ready() const = 0;
+  [[nodiscard]] virtual bool ready() = 0;
   // In Prometheus's text format.
-  virtual Task<std::string> Metrics() = 0;
+  [[nodiscard]] virtual std::string ReportMetrics() = 0;
 };
 
 Result<std::unique_ptr<Service>> MakeWorker(os::Environment& environment, const NodeConfig& config);

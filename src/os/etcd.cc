@@ -23,12 +23,6 @@ std::string Encode(const std::string& bytes) { return absl::Base64Escape(bytes);
 
 const Json& First(const Json& array) { return array.empty() ? array : array.front(); }
 
-std::string BytesOf(const Json& json) {
-  std::string bytes;
-  if (json.is_string()) absl::Base64Unescape(json.get_ref<const std::string&>(), &bytes);
-  return bytes;
-}
-
 Item ItemOf(const Json& pair) {
   return {BytesOf(Field(pair, "key")), BytesOf(Field(pair, "value"))};
 }

@@ -4,7 +4,7 @@
 // one, so a failover of thousands of databases costs etcd a few dozen log entries.
 //
 // Once etcd is found to have been replaced, by another cluster or from a snapshot, every Swap is
-// refused: its guard came from a catalog that no longer exists.
+// refused, since its guard came from a catalog that no longer exists, until MarkRebuilt.
 #pragma once
 
 #include <deque>
@@ -29,6 +29,9 @@ class Etcd final : public io::Consensus {
   Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override;
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override;
+
+  // The last step of rebuilding the catalog. Running nodes may then change it again.
+  Task<Result<>> MarkRebuilt() { return gateway_.MarkRebuilt(); }
 
   // Lets the member with this peer URL rejoin with an empty folder. Safe to repeat.
   Task<Result<>> ReplaceMember(std::string peer_url);

@@ -1,5 +1,6 @@
 #include "os/etcd_gateway.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
@@ -19,6 +20,13 @@ constexpr std::size_t kMaxReplyBytes = 256 * kMiB;
 // Parsing more than this on the loop would hold up heartbeats.
 constexpr std::size_t kInlineParseBytes = 128 * kKiB;
 
+constexpr const char* kRebuiltKey = "neap/rebuilt";
+
+std::int64_t RebuiltAt(const Json& range) {
+  const Json& pairs = Field(range, "kvs");
+  return pairs.empty() ? 0 : NumberOf(BytesOf(Field(pairs.front(), "value")));
+}
+
 Result<Json> ParseObject(const std::string& text) {
   Json json = Json::parse(text, nullptr, false);
   if (json.is_object()) return json;
@@ -31,6 +39,12 @@ const Json& Field(const Json& object, const char* name) {
   static const Json kAbsent;
   const auto found = object.find(name);
   return found == object.end() ? kAbsent : *found;
+}
+
+std::string BytesOf(const Json& field) {
+  std::string bytes;
+  if (field.is_string()) absl::Base64Unescape(field.get_ref<const std::string&>(), &bytes);
+  return bytes;
 }
 
 std::int64_t NumberOf(const Json& field) {
@@ -79,14 +93,21 @@ Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
 
 Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
   NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
-  if (replacements_ > 0) {
-    co_return Fail(
-        ErrorKind::kUnavailable,
-        "etcd was replaced ({}), so this process will not change the catalog. Restart it "
-        "once the catalog has been rebuilt",
-        replaced_);
+  if (!replaced_.empty()) {
+    (void)co_await io::WithTimeout(runtime_, kProbeLimit, Probe(line));
+    if (replaced_.empty()) co_return co_await Write(std::move(path), std::move(request));
+    co_return Fail(ErrorKind::kUnavailable,
+                   "etcd was replaced ({}), so the catalog is frozen until `neap catalog rebuild`",
+                   replaced_);
   }
   co_return co_await Call(std::move(line), path, request);
+}
+
+Task<Result<>> EtcdGateway::MarkRebuilt() {
+  const std::string now = std::to_string(runtime_.WallTime().time_since_epoch().count());
+  NEAP_CO_TRY(co_await Write("/v3/kv/put", {{"key", absl::Base64Escape(kRebuiltKey)},
+                                            {"value", absl::Base64Escape(now)}}));
+  co_return {};
 }
 
 Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,
@@ -146,7 +167,8 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
 Task<Result<>> EtcdGateway::Probe(Line& line) {
   const std::int64_t reached = revision_;
   const std::size_t replacements = replacements_;
-  NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", {{"key", "AA=="}}));
+  const Json request = {{"key", absl::Base64Escape(kRebuiltKey)}};
+  NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", request));
   const Json& cluster = Field(Field(reply, "header"), "cluster_id");
   if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
   const bool went_back = replacements == replacements_ && RevisionOf(reply) < reached;
@@ -161,6 +183,10 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
     idle_.clear();
   }
   cluster_ = cluster;
+  if (const std::int64_t rebuilt = RebuiltAt(reply); rebuilt > rebuilt_at_) {
+    rebuilt_at_ = rebuilt;
+    if (!std::exchange(replaced_, {}).empty()) spdlog::info("the catalog has been rebuilt");
+  }
   co_return {};
 }
 

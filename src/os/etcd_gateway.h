@@ -22,9 +22,10 @@ struct Endpoint {
 
 Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& urls);
 
-// The gateway omits what is zero or empty, and writes 64-bit numbers as strings. So an absent field
-// is null, and its number is zero.
+// The gateway writes bytes as base64 and 64-bit numbers as strings, and omits what is zero or
+// empty.
 const nlohmann::json& Field(const nlohmann::json& object, const char* name);
+std::string BytesOf(const nlohmann::json& field);
 std::int64_t NumberOf(const nlohmann::json& field);
 std::int64_t RevisionOf(const nlohmann::json& reply);
 
@@ -46,7 +47,11 @@ class EtcdGateway {
   Task<Error> Stream(std::string path, Json request, Duration silence,
                      std::function<Result<>(const Json&)> receive);
 
-  // How often etcd was found to have been replaced. After the first time, every Write is refused.
+  // Lets processes that saw etcd replaced write again. It leaves the time under a key, so that the
+  // mark of an earlier rebuild, brought back by a snapshot, does not count.
+  Task<Result<>> MarkRebuilt();
+
+  // How often etcd was found to have been replaced. Each time, Write is refused until a new mark.
   [[nodiscard]] std::size_t replacements() const { return replacements_; }
 
  private:
@@ -72,7 +77,8 @@ class EtcdGateway {
   std::string cluster_;
   std::int64_t revision_ = 0;  // The highest that it has reported.
   std::size_t replacements_ = 0;
-  std::string replaced_;  // How that last showed.
+  std::string replaced_;  // How that showed, unless the catalog has been rebuilt since.
+  std::int64_t rebuilt_at_ = 0;
 };
 
 }  // namespace neap::os

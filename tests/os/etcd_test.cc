@@ -212,7 +212,7 @@ struct ReplacedTest : EtcdTest, testing::WithParamInterface<const char*> {};
 // With the first token again, the cluster id is the same, as after going back to a snapshot.
 INSTANTIATE_TEST_SUITE_P(ByToken, ReplacedTest, testing::Values("first", "second"));
 
-TEST_P(ReplacedTest, SwapsAreRefusedAndWatchesEnd) {
+TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   StartCluster(1);
   Do(Add("a", "1"));
   scope.Spawn(Watch("", 0));
@@ -225,6 +225,10 @@ TEST_P(ReplacedTest, SwapsAreRefusedAndWatchesEnd) {
               FailsWith(ErrorKind::kUnavailable, "etcd was replaced"));
   EXPECT_EQ(Do(etcd().Get("b")), std::nullopt);
   RunUntil(runtime(), [&] { return watch_ended.has_value(); });
+
+  Etcd command(runtime(), environment->network(), {{members[0].client}});
+  Do(command.MarkRebuilt());
+  EXPECT_TRUE(Do(Add("b", "2")).applied);
 }
 
 TEST_F(EtcdTest, AnotherClustersCredentialsAreRefused) {

@@ -1,0 +1,37 @@
+// cli/metrics.h: one answer to /metrics. Nodes keep plain counters, which are read when scraped.
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <string>
+
+namespace neap::cli {
+
+class Metrics {
+ public:
+  explicit Metrics(std::string prefix) : prefix_(std::move(prefix)) {}
+
+  void Gauge(const std::string& name, const std::string& help, double value,
+             const prometheus::Labels& labels = {}) {
+    prometheus::BuildGauge().Name(prefix_ + name).Help(help).Register(registry_).Add(labels, value);
+  }
+
+  void Count(const std::string& name, const std::string& help, double value,
+             const prometheus::Labels& labels = {}) {
+    auto family = prometheus::BuildCounter().Name(prefix_ + name + "_total").Help(help);
+    family.Register(registry_).Add(labels).Increment(value);
+  }
+
+  [[nodiscard]] std::string Text() const {
+    return prometheus::TextSerializer().Serialize(registry_.Collect());
+  }
+
+ private:
+  std::string prefix_;
+  prometheus::Registry registry_;
+};
+
+}  // namespace neap::cli
