@@ -10,6 +10,7 @@ neap_part(cli USES
   neap_catalog
   neap_model
   neap_load
+  neap_host
   neap_os
   neap_pool
 )

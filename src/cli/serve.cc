@@ -79,7 +79,7 @@ Task<> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Service& ser
   outcome.Set({});
 }
 
-Result<> RunNode(const NodeConfig& config, decltype(MakeWorker) make) {
+Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
   StartLogging(config);
   // A closed log pipe or a limit on file sizes should fail one call, not end the process.
   (void)std::signal(SIGPIPE, SIG_IGN);
@@ -109,7 +109,7 @@ Result<> Serve(const ServeOptions& options) {
   NEAP_TRY(CompleteNodeFlags(*options.command, options.file));
   const std::string& role = options.command->get_name();
   if (role == kEtcd) return RunEtcd(options.config);
-  return RunNode(options.config, MakeWorker);
+  return RunNode(options.config, role == kHost ? MakeHost : MakeWorker);
 }
 
 }  // namespace

@@ -24,6 +24,7 @@ class Service {
   [[nodiscard]] virtual std::string ReportMetrics() = 0;
 };
 
+Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config);
 Result<std::unique_ptr<Service>> MakeWorker(os::Environment& environment, const NodeConfig& config);
 
 // Replaces this process with etcd.
