@@ -1,0 +1,141 @@
+// A channel receives any bytes at all, and must decode or refuse them.
+//
+// Requests that decode go on to a running host or worker, which must stay up. Replication's don't:
+// a replica stops on purpose when its primary breaks the protocol.
+#include "control/messages.h"
+#include "pool/protocol.h"
+#include "storage/fetcher.h"
+#include "table/writer.h"
+#include "tests/host/cluster.h"
+#include "tools/fuzz/fuzzer.h"
+
+namespace neap {
+namespace {
+
+namespace r = replication;
+
+constexpr DbId kDb = host::Cluster::kDb;
+
+// Keeps what a channel writes, and lets the caller play the other side.
+struct Tap final : io::Stream {
+  void Start(Receiver& started) override { receiver = &started; }
+  void PauseReceiving(bool /*paused*/) override {}
+  void Write(Bytes bytes) override { written.append(bytes.view()); }
+  [[nodiscard]] std::size_t unsent_bytes() const override { return 0; }
+
+  Receiver* receiver = nullptr;
+  std::string written;
+};
+
+struct Tapped {
+  explicit Tapped(const rpc::Handlers* handlers)
+      : channel(std::make_shared<rpc::Channel>(world.AddMachine("tap").runtime(),
+                                               std::unique_ptr<Tap>(tap), handlers)) {}
+
+  sim::World world;
+  Tap* tap = new Tap;  // The channel owns it, until it closes.
+  std::shared_ptr<rpc::Channel> channel;
+};
+
+template <class Message>
+concept IsCall = requires { typename Message::Reply; };
+
+template <class Message>
+void Post(rpc::Channel& channel, const Message& message) {
+  if constexpr (IsCall<Message>) {
+    std::ignore = channel.Call(message, 1s);
+  } else {
+    channel.Send(message);
+  }
+}
+
+// Gives `use` each of these messages that arrives.
+template <class... Messages>
+void Take(rpc::Handlers& handlers, auto use) {
+  const auto take = [&]<class Message>(std::type_identity<Message>) {
+    handlers.On<Message>([use](rpc::Channel&, Message message) {
+      use(message);
+      if constexpr (IsCall<Message>) {
+        return []() -> Task<Result<typename Message::Reply>> { co_return {}; }();
+      }
+    });
+  };
+  (take(std::type_identity<Messages>()), ...);
+}
+
+template <class Message>
+void CheckRoundTrip(const Message& message) {
+  const Bytes encoded(Encode(message));
+  NEAP_CHECK(Encode(Decode<Message>(encoded).value()) == encoded.view());
+}
+
+std::string Conversation(const auto&... messages) {
+  Tapped sender(nullptr);
+  (Post(*sender.channel, messages), ...);
+  sender.world.RunFor(1ms);
+  return sender.tap->written;
+}
+
+pool::Offer SmallJob() {
+  table::Writer writer(Compression::kNone);
+  writer.Add({.key = "k", .value = "v"});
+  writer.Finish();
+  const Bytes run(writer.Take());
+  return {.slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
+}
+
+using Request = std::function<void(rpc::Channel&)>;
+
+void Deliver(const std::vector<Request>& requests, const Address& node) {
+  if (requests.empty()) return;
+  host::Cluster cluster;
+  NEAP_CHECK(cluster.Do(0, {"SET", "k", "v"}) == "OK");
+  sim::Machine& sender = cluster.world().AddMachine("sender");
+  const auto channel = std::make_shared<rpc::Channel>(
+      sender.runtime(), sender.network().Dial(node, io::Audience::kMembers), nullptr);
+  for (const Request& request : requests) request(*channel);
+  cluster.world().RunFor(1s);
+  NEAP_CHECK(cluster.Do(0, {"GET", "k"}) == "v");
+}
+
+}  // namespace
+
+void Fuzz(std::string_view input) {
+  std::vector<Request> for_host;
+  std::vector<Request> for_worker;
+  const auto into = [](std::vector<Request>& requests) {
+    return [&requests](const auto& message) {
+      requests.emplace_back([message](rpc::Channel& channel) { Post(channel, message); });
+    };
+  };
+  rpc::Handlers handlers;
+  Take<host::DescribeHost, host::DescribeCluster, host::DescribeReplicas, host::Forecast,
+       host::FindDatabase, host::Scour, host::Verify, host::Export, host::Import,
+       storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers, into(for_host));
+  Take<pool::Offer>(handlers, into(for_worker));
+  Take<r::Ping, r::Pong, r::Attach, r::Append, r::Ack, r::Detach, r::Restore, r::Stock, r::Poll,
+       pool::ReadInput, pool::WriteOutput>(handlers,
+                                           [](const auto& message) { CheckRoundTrip(message); });
+  Tapped(&handlers).tap->receiver->OnData(input);
+  Deliver(for_host, "host-0:2");
+  Deliver(for_worker, "worker:2");
+}
+
+std::vector<std::string> Seeds() {
+  const catalog::Database record = host::Cluster().Record();
+  const r::Entry entry{record.config.epoch, record.created, false, Bytes("writes")};
+  const FileInfo file{FileId{7}, 100};
+  return {
+      Conversation(host::DescribeHost{}, host::DescribeCluster{}, host::Forecast{},
+                   host::DescribeReplicas{{kDb}, true}, host::FindDatabase{"acme"}),
+      Conversation(host::Scour{kDb}, host::Verify{kDb}, host::Export{kDb}, host::Import{kDb}),
+      Conversation(storage::ReadChunk{kDb, file.id}, storage::DoubtFile{kDb, file},
+                   control::GetUsage{}),
+      Conversation(SmallJob(), pool::ReadInput{}, pool::WriteOutput{}),
+      Conversation(r::Ping{}, r::Pong{}, r::Attach{record, 2}, r::Append{kDb, 2, 3, {entry}},
+                   r::Ack{kDb, 2}, r::Stock{kDb, {file}}, r::Detach{record}),
+      Conversation(r::Poll{record}, r::Restore{record, {.entries = {entry}}}),
+  };
+}
+
+}  // namespace neap
