@@ -20,7 +20,7 @@ TEST(Fleet, StripesShareOutTheKeysAndTheConnections) {
     keys += stripe.keys;
     shares[stripe.tenant] += stripe.share;
   }
-  EXPECT_NEAR(keys, shape.bytes / shape.value_bytes, 200);
+  EXPECT_NEAR(keys * shape.value_bytes, shape.bytes, stripes.size() * shape.value_bytes);
   EXPECT_NEAR(shares.front() / shares.back(), 50, 1e-6);
 }
 
