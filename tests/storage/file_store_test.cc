@@ -204,6 +204,18 @@ TEST_F(FileStoreTest, APassingReadErrorDoesNotCostTheOnlyCopy) {
   EXPECT_EQ(a.Read(world.Run(a.Fetch(written.info, {"b"})).value()), "bytes");
 }
 
+TEST_F(FileStoreTest, AFileWhoseCreationOutlastsItsWriterIsRemoved) {
+  std::optional<Result<WrittenFile>> written;
+  Scope work;
+  a.machine.disk().conditions().latency = {1s, 1s};
+  work.Spawn(Into(written, Write(*a.store, "bytes")));
+  world.RunFor(1ms);
+  a.machine.disk().conditions().latency = {1us, 1us};
+  work.Cancel();
+  world.RunFor(2s);
+  EXPECT_THAT(a.machine.disk().Paths(), IsEmpty());
+}
+
 TEST(FileStoreFaults, ACrashAfterAnyChangeLeavesAWholeFileOrNone) {
   const std::string bytes = Noise(1200 * kKiB);
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
