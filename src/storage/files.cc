@@ -2,12 +2,19 @@
 
 #include <algorithm>
 
+#include "base/rare.h"
+
 namespace neap::storage {
 namespace {
 
 constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
 constexpr std::size_t kMostUnsyncedBytes = kMiB;
 constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
+
+// The log gives up a damaged file for good, so an error that passes must not count. After a power
+// loss, a storage network that is slow to return could fail a read on every replica at once.
+constexpr int kReadTries = 20;
+constexpr Duration kReadRetryDelay = 100ms;
 
 }  // namespace
 
@@ -31,7 +38,8 @@ Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::strin
   co_return entries;
 }
 
-Task<Result<Bytes>> ReadWhole(io::Disk& disk, std::string path, std::uint64_t size_bytes) {
+Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
+                              std::uint64_t size_bytes) {
   const Result<std::shared_ptr<io::File>> file = co_await disk.Open(path);
   if (!file) {
     // Running out of descriptors, or lacking permission, says nothing about the file.
@@ -41,9 +49,13 @@ Task<Result<Bytes>> ReadWhole(io::Disk& disk, std::string path, std::uint64_t si
   if (size_bytes <= kMostReadOnLoopBytes) {
     if (std::optional<Bytes> cached = (*file)->ReadCached(0, size_bytes)) co_return *cached;
   }
-  Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
-  if (!bytes) bytes.error().kind = ErrorKind::kDamaged;
-  co_return bytes;
+  for (int tries = 1;; ++tries) {
+    Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
+    if (bytes) co_return bytes;
+    if (tries == kReadTries) co_return Failure(Error{ErrorKind::kDamaged, bytes.error().message});
+    Rare<"log: read retried">();
+    co_await io::Sleep(runtime, kReadRetryDelay);
+  }
 }
 
 Task<Result<>> ForEach(std::size_t count, std::size_t width,

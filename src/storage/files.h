@@ -52,8 +52,9 @@ Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path);
 // durable: the last process may have been killed before it synced them.
 Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder);
 
-// Fails with kDamaged if the file is missing or the disk cannot read it.
-Task<Result<Bytes>> ReadWhole(io::Disk& disk, std::string path, std::uint64_t size_bytes);
+// Fails with kDamaged if the file is missing or the disk keeps failing to read it.
+Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
+                              std::uint64_t size_bytes);
 
 // Runs `step(0)` to `step(count - 1)`, `width` at a time, and returns the first error, if any.
 // A failure stops none of the other steps.

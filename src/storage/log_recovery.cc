@@ -61,9 +61,8 @@ class Log::Recovery {
     const DbId db{name->front()};
     const std::string path = CheckpointPath(db);
     const Result<Checkpoint> checkpoint =
-        (co_await ReadWhole(log_.disk_, path, entry.size_bytes)).and_then([db](const Bytes& bytes) {
-          return ParseCheckpoint(bytes, db);
-        });
+        (co_await ReadWhole(log_.runtime_, log_.disk_, path, entry.size_bytes))
+            .and_then([db](const Bytes& bytes) { return ParseCheckpoint(bytes, db); });
     if (checkpoint) {
       Replay(*checkpoint);
     } else if (checkpoint.error().kind == ErrorKind::kDamaged) {

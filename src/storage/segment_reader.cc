@@ -75,7 +75,7 @@ class SegmentReader {
 
   Task<Result<>> ReadSegment(std::string path, std::uint64_t size_bytes) {
     Result<SegmentContents> contents =
-        (co_await ReadWhole(disk_, path, size_bytes)).and_then(ParseSegment);
+        (co_await ReadWhole(runtime_, disk_, path, size_bytes)).and_then(ParseSegment);
     if (!contents) {
       const std::string why = fmt::format("cannot read {}: {}", path, contents.error().message);
       if (contents.error().kind != ErrorKind::kDamaged) {

@@ -70,6 +70,17 @@ TEST_F(LogTest, OldValuesLeaveTheDiskInTimeAndThenNothingHappens) {
   EXPECT_EQ(host.world.timeline().events_run(), events);
 }
 
+TEST_F(LogTest, APassingReadErrorAtStartLosesNothing) {
+  host.Commit(kA, "checkpointed");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kA, "logged");
+  host.disk.conditions().read_error_chance = 1;
+  host.world.timeline().After(1s, [&] { host.disk.conditions().read_error_chance = 0; });
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_THAT(host.disk.Search("checkpointed"), Not(IsEmpty()));
+  EXPECT_THAT(host.disk.Search("logged"), Not(IsEmpty()));
+}
+
 TEST_F(LogTest, RestartsDoNotPutOffFreeing) {
   host.Commit(kA, "secret", 100s);
   host.Flush(kA, 100s);
