@@ -69,8 +69,8 @@ bool Followers::Leased() const {
 }
 
 std::optional<Instant> Followers::AgreedTime() const {
-  const Instant own = context_.runtime.WallTime();
-  if (quorum_ == 1) return own;
+  if (quorum_ == 1) return context_.runtime.WallTime();
+  const Instant own = context_.links.clock().Read();
   const Uptime now = context_.runtime.Now();
   std::optional<Instant> latest;
   std::optional<Instant> second;

@@ -36,6 +36,7 @@ Links::Links(io::Runtime& runtime, io::Network& network, const catalog::Director
       network_(network),
       directory_(directory),
       muted_(std::move(muted)),
+      clock_(runtime),
       timer_(runtime) {
   handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
     by_channel_.at(&channel)->OnPong(pong, runtime_.Now());
@@ -55,6 +56,7 @@ std::shared_ptr<Link> Links::To(const NodeName& peer) {
 
 void Links::Tick() {
   ++ticks_;
+  clock_.Read();
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {

@@ -8,6 +8,7 @@
 
 #include "catalog/directory.h"
 #include "replication/messages.h"
+#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -67,6 +68,7 @@ class Links {
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
 
+  [[nodiscard]] WaryClock& clock() { return clock_; }
   // For what peers send back over links.
   [[nodiscard]] rpc::Handlers& handlers() { return handlers_; }
   [[nodiscard]] const std::map<NodeName, std::shared_ptr<Link>>& all() const { return links_; }
@@ -80,6 +82,7 @@ class Links {
   io::Network& network_;
   const catalog::Directory& directory_;
   std::function<bool()> muted_;
+  WaryClock clock_;
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
   std::map<const rpc::Channel*, Link*> by_channel_;

@@ -12,7 +12,8 @@ Replicas::Replicas(Services services, io::Disk& disk, Limits limits)
     : limits_(limits),
       log_(services.runtime, disk, *this, {.max_bytes = limits.log_bytes}),
       context_(std::move(services), log_),
-      sessions_(context_.runtime, context_.condition, [this] { return context_.stalled(); }),
+      sessions_(context_.runtime, context_.links.clock(), context_.condition,
+                [this] { return context_.stalled(); }),
       relief_(context_.runtime) {}
 
 Replicas::~Replicas() {

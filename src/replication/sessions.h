@@ -9,6 +9,7 @@
 
 #include "replication/messages.h"
 #include "replication/timing.h"
+#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -45,8 +46,13 @@ class Session {
 class Sessions {
  public:
   // While `muted` returns true, it hangs up on everyone.
-  Sessions(io::Runtime& runtime, const Condition& condition, std::function<bool()> muted)
-      : runtime_(runtime), condition_(condition), muted_(std::move(muted)), timer_(runtime) {}
+  Sessions(io::Runtime& runtime, WaryClock& clock, const Condition& condition,
+           std::function<bool()> muted)
+      : runtime_(runtime),
+        clock_(clock),
+        condition_(condition),
+        muted_(std::move(muted)),
+        timer_(runtime) {}
 
   void OnPing(rpc::Channel& channel, const Ping& ping);
   // Null unless a Ping has come over the channel.
@@ -57,6 +63,7 @@ class Sessions {
   void End(Session& session, bool silent);
 
   io::Runtime& runtime_;
+  WaryClock& clock_;
   const Condition& condition_;
   std::function<bool()> muted_;
   std::list<Session> sessions_;

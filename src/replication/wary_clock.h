@@ -1,0 +1,37 @@
+// replication/wary_clock.h: a host's wall clock, as a witness to a database's time.
+//
+// A primary knows a peer's clock only as of the last heartbeat. So a clock that was wrong a moment
+// ago could seem to agree with one that went wrong just now, and together they would expire keys
+// for good. This one reports a step forward only once any such memory has faded.
+#pragma once
+
+#include <optional>
+
+#include "io/runtime.h"
+
+namespace neap::replication {
+
+class WaryClock {
+ public:
+  explicit WaryClock(const io::Runtime& runtime) : runtime_(runtime), believed_(BootTime()) {}
+
+  // It can't know of a step that is undone between two calls, so call it with every heartbeat.
+  Instant Read();
+
+ private:
+  struct Step {
+    Instant boot_time;
+    Uptime seen;
+  };
+
+  // It changes only when the wall clock steps.
+  [[nodiscard]] Instant BootTime() const {
+    return runtime_.WallTime() - runtime_.Now().time_since_epoch();
+  }
+
+  const io::Runtime& runtime_;
+  Instant believed_;
+  std::optional<Step> doubted_;
+};
+
+}  // namespace neap::replication
