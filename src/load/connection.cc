@@ -15,12 +15,21 @@ Task<Result<redis::Reply>> Require(Task<Result<redis::Reply>> call) {
 
 }  // namespace
 
+Task<Result<Address>> FindPrimary(redis::Client& client, std::size_t tenant) {
+  const std::string name = TenantName(tenant);
+  NEAP_CO_LET(
+      const redis::Reply reply,
+      co_await Require(client.Call({"SENTINEL", "GET-MASTER-ADDR-BY-NAME", name}, kAnswerLimit)));
+  if (reply.items.size() != 2) co_return Fail(ErrorKind::kUnavailable, "it has no primary");
+  co_return fmt::format("{}:{}", reply.items[0].text, reply.items[1].text);
+}
+
 Task<Result<>> Connection::Open() {
   const std::vector<Address>& addresses = context_.target.addresses;
   const Address& address = addresses[(stripe_.tenant + attempts_++) % addresses.size()];
   NEAP_CO_LET(std::unique_ptr<redis::Client> client, co_await LogIn(address));
   if (context_.target.sentinel) {
-    NEAP_CO_LET(const Address primary, co_await FindPrimary(*client));
+    NEAP_CO_LET(const Address primary, co_await FindPrimary(*client, stripe_.tenant));
     if (primary != address) {
       NEAP_CO_LET(client, co_await LogIn(primary));
     }
@@ -37,15 +46,6 @@ Task<Result<std::unique_ptr<redis::Client>>> Connection::LogIn(Address address) 
     NEAP_CO_TRY(co_await client->LogIn(TenantName(stripe_.tenant), password, kAnswerLimit));
   }
   co_return client;
-}
-
-Task<Result<Address>> Connection::FindPrimary(redis::Client& client) {
-  const std::string name = TenantName(stripe_.tenant);
-  NEAP_CO_LET(
-      const redis::Reply reply,
-      co_await Require(client.Call({"SENTINEL", "GET-MASTER-ADDR-BY-NAME", name}, kAnswerLimit)));
-  if (reply.items.size() != 2) co_return Fail(ErrorKind::kUnavailable, "it has no primary");
-  co_return fmt::format("{}:{}", reply.items[0].text, reply.items[1].text);
 }
 
 void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {

@@ -21,6 +21,9 @@ struct Target {
   bool sentinel = false;           // Ask them for each tenant's primary, and go there.
 };
 
+// By SENTINEL, on a connection that is logged in as the tenant.
+Task<Result<Address>> FindPrimary(redis::Client& client, std::size_t tenant);
+
 enum class Operation : std::uint8_t { kGet, kSet, kDelete };
 
 // What the connections of one thread share.
@@ -64,7 +67,6 @@ class Connection {
   };
 
   Task<Result<std::unique_ptr<redis::Client>>> LogIn(Address address);
-  Task<Result<Address>> FindPrimary(redis::Client& client);
   bool Settle(const Request& request, const Result<redis::Reply>& reply);
   [[nodiscard]] Result<> Check(const Request& request, const redis::Reply& reply) const;
   void NoteFailure(std::string_view why);
