@@ -14,6 +14,10 @@ namespace {
 constexpr std::size_t kPageBytes = kMiB;
 constexpr std::size_t kVisitsPerCall = 8192;
 
+// One command may read a great deal. It lets heartbeats and other tenants in after this many calls.
+constexpr std::size_t kGetsPerTurn = 512;
+constexpr std::size_t kScansPerTurn = 4;
+
 }  // namespace
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree)
@@ -25,6 +29,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree)
 
 Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_view key) {
   NEAP_CHECK(family < tree_.families());
+  if (++gets_ % kGetsPerTurn == 0) co_await io::Yield(context_.shared.runtime);
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
   std::optional<FamilyKeys::Hit> hit;
@@ -73,7 +78,7 @@ bool Attempt::Alive(const std::optional<Expiry>& expiry) {
 
 Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t limit) {
   NEAP_CHECK(family < tree_.families());
-  ++scans_;
+  if (++scans_ % kScansPerTurn == 0) co_await io::Yield(context_.shared.runtime);
   if (std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
     scanned_.push_back(family);
   }

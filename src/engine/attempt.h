@@ -79,6 +79,7 @@ class Attempt final : public Transaction {
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
   absl::InlinedVector<FamilyIndex, 2> scanned_;
+  std::size_t gets_ = 0;
   std::size_t scans_ = 0;
   LogIndex observed_index_ = 0;
   std::optional<Expiry> last_expired_;

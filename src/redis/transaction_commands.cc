@@ -53,10 +53,11 @@ void Discard(Session& session, Args /*args*/) {
 Task<> Watch(Session& session, Args args) {
   if (session.block) co_return session.reply().Error("ERR WATCH inside MULTI is not allowed");
   Watches& watches = session.watches;
-  AddRead(session, {kMarkStep}, args.subspan(1));
+  const std::set<std::string_view> distinct(args.begin() + 1, args.end());
+  AddRead(session, {kMarkStep}, std::vector(distinct.begin(), distinct.end()));
 
   std::optional<Footer> footer;
-  if (watches.keys.size() + args.size() - 1 > kMaxWatchedKeys ||
+  if (watches.keys.size() + distinct.size() > kMaxWatchedKeys ||
       session.held_bytes() > std::min(kMaxMessageBytes, session.seat.allowance())) {
     ++session.commons.counters.limit_refusals;
     session.batch.Clear();

@@ -154,8 +154,10 @@ TEST(Limits, ATransactionThatIsTooLongIsDiscarded) {
 TEST(Limits, TooManyWatchedKeysStopTheTransaction) {
   Rig rig;
   Wire wire(rig, "acme");
-  EXPECT_THAT(wire.Exchange("WATCH" + Repeat(" k", kMaxWatchedKeys + 1) + "\n"),
-              StartsWith("-ERR too many watched keys"));
+  std::string requests;
+  for (std::size_t i = 0; i <= kMaxWatchedKeys; ++i) requests += fmt::format("WATCH {}\n", i);
+  EXPECT_THAT(wire.Exchange(requests),
+              StartsWith(Repeat("+OK\r\n", kMaxWatchedKeys) + "-ERR too many watched keys"));
   EXPECT_THAT(wire.Exchange("MULTI\nINCR n\nEXEC\n"), EndsWith("*-1\r\n"));
 }
 
