@@ -53,16 +53,15 @@ Task<Result<std::optional<Record>>> Catalog::Read(std::string key) {
 }
 
 template <class Record>
-Task<Result<>> Catalog::Edit(std::string key, Change<std::optional<Record>> change) {
+Task<Result<>> Catalog::Edit(std::string key, Change<Record> change) {
   NEAP_CO_LET(auto value, co_await consensus_.Get(key));
   while (true) {
-    std::optional<Record> record;
+    Record record{};
     if (value) {
       NEAP_CO_LET(record, layout::FromValue<Record>(key, *value));
     }
     NEAP_CO_TRY(change(record));
-    std::vector<Item> writes{
-        {key, record ? std::optional(layout::ToValue(*record)) : std::nullopt}};
+    std::vector<Item> writes{{key, layout::ToValue(record)}};
     if (writes.front().value == value) co_return {};
     NEAP_CO_LET(auto swapped, co_await consensus_.Swap({key, value}, std::move(writes)));
     if (swapped.applied) co_return {};
@@ -180,23 +179,25 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
 
 Task<Result<>> Catalog::Register(Node node) {
   NEAP_CO_TRY(CheckName("node", node.name));
-  co_return co_await Edit<Node>(layout::NodeKey(node.name), [&](auto& stored) -> Result<> {
-    if (stored) node.draining = stored->draining;
-    stored = node;
-    return {};
-  });
+  co_return co_await Edit<std::optional<Node>>(layout::NodeKey(node.name),
+                                               [&](auto& stored) -> Result<> {
+                                                 if (stored) node.draining = stored->draining;
+                                                 stored = node;
+                                                 return {};
+                                               });
 }
 
 Task<Result<>> Catalog::SetDraining(NodeName name, bool draining) {
-  co_return co_await Edit<Node>(layout::NodeKey(name), [&](auto& stored) -> Result<> {
-    if (!stored) return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
-    stored->draining = draining;
-    return {};
-  });
+  co_return co_await Edit<std::optional<Node>>(
+      layout::NodeKey(name), [&](auto& stored) -> Result<> {
+        if (!stored) return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
+        stored->draining = draining;
+        return {};
+      });
 }
 
 Task<Result<>> Catalog::Unregister(NodeName name) {
-  return Edit<Node>(layout::NodeKey(name), [](auto& stored) -> Result<> {
+  return Edit<std::optional<Node>>(layout::NodeKey(name), [](auto& stored) -> Result<> {
     stored.reset();
     return {};
   });
@@ -205,9 +206,8 @@ Task<Result<>> Catalog::Unregister(NodeName name) {
 Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> change) {
   ClusterSettings settings;
   NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
-    settings = stored.value_or(ClusterSettings{});
-    NEAP_TRY(change(settings));
-    stored = settings;
+    NEAP_TRY(change(stored));
+    settings = stored;
     return {};
   }));
   co_return settings;
@@ -215,7 +215,7 @@ Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> ch
 
 Task<Result<>> Catalog::ReplaceController(NodeName current, NodeName next) {
   co_return co_await Edit<NodeName>(layout::kController, [&](auto& stored) -> Result<> {
-    if (stored.value_or("") == current) stored = next;
+    if (stored == current) stored = next;
     return {};
   });
 }

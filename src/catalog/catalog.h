@@ -62,6 +62,7 @@ class Catalog {
   // Adds the node or renews its addresses. Whether it is draining stays as it was.
   Task<Result<>> Register(Node node);
   Task<Result<>> SetDraining(NodeName name, bool draining);
+  // Leaves a tombstone, because a node that is merely missing was lost with the catalog.
   Task<Result<>> Unregister(NodeName name);
 
   // Starts from the defaults if no settings were stored. Returns the new ones.
@@ -73,8 +74,9 @@ class Catalog {
  private:
   template <class Record>
   Task<Result<std::optional<Record>>> Read(std::string key);
+  // A missing key reads as the default, and is written even if that is left as it is.
   template <class Record>
-  Task<Result<>> Edit(std::string key, Change<std::optional<Record>> change);
+  Task<Result<>> Edit(std::string key, Change<Record> change);
   Task<Result<std::vector<Database>>> ListUnder(std::string prefix);
   Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed);
 

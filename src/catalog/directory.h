@@ -24,11 +24,16 @@ class Directory {
   // Until the store has been read once, it is empty and has the default settings.
   [[nodiscard]] bool ready() const { return ready_; }
   Task<> WaitReady();
+
   // Notified after every change.
   [[nodiscard]] Signal& changed() { return changed_; }
 
   [[nodiscard]] const Node* Find(const NodeName& name) const;
   [[nodiscard]] const std::map<NodeName, Node>& nodes() const { return nodes_; }
+  // Whether the node is there, or was until an operator removed it.
+  [[nodiscard]] bool Knows(const NodeName& name) const {
+    return nodes_.contains(name) || removed_.contains(name);
+  }
   // The peer addresses of the workers.
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
@@ -36,20 +41,15 @@ class Directory {
   [[nodiscard]] const NodeName& controller() const { return controller_; }
 
  private:
-  void OnListing();
   void OnChanged(const io::Consensus::Item& item);
   Result<> Store(const std::string& key, const std::string& value);
-  void OnListed();
 
   bool ready_ = false;
   std::map<NodeName, Node> nodes_;
+  std::set<NodeName> removed_;
   mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.
   ClusterSettings settings_;
   NodeName controller_;
-
-  // What the listing in progress has yet to mention.
-  std::set<NodeName> unlisted_;
-  bool settings_listed_ = false;
 
   Signal changed_;
   Scope scope_;

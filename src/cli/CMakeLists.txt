@@ -7,7 +7,7 @@ neap_part(cli USES
   nlohmann_json::nlohmann_json
   prometheus-cpp::core
   tomlplusplus::tomlplusplus
-  neap_catalog
+  neap_admin
   neap_model
   neap_load
   neap_host

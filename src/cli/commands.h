@@ -11,6 +11,14 @@ void AddInitCommand(CLI::App& neap);
 void AddServeCommands(CLI::App& neap);
 
 // Operating.
+void AddDbCommands(CLI::App& neap);
+void AddDbCopyCommands(CLI::App& db);
+void AddDbViewCommands(CLI::App& db);
+void AddHostCommands(CLI::App& neap);
+void AddPoolCommands(CLI::App& neap);
+void AddStatusCommand(CLI::App& neap);
+void AddPurgesCommand(CLI::App& neap);
+void AddClusterCommands(CLI::App& neap);
 
 // The simulator and the demo.
 void AddSimulateCommand(CLI::App& neap);

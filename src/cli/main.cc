@@ -13,6 +13,12 @@ void AddCommands(CLI::App& neap) {
   AddServeCommands(neap);
 
   // Operating.
+  AddDbCommands(neap);
+  AddHostCommands(neap);
+  AddPoolCommands(neap);
+  AddStatusCommand(neap);
+  AddPurgesCommand(neap);
+  AddClusterCommands(neap);
 
   // The simulator and the demo.
   AddSimulateCommand(neap);

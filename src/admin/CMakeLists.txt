@@ -1,0 +1,1 @@
+neap_part(admin USES neap_host TESTS_USE neap_sim)

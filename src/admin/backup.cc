@@ -1,0 +1,208 @@
+#include "admin/backup.h"
+
+#include <algorithm>
+
+#include "admin/backup_folder.h"
+#include "admin/creating.h"
+#include "admin/waiting.h"
+#include "base/units.h"
+#include "storage/fetcher.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+constexpr std::size_t kFilesAtOnce = 8;
+constexpr Duration kChunkLimit = 30s;
+
+// A channel of its own, because a host keeps an exported file only while that channel lasts.
+Task<Result<std::shared_ptr<rpc::Channel>>> Dial(Cluster& cluster, const NodeName& host,
+                                                 const rpc::Handlers* handlers) {
+  const Result<catalog::Node> node = cluster.FindHost(host);
+  if (!node) co_return NotYet("{}", node.error().message);
+  auto channel = std::make_shared<rpc::Channel>(
+      cluster.runtime(), cluster.network().Dial(node->peer, io::Audience::kMembers), handlers);
+  NEAP_CO_TRY(co_await channel->Greeted(kQuickCall));
+  co_return channel;
+}
+
+std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
+  std::uint64_t bytes = 0;
+  for (const FileInfo& file : files) bytes += file.size_bytes;
+  return bytes;
+}
+
+class Download {
+ public:
+  Download(Cluster& cluster, BackupFolder& folder, DbId id)
+      : cluster_(cluster), folder_(folder), id_(id) {}
+
+  Task<Result<BackupSummary>> Run() {
+    NEAP_CO_LET(present_, co_await folder_.Prepare());
+    NEAP_CO_LET(const BackupIndex index, co_await cluster_.Persevere([&] { return Attempt(); }));
+    NEAP_CO_TRY(co_await folder_.Commit(index));
+    co_return summary_;
+  }
+
+ private:
+  // Each takes a new moment, and keeps the files of earlier attempts that are still part of it.
+  Task<Result<BackupIndex>> Attempt() {
+    NEAP_CO_LET(const Database record, co_await cluster_.catalog().Get(id_));
+    NEAP_CO_TRY(StillThere(record));
+    const NodeName& primary = record.config.primary;
+    NEAP_CO_LET(auto channel, co_await Dial(cluster_, primary, nullptr));
+    NEAP_CO_LET(
+        host::Image image,
+        co_await WhileAlive(cluster_, primary, channel->Call(host::Export{id_}, kLongCall)));
+    const std::vector<FileInfo> files = engine::Files(image.manifest);
+    summary_.moment = image.time;
+    summary_.files = files.size();
+    summary_.bytes = TotalBytes(files);
+    NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
+                                 [&](std::size_t i) { return Copy(*channel, files[i]); }));
+    channel.reset();
+    NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
+                                 [&](std::size_t i) { return Recheck(files[i]); }));
+    if (!std::ranges::all_of(files,
+                             [&](const FileInfo& file) { return sound_.contains(file.id); })) {
+      co_return NotYet("replacing damaged files of the last backup");
+    }
+    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image)};
+  }
+
+  Task<Result<>> Copy(rpc::Channel& channel, FileInfo file) {
+    if (present_.contains(file.id)) co_return {};
+    const Result<> added = co_await folder_.Add(
+        file, [&](std::uint64_t offset) { return Chunk(channel, file.id, offset); });
+    if (!added && added.error().kind == ErrorKind::kSystem) co_return added;
+    if (!added) {
+      // If the primary's copy is at fault, this has it repaired.
+      (void)co_await channel.Call(storage::DoubtFile{id_, file}, kQuickCall);
+      co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
+    }
+    present_.insert(file.id);
+    sound_.insert(file.id);
+    ++summary_.copied_files;
+    co_return {};
+  }
+
+  Task<Result<Bytes>> Chunk(rpc::Channel& channel, FileId file, std::uint64_t offset) {
+    NEAP_CO_LET(Bytes chunk,
+                co_await channel.Call(storage::ReadChunk{id_, file, offset}, kChunkLimit));
+    summary_.copied_bytes += chunk.size();
+    cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
+                                FormatSize(summary_.bytes)));
+    co_return chunk;
+  }
+
+  // A file that has rotted since the last backup would spoil every later one.
+  Task<Result<>> Recheck(FileInfo file) {
+    if (sound_.contains(file.id)) co_return {};
+    cluster_.Report(fmt::format("checked {} of {} files", sound_.size(), summary_.files));
+    if (co_await folder_.Check(file)) {
+      sound_.insert(file.id);
+    } else {
+      present_.erase(file.id);
+    }
+    co_return {};
+  }
+
+  Cluster& cluster_;
+  BackupFolder& folder_;
+  DbId id_;
+  std::set<FileId> present_;
+  std::set<FileId> sound_;
+  BackupSummary summary_;
+};
+
+class Upload {
+ public:
+  Upload(Cluster& cluster, BackupFolder& folder, host::Image image)
+      : cluster_(cluster),
+        folder_(folder),
+        image_(std::move(image)),
+        files_(engine::Files(image_.manifest)),
+        total_(FormatSize(TotalBytes(files_))) {
+    handlers_.On<storage::ReadChunk>([this](rpc::Channel&, storage::ReadChunk request) {
+      sent_bytes_ += storage::kChunkBytes;
+      cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
+      return folder_.Read(request.file, request.offset, storage::kChunkBytes);
+    });
+  }
+
+  Task<Result<>> Check() {
+    co_return co_await ForEach(files_.size(), kFilesAtOnce, [&](std::size_t i) {
+      cluster_.Report(fmt::format("checking file {} of {}", i + 1, files_.size()));
+      return folder_.Check(files_[i]);
+    });
+  }
+
+  // Succeeds once the data is safe on the database's in-sync replicas.
+  Task<Result<>> Attempt(DbId id) {
+    NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster_, id));
+    NEAP_CO_TRY(StillThere(view.record));
+    if (!view.record.config.in_sync.empty()) co_return {};
+    const auto member = std::ranges::find_if(view.record.wanted, [&](const NodeName& host) {
+      return std::ranges::count(view.away, host) == 0;
+    });
+    if (view.primary() == nullptr && member != view.record.wanted.end()) {
+      NEAP_CO_LET(const auto channel, co_await Dial(cluster_, *member, &handlers_));
+      sent_bytes_ = 0;
+      NEAP_CO_TRY(co_await WhileAlive(cluster_, *member,
+                                      channel->Call(host::Import{id, image_}, kLongCall)));
+    }
+    co_return NotYet("{}: {}", view.record.name, Outstanding(view));
+  }
+
+ private:
+  Cluster& cluster_;
+  BackupFolder& folder_;
+  host::Image image_;
+  std::vector<FileInfo> files_;
+  std::string total_;
+  std::uint64_t sent_bytes_ = 0;
+  rpc::Handlers handlers_;
+};
+
+}  // namespace
+
+Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder) {
+  NEAP_CO_LET(const Database record, co_await cluster.Find(name));
+  BackupFolder backup(folder);
+  // An index that can't be read may be someone else's file, so it is not overwritten either.
+  NEAP_CO_LET(const auto earlier, co_await backup.ReadIndex());
+  if (earlier &&
+      (earlier->name != name || earlier->settings.identity != record.settings.identity)) {
+    co_return Fail(
+        ErrorKind::kInvalid,
+        "that folder holds the backup of another database, named '{}'. Give each its own",
+        earlier->name);
+  }
+  Download download(cluster, backup, record.id);
+  co_return co_await download.Run();
+}
+
+Task<Result<Database>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
+                               std::optional<std::string> password) {
+  BackupFolder backup(folder);
+  NEAP_CO_LET(auto index, co_await backup.ReadIndex());
+  if (!index)
+    co_return Fail(ErrorKind::kNotFound,
+                   "that folder is not a whole backup: its file index is missing");
+  Database draft{.name = std::move(name),
+                 .settings = index->settings,
+                 .passwords = index->passwords,
+                 .origin = catalog::Origin{}};
+  if (password) {
+    NEAP_CO_LET(const Password chosen, MakePassword(password, cluster.runtime().random()));
+    draft.passwords = {chosen.hash};
+  }
+  Upload upload(cluster, backup, std::move(index->image));
+  NEAP_CO_TRY(co_await upload.Check());
+  NEAP_CO_LET(const Database begun, co_await BeginCopy(cluster, std::move(draft)));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(begun.id); }));
+  co_return co_await FinishCopy(cluster, begun.id);
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,119 @@
+#include "admin/backup_folder.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "storage/files.h"
+
+namespace neap::admin {
+namespace {
+
+constexpr const char* kIndex = "index";
+constexpr const char* kIndexDraft = "index.part";
+constexpr const char* kFiles = "files";
+constexpr std::string_view kMagicAndVersion = "neap backup\n\x01";
+constexpr std::size_t kReadBytes = 4 * kMiB;
+
+struct Sealed {
+  std::uint64_t checksum = 0;
+  Bytes body;
+};
+
+std::string PathOf(FileId file) {
+  return fmt::format("{}/{}", kFiles, storage::NameOf<1>({static_cast<std::uint64_t>(file)}));
+}
+
+Failure Damaged(std::string_view path, std::string_view how) {
+  return Fail(ErrorKind::kDamaged, "the backup is damaged: its file {} {}", path, how);
+}
+
+// Calls `take` with each piece of the file in turn.
+Task<Result<>> ReadAll(io::Disk& disk, std::string path,
+                       std::function<void(std::string_view)> take) {
+  NEAP_CO_LET(const auto file, co_await disk.Open(std::move(path)));
+  for (std::uint64_t offset = 0;; offset += kReadBytes) {
+    NEAP_CO_LET(const Bytes piece, co_await file->Read(offset, kReadBytes, io::Lane::kBulk));
+    take(piece.view());
+    if (piece.size() < kReadBytes) co_return {};
+  }
+}
+
+Result<BackupIndex> Unseal(const Bytes& bytes) {
+  if (bytes.view().starts_with(kMagicAndVersion)) {
+    const auto sealed = Decode<Sealed>(bytes.Share(bytes.view().substr(kMagicAndVersion.size())));
+    if (!sealed || sealed->checksum != Checksum(sealed->body.view())) {
+      return Damaged(kIndex, "does not match its checksum");
+    }
+    if (auto index = Decode<BackupIndex>(sealed->body)) return index;
+  }
+  return Damaged(kIndex, "is not a backup's, or is from a later version of Neap");
+}
+
+}  // namespace
+
+Task<Result<std::optional<BackupIndex>>> BackupFolder::ReadIndex() {
+  std::string text;
+  const Result<> read =
+      co_await ReadAll(disk_, kIndex, [&](std::string_view piece) { text += piece; });
+  if (!read && read.error().kind == ErrorKind::kNotFound) co_return std::nullopt;
+  NEAP_CO_TRY(read);
+  co_return Unseal(Bytes(std::move(text)));
+}
+
+Task<Result<>> BackupFolder::Check(FileInfo file) {
+  RunningChecksum checksum;
+  const std::string path = PathOf(file.id);
+  const Result<> read =
+      co_await ReadAll(disk_, path, [&](std::string_view piece) { checksum.Add(piece); });
+  if (!read && read.error().kind == ErrorKind::kNotFound) co_return Damaged(path, "is missing");
+  NEAP_CO_TRY(read);
+  if (checksum.value() != file.checksum) co_return Damaged(path, "does not match its checksum");
+  co_return {};
+}
+
+Task<Result<Bytes>> BackupFolder::Read(FileId file, std::uint64_t offset, std::size_t size) {
+  NEAP_CO_LET(const auto opened, co_await disk_.Open(PathOf(file)));
+  co_return co_await opened->Read(offset, size, io::Lane::kBulk);
+}
+
+Task<Result<std::set<FileId>>> BackupFolder::Prepare() {
+  NEAP_CO_LET(const auto entries, co_await storage::OpenFolder(disk_, kFiles));
+  std::set<FileId> files;
+  for (const io::FolderEntry& entry : entries) {
+    if (const auto id = storage::ParseName<1>(entry.name)) files.insert(FileId{id->front()});
+  }
+  co_return files;
+}
+
+Task<Result<>> BackupFolder::Add(FileInfo file, ReadChunk read_chunk) {
+  const std::string path = PathOf(file.id);
+  const std::string draft = path + std::string(storage::kPartSuffix);
+  NEAP_CO_LET(auto created, co_await disk_.Create(draft));
+  storage::Appender appender(std::move(created));
+  RunningChecksum checksum;
+  while (appender.size_bytes() < file.size_bytes) {
+    NEAP_CO_LET(Bytes chunk, co_await read_chunk(appender.size_bytes()));
+    if (chunk.empty()) break;
+    checksum.Add(chunk.view());
+    NEAP_CO_TRY(co_await appender.Append(std::move(chunk)));
+  }
+  if (checksum.value() != file.checksum)
+    co_return Fail(ErrorKind::kDamaged, "{} arrived damaged", path);
+  NEAP_CO_TRY(co_await appender.Finish());
+  co_return co_await disk_.Rename(draft, path);
+}
+
+Task<Result<>> BackupFolder::Commit(const BackupIndex& index) {
+  NEAP_CO_LET(std::set<FileId> unnamed, co_await Prepare());  // Which syncs the files' names.
+  const Bytes body(Encode(index));
+  const Bytes sealed(std::string(kMagicAndVersion) + Encode(Sealed{Checksum(body.view()), body}));
+  NEAP_CO_LET(const auto draft, co_await disk_.Create(kIndexDraft));
+  NEAP_CO_TRY(co_await draft->WriteAndSync(0, sealed, io::Lane::kBulk));
+  NEAP_CO_TRY(co_await disk_.Rename(kIndexDraft, kIndex));
+  NEAP_CO_TRY(co_await disk_.SyncFolder("."));
+
+  for (const FileInfo& file : engine::Files(index.image.manifest)) unnamed.erase(file.id);
+  for (const FileId file : unnamed) NEAP_CO_TRY(co_await disk_.Remove(PathOf(file)));
+  co_return co_await disk_.SyncFolder(kFiles);
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,46 @@
+// admin/backup_folder.h: a backup on disk. See docs/formats/backup.md.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/api.h"
+#include "io/disk.h"
+
+namespace neap::admin {
+
+struct BackupIndex {
+  std::string name;
+  engine::Settings settings;
+  std::vector<catalog::PasswordHash> passwords;
+  host::Image image;
+};
+
+// Files are added first and the index is replaced last, so the folder always holds one whole
+// backup: the old or the new. Errors name the file.
+class BackupFolder {
+ public:
+  using ReadChunk = std::function<Task<Result<Bytes>>(std::uint64_t offset)>;
+
+  explicit BackupFolder(io::Disk& disk) : disk_(disk) {}
+
+  // Absent if there is none.
+  Task<Result<std::optional<BackupIndex>>> ReadIndex();
+  // Reads all of the file. kDamaged if it is missing or wrong.
+  Task<Result<>> Check(FileInfo file);
+  Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size);
+
+  // Makes the folder ready to be written, and returns the files that it has.
+  Task<Result<std::set<FileId>>> Prepare();
+  // Replaces any copy that it has. kDamaged if the chunks are not that file.
+  Task<Result<>> Add(FileInfo file, ReadChunk read_chunk);
+  // Durable on return. Then it removes the files that the index does not name.
+  Task<Result<>> Commit(const BackupIndex& index);
+
+ private:
+  io::Disk& disk_;
+};
+
+}  // namespace neap::admin

@@ -1,0 +1,113 @@
+#include "admin/cluster.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/units.h"
+
+namespace neap::admin {
+namespace {
+
+constexpr Duration kConnectLimit = 3s;
+constexpr Duration kLongestPause = 500ms;
+
+Task<Result<>> Ready(catalog::Directory& directory) {
+  co_await directory.WaitReady();
+  co_return {};
+}
+
+Task<Result<>> TakeJobs(std::size_t& next, std::size_t count,
+                        const std::function<Task<Result<>>(std::size_t)>& job) {
+  Result<> result;
+  while (result && next < count) result = co_await job(next++);
+  next = count;
+  co_return result;
+}
+
+}  // namespace
+
+Cluster::Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& consensus,
+                 Options options)
+    : runtime_(runtime),
+      network_(network),
+      options_(std::move(options)),
+      catalog_(runtime, consensus),
+      directory_(runtime, consensus),
+      dialer_(runtime, network) {
+  for (const catalog::Node& seed : options_.seeds) Learn(seed);
+}
+
+Task<Result<>> Cluster::Connect() {
+  if (co_await io::WithTimeout(runtime_, kConnectLimit, Ready(directory_))) {
+    std::erase_if(hearsay_, [&](const auto& entry) { return directory_.Knows(entry.first); });
+    directory_complete_ = hearsay_.empty();
+    hearsay_.insert(directory_.nodes().begin(), directory_.nodes().end());
+    co_return {};
+  }
+  // The directory keeps its troubles to itself, so ask once more to hear the reason.
+  const auto answer = co_await io::WithTimeout(runtime_, 1s, catalog_.Get(DbId{}));
+  co_return Fail(ErrorKind::kUnavailable, "cannot read the catalog: {}",
+                 answer || answer.error().kind == ErrorKind::kNotFound ? "etcd is slow to answer"
+                                                                       : answer.error().message);
+}
+
+const std::map<NodeName, catalog::Node>& Cluster::nodes() const {
+  return directory_complete_ ? directory_.nodes() : hearsay_;
+}
+
+void Cluster::Learn(const catalog::Node& node) {
+  if (directory_.Knows(node.name)) return;
+  hearsay_[node.name] = node;
+  directory_complete_ = false;
+}
+
+std::vector<NodeName> Cluster::Names(catalog::Role role) const {
+  std::vector<NodeName> names;
+  for (const auto& [name, node] : nodes()) {
+    if (node.role == role) names.push_back(name);
+  }
+  return names;
+}
+
+Result<catalog::Node> Cluster::FindHost(const NodeName& name) const {
+  const auto found = nodes().find(name);
+  if (found != nodes().end() && found->second.role == catalog::Role::kHost) return found->second;
+  return Fail(ErrorKind::kNotFound, "there is no host named '{}'", name);
+}
+
+Task<Result<catalog::Database>> Cluster::FindLatest(std::string name) {
+  co_return co_await Persevere([&] { return catalog_.FindLatest(name); });
+}
+
+Task<Result<catalog::Database>> Cluster::Find(std::string name) {
+  co_return co_await Persevere([&] { return catalog_.Find(name); });
+}
+
+Task<Result<catalog::Database>> Cluster::Update(
+    DbId id, catalog::Catalog::Change<catalog::Database> change) {
+  co_return co_await Persevere([&] { return catalog_.Update(id, change); });
+}
+
+Task<bool> Cluster::PauseAfter(Error& error, Wait& wait) {
+  if (error.kind != ErrorKind::kUnavailable && error.kind != ErrorKind::kUnknown) co_return false;
+  if (wait.seen.insert(Checksum(error.message)).second) wait.news = runtime_.Now();
+  if (runtime_.Now() - wait.news >= options_.patience) {
+    error.message = fmt::format("no progress in {}: {}. It is safe to run this again",
+                                FormatDuration(options_.patience), error.message);
+    co_return false;
+  }
+  Report(error.message);
+  co_await io::Sleep(runtime_, wait.pause);
+  wait.pause = std::min(Scale(wait.pause, 1.3), kLongestPause);
+  co_return true;
+}
+
+Task<Result<>> ForEach(std::size_t count, std::size_t width,
+                       std::function<Task<Result<>>(std::size_t)> job) {
+  std::size_t next = 0;
+  std::vector<Task<Result<>>> lanes;
+  while (lanes.size() < std::min(count, width)) lanes.push_back(TakeJobs(next, count, job));
+  co_return co_await AllSucceed(std::move(lanes));
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,126 @@
+// admin/cluster.h: an operator's connection to a cluster, which every operation here goes through.
+//
+// An operation records what it wants in the catalog, and then watches the cluster get there. So it
+// can be cut off at any point and run again, and it rides out the death of any node.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "catalog/directory.h"
+#include "rpc/dialer.h"
+
+namespace neap::admin {
+
+// For a question that a node answers from memory.
+inline constexpr Duration kQuickCall = 2s;
+
+class Cluster {
+ public:
+  struct Options {
+    // Nodes to ask while the catalog is out of reach.
+    std::vector<catalog::Node> seeds;
+    // How long an operation goes on without getting any further.
+    Duration patience = 2min;
+    // Told what an operation is waiting for.
+    std::function<void(std::string_view)> progress = [](std::string_view) {};
+  };
+
+  Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& consensus, Options options);
+
+  // Waits a few seconds for the catalog's list of nodes. Only a survey can do without it.
+  Task<Result<>> Connect();
+
+  [[nodiscard]] io::Runtime& runtime() { return runtime_; }
+  [[nodiscard]] io::Network& network() { return network_; }
+  [[nodiscard]] catalog::Catalog& catalog() { return catalog_; }
+  [[nodiscard]] const catalog::Directory& directory() const { return directory_; }
+
+  // Whether the catalog was read, and knows of every seed. If not, it is down or was lost.
+  [[nodiscard]] bool directory_complete() const { return directory_complete_; }
+  // The directory's nodes or, if it is not complete, also the seeds and those learned of since.
+  [[nodiscard]] const std::map<NodeName, catalog::Node>& nodes() const;
+  [[nodiscard]] std::vector<NodeName> Names(catalog::Role role) const;
+  [[nodiscard]] Result<catalog::Node> FindHost(const NodeName& name) const;
+  void Learn(const catalog::Node& node);
+
+  void Report(std::string_view progress) const { options_.progress(progress); }
+
+  // An error names the node.
+  template <class Message>
+  Task<Result<typename Message::Reply>> Call(NodeName node, Message message,
+                                             Duration limit = kQuickCall) {
+    const auto found = nodes().find(node);
+    if (found == nodes().end()) {
+      co_return Fail(ErrorKind::kUnavailable, "{} is not in the cluster", node);
+    }
+    auto reply = co_await dialer_.Call(found->second.peer, std::move(message), limit);
+    if (!reply) reply.error().message = fmt::format("{}: {}", node, reply.error().message);
+    co_return reply;
+  }
+
+  // Asks them all at once. The replies are in the same order.
+  template <class Message>
+  Task<std::vector<Result<typename Message::Reply>>> CallAll(const std::vector<NodeName>& nodes,
+                                                             const Message& message,
+                                                             Duration limit = kQuickCall) {
+    std::vector<Task<Result<typename Message::Reply>>> calls;
+    calls.reserve(nodes.size());
+    for (const NodeName& node : nodes) calls.push_back(Call(node, message, limit));
+    return WhenAll(std::move(calls));
+  }
+
+  // Repeats `attempt` for as long as it fails with kUnavailable or kUnknown. Each failure's message
+  // is reported as progress, and one that has not been seen before renews the patience.
+  template <class Attempt>
+  std::invoke_result_t<Attempt&> Persevere(Attempt attempt) {
+    Wait wait{.news = runtime_.Now()};
+    while (true) {
+      auto result = co_await attempt();
+      if (result || !co_await PauseAfter(result.error(), wait)) co_return result;
+    }
+  }
+
+  // The catalog's calls, with perseverance.
+  Task<Result<catalog::Database>> FindLatest(std::string name);
+  Task<Result<catalog::Database>> Find(std::string name);
+  Task<Result<catalog::Database>> Update(DbId id,
+                                         catalog::Catalog::Change<catalog::Database> change);
+
+ private:
+  struct Wait {
+    Uptime news;
+    Duration pause = 5ms;
+    std::set<std::uint64_t> seen;  // Checksums of messages.
+  };
+
+  // False if it is time to stop trying.
+  Task<bool> PauseAfter(Error& error, Wait& wait);
+
+  io::Runtime& runtime_;
+  io::Network& network_;
+  Options options_;
+  catalog::Catalog catalog_;
+  catalog::Directory directory_;
+  bool directory_complete_ = false;
+  std::map<NodeName, catalog::Node> hearsay_;
+  rpc::Dialer dialer_;
+};
+
+// For an attempt to say what it is waiting for.
+template <class... Args>
+[[nodiscard]] Failure NotYet(fmt::format_string<Args...> format, Args&&... args) {
+  return Fail(ErrorKind::kUnavailable, format, std::forward<Args>(args)...);
+}
+
+// Runs `job(i)` for each i below `count`, `width` at a time, and starts no more once one has
+// failed.
+Task<Result<>> ForEach(std::size_t count, std::size_t width,
+                       std::function<Task<Result<>>(std::size_t)> job);
+
+}  // namespace neap::admin

@@ -1,0 +1,47 @@
+// admin/creating.h: new databases, empty or copied from another.
+//
+// A copy is a record with an `origin`; its first primary fetches the data itself. The command that
+// sees it serve clears the origin. So running one again finishes an unfinished copy, and never
+// passes off an old copy as a new one.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "admin/settings.h"
+
+namespace neap::admin {
+
+struct CreateRequest {
+  std::vector<std::string> names;
+  std::vector<std::string> families = {"default"};
+  // A database whose families, settings and data they start with. Their phases are their own.
+  std::optional<std::string> from;
+  std::optional<std::string> password;  // Otherwise each gets a generated one.
+  SettingsChange settings;
+  bool if_not_exists = false;
+};
+
+struct Created {
+  catalog::Database record;
+  std::string generated_password;
+  bool existed = false;
+};
+
+// Returns when they all serve. It adds each to `created` as soon as the catalog has it, so that
+// after a failure no generated password is lost. A bad or taken name changes nothing.
+Task<Result<>> CreateDatabases(Cluster& cluster, CreateRequest request,
+                               std::vector<Created>& created);
+
+// The copy has the source's phases, settings and passwords.
+Task<Result<catalog::Database>> CloneDatabase(Cluster& cluster, std::string source,
+                                              std::string copy);
+
+// Places the draft and adds it to the catalog, or returns the unfinished copy that has its name.
+Task<Result<catalog::Database>> BeginCopy(Cluster& cluster, catalog::Database draft);
+// Waits for it to serve.
+Task<Result<catalog::Database>> FinishCopy(Cluster& cluster, DbId id);
+
+}  // namespace neap::admin

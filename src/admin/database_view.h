@@ -1,0 +1,45 @@
+// admin/database_view.h: one database's record and its hosts' reports, and what follows from them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/records.h"
+#include "host/api.h"
+
+namespace neap::admin {
+
+struct DatabaseView {
+  // The newest that was found.
+  catalog::Database record;
+  // False if only hosts know of it.
+  bool in_catalog = false;
+  Instant asked{};
+  std::map<NodeName, host::ReplicaReport> replicas;
+  // Holders that did not answer. One that is in neither list has nothing of it.
+  std::vector<NodeName> away;
+
+  // Null unless the host in the configuration leads it.
+  [[nodiscard]] const host::ReplicaReport* primary() const;
+  [[nodiscard]] const engine::EngineReport* engine() const;
+  [[nodiscard]] bool serving() const { return primary() != nullptr && primary()->serving; }
+  // A clause. Empty if it serves.
+  [[nodiscard]] std::string WhyNotServing() const;
+  // The in-sync replicas that answered.
+  [[nodiscard]] std::size_t LiveCopies() const;
+  [[nodiscard]] std::uint64_t Bytes() const;
+
+  // Every deletion before this time has left that holder, or all of them.
+  [[nodiscard]] Instant PurgedThrough(const catalog::Holder& holder) const;
+  [[nodiscard]] Instant PurgedThrough() const;
+  // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
+  [[nodiscard]] Duration Overdue() const;
+  // What keeps deletions before `target` on some disk. Empty if nothing does.
+  [[nodiscard]] std::string WhyNotPurged(Instant target) const;
+  [[nodiscard]] std::string WhyOverdue() const {
+    return WhyNotPurged(asked - record.settings.interval);
+  }
+};
+
+}  // namespace neap::admin

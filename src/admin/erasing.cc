@@ -1,0 +1,93 @@
+#include "admin/erasing.h"
+
+#include <algorithm>
+
+#include "admin/waiting.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  for (const catalog::Holder& holder : view.record.holders) {
+    if (std::ranges::count(view.away, holder.host) == 0)
+      co_return NotYet("{} is erasing it", holder.host);
+  }
+  co_return view;
+}
+
+// The database's time follows the second fastest of its replicas' clocks. The operator's clock may
+// be far ahead of that, and would then keep every slice due.
+Task<Instant> TimeOf(Cluster& cluster, const Database& record) {
+  std::vector<Instant> clocks;
+  for (const auto& report : co_await cluster.CallAll(record.config.in_sync, host::DescribeHost{})) {
+    if (report) clocks.push_back(report->wall_time);
+  }
+  if (clocks.empty()) co_return cluster.runtime().WallTime();
+  std::ranges::sort(clocks, std::greater());
+  co_return clocks[std::min<std::size_t>(1, clocks.size() - 1)];
+}
+
+Task<Result<>> Scour(Cluster& cluster, NodeName host, DbId id) {
+  NEAP_CO_TRY(co_await WhileAlive(cluster, host, cluster.Call(host, host::Scour{id}, 1min)));
+  co_return {};
+}
+
+bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
+  return view.engine() != nullptr &&
+         std::ranges::any_of(view.engine()->families, [&](const engine::FamilyReport& family) {
+           return family.purged_through && *family.purged_through < target;
+         });
+}
+
+Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target) {
+  NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  // If the operator's clock is behind, a holder that has nothing is still as clean as asked.
+  view.asked = std::max(view.asked, target);
+  if (view.PurgedThrough() >= target) co_return view;
+
+  // A scour costs the host's other tenants a little, so don't repeat it while rewrites are at work.
+  if (!HasSlicesToRewrite(view, target)) {
+    std::vector<Task<Result<>>> scours;
+    for (const catalog::Holder& holder : view.record.holders) {
+      if (view.replicas.contains(holder.host) && view.PurgedThrough(holder) < target) {
+        scours.push_back(Scour(cluster, holder.host, id));
+      }
+    }
+    (void)co_await AllSucceed(std::move(scours));  // The next view shows what is left.
+  }
+  co_return NotYet("{}: {}", view.record.name, view.WhyNotPurged(target));
+}
+
+}  // namespace
+
+Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
+  NEAP_CO_TRY(co_await cluster.Update(id, [](Database& record) -> Result<> {
+    record.dropped = true;
+    record.passwords.clear();
+    return {};
+  }));
+  co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id); });
+}
+
+Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
+  NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
+  Purge purge{.requested = co_await TimeOf(cluster, found)};
+  NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
+    if (!record.dropped) record.settings.purge_before = purge.requested;
+    return {};
+  }));
+  // Deletions that are only in memory must reach the files for their rewrite to be of use.
+  if (!marked.dropped) (void)co_await Scour(cluster, marked.config.primary, found.id);
+  if (wait) {
+    NEAP_CO_LET(purge.view, co_await cluster.Persevere(
+                                [&] { return CheckPurged(cluster, found.id, purge.requested); }));
+  } else {
+    purge.view = co_await View(cluster, std::move(marked));
+  }
+  co_return purge;
+}
+
+}  // namespace neap::admin

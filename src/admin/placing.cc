@@ -1,0 +1,126 @@
+#include "admin/placing.h"
+
+#include <algorithm>
+
+#include "admin/waiting.h"
+#include "control/placement.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+constexpr std::size_t kUpdatesAtOnce = 32;
+
+bool IsMember(const Database& database, const NodeName& host) {
+  return std::ranges::count(Members(database), host) > 0;
+}
+
+Task<Result<>> CheckRoomWithout(Cluster& cluster, const NodeName& host) {
+  const std::size_t others =
+      std::ranges::count_if(cluster.directory().nodes(), [&](const auto& entry) {
+        const catalog::Node& node = entry.second;
+        return node.role == catalog::Role::kHost && !node.draining && node.name != host;
+      });
+  NEAP_CO_LET(const auto held,
+              co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(host); }));
+  for (const Database& database : held) {
+    if (IsMember(database, host) && database.wanted.size() > others) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "without {} there would be {} hosts, and '{}' needs {}. Add a host first",
+                     host, others, database.name, database.wanted.size());
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host) {
+  NEAP_CO_LET(const std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
+  const auto member = [&](const Database& database) { return IsMember(database, host); };
+  if (const auto left = std::ranges::count_if(held, member); left > 0) {
+    // One that is on its way shows how far it has come, and so renews the patience.
+    const auto on_its_way = std::ranges::max_element(held, {}, [&](const Database& database) {
+      return std::pair(member(database), std::ranges::count(database.wanted, host) == 0);
+    });
+    const std::string outstanding = Outstanding(co_await View(cluster, *on_its_way));
+    co_return NotYet("replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
+                     outstanding.empty() ? "it waits for a host that can take it" : outstanding);
+  }
+  if (!held.empty() && co_await Answers(cluster, host)) {
+    co_return NotYet("replicas left for {} to erase: {}", host, held.size());
+  }
+  co_return {};
+}
+
+Task<Result<>> StrikeOff(Cluster& cluster, DbId id, const NodeName& host) {
+  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    std::erase_if(record.holders, [&](const auto& holder) { return holder.host == host; });
+    return {};
+  }));
+  co_return {};
+}
+
+}  // namespace
+
+Task<control::FleetMap> MapFleet(Cluster& cluster, const std::vector<Database>& databases) {
+  control::FleetMap map;
+  map.SetNodes(cluster.directory().nodes());
+  for (const Database& database : databases) map.Set(database);
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  const auto usages = co_await cluster.CallAll(hosts, control::GetUsage{});
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    map.SetUp(hosts[i], usages[i].has_value());
+    if (usages[i]) map.SetUsage(hosts[i], *usages[i]);
+  }
+  co_return map;
+}
+
+Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
+  NEAP_CO_LET(const Database found, co_await cluster.Find(std::move(name)));
+  NEAP_CO_LET(const catalog::Node target, cluster.FindHost(host));
+  if (target.draining) {
+    co_return Fail(ErrorKind::kInvalid, "{} is drained. `neap host undrain {}` ends that", host,
+                   host);
+  }
+  if (found.wanted.front() != host) NEAP_CO_TRY(co_await cluster.Call(host, control::Ping{}));
+
+  NEAP_CO_TRY(co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
+    NEAP_TRY(StillThere(record));
+    control::FleetMap map;
+    map.SetNodes(cluster.nodes());
+    map.Set(record);
+    record.wanted = map.Names(control::PlaceLedBy(map, record.id, map.Index(host)));
+    record.pinned = true;
+    return {};
+  }));
+  co_return co_await AwaitServing(cluster, found.id, host);
+}
+
+Task<Result<>> Drain(Cluster& cluster, NodeName host) {
+  NEAP_CO_TRY(cluster.FindHost(host));
+  NEAP_CO_TRY(co_await CheckRoomWithout(cluster, host));
+  NEAP_CO_TRY(
+      co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, true); }));
+  co_return co_await cluster.Persevere([&] { return CheckDrained(cluster, host); });
+}
+
+Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
+  NEAP_CO_TRY(cluster.FindHost(host));
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
+}
+
+Task<Result<>> RemoveNode(Cluster& cluster, NodeName name) {
+  if (!cluster.directory().Knows(name))
+    co_return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
+  if (cluster.FindHost(name)) {
+    NEAP_CO_TRY(co_await Drain(cluster, name));
+    NEAP_CO_LET(const auto held,
+                co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(name); }));
+    NEAP_CO_TRY(co_await ForEach(held.size(), kUpdatesAtOnce, [&](std::size_t i) {
+      return StrikeOff(cluster, held[i].id, name);
+    }));
+  }
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().Unregister(name); });
+}
+
+}  // namespace neap::admin

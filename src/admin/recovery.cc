@@ -1,0 +1,158 @@
+#include "admin/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/waiting.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+constexpr Duration kSecondCopyWait = 15s;
+constexpr std::size_t kAtOnce = 64;
+// A host that did not answer may know of later versions and epochs, but not of this many.
+constexpr std::uint64_t kLeap = 1'000'000;
+
+Task<Result<DatabaseView>> CheckLeads(Cluster& cluster, DbId id, Uptime serve_by) {
+  NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  NEAP_CO_TRY(StillThere(view.record));
+  const bool leads = !view.record.accept_loss_on && view.primary() != nullptr;
+  if (view.serving() || (leads && cluster.runtime().Now() >= serve_by)) co_return view;
+  co_return NotYet("{}: {}", view.record.name, view.WhyNotServing());
+}
+
+// Only an in-sync replica can have changed the configuration, and it stored the change before
+// acting on it. So if none of them knows of a later record, none was ever used.
+std::vector<NodeName> MissingWitnesses(const DatabaseView& view) {
+  const Database& record = view.record;
+  if (record.dropped) return {};
+  if (record.config.in_sync.empty()) return view.away;
+  std::vector<NodeName> missing = record.config.in_sync;
+  std::erase_if(missing, [&](const NodeName& host) {
+    const auto replica = view.replicas.find(host);
+    return replica != view.replicas.end() && replica->second.record;
+  });
+  return missing;
+}
+
+Result<> CheckNotWoundBack(const Survey& survey) {
+  for (const HostView& host : survey.hosts) {
+    if (!host.report || !host.report->wound_back) continue;
+    return Fail(ErrorKind::kInvalid,
+                "the catalog is older than {}'s replicas, as after restoring etcd from a snapshot. "
+                "Start etcd empty, and run this again",
+                host.node.name);
+  }
+  return {};
+}
+
+Task<Result<>> PutBackDirectory(Cluster& cluster, host::ClusterReport recalled, Rebuilt& rebuilt) {
+  std::vector<catalog::Node>& nodes = recalled.nodes;
+  std::erase_if(nodes, [&](const auto& node) { return cluster.directory().Knows(node.name); });
+  rebuilt.nodes = nodes.size();
+  NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
+    return cluster.Persevere([&, i] { return cluster.catalog().Register(nodes[i]); });
+  }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] {
+    return cluster.catalog().UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
+      if (settings == catalog::ClusterSettings{}) settings = recalled.settings;
+      return {};
+    });
+  }));
+  co_return {};
+}
+
+Task<Result<>> PutBack(Cluster& cluster, const DatabaseView& view, bool accept_loss,
+                       Rebuilt& rebuilt) {
+  Database record = view.record;
+  record.version += kLeap;
+  record.accept_loss_on.reset();
+  if (const std::vector<NodeName> missing = MissingWitnesses(view); !missing.empty()) {
+    if (!accept_loss) {
+      rebuilt.frozen.push_back(
+          {record.name, fmt::format("no record of it from {}", fmt::join(missing, ", "))});
+      co_return {};
+    }
+    record.config.epoch += kLeap;
+    record.config.primary.clear();
+  }
+  NEAP_CO_LET(const auto outcome,
+              co_await cluster.Persevere([&] { return cluster.catalog().Create(record); }));
+  if (outcome.record.id == record.id) {
+    cluster.Report(fmt::format("put back {} databases", ++rebuilt.databases));
+  } else {
+    rebuilt.frozen.push_back({record.name, "another database has its name"});
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Result<NodeName> ChooseSurvivor(const DatabaseView& view, const std::optional<NodeName>& chosen) {
+  const Database& record = view.record;
+  if (view.primary() != nullptr || record.config.in_sync.empty()) {
+    return Fail(ErrorKind::kInvalid, "accepting loss would not help '{}': {}", record.name,
+                view.serving() ? "it is serving" : view.WhyNotServing());
+  }
+  std::vector<NodeName> candidates = Members(record);
+  std::erase_if(candidates, [&](const NodeName& host) {
+    return !view.replicas.contains(host) || (chosen && host != *chosen);
+  });
+  if (candidates.empty()) {
+    return Fail(ErrorKind::kInvalid, "no replica of '{}' answers{}", record.name,
+                chosen ? " on " + *chosen : "");
+  }
+  return std::ranges::max(candidates, {}, [&](const NodeName& host) {
+    const host::ReplicaReport& replica = view.replicas.at(host);
+    return std::tuple(replica.missing_files == 0, replica.last);
+  });
+}
+
+Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DbId id, NodeName host) {
+  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) {
+    record.accept_loss_on = host;
+    return StillThere(record);
+  }));
+  const Uptime serve_by = cluster.runtime().Now() + kSecondCopyWait;
+  co_return co_await cluster.Persevere([&] { return CheckLeads(cluster, id, serve_by); });
+}
+
+Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
+  host::ClusterReport recalled = co_await RecallDirectory(cluster);
+  Survey survey = co_await SurveyFleet(cluster);
+  NEAP_CO_TRY(survey.catalog);
+  NEAP_CO_TRY(CheckNotWoundBack(survey));
+  if (std::ranges::none_of(survey.hosts,
+                           [](const HostView& host) { return host.report.has_value(); })) {
+    co_return Fail(ErrorKind::kUnavailable, "no host answers, so there is nothing to rebuild from");
+  }
+  Rebuilt rebuilt;
+  NEAP_CO_TRY(co_await PutBackDirectory(cluster, std::move(recalled), rebuilt));
+
+  std::vector<const DatabaseView*> lost;
+  for (std::size_t i = 0; i < survey.databases.size(); ++i) {
+    DatabaseView& view = survey.databases[i];
+    // A host that missed a drop may remember an older database of the same name, which sorts first.
+    const bool superseded = i + 1 < survey.databases.size() &&
+                            survey.databases[i + 1].record.name == view.record.name &&
+                            !view.record.dropped;
+    if (view.in_catalog) {
+      ++rebuilt.present;
+    } else if (superseded && !accept_loss) {
+      rebuilt.frozen.push_back(
+          {view.record.name, "a later database has its name; overriding drops this one"});
+    } else {
+      view.record.dropped |= superseded;
+      lost.push_back(&view);
+    }
+  }
+  NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {
+    return PutBack(cluster, *lost[i], accept_loss, rebuilt);
+  }));
+  co_return rebuilt;
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,182 @@
+#include "admin/survey.h"
+
+#include <algorithm>
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+using catalog::Role;
+using Views = std::map<DbId, DatabaseView>;
+
+// A host may have tens of thousands of replicas to describe.
+constexpr Duration kBulkCall = 30s;
+constexpr std::size_t kHostsAtOnce = 32;
+
+Task<Result<>> AskWorkers(Cluster& cluster, Survey& survey) {
+  const auto nodes = cluster.nodes();
+  const std::vector<NodeName> names = cluster.Names(Role::kWorker);
+  auto stats = co_await cluster.CallAll(names, pool::GetStats{});
+  for (std::size_t i = 0; i < names.size(); ++i)
+    survey.workers.push_back({nodes.at(names[i]), std::move(stats[i])});
+  co_return {};
+}
+
+Task<Result<>> AskHosts(Cluster& cluster, Survey& survey) {
+  const auto nodes = cluster.nodes();
+  const std::vector<NodeName> names = cluster.Names(Role::kHost);
+  auto reports = co_await cluster.CallAll(names, host::DescribeHost{});
+  for (std::size_t i = 0; i < names.size(); ++i)
+    survey.hosts.push_back({nodes.at(names[i]), std::move(reports[i])});
+  co_return {};
+}
+
+// Adds a host's replicas to the views, and its records where the catalog has none.
+Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
+  if (!host.report) co_return {};
+  const NodeName& name = host.node.name;
+  auto reports = co_await cluster.Call(name, host::DescribeReplicas{}, kBulkCall);
+  const auto unknown = [&](const host::ReplicaReport& report) {
+    return !views[report.id].in_catalog;
+  };
+  if (reports && std::ranges::any_of(*reports, unknown)) {
+    reports = co_await cluster.Call(name, host::DescribeReplicas{.with_records = true}, kBulkCall);
+  }
+  if (!reports) {
+    host.report = Failure(reports.error());
+    co_return {};
+  }
+  for (host::ReplicaReport& report : *reports) {
+    DatabaseView& view = views[report.id];
+    if (report.record && report.record->version > view.record.version) view.record = *report.record;
+    view.replicas[name] = std::move(report);
+  }
+  co_return {};
+}
+
+Task<Result<Database>> FindOnHosts(Cluster& cluster, const std::string& name, Error otherwise) {
+  co_await RecallDirectory(cluster);
+  Result<Database> newest = Failure(std::move(otherwise));
+  const auto age = [](const Database& record) { return std::pair(record.created, record.version); };
+  for (auto& found :
+       co_await cluster.CallAll(cluster.Names(Role::kHost), host::FindDatabase{name})) {
+    if (found && (!newest || age(*found) > age(*newest))) newest = std::move(found);
+  }
+  co_return newest;
+}
+
+}  // namespace
+
+Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
+  host::ClusterReport recalled{.settings = cluster.directory().settings()};
+  std::map<NodeName, catalog::Node> nodes;
+  // Each host has the whole directory, so a few of them are enough.
+  std::vector<NodeName> unasked = cluster.Names(Role::kHost);
+  while (nodes.empty() && !unasked.empty()) {
+    const auto first = unasked.end() - std::min<std::ptrdiff_t>(kHostsAtOnce, std::ssize(unasked));
+    const std::vector<NodeName> hosts(first, unasked.end());
+    unasked.erase(first, unasked.end());
+    for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeCluster{})) {
+      if (!report) continue;
+      for (const catalog::Node& node : report->nodes) nodes[node.name] = node;
+      // One that has restarted since the catalog was lost knows only the defaults.
+      if (recalled.settings == catalog::ClusterSettings{}) recalled.settings = report->settings;
+    }
+  }
+  for (const auto& [name, node] : nodes) {
+    cluster.Learn(node);
+    recalled.nodes.push_back(node);
+  }
+  co_return recalled;
+}
+
+Task<Survey> SurveyNodes(Cluster& cluster) {
+  Survey survey{.catalog = co_await cluster.Connect()};
+  survey.settings = cluster.directory().settings();
+  if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
+  survey.taken = cluster.runtime().WallTime();
+  std::vector<Task<Result<>>> asking;
+  asking.push_back(AskHosts(cluster, survey));
+  asking.push_back(AskWorkers(cluster, survey));
+  (void)co_await AllSucceed(std::move(asking));
+  co_return survey;
+}
+
+Task<Survey> SurveyFleet(Cluster& cluster) {
+  Survey survey = co_await SurveyNodes(cluster);
+  Views views;
+  if (survey.catalog) {
+    Result<std::vector<Database>> records = co_await cluster.catalog().List();
+    if (!records) survey.catalog = Failure(records.error());
+    for (Database& record : std::move(records).value_or(std::vector<Database>{})) {
+      const DbId id = record.id;
+      views[id] = {.record = std::move(record), .in_catalog = true};
+    }
+  }
+  survey.taken = cluster.runtime().WallTime();
+  (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
+    return AskForReplicas(cluster, survey.hosts[i], views);
+  });
+
+  std::set<NodeName> answered;
+  for (const HostView& host : survey.hosts) {
+    if (host.report) answered.insert(host.node.name);
+  }
+  for (auto& [id, view] : views) {
+    if (view.record.version == 0 || view.record.holders.empty()) continue;
+    view.asked = survey.taken;
+    for (const catalog::Holder& holder : view.record.holders) {
+      if (!answered.contains(holder.host)) view.away.push_back(holder.host);
+    }
+    survey.databases.push_back(std::move(view));
+  }
+  std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
+    return std::tie(view.record.name, view.record.created);
+  });
+  co_return survey;
+}
+
+Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name) {
+  const Result<> connected = co_await cluster.Connect();
+  Result<Database> record =
+      connected ? co_await cluster.catalog().Find(name) : Failure(connected.error());
+  const bool in_catalog = record.has_value();
+  const bool surely_none =
+      !record && record.error().kind == ErrorKind::kNotFound && cluster.directory_complete();
+  if (!record && !surely_none) record = co_await FindOnHosts(cluster, name, record.error());
+  NEAP_CO_TRY(record);
+  DatabaseView view = co_await View(cluster, std::move(*record));
+  view.in_catalog = in_catalog;
+  co_return view;
+}
+
+Result<> CheckAnyAnswer(const Survey& survey) {
+  const auto answered = [](const HostView& host) { return host.report.has_value(); };
+  if (survey.catalog || std::ranges::any_of(survey.hosts, answered)) return {};
+  return Fail(ErrorKind::kUnavailable, "no host answers, and {}. Is the cluster running?",
+              survey.catalog.error().message);
+}
+
+Task<DatabaseView> View(Cluster& cluster, Database record) {
+  DatabaseView view{
+      .record = std::move(record), .in_catalog = true, .asked = cluster.runtime().WallTime()};
+  std::set<NodeName> asked;
+  // An answer may bring a newer record, with a holder that has yet to be asked.
+  while (true) {
+    std::vector<NodeName> hosts;
+    for (const catalog::Holder& holder : view.record.holders) {
+      if (asked.insert(holder.host).second) hosts.push_back(holder.host);
+    }
+    if (hosts.empty()) co_return view;
+    auto replies = co_await cluster.CallAll(hosts, host::DescribeReplicas{{view.record.id}, true});
+    for (std::size_t i = 0; i < hosts.size(); ++i) {
+      if (!replies[i]) view.away.push_back(hosts[i]);
+      if (!replies[i] || replies[i]->empty()) continue;
+      const host::ReplicaReport& report = view.replicas[hosts[i]] = std::move(replies[i]->front());
+      if (report.record && report.record->version > view.record.version)
+        view.record = *report.record;
+    }
+  }
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,50 @@
+// admin/survey.h: the state of the fleet, from asking every node.
+//
+// With the catalog down or lost it still works, from the seeds and from the hosts' own copies of
+// the directory and of their databases' records.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "admin/database_view.h"
+#include "pool/stats.h"
+
+namespace neap::admin {
+
+struct HostView {
+  catalog::Node node;
+  Result<host::HostReport> report;
+};
+
+struct WorkerView {
+  catalog::Node node;
+  Result<pool::WorkerStats> stats;
+};
+
+struct Survey {
+  Instant taken{};
+  Result<> catalog;  // Whether it could be read.
+  catalog::ClusterSettings settings;
+  std::vector<HostView> hosts;
+  std::vector<WorkerView> workers;
+  // By name. A dropped one is here while some host still holds it.
+  std::vector<DatabaseView> databases;
+};
+
+// These connect by themselves. The first leaves out the databases.
+Task<Survey> SurveyNodes(Cluster& cluster);
+Task<Survey> SurveyFleet(Cluster& cluster);
+Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name);
+
+// Fails if neither the catalog nor any host answered, so that the survey says nothing.
+[[nodiscard]] Result<> CheckAnyAnswer(const Survey& survey);
+
+// The directory as the hosts remember it. The cluster learns of its nodes.
+Task<host::ClusterReport> RecallDirectory(Cluster& cluster);
+
+// Asks the record's holders.
+Task<DatabaseView> View(Cluster& cluster, catalog::Database record);
+
+}  // namespace neap::admin

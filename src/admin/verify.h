@@ -1,0 +1,22 @@
+// admin/verify.h: reading every file of every replica of a database.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "host/api.h"
+
+namespace neap::admin {
+
+struct Verification {
+  std::map<NodeName, host::Verified> replicas;
+  // Damaged files, which are then fetched from a peer; replicas that could not be read; and
+  // replicas that disagree.
+  std::vector<std::string> problems;
+};
+
+Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name);
+
+}  // namespace neap::admin

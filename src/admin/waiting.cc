@@ -1,0 +1,84 @@
+#include "admin/waiting.h"
+
+#include <algorithm>
+
+#include "control/messages.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+constexpr Duration kHearingLimit = 3s;
+constexpr Duration kHearingPause = 10ms;
+
+Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
+                                    const std::optional<NodeName>& primary) {
+  NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  const Database& record = view.record;
+  NEAP_CO_TRY(StillThere(record));
+  if (primary && record.wanted.front() != *primary) {
+    co_return Fail(ErrorKind::kInvalid, "'{}' has since been sent to {}", record.name,
+                   record.wanted.front());
+  }
+  if (const std::string outstanding = Outstanding(view); !outstanding.empty()) {
+    co_return NotYet("{}: {}", record.name, outstanding);
+  }
+  if (primary && record.config.primary != *primary)
+    co_return NotYet("{} does not answer", *primary);
+  co_return std::move(view.record);
+}
+
+}  // namespace
+
+Result<> StillThere(const Database& record) {
+  if (record.dropped) return Fail(ErrorKind::kNotFound, "'{}' has been dropped", record.name);
+  return {};
+}
+
+Task<bool> Answers(Cluster& cluster, NodeName host) {
+  co_return (co_await cluster.Call(std::move(host), control::Ping{})).has_value();
+}
+
+Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(Database record, co_await cluster.catalog().Get(id));
+  co_return co_await View(cluster, std::move(record));
+}
+
+std::string Outstanding(const DatabaseView& view) {
+  const Database& record = view.record;
+  for (const NodeName& host : record.wanted) {
+    const auto replica = view.replicas.find(host);
+    if (replica != view.replicas.end() && replica->second.missing_files > 0) {
+      return fmt::format("files left to copy to {}: {}", host, replica->second.missing_files);
+    }
+  }
+  if (!view.serving()) return view.WhyNotServing();
+  for (const NodeName& host : record.wanted) {
+    if (std::ranges::count(view.away, host) > 0) continue;
+    if (std::ranges::count(record.config.in_sync, host) == 0)
+      return fmt::format("{} is catching up", host);
+    if (host == record.wanted.front() && host != record.config.primary) {
+      return fmt::format("{} is handing over to {}", record.config.primary, host);
+    }
+  }
+  const bool surplus = view.away.empty() && !Settled(record);
+  return surplus ? "a former replica is leaving" : "";
+}
+
+Task<Result<Database>> AwaitServing(Cluster& cluster, DbId id, std::optional<NodeName> primary) {
+  co_return co_await cluster.Persevere([&] { return CheckServing(cluster, id, primary); });
+}
+
+Task<> AwaitHeard(Cluster& cluster, Database record) {
+  const auto heard = [&](const auto& entry) {
+    return !entry.second.record || entry.second.record->version >= record.version;
+  };
+  const Uptime deadline = cluster.runtime().Now() + kHearingLimit;
+  while (!std::ranges::all_of((co_await View(cluster, record)).replicas, heard) &&
+         cluster.runtime().Now() < deadline) {
+    co_await io::Sleep(cluster.runtime(), kHearingPause);
+  }
+}
+
+}  // namespace neap::admin

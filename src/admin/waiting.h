@@ -1,0 +1,60 @@
+// admin/waiting.h: watching the cluster do what an operation asked of it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "admin/survey.h"
+
+namespace neap::admin {
+
+// Fails with kNotFound if the database has been dropped.
+[[nodiscard]] Result<> StillThere(const catalog::Database& record);
+
+Task<bool> Answers(Cluster& cluster, NodeName host);
+
+// Reads the record afresh, and asks its holders.
+Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id);
+
+// What the database has yet to do to be serving where it is wanted, apart from hosts that are
+// away. A clause that changes as it gets further, and is empty at the end.
+[[nodiscard]] std::string Outstanding(const DatabaseView& view);
+
+// Until nothing is outstanding, and `primary`, if given, is the primary.
+Task<Result<catalog::Database>> AwaitServing(Cluster& cluster, DbId id,
+                                             std::optional<NodeName> primary = std::nullopt);
+
+// Gives the record's members a few seconds to learn of it.
+Task<> AwaitHeard(Cluster& cluster, catalog::Database record);
+
+namespace internal {
+
+template <class T>
+Task<> Fulfil(Task<Result<T>> task, Promise<Result<T>> promise) {
+  promise.Set(co_await task);
+}
+
+template <class T>
+Task<Result<T>> FailOnceSilent(Cluster& cluster, NodeName host) {
+  do {
+    co_await io::Sleep(cluster.runtime(), kQuickCall);
+  } while (co_await Answers(cluster, host) || co_await Answers(cluster, host));
+  co_return Fail(ErrorKind::kUnknown, "{} has stopped answering", host);
+}
+
+}  // namespace internal
+
+// For calls whose length depends on the data. Use it with WhileAlive.
+inline constexpr Duration kLongCall = std::chrono::days(7);
+
+// Gives `task` as long as it needs, unless `host` stops answering.
+template <class T>
+Task<Result<T>> WhileAlive(Cluster& cluster, NodeName host, Task<Result<T>> task) {
+  const Promise<Result<T>> outcome;
+  Scope scope;
+  scope.Spawn(internal::Fulfil(std::move(task), outcome));
+  scope.Spawn(internal::Fulfil(internal::FailOnceSilent<T>(cluster, std::move(host)), outcome));
+  co_return co_await outcome.Get();
+}
+
+}  // namespace neap::admin
