@@ -1,0 +1,164 @@
+#include "experiments.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <span>
+
+#include "base/check.h"
+#include "model/parse.h"
+#include "model/sizing.h"
+
+namespace neap::targets {
+namespace {
+
+using cli::Json;
+using Measure = std::function<double(const Run&)>;
+
+constexpr std::size_t kBins = schedule::kBinsPerInterval;
+constexpr std::size_t kRetryBins = 1000;
+constexpr double kNever = std::numeric_limits<double>::infinity();
+
+// Ranges of intervals include `first` and exclude `end`.
+std::span<const double> Part(const std::vector<double>& values, std::size_t first, std::size_t end,
+                             std::size_t per_interval = 1) {
+  return std::span(values).subspan(first * per_interval, (end - first) * per_interval);
+}
+
+Measure PeakOverAverage(std::size_t first, std::size_t end) {
+  return [=](const Run& run) {
+    return schedule::PeakOverAverage(Part(run.outcome.demand, first, end, kBins));
+  };
+}
+
+Measure PeakOverIdeal(std::size_t first, std::size_t end) {
+  return [=](const Run& run) {
+    return std::ranges::max(Part(run.outcome.demand, first, end, kBins)) * kBins /
+           run.scenario.FleetBytes();
+  };
+}
+
+Measure WastePercent(std::size_t first, std::size_t end) {
+  return [=](const Run& run) {
+    const auto waste = Part(run.outcome.waste, first, end);
+    return 100 * std::reduce(waste.begin(), waste.end()) / static_cast<double>(waste.size());
+  };
+}
+
+Measure Lateness(std::size_t first, std::size_t end, double less = 0) {
+  return [=](const Run& run) {
+    return std::ranges::max(Part(run.outcome.lateness, first, end)) - less;
+  };
+}
+
+// Until every later interval is flat and wastes little. At least three must be left to show it.
+double IntervalsToConverge(const Run& run) {
+  std::size_t first = run.scenario.intervals;
+  while (first > 0 && PeakOverAverage(first - 1, first)(run) <= 1.15 &&
+         WastePercent(first - 1, first)(run) < 2) {
+    --first;
+  }
+  return first + 3 <= run.scenario.intervals ? static_cast<double>(first) : kNever;
+}
+
+Measure RetryPeak(std::size_t pool_returns) {
+  return [=](const Run& run) {
+    return schedule::PeakOverAverage(
+        std::span(run.retries).subspan(pool_returns * kRetryBins, kRetryBins / 20));
+  };
+}
+
+Measure SmallestPool(std::uint32_t after) {
+  return [=](const Run& run) {
+    return SmallestHeadroom(run.scenario, run.options, {.after = after}, [](double, double) {})
+        .value_or(kNever);
+  };
+}
+
+Json PowerLoss(double at, double down) {
+  return {{"at", at}, {"kind", "power_loss"}, {"down", down}, {"restart_within", 120.0 / 604800}};
+}
+
+Json Capacity(double at, double factor, double lasts) {
+  return {{"at", at}, {"kind", "pool_capacity"}, {"factor", factor}, {"for", lasts}};
+}
+
+Json Wave(double at) { return {{"at", at}, {"kind", "wave"}, {"tenants", 0.3}, {"share", 1}}; }
+
+Json Events(std::initializer_list<Json> events) { return {{"events", std::vector(events)}}; }
+
+Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
+
+}  // namespace
+
+// Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
+// share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 - k.
+std::vector<Experiment> Experiments() {
+  const Json bursts = {{"at", 0}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
+  const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
+  return {
+      {16,
+       Json::object(),
+       {{"converged peak/average", 1.08, PeakOverAverage(12, 16)},
+        {"waste %, quiet", 0.5, WastePercent(12, 16)},
+        {"lateness, quiet", 0.05, Lateness(0, 16)},
+        {"switched on with ages spread: peak", 2, PeakOverIdeal(0, 4)}}},
+      {12,
+       Events({bursts}),
+       {{"waste %, bursts every 1.5 intervals", 2, WastePercent(6, 12)},
+        {"lateness, with those bursts", 0.05, Lateness(0, 12)}}},
+      {12,
+       Events({Wave(4.5), Wave(6), Wave(7.5), Wave(9), Wave(10.5)}),
+       {{"waste %, bursts on 30% of tenants at once", 2, WastePercent(6, 12)}}},
+      {12, Aged(0), {{"intervals to converge, all new", 6, IntervalsToConverge}}},
+      {12, Aged(0.99), {{"intervals to converge, all due at once", 6, IntervalsToConverge}}},
+      {10,
+       Events({PowerLoss(5, 1)}),
+       {{"all restart overdue: peak", 2, PeakOverIdeal(5, 10)},
+        {"all restart overdue: lateness", 0.6, Lateness(5, 10)}},
+       /*charted=*/true},
+      {14,
+       Events({PowerLoss(6, 0.02), PowerLoss(8, 0.1), PowerLoss(10, 0.3), PowerLoss(12, 0.7)}),
+       {{"lateness after a power loss of 0.02", 0.08, Lateness(6, 8)},
+        {"lateness after a power loss of 0.1", 0.2, Lateness(8, 10)},
+        {"lateness after a power loss of 0.3", 0.5, Lateness(10, 12)},
+        {"lateness after a power loss of 0.7", 0.6, Lateness(12, 14)},
+        {"peak through those four", 2, PeakOverIdeal(6, 14)}}},
+      {11,
+       Events({Capacity(5.7, 0, 0.3), Capacity(9, 0.25, 1)}),
+       {{"lateness beyond EDF, pool dead for 0.3", 0.1, Lateness(5, 9, 0.3)},
+        {"lateness beyond EDF, a quarter of the pool for 1", 0.1, Lateness(9, 11, 0.5)},
+        {"retries as the dead pool returns: peak/average", 3, RetryPeak(6)}}},
+      {8, Events({shorten}), {{"lateness beyond EDF, interval x 0.7", 0.1, Lateness(6, 8, 0.3)}}},
+      {9,
+       Events({Capacity(0, 2, 6)}),
+       {{"smallest pool for a converged fleet", 1.05, SmallestPool(6)}}},
+  };
+}
+
+Run Perform(const Experiment& experiment, const Fleet& fleet, model::Rule rule) {
+  const double scale = fleet.databases / 24000.0;
+  Json json = {{"interval_s", 604800},
+               {"intervals", experiment.intervals},
+               {"pool", {{"workers", std::max(1, static_cast<int>(300 * scale))}, {"headroom", 2}}},
+               {"fleet",
+                {{"databases", fleet.databases},
+                 {"families", 3},
+                 {"bytes", 2e15 * scale},
+                 {"sigma", fleet.sigma}}}};
+  json.merge_patch(experiment.changes);
+  Result<model::Scenario> scenario = model::ParseScenario(json.dump(), fleet.seed);
+  NEAP_CHECK(scenario.has_value());
+
+  Run run{.scenario = *std::move(scenario),
+          .options = {.policy = {rule}, .seed = fleet.seed},
+          .retries = std::vector<double>(experiment.intervals * kRetryBins)};
+  model::Options watched = run.options;
+  watched.on_ask = [&](Instant at, bool retry) {
+    if (retry) ++run.retries[(at - StartOf(run.scenario)) / (run.scenario.interval / kRetryBins)];
+  };
+  run.outcome = Simulate(run.scenario, watched);
+  return run;
+}
+
+}  // namespace neap::targets
