@@ -82,11 +82,11 @@ void PrintSummary(const model::Scenario& scenario, const model::Outcome& outcome
          fmt::format("{:.3f} ({})", lateness, FormatDuration(Scale(scenario.interval, lateness)))});
   }
   const std::size_t last = std::min<std::size_t>(intervals, 3);
-  fmt::print("\n{}\nPeak/average over the last {}: {:.2f}\n{}, {}, {} overdue at the end\n",
+  fmt::print("\n{}\nPeak/average over the last {}: {:.2f}\n{}, {}, {} still late at the end\n",
              table.Text(), Count(last, "interval"),
              schedule::PeakOverAverage(std::span(outcome.demand).last(last * kBins)),
              Count(outcome.rewrites, "rewrite"), Count(outcome.refusals, "refusal"),
-             Count(outcome.overdue, "slice"));
+             Count(outcome.still_late, "slice"));
 }
 
 Result<model::Outcome> RunAndExport(const SimulateOptions& options,
@@ -151,7 +151,7 @@ Result<> RunScenario(const SimulateOptions& options) {
                {"worker_bytes_per_s", scenario->WorkerBytesPerSecond()},
                {"rewrites", outcome.rewrites},
                {"refusals", outcome.refusals},
-               {"overdue", outcome.overdue},
+               {"still_late", outcome.still_late},
                {"burst_bytes", outcome.burst_bytes},
                {"waste", outcome.waste},
                {"lateness", outcome.lateness},

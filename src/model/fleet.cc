@@ -254,7 +254,7 @@ Outcome Fleet::Finish() {
     }
     const Duration lateness = schedule::Lateness(unfinished);
     measures_.AddLateness(agenda_.now() - 1us, lateness);
-    if (lateness > 0s) ++outcome_.overdue;
+    if (lateness > Scale(interval_, schedule::kUsualLateness)) ++outcome_.still_late;
   }
   outcome_.demand = measures_.demand();
   outcome_.waste = measures_.waste();

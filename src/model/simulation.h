@@ -26,7 +26,7 @@ struct Outcome {
   std::vector<double> lateness;  // The last includes what is still overdue.
   std::uint64_t rewrites = 0;    // Periodic ones that finished.
   std::uint64_t refusals = 0;    // Of asks for them.
-  std::uint64_t overdue = 0;     // Slices past their deadlines at the end.
+  std::uint64_t still_late = 0;  // Slices beyond the usual lateness at the end.
   double burst_bytes = 0;        // Rewritten because of writes.
 };
 

@@ -18,6 +18,7 @@ constexpr double kGoldenStep = 0.6180339887498949;
 // The share of its gap that a slice closes in one cycle. Closing more would crowd the pool when
 // steering begins. Drifting wastes half its fraction, which must stay under 2%.
 constexpr double kSteerFraction = 0.6;
+constexpr double kCrampedFraction = 0.45;
 constexpr double kDriftFraction = 0.03;
 
 // In intervals: how long the pool must have been calm before a drifting slice steers again.
@@ -100,10 +101,12 @@ Duration Steering::Gap(const SliceState& slice, Instant time) const {
 
 Instant Steering::Aim(const SliceState& slice) const {
   const Instant deadline = Deadline(slice);
-  // A slice that resumes with only part of its cycle left steers by only that part.
+  // A slice that resumes with only part of its cycle left steers by only that part, and more
+  // gently: all that resumed with it are reaching back into the same short stretch.
   const double room =
       std::clamp(ToSeconds(deadline - database_.resumed) / ToSeconds(interval_), 0.0, 1.0);
-  const double fraction = Drifts(slice) ? kDriftFraction : kSteerFraction;
+  const double fraction =
+      Drifts(slice) ? kDriftFraction : std::lerp(kCrampedFraction, kSteerFraction, room);
   const Duration step = Scale(Gap(slice, slice.purged_through - slice.delay), fraction * room);
   return deadline - (slice.delay + step) % interval_;
 }

@@ -92,7 +92,8 @@ Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
 }  // namespace
 
 // Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
-// share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 - k.
+// share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
+// k.
 std::vector<Experiment> Experiments() {
   const Json bursts = {{"at", 0}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};

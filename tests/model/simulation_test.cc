@@ -1,0 +1,174 @@
+// The scheduler's promises, on a fleet small enough for a test. tools/targets measures Harbor's.
+#include "model/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "base/random.h"
+#include "model/invent.h"
+#include "model/sizing.h"
+
+namespace neap::model {
+namespace {
+
+using testing::Each;
+using testing::Lt;
+
+constexpr std::size_t kBins = schedule::kBinsPerInterval;
+
+// 40,000 slices. Ages are spread unless one is given.
+Scenario SmallFleet(std::uint32_t intervals, std::optional<double> age = {}) {
+  Scenario scenario{.interval = 20min, .intervals = intervals, .workers = 10, .headroom = 2};
+  Random random(1);
+  AddFleet(scenario,
+           {.databases = 200,
+            .families = 3,
+            .bytes = 40'000 * kGiB,
+            .sigma = 1.5,
+            .age = age.value_or(0),
+            .age_spread = age ? 0.0 : 1.0},
+           random);
+  return scenario;
+}
+
+std::span<const double> From(const std::vector<double>& values, std::size_t first) {
+  return std::span(values).subspan(first);
+}
+
+// Over the ideal bin.
+double PeakFrom(const Scenario& scenario, const Outcome& outcome, std::size_t interval) {
+  return std::ranges::max(From(outcome.demand, interval * kBins)) * kBins / scenario.FleetBytes();
+}
+
+double MeanWasteFrom(const Outcome& outcome, std::size_t interval) {
+  const auto waste = From(outcome.waste, interval);
+  return std::reduce(waste.begin(), waste.end()) / static_cast<double>(waste.size());
+}
+
+double Lateness(const Outcome& outcome) { return std::ranges::max(outcome.lateness); }
+
+TEST(Simulation, AnAlignedFleetConverges) {
+  for (const double age : {0.0, 0.5, 0.99}) {
+    const Scenario scenario = SmallFleet(7, age);
+    const Outcome outcome = Simulate(scenario, {});
+    EXPECT_LT(PeakFrom(scenario, outcome, 4), 1.15) << age;
+    EXPECT_THAT(From(outcome.waste, 4), Each(Lt(0.02))) << age;
+  }
+}
+
+TEST(Simulation, TheOtherPoliciesFallShortAsTheyAreKnownTo) {
+  const Scenario scenario = SmallFleet(4, 1.5);
+  EXPECT_GT(PeakFrom(scenario, Simulate(scenario, {{Rule::kNone}}), 3), 1.9);
+  EXPECT_NEAR(Simulate(scenario, {{Rule::kJitter}}).waste[3], 0.125, 0.02);
+  EXPECT_NEAR(PeakFrom(scenario, Simulate(scenario, {{Rule::kFixed}}), 0), 4.1, 0.3);
+}
+
+TEST(Simulation, ARestartHerdFitsThePoolThoughSomeKeepRestarting) {
+  Scenario scenario = SmallFleet(6);
+  scenario.events.emplace(2, PowerLoss{1, 0.001});
+  for (int restart = 1; restart < 100; ++restart) {
+    for (std::uint32_t db = 0; db < 20; ++db)
+      scenario.events.emplace(3 + restart * 0.01, Migrate{db});
+  }
+  const Outcome outcome = Simulate(scenario, {});
+  EXPECT_LT(PeakFrom(scenario, outcome, 3), 2);
+  EXPECT_LT(PeakFrom(scenario, outcome, 4), 1.15);
+  EXPECT_LT(Lateness(outcome), 0.6);
+}
+
+TEST(Simulation, ADeadPoolIsCaughtUpOldestFirstWithNoHerdOfRetries) {
+  Scenario scenario = SmallFleet(8);
+  scenario.events.emplace(5.5, PoolCapacity{0, 0.5});
+  std::vector<double> retries(50);
+  const auto count = [&](Instant at, bool retry) {
+    const auto bin = (at - StartOf(scenario)) / (scenario.interval / 1000) - 6000;
+    if (retry && bin >= 0 && bin < 50) ++retries[bin];
+  };
+  const Outcome outcome = Simulate(scenario, {.on_ask = count});
+  EXPECT_NEAR(Lateness(outcome), 0.55, 0.05);
+  EXPECT_THAT(schedule::PeakOverAverage(retries), testing::AllOf(testing::Ge(1), Lt(3)));
+  EXPECT_LT(PeakFrom(scenario, outcome, 5), 1.15);
+}
+
+TEST(Simulation, BurstsWasteLittleWhetherScatteredOrInWaves) {
+  Random random(2);
+  for (const bool charged : {false, true}) {
+    Scenario scattered = SmallFleet(10);
+    scattered.charge_bursts = charged;
+    Scenario waves = scattered;
+    AddScatteredBursts(scattered, 0, 1.5, 1, random);
+    for (int wave = 0; wave < 5; ++wave) AddWave(waves, 3 + 1.5 * wave, 0.3, 1, random);
+    EXPECT_LT(MeanWasteFrom(Simulate(scattered, {}), 5), 0.02);
+    EXPECT_LT(MeanWasteFrom(Simulate(waves, {}), 5), 0.02);
+  }
+}
+
+TEST(Simulation, TheHerdFromOneWaveBreaksUp) {
+  Scenario scenario = SmallFleet(10);
+  Random random(3);
+  AddWave(scenario, 3, 1, 1, random);
+  EXPECT_LT(PeakFrom(scenario, Simulate(scenario, {}), 8), 1.15);
+}
+
+TEST(Simulation, AClockThatStepsBackMakesNothingLate) {
+  Scenario scenario = SmallFleet(8);
+  for (std::uint32_t db = 0; db < 100; ++db) scenario.events.emplace(5.2, ClockSkew{db, -0.4});
+  const Outcome outcome = Simulate(scenario, {});
+  EXPECT_LT(Lateness(outcome), 0.05);
+  EXPECT_LT(MeanWasteFrom(outcome, 5), 0.005);
+}
+
+TEST(Simulation, APoolJustOverTheAverageLoadIsEnough) {
+  const auto ignore = [](double, double) {};
+  EXPECT_LE(SmallestHeadroom(SmallFleet(6), {}, {.after = 3}, ignore).value(), 1.05);
+  EXPECT_FALSE(SmallestHeadroom(SmallFleet(1, 2), {}, {}, ignore));
+}
+
+Scenario RandomMix(Random& random) {
+  Scenario scenario{.interval = random.Between(1s, 200h),
+                    .intervals = 14,
+                    .workers = static_cast<std::uint32_t>(1 + random.Below(4)),
+                    .headroom = 3,
+                    .charge_bursts = random.Chance(0.5)};
+  AddFleet(scenario, {10, 2, 3, 1000 * kGiB, 2, 0, 2}, random);
+  for (int i = 0; i < 25; ++i) {
+    const auto db = static_cast<std::uint32_t>(random.Below(10));
+    const double size = std::pow(random.Fraction(), 3);
+    const Event events[] = {PowerLoss{size, size / 10}, PoolCapacity{random.Below(3) / 2.0, size},
+                            SetInterval{1 - size / 5},  Burst{db, random.Fraction()},
+                            ClockSkew{db, size - 0.25}, Migrate{db}};
+    scenario.events.emplace(5 * random.Fraction(), events[random.Below(std::size(events))]);
+  }
+  return scenario;
+}
+
+TEST(Simulation, AfterAnyMixOfEventsEverySliceIsRewrittenOnTimeAgain) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const Scenario scenario = RandomMix(random);
+    std::map<std::pair<const Family*, std::uint32_t>, Instant> last_started;
+    const auto check = [&](const Family& family, const schedule::Rewrite& rewrite) {
+      Instant& last = last_started[{&family, rewrite.slice}];
+      ASSERT_TRUE(last <= rewrite.purged_through && rewrite.purged_through <= rewrite.asked &&
+                  rewrite.asked <= rewrite.started && rewrite.started < rewrite.finished);
+      last = rewrite.started;
+    };
+    const Outcome outcome = Simulate(scenario, {.seed = seed, .on_rewrite = check});
+    EXPECT_EQ(outcome.demand, Simulate(scenario, {.seed = seed}).demand);
+    EXPECT_EQ(outcome.still_late, 0);
+    EXPECT_LT(outcome.lateness.back(), 0.05);
+    for (const Family& family : scenario.families) {
+      for (std::uint32_t slice = 0; slice < scenario.Slices(family); ++slice) {
+        ASSERT_GT((last_started[{&family, slice}]), StartOf(scenario) + scenario.interval * 12);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neap::model

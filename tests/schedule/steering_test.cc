@@ -1,0 +1,267 @@
+#include "schedule/steering.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/random.h"
+
+namespace neap::schedule {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+constexpr Duration kN = std::chrono::days(7);
+constexpr Instant kStart{3000 * kN};
+constexpr Identity kAcme{.phase_seed = 11, .copy_seed = 12};
+
+Duration N(double intervals) { return Scale(kN, intervals); }
+double InN(Duration duration) { return ToSeconds(duration) / ToSeconds(kN); }
+
+// A family whose pool rewrites at once whatever it is asked to.
+struct Family {
+  explicit Family(std::size_t count, Identity given = kAcme) : identity(given) {
+    slices = SplitOff(FirstSlice(kStart), count, {});
+  }
+
+  [[nodiscard]] Steering steering() const { return {identity, "a", kN, stored}; }
+  [[nodiscard]] Instant Trigger(std::size_t i) const { return steering().Trigger(slices[i]); }
+
+  // How far after its phase the slice was last rewritten, in intervals.
+  [[nodiscard]] double Gap(std::size_t i) const {
+    const double gap = InN(slices[i].purged_through - kStart) - steering().SlicePhase(slices[i]);
+    return gap - std::floor(gap + 1e-9);
+  }
+
+  void Rewrite(std::size_t i, Instant at, Cause cause = Cause::kPeriodic, const Load& load = {}) {
+    slices[i] = steering().Rewritten({&slices[i], 1}, at, cause, load);
+  }
+
+  void RunUntil(Instant end) {
+    for (std::size_t i = 0; i < slices.size(); ++i) {
+      while (Trigger(i) < end) Rewrite(i, std::max(Trigger(i), now));
+    }
+    now = end;
+  }
+
+  void RestartAfter(Duration down, Instant last_active = {}) {
+    now += down;
+    const FamilySlices all{"a", slices};
+    stored = Resume(stored, identity, kN, {&all, 1}, now, last_active);
+  }
+
+  Identity identity;
+  DatabaseState stored;
+  std::vector<SliceState> slices;
+  Instant now = kStart;
+};
+
+Family Converged(std::size_t count) {
+  Family family(count);
+  family.RunUntil(kStart + N(30.3));
+  return family;
+}
+
+// The fullest of `bins` equal parts of [0, 1), over an even share.
+double Peak(const std::vector<double>& points, std::size_t bins) {
+  std::vector<double> counts(bins);
+  for (const double point : points) ++counts.at(static_cast<std::size_t>(point * bins));
+  return std::ranges::max(counts) * bins / points.size();
+}
+
+// Stored data depends on these. They were also worked out with Python's integers and floats.
+TEST(Phase, IsTheSameInEveryBuild) {
+  EXPECT_EQ(Phase(kAcme, "default"), 0.9311993704462658);
+  EXPECT_EQ(Phase({}, ""), 0.3503559494958234);
+  EXPECT_EQ(Steering(kAcme, "default", kN, {}).SlicePhase({.number = 1000}), 0.5442893244219249);
+}
+
+TEST(Phase, IsWellSpreadForLookAlikeNamesAndSeeds) {
+  constexpr int kCount = 100'000;
+  std::vector<double> by_seed;
+  std::vector<double> by_name;
+  std::vector<double> by_family;
+  std::vector<double> apart;
+  for (std::uint64_t i = 0; i < kCount; ++i) {
+    by_seed.push_back(Phase({i}, "default"));
+    by_name.push_back(Phase({Checksum(fmt::format("tenant-{:06}", i))}, "default"));
+    by_family.push_back(Phase(kAcme, fmt::format("cf{}", i)));
+    apart.push_back(std::fmod(Phase({i}, "a") - Phase({i}, "b") + 1, 1));
+  }
+  // A bin's count deviates by 3.2%, so this is 4.7 deviations.
+  for (const auto& phases : {by_seed, by_name, by_family, apart})
+    EXPECT_LT(Peak(phases, 100), 1.15);
+}
+
+TEST(Phase, SlicesFanOutEvenly) {
+  const Family family(2000);
+  std::vector<double> phases;
+  for (const SliceState& slice : family.slices)
+    phases.push_back(family.steering().SlicePhase(slice));
+  EXPECT_LE(Peak(phases, 100), 1.1);
+}
+
+TEST(Phase, ClonesShareOnlyTheirFirstSlices) {
+  std::vector<double> seconds;
+  for (std::uint64_t copy = 0; copy < 10'000; ++copy) {
+    const Steering clone({kAcme.phase_seed, copy}, "a", kN, {});
+    ASSERT_EQ(clone.SlicePhase({.number = 0}), Phase(kAcme, "a"));
+    seconds.push_back(clone.SlicePhase({.number = 1}));
+  }
+  EXPECT_LT(Peak(seconds, 10), 1.15);
+}
+
+TEST(SplitOff, TakesTheLowestFreeNumbers) {
+  const std::vector<std::uint32_t> taken = {4, 0, 2, 900};
+  EXPECT_THAT(SplitOff(FirstSlice(kStart), 3, taken),
+              ElementsAre(Field(&SliceState::number, 1), Field(&SliceState::number, 3),
+                          Field(&SliceState::number, 5)));
+}
+
+TEST(Steering, ClosesTheSameFractionOfTheGapInEachCycle) {
+  Family family(1);
+  for (int cycle = 0; cycle < 8; ++cycle) {
+    const double gap = family.Gap(0);
+    family.Rewrite(0, family.Trigger(0));
+    EXPECT_NEAR(family.Gap(0), 0.4 * gap, 1e-9);
+  }
+}
+
+TEST(Steering, TakesBackADelayAtOnce) {
+  Family family = Converged(1);
+  family.Rewrite(0, family.Trigger(0) + N(0.3));
+  family.Rewrite(0, family.Trigger(0));
+  EXPECT_NEAR(family.Gap(0), 0, 1e-6);
+}
+
+TEST(Steering, DoesNotGoRoundAgainAfterRunningALittleEarly) {
+  Family family = Converged(1);
+  family.Rewrite(0, family.Trigger(0) - 1s);
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    EXPECT_EQ(family.Trigger(0), family.slices[0].purged_through + kN);
+    family.Rewrite(0, family.Trigger(0));
+  }
+}
+
+TEST(Steering, ADisplacedSliceDriftsUntilItsFloodIsOver) {
+  Family family = Converged(1);
+  const Instant burst = family.Trigger(0) - N(0.1);
+  family.Rewrite(0, burst, Cause::kWrites);
+  const auto waste_after = [&](std::optional<Instant> flood) {
+    const Instant at = family.Trigger(0);
+    family.Rewrite(0, at, Cause::kPeriodic, flood ? Load{.since_flood = at - *flood} : Load{});
+    return InN(at + kN - family.Trigger(0));
+  };
+  EXPECT_LT(waste_after({}), 0.03);
+  EXPECT_LT(waste_after(burst + N(1)), 0.03) << "more may be coming";
+  EXPECT_LT(waste_after(burst - N(1)), 0.03) << "that flood was not its own";
+  EXPECT_GT(waste_after(burst + N(1)), 0.5);
+
+  family.Rewrite(0, family.Trigger(0));
+  const Instant again = family.Trigger(0) - N(0.1);
+  family.Rewrite(0, again, Cause::kWrites);
+  for (int cycle = 0; cycle < 20; ++cycle) EXPECT_LT(waste_after(again + N(0.5)), 0.03);
+}
+
+TEST(Steering, ANewFamilyKeepsSteeringThroughItsFirstLoad) {
+  Family family(1);
+  family.Rewrite(0, kStart + N(0.5), Cause::kWrites);
+  EXPECT_EQ(family.slices[0].pace, Pace::kSteering);
+}
+
+TEST(Resume, ABriefFailoverStoresNothingAndPutsNothingOff) {
+  Family family = Converged(1000);
+  family.RunUntil(family.Trigger(0) - 1s);
+  family.RestartAfter(2s);
+  EXPECT_EQ(family.stored, DatabaseState{});
+  EXPECT_LT(family.Trigger(0), family.now);
+}
+
+TEST(Resume, AWaitForThePoolIsNoOutage) {
+  Family family = Converged(1000);
+  family.RestartAfter(N(0.3), family.now + N(0.3) - 2s);
+  EXPECT_EQ(family.stored, DatabaseState{});
+}
+
+TEST(Resume, AnyOutageFitsItsWindowAndAPoolOfTwiceTheLoad) {
+  for (const double down : {0.01, 0.05, 0.2, 0.4, 0.43, 0.6, 0.9, 1.0, 7.7}) {
+    Family family = Converged(10'000);
+    family.RestartAfter(N(down));
+    std::vector<double> waits;
+    for (std::size_t i = 0; i < family.slices.size(); ++i) {
+      const Instant due = std::max(family.slices[i].purged_through + kN, family.now);
+      ASSERT_GE(family.Trigger(i), family.now);
+      ASSERT_LE(InN(family.Trigger(i) - due), std::min(1.5 * down, 0.57)) << down;
+      waits.push_back(InN(family.Trigger(i) - family.now));
+    }
+    EXPECT_LT(Peak(waits, 100), 1.85) << down;
+    family.RunUntil(family.now + kN);
+    for (std::size_t i = 0; i < family.slices.size(); ++i) ASSERT_NEAR(family.Gap(i), 0, 1e-6);
+  }
+}
+
+TEST(Resume, RestartingAgainAndAgainDoesNotPutACatchUpOff) {
+  for (const double down : {0.0, 0.001, 0.02, 0.1}) {
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+      Family family(seed % 2 == 0 ? 1 : 20, {seed, seed});
+      family.RestartAfter(N(2));
+      const Instant back = family.now;
+      while (family.now < back + N(0.57 + 2 * 0.03 + 7 * down)) {
+        family.RestartAfter(N(down));
+        family.RunUntil(family.now + N(0.01));
+      }
+      for (const SliceState& slice : family.slices) {
+        ASSERT_GE(slice.purged_through, back) << "down " << down << ", seed " << seed;
+      }
+    }
+  }
+}
+
+// One random thing that can happen to a family, with all the others' state left behind.
+void Disturb(Family& family, Random& random) {
+  const std::size_t i = random.Below(family.slices.size());
+  const Duration span = N(std::pow(random.Fraction(), 4) * 2);
+  switch (random.Below(5)) {
+    case 0:
+      return family.RunUntil(family.now + span);
+    case 1:
+      return family.RestartAfter(span);
+    case 2:
+      family.stored = Retimed(family.now);
+      return;
+    default:
+      family.now += span;
+      family.Rewrite(i, family.now, static_cast<Cause>(random.Below(3)),
+                     {.since_flood = N(30 * std::pow(random.Fraction(), 3))});
+  }
+}
+
+TEST(Steering, NoTriggerPassesItsDeadlineUnlessItWasOverdueOnReturn) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+    Random random(seed);
+    Family family(1 + random.Below(8), {random.Next(), random.Next()});
+    for (int step = 0; step < 100; ++step) {
+      Disturb(family, random);
+      ASSERT_LE(family.stored.catch_ups.size(), 3);
+      for (const SliceState& slice : family.slices) {
+        const Instant deadline = slice.purged_through + kN;
+        Instant latest = deadline;
+        for (const CatchUp& catch_up : family.stored.catch_ups) {
+          if (deadline <= catch_up.returned) latest = catch_up.returned + N(0.57);
+        }
+        ASSERT_LE(family.steering().Trigger(slice), latest) << "seed " << seed;
+        ASSERT_GT(family.steering().Trigger(slice), slice.purged_through) << "seed " << seed;
+      }
+    }
+    EXPECT_EQ(Decode<SliceState>(Bytes(Encode(family.slices[0]))), family.slices[0]);
+    EXPECT_EQ(Decode<DatabaseState>(Bytes(Encode(family.stored))), family.stored);
+  }
+}
+
+}  // namespace
+}  // namespace neap::schedule
