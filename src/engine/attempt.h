@@ -24,6 +24,7 @@ class Attempt final : public Transaction {
   Attempt(const Context& context, const Memtables& memtables, Tree& tree);
 
   [[nodiscard]] Instant now() const override { return now_; }
+  [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
   [[nodiscard]] Mark mark() const override { return start_; }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;

@@ -55,6 +55,8 @@ class Transaction {
  public:
   // The database's time, fixed for the transaction.
   [[nodiscard]] virtual Instant now() const = 0;
+  // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
+  [[nodiscard]] virtual Duration Lag() const { return {}; }
   [[nodiscard]] virtual Mark mark() const = 0;
 
   // `key` must stay valid until the task ends.

@@ -1,8 +1,20 @@
 #include "redis/data_commands.h"
 
+#include "base/rare.h"
 #include "redis/limits.h"
 
 namespace neap::redis {
+
+Result<engine::Expiry> Call::LifeStart() const {
+  constexpr Duration kMostLag = 1min;
+  const Duration lag = transaction.Lag();
+  if (lag <= kMostLag) return now() + std::chrono::ceil<std::chrono::milliseconds>(lag);
+  Rare<"redis: a time to live is refused while clocks disagree">();
+  return Fail(ErrorKind::kUnavailable,
+              "cannot set a time to live: the clocks of the database's hosts differ by {:.0f} s, "
+              "and no third clock decides between them",
+              ToSeconds(lag));
+}
 
 void Call::Put(std::string_view name, std::string_view value,
                std::optional<engine::Expiry> expiry) {

@@ -23,6 +23,9 @@ struct Call {
     return std::chrono::floor<std::chrono::milliseconds>(transaction.now());
   }
 
+  // When a time to live starts, so that it never ends early. Fails if it might end far too late.
+  [[nodiscard]] Result<engine::Expiry> LifeStart() const;
+
   Task<Result<std::optional<engine::Value>>> Get(std::string_view name) {
     ++keys_visited;
     return transaction.Get(family, name);

@@ -75,7 +75,8 @@ Task<Result<>> Expire(Call& call) {
   if (!conditions) co_return call.Refuse(conditions.error().message);
   const auto amount = ParseInteger(call.args[2]);
   if (!amount) co_return call.Refuse(kNotAnInteger);
-  const auto expiry = Unit.ToExpiry(*amount, call.now());
+  NEAP_CO_LET(const auto start, Unit.from_now && *amount > 0 ? call.LifeStart() : call.now());
+  const auto expiry = Unit.ToExpiry(*amount, start);
   if (!expiry) co_return call.Refuse(InvalidExpiry(call));
 
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));

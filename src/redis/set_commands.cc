@@ -49,19 +49,25 @@ std::optional<Options> ParseOptions(Args words) {
   return options;
 }
 
+Result<engine::Expiry> LifeStart(const Call& call, const Options& options) {
+  return options.unit && options.unit->from_now ? call.LifeStart() : call.now();
+}
+
 // The error is a reply for the client.
-Result<std::optional<engine::Expiry>> ParseExpiry(const Call& call, const Options& options) {
+Result<std::optional<engine::Expiry>> ParseExpiry(const Call& call, const Options& options,
+                                                  engine::Expiry start) {
   if (!options.unit) return std::nullopt;
   const auto amount = ParseInteger(options.time);
   if (!amount) return Fail(ErrorKind::kInvalid, "{}", kNotAnInteger);
-  const auto expiry = options.unit->ToExpiry(*amount, call.now());
+  const auto expiry = options.unit->ToExpiry(*amount, start);
   if (*amount <= 0 || !expiry) return Fail(ErrorKind::kInvalid, "{}", InvalidExpiry(call));
   return expiry;
 }
 
 Task<Result<>> Store(Call& call, std::string_view value, std::optional<Options> options) {
   if (!options || options->persist) co_return call.Refuse(kSyntaxError);
-  auto expiry = ParseExpiry(call, *options);
+  NEAP_CO_LET(const engine::Expiry start, LifeStart(call, *options));
+  auto expiry = ParseExpiry(call, *options, start);
   if (!expiry) co_return call.Refuse(expiry.error().message);
 
   bool allowed = true;
@@ -94,7 +100,8 @@ Task<Result<>> GetEx(Call& call) {
     co_return call.Refuse(kSyntaxError);
   }
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
-  const auto expiry = ParseExpiry(call, *options);
+  NEAP_CO_LET(const engine::Expiry start, LifeStart(call, *options));
+  const auto expiry = ParseExpiry(call, *options, start);
   if (value && !expiry) co_return call.Refuse(expiry.error().message);
   if (call.ReplyValue(value) && value && (options->unit || (options->persist && value->expiry))) {
     call.Put(call.key(), value->bytes.view(), *expiry);

@@ -1,6 +1,7 @@
 #include "replication/followers.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <limits>
 #include <set>
 
@@ -70,18 +71,29 @@ bool Followers::Leased() const {
 
 std::optional<Instant> Followers::AgreedTime() const {
   if (quorum_ == 1) return context_.runtime.WallTime();
-  const Instant own = context_.links.clock().Read();
+  const Instant own = context_.links.clock().Read().earliest;
   const Uptime now = context_.runtime.Now();
   std::optional<Instant> latest;
   std::optional<Instant> second;
   for (const Follower& follower : followers_) {
     if (follower.link().channel() == nullptr) continue;
-    const std::optional<Instant> theirs = follower.link().WallTime(now);
+    const std::optional<Instant> theirs = follower.link().Clock(now).earliest;
     second = std::max(second, std::min(latest, theirs));
     latest = std::max(latest, theirs);
   }
   if (!latest) return std::nullopt;
   return std::max(second, std::optional(std::min(own, *latest + kClockTolerance)));
+}
+
+Instant Followers::LatestTime() const {
+  if (quorum_ == 1) return context_.runtime.WallTime();
+  boost::container::small_vector<Instant, 4> times = {context_.links.clock().Read().latest};
+  for (const Follower& follower : followers_) {
+    if (follower.link().channel() == nullptr) continue;
+    times.push_back(follower.link().Clock(context_.runtime.Now()).latest);
+  }
+  std::ranges::sort(times, std::greater());
+  return times[times.size() > 2 ? 1 : 0];
 }
 
 Task<Result<>> Followers::Supply(std::vector<FileInfo> files) {

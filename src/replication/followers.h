@@ -37,6 +37,8 @@ class Followers {
   // This host's time if a second clock agrees, and otherwise the latest that two clocks have
   // passed.
   [[nodiscard]] std::optional<Instant> AgreedTime() const;
+  // The true time is no later than this, if at most one clock is wrong.
+  [[nodiscard]] Instant LatestTime() const;
 
   // Returns once every required follower has the files, without suspending after it has checked.
   Task<Result<>> Supply(std::vector<FileInfo> files);

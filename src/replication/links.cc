@@ -12,8 +12,8 @@ constexpr int kUnusedTicks = 50;
 
 void Link::OnPong(const Pong& pong, Uptime now) {
   lease_until_ = pong.sent + kLease;
-  wall_time_ = pong.wall_time;
-  wall_time_read_ = now;
+  clock_ = pong.clock;
+  clock_read_ = now;
   if (up_ && condition_ == pong.condition) return;
   up_ = true;
   condition_ = pong.condition;

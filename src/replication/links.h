@@ -34,7 +34,9 @@ class Link {
   [[nodiscard]] Uptime lease_until() const { return lease_until_; }
   [[nodiscard]] const Condition& condition() const { return condition_; }
   // What the peer's clock reads, or a little less.
-  [[nodiscard]] Instant WallTime(Uptime now) const { return wall_time_ + (now - wall_time_read_); }
+  [[nodiscard]] Reading Clock(Uptime now) const {
+    return {clock_.earliest + (now - clock_read_), clock_.latest + (now - clock_read_)};
+  }
 
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
 
@@ -50,8 +52,8 @@ class Link {
   Uptime down_since_;
   Uptime lease_until_{};
   Condition condition_;
-  Instant wall_time_{};
-  Uptime wall_time_read_{};
+  Reading clock_;
+  Uptime clock_read_{};
 
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;

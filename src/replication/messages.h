@@ -10,6 +10,7 @@
 
 #include "catalog/records.h"
 #include "replication/history.h"
+#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -31,7 +32,7 @@ struct Ping {
 struct Pong {
   static constexpr rpc::Type kType = 2;
   Uptime sent{};
-  Instant wall_time{};
+  Reading clock;
   Condition condition;
 };
 

@@ -105,6 +105,11 @@ Instant Primary::Now() {
   return time_;
 }
 
+Duration Primary::Lag() {
+  const Duration lag = followers_.LatestTime() - Now();
+  return lag < kClockSlack ? Duration::zero() : lag;
+}
+
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
 
 LogIndex Primary::Log(bool is_edit, Bytes body) {

@@ -48,6 +48,7 @@ class Primary final : engine::Journal, Membership::Leader {
   // Tells the backups that it is over. Destroy it next.
   void Resign(const catalog::Database& record);
 
+  [[nodiscard]] Duration Lag() override;
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
  private:

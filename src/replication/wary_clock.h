@@ -2,7 +2,7 @@
 //
 // A primary knows a peer's clock only as of the last heartbeat. So a clock that was wrong a moment
 // ago could seem to agree with one that went wrong just now, and together they would expire keys
-// for good. This one reports a step forward only once any such memory has faded.
+// for good. After a step this one gives both readings, until any such memory has faded.
 #pragma once
 
 #include <optional>
@@ -11,12 +11,20 @@
 
 namespace neap::replication {
 
+// Clocks that differ by less than this agree.
+inline constexpr Duration kClockSlack = 1s;
+
+struct Reading {
+  Instant earliest{};
+  Instant latest{};
+};
+
 class WaryClock {
  public:
   explicit WaryClock(const io::Runtime& runtime) : runtime_(runtime), believed_(BootTime()) {}
 
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
-  Instant Read();
+  Reading Read();
 
  private:
   struct Step {

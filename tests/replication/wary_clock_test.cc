@@ -7,20 +7,22 @@
 namespace neap::replication {
 namespace {
 
-TEST(WaryClock, BelievesAStepBackAtOnceAndAStepForwardOnceItHasLasted) {
+TEST(WaryClock, GivesBothReadingsUntilAStepHasLasted) {
   sim::World world;
   sim::Runtime& runtime = world.AddMachine("a").runtime();
   WaryClock clock(runtime);
   const auto reported = [&](Duration error, Duration after) {
     world.RunFor(after);
     runtime.SetClockError(error);
-    return clock.Read() - world.WallTime();
+    const Reading reading = clock.Read();
+    return std::pair(reading.earliest - world.WallTime(), reading.latest - world.WallTime());
   };
-  EXPECT_EQ(reported(1h, 0s), 0s);
-  EXPECT_EQ(reported(1h, 1s), 0s);
-  EXPECT_EQ(reported(24h, 1s), 0s);
-  EXPECT_EQ(reported(24h, 2s), 24h);
-  EXPECT_EQ(reported(-1h, 0s), -1h);
+  using Errors = std::pair<Duration, Duration>;
+  EXPECT_EQ(reported(1h, 0s), Errors(0s, 1h));
+  EXPECT_EQ(reported(1h, 1s), Errors(0s, 1h));
+  EXPECT_EQ(reported(24h, 1s), Errors(0s, 24h));
+  EXPECT_EQ(reported(24h, 2s), Errors(24h, 24h));
+  EXPECT_EQ(reported(-1h, 0s), Errors(-1h, 24h));
 }
 
 }  // namespace
