@@ -27,14 +27,16 @@ Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
   co_return {};
 }
 
-Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key) {
+Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key,
+                                  Instant expiry) {
   switch (way) {
     case kDel:
       return client.Call({"DEL", key}, kPatience);
     case kOverwrite:
       return client.Call({"SET", key, "new"}, kPatience);
     case kExpiry:
-      return client.Call({"PEXPIRE", key, std::to_string(kTimeToLive / 1ms)}, kPatience);
+      return client.Call({"PEXPIREAT", key, std::to_string(expiry.time_since_epoch() / 1ms)},
+                         kPatience);
     case kDelRange:
       return client.Call({"DELRANGE", key, key + "~"}, kPatience);
     default:
@@ -77,10 +79,10 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
     return !host->machine.disk().Search(value).empty();
   });
   if (found) Rare<"torture: marker found before its deletion">();
-  NEAP_CO_TRY(co_await Expect(Delete(client, way, key)));
+  const Instant expiry = cluster_.world().WallTime() + (way == kExpiry ? kTimeToLive : 0s);
+  NEAP_CO_TRY(co_await Expect(Delete(client, way, key, expiry)));
 
-  const Instant when =
-      cluster_.world().WallTime() + kTimeError + (way == kExpiry ? kTimeToLive : 0s);
+  const Instant when = std::max(cluster_.world().WallTime(), expiry) + kTimeError;
   deleted_.push_back({tenant.id, value, fmt::format("a value deleted by {}", kWays[way]), when});
   if (way != kOverwrite) {
     deleted_.push_back({tenant.id, key.substr(kSharedKeyBytes),
