@@ -11,8 +11,10 @@ namespace {
 // byte is merged about once for each such step between a flush's size and a slice's.
 constexpr double kGrowth = 6;
 
-// Writing this much costs about as much as making one more file does.
-constexpr std::uint64_t kTrivialBytes = 32 * kKiB;
+// A file takes a whole block of the disk anyway, so this much is folded for nothing.
+constexpr std::uint64_t kDiskBlockBytes = 4 * kKiB;
+// Most families are small and quiet. Up to this size they are kept in one file.
+constexpr std::uint64_t kOneFileBytes = 32 * kKiB;
 
 std::uint64_t FoldLimit(std::uint64_t slice_bytes) {
   return std::min<std::uint64_t>(4 * kMiB, slice_bytes / 4);
@@ -48,10 +50,11 @@ std::size_t RunsToJoin(std::span<const std::uint64_t> sizes) {
 
 std::size_t RunsToFold(std::span<const std::uint64_t> sizes, std::uint64_t slice_bytes) {
   const std::uint64_t limit = FoldLimit(slice_bytes);
+  if (CountWithin(sizes, std::min(kOneFileBytes, limit)) == sizes.size()) return sizes.size();
   const std::span<const std::uint64_t> small = sizes.first(CountWithin(sizes, limit));
   const std::size_t chosen = RunsToJoin(sizes);
   return std::max(chosen <= small.size() ? chosen : RunsToJoin(small),
-                  CountWithin(sizes, std::min(kTrivialBytes, limit / 4)));
+                  CountWithin(sizes, std::min(kDiskBlockBytes, limit / 4)));
 }
 
 std::size_t RunsToMerge(std::span<const std::uint64_t> sizes, std::uint64_t slice_bytes) {

@@ -1,6 +1,7 @@
 // What transcripts cannot show: overlapping work, faults, limits and the schedule.
 #include <gmock/gmock.h>
 
+#include "base/rare.h"
 #include "rpc/server.h"
 #include "tests/engine/rig.h"
 
@@ -22,6 +23,14 @@ void Load(Rig& rig, const Stored& db, std::uint64_t keys) {
   rig.Flush(db);
   rig.world.RunFor(1s);
 }
+
+void PutExpiring(Rig& rig, const Stored& db, const std::string& key, Duration life) {
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    transaction.Put(0, key, "v", std::chrono::ceil<Expiry::duration>(transaction.now() + life));
+  }));
+}
+
+Task<> Succeed(Task<Result<>> task) { EXPECT_TRUE(co_await task); }
 
 const std::vector<Slice>& Slices(const Stored& db) { return db.manifest.families.at(0).slices; }
 
@@ -69,9 +78,7 @@ TEST(EngineTest, AReadWaitsOnlyForWhatItObserved) {
 TEST(EngineTest, AKeySeenExpiredStaysSoWhenTheClockGoesBack) {
   Rig rig({});
   Stored& db = rig.Create({});
-  ASSERT_TRUE(rig.Write(db, [](Transaction& transaction) {
-    transaction.Put(0, "k", "v", std::chrono::ceil<Expiry::duration>(transaction.now() + 1s));
-  }));
+  PutExpiring(rig, db, "k", 1s);
   rig.world.RunFor(2s);
   EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
   EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
@@ -100,6 +107,40 @@ TEST(EngineTest, ASlowTransactionOnAHotKeyRunsAtMostTwice) {
   const std::uint64_t before = hot.written;
   rig.world.RunFor(100ms);
   EXPECT_GT(hot.written, before);
+}
+
+// It reads a key that is about to expire, takes its time, and stores the value for good.
+Task<Result<>> PersistSlowly(Rig& rig, Transaction& transaction, Duration delay) {
+  NEAP_CO_LET(const std::optional<Value> value, co_await transaction.Get(0, "k"));
+  co_await io::Sleep(rig.host().runtime(), delay);
+  if (value) transaction.Put(0, "k", value->bytes.view(), {});
+  co_return {};
+}
+
+TEST(EngineTest, ASlowTransactionDoesNotReviveAKeyThatWasSeenExpired) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  PutExpiring(rig, db, "k", 1s);
+  const auto body = [&](Transaction& transaction) { return PersistSlowly(rig, transaction, 3s); };
+  rig.host().Spawn(Succeed(rig.Serve(db, {.writes = true}, body)));
+  rig.world.RunFor(2s);
+  EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
+  rig.world.RunFor(10s);
+  EXPECT_EQ(rig.Get(db, "k").value(), std::nullopt);
+}
+
+TEST(EngineTest, NothingExpiresUnderATransactionThatHoldsOffWriters) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  PutExpiring(rig, db, "k", 4s);
+  const auto body = [&](Transaction& transaction) { return PersistSlowly(rig, transaction, 3s); };
+  rig.host().Spawn(Succeed(rig.Serve(db, {.writes = true}, body)));
+  rig.world.RunFor(1s);
+  PutExpiring(rig, db, "k", 3s);
+  // Its second attempt lasts from 3 s to 6 s. Neither a flush nor a read may get ahead of it.
+  rig.world.RunFor(4s);
+  rig.Flush(db);
+  EXPECT_EQ(rig.Get(db, "k").value(), "v");
 }
 
 TEST(EngineTest, TellsWhetherAKeyWasWrittenForAsLongAsItCan) {
@@ -172,6 +213,36 @@ TEST(EngineTest, ASnapshotIsOneMomentAndKeepsItsFiles) {
   snapshot.reset();
   rig.world.RunFor(1s);
   EXPECT_EQ(rig.host().disk().Paths().size(), 1);
+}
+
+TEST(EngineTest, ARangeDeletedDuringAJoinSparesTheOtherSlice) {
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 100s, .slice_bytes = 64 * kKiB});
+  Load(rig, db, 2000);
+  ASSERT_GE(Slices(db).size(), 3);
+  db.settings.slice_bytes = kMiB;
+  rig.engine(db).OnSettings();
+  rig.StopPool();
+  rig.StartWorker(0).SetRate(20 * kKiB);
+
+  // Each time a rewrite begins, delete around one bound: open-ended on both its sides.
+  const std::uint64_t bound = Slices(db)[0].runs[0].counts.entries;
+  const std::uint64_t abandoned = RarePaths().at("engine: range delete during a join");
+  while (Slices(db).size() > 1) {
+    ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+    rig.world.RunFor(100ms);
+    if (RarePaths().at("engine: range delete during a join") == abandoned) {
+      ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+        transaction.DeleteRange(0, {Key(bound - 1), Key(bound + 1)});
+      }));
+      rig.Flush(db);
+    }
+    ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running == 0; }));
+  }
+  EXPECT_GT(RarePaths().at("engine: range delete during a join"), abandoned);
+  for (std::uint64_t key = 0; key < 2000; ++key) {
+    ASSERT_EQ(rig.Get(db, Key(key)).value().has_value(), key != bound - 1 && key != bound) << key;
+  }
 }
 
 TEST(EngineTest, TheQuotaRefusesGrowthButNotDeletes) {
