@@ -1,7 +1,6 @@
 """A cluster of real processes on loopback, for the length of a benchmark."""
 
 import contextlib
-import csv
 import json
 import os
 import subprocess
@@ -40,13 +39,10 @@ class Cluster:
     def cpu_seconds(self, role: str) -> float:
         return sum(cpu_seconds(node["pid"]) for node in self.nodes(role))
 
-    def rewritten_bytes(self, since: float, until: float) -> int:
-        """The input of the periodic rewrites that finished between two Unix times."""
-        events = self.folder / "rewrites.csv"
-        self.neap("rewrites", "--events", events)
-        with events.open() as rows:
-            return sum(int(row["bytes"]) for row in csv.DictReader(rows)
-                       if since <= float(row["finished"]) < until)
+    def rewritten_bytes(self) -> int:
+        """The input of the rewrites that the workers have finished, without merges."""
+        workers = json.loads(self.neap("pool", "show", "--json"))["workers"]
+        return sum(worker["rewrite_input_bytes"] for worker in workers)
 
 
 @contextlib.contextmanager

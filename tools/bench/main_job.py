@@ -3,8 +3,6 @@
 Later versions are compared with journal/baseline.md, so the workload must stay as it is.
 """
 
-import time
-
 from .cluster import running_cluster
 from .harness import BenchmarkError, Figures, Setting, progress
 from .load import Outcome, running_load, tenant_names
@@ -40,13 +38,13 @@ def main_job(setting: Setting) -> Figures:
             load.take("run", seconds=INTERVAL_S, rate=RATE)
 
             progress("with rewrites running")
-            start, start_cpu_s = time.time(), cluster.cpu_seconds("worker")
+            bytes_before, cpu_before_s = cluster.rewritten_bytes(), cluster.cpu_seconds("worker")
             busy = load.take("run", seconds=INTERVAL_S, rate=RATE)
-            end, worker_cpu_s = time.time(), cluster.cpu_seconds("worker") - start_cpu_s
-            busy_flat_out = load.take("run", seconds=FLAT_OUT_S)
-            rewritten_mb = cluster.rewritten_bytes(start, end) / 1e6
+            rewritten_mb = (cluster.rewritten_bytes() - bytes_before) / 1e6
+            worker_cpu_s = cluster.cpu_seconds("worker") - cpu_before_s
             if not rewritten_mb:
                 raise BenchmarkError("nothing was rewritten")
+            busy_flat_out = load.take("run", seconds=FLAT_OUT_S)
 
             progress("with rewrites paused")
             cluster.neap("pool", "pause")
