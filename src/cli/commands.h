@@ -17,6 +17,7 @@ void AddDbViewCommands(CLI::App& db);
 void AddHostCommands(CLI::App& neap);
 void AddPoolCommands(CLI::App& neap);
 void AddStatusCommand(CLI::App& neap);
+void AddRewritesCommand(CLI::App& neap);
 void AddPurgesCommand(CLI::App& neap);
 void AddClusterCommands(CLI::App& neap);
 

@@ -17,6 +17,7 @@ void AddCommands(CLI::App& neap) {
   AddHostCommands(neap);
   AddPoolCommands(neap);
   AddStatusCommand(neap);
+  AddRewritesCommand(neap);
   AddPurgesCommand(neap);
   AddClusterCommands(neap);
 

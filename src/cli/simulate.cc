@@ -1,10 +1,9 @@
 // cli/simulate.cc: `neap simulate`.
 #include <algorithm>
 #include <cmath>
-#include <cstring>
-#include <fstream>
 
 #include "cli/commands.h"
+#include "cli/export.h"
 #include "cli/output.h"
 #include "model/chart.h"
 #include "model/parse.h"
@@ -24,36 +23,6 @@ struct SimulateOptions {
   std::string asks;
   bool smallest_pool = false;
   model::SizingGoal goal;
-};
-
-// A file that the user may have asked for. It is opened first, so a wrong path fails at once.
-class Export {
- public:
-  Result<> Open(const std::string& path) {
-    path_ = path;
-    if (wanted()) file_.open(path, std::ios::binary);
-    return Check();
-  }
-
-  [[nodiscard]] bool wanted() const { return !path_.empty(); }
-
-  void Write(std::string_view text) {
-    if (wanted()) file_ << text;
-  }
-
-  Result<> Close() {
-    if (wanted()) file_.close();
-    return Check();
-  }
-
- private:
-  Result<> Check() const {
-    if (!file_.fail()) return {};
-    return Fail(ErrorKind::kSystem, "cannot write {}: {}", path_, std::strerror(errno));
-  }
-
-  std::string path_;
-  std::ofstream file_;
 };
 
 std::string Describe(const SimulateOptions& options, const model::Scenario& scenario) {

@@ -85,6 +85,25 @@ struct Forecast {
   using Reply = std::vector<engine::Upcoming>;
 };
 
+struct RecordedRewrite {
+  std::string db;
+  std::string family;
+  schedule::Rewrite rewrite;
+};
+
+struct RewritePage {
+  std::vector<RecordedRewrite> rows;
+  std::optional<std::uint64_t> next;  // The page to ask for next, unless this was the last.
+};
+
+// The recent periodic rewrites that the host led. Use admin/rewrites.h.
+struct ListRewrites {
+  static constexpr rpc::Type kType = 65;
+  using Reply = RewritePage;
+  std::string db;  // Empty means all.
+  std::uint64_t page = 0;
+};
+
 // The record of a database that the host is a member of. kNotFound otherwise.
 struct FindDatabase {
   static constexpr rpc::Type kType = 54;

@@ -37,6 +37,7 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       files_(runtime, disk, network, {}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
+      rewrites_(runtime, disk, {}),
       engines_{runtime, files_, cache_, pool_,
                engine::MemoryBudget({options_.memory_bytes,
                                      std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
@@ -48,7 +49,11 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       office_(replicas_),
       router_(replicas_),
       peers_(runtime, handlers_),
-      tenants_(runtime, router_, options_.tenants) {}
+      tenants_(runtime, router_, options_.tenants) {
+  engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {
+    rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
+  };
+}
 
 Task<Result<>> Host::Run() {
   NEAP_CO_TRY(co_await replicas_.Open());
@@ -69,6 +74,8 @@ void Host::ServePeers() {
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
+  handlers_.On<ListRewrites>(
+      [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   control::Controller::Serve(handlers_, disk_, [this] {
     std::vector<control::ReplicaUsage> usage;
     for (const auto& [id, replica] : replicas_.all()) {

@@ -7,6 +7,7 @@
 #include "control/controller.h"
 #include "host/api.h"
 #include "host/office.h"
+#include "host/rewrite_log.h"
 #include "host/router.h"
 #include "io/consensus.h"
 #include "redis/server.h"
@@ -58,6 +59,7 @@ class Host {
   storage::FileStore files_;
   table::Cache cache_;
   pool::Client pool_;
+  RewriteLog rewrites_;
   engine::Shared engines_;
   rpc::Handlers handlers_;
   replication::Replicas replicas_;

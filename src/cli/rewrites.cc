@@ -1,0 +1,100 @@
+// cli/rewrites.cc: `neap rewrites`, the record of recent periodic rewrites.
+#include "admin/rewrites.h"
+
+#include "admin/survey.h"
+#include "cli/commands.h"
+#include "cli/export.h"
+#include "cli/operating.h"
+
+namespace neap::cli {
+namespace {
+
+struct RewritesOptions : OperatingOptions {
+  std::string db;
+  std::string events;
+};
+
+struct Totals {
+  void Add(const schedule::Rewrite& rewrite) {
+    ++rewrites;
+    bytes += rewrite.bytes;
+    wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
+    refusals += rewrite.refusals;
+    lateness = std::max(lateness, Lateness(rewrite));
+    since = std::min(since.value_or(rewrite.asked), rewrite.asked);
+  }
+
+  [[nodiscard]] double waste() const {
+    return wasted_bytes / std::max(static_cast<double>(bytes), 1.0);
+  }
+
+  std::uint64_t rewrites = 0;
+  std::uint64_t bytes = 0;
+  double wasted_bytes = 0;
+  std::uint64_t refusals = 0;
+  Duration lateness{};
+  std::optional<Instant> since;
+};
+
+Outcome Describe(const Totals& totals, const std::vector<NodeName>& missing, Instant now) {
+  Outcome outcome{{{"since", TimeJson(totals.since)},
+                   {"rewrites", totals.rewrites},
+                   {"bytes", totals.bytes},
+                   {"waste", totals.waste()},
+                   {"worst_lateness_s", ToSeconds(totals.lateness)},
+                   {"refusals", totals.refusals},
+                   {"missing_hosts", missing}},
+                  "No periodic rewrites are on record.\n"};
+  if (totals.since) {
+    outcome.text = fmt::format("{} of {} since {}.\nWaste {:.1f}%, worst lateness {}, {}.\n",
+                               Count(totals.rewrites, "periodic rewrite"), FormatSize(totals.bytes),
+                               TimeText(totals.since, now), totals.waste() * 100,
+                               FormatDuration(totals.lateness), Count(totals.refusals, "refusal"));
+  }
+  if (!missing.empty()) {
+    outcome.text += fmt::format("Those led by {} are missing: no answer.\n", Join(missing));
+  }
+  return outcome;
+}
+
+Task<Result<Outcome>> Rewrites(admin::Cluster& cluster, const RewritesOptions& options) {
+  const admin::Survey survey = co_await admin::SurveyNodes(cluster);
+  NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  Export events;
+  NEAP_CO_TRY(events.Open(options.events));
+
+  Totals totals;
+  std::vector<host::RecordedRewrite> rows;
+  const auto add = [&](const host::RecordedRewrite& row) {
+    totals.Add(row.rewrite);
+    if (events.wanted()) rows.push_back(row);
+  };
+  NEAP_CO_LET(const auto missing, co_await admin::VisitRewrites(cluster, options.db, add));
+  if (!options.db.empty() && totals.rewrites == 0 && survey.catalog) {
+    NEAP_CO_TRY(co_await cluster.Find(options.db));
+  }
+
+  // In the simulator's order.
+  std::ranges::sort(rows, {}, [](const auto& row) { return row.rewrite.finished; });
+  events.Write(schedule::kCsvHeader);
+  for (const host::RecordedRewrite& row : rows) {
+    std::string line;
+    AppendCsvRow(line, row.db, row.family, row.rewrite);
+    events.Write(line);
+  }
+  NEAP_CO_TRY(events.Close());
+  co_return Describe(totals, missing, survey.taken);
+}
+
+}  // namespace
+
+void AddRewritesCommand(CLI::App& neap) {
+  auto [command, options] =
+      AddOperation(neap, "rewrites", "Show the periodic rewrites of the last 12 intervals or more",
+                   Rewrites, Needs::kNothing);
+  command.add_option("--db", options.db, "Only this database's")->type_name("NAME");
+  command.add_option("--events", options.events, "Write a row for each, as the simulator does")
+      ->type_name("FILE.csv");
+}
+
+}  // namespace neap::cli
