@@ -94,6 +94,10 @@ void FileFolder::Release(StoredFile& file) {
 
 Task<> FileFolder::RemoveFile(Key key) {
   if (files_.at(key)->copies_ > 0) co_await RemoveDurably(PathOf(key.first, key.second));
+  while (files_.at(key)->InUse()) {
+    Rare<"files: removed but still in use">();
+    co_await io::Sleep(runtime_, kRemovalSyncDelay);
+  }
   files_.erase(key);
   EndRemoval(key.first);
 }
@@ -186,6 +190,7 @@ Task<Result<>> FileFolder::Shield(std::shared_ptr<Draft> draft, Task<Result<>> w
 
 Task<Result<>> FileFolder::CreateDraft(Draft& draft) {
   NEAP_CO_LET(draft.descriptor, co_await disk_.Create(draft.path));
+  draft.file->Track(draft.descriptor);
   co_return {};
 }
 
@@ -231,6 +236,7 @@ Task<Result<std::shared_ptr<io::File>>> FileFolder::Descriptor(StoredFile& file)
     // Meanwhile another read may have opened it, or a repair replaced it.
     if (file.descriptor_ || file.copies_ != copy) continue;
     if (open_count_ == max_open_files_) Close(open_.front());
+    file.Track(opened);
     file.descriptor_ = std::move(opened);
     ++open_count_;
     if (!close_idle_.pending()) close_idle_.Set(kIdleLimit, [this] { CloseIdle(); });

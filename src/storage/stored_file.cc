@@ -1,6 +1,7 @@
 #include "storage/stored_file.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/rare.h"
 #include "storage/file_folder.h"
@@ -23,6 +24,15 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
   folder_->ReportDamage(db_, id_);
   co_return Fail(ErrorKind::kDamaged, "cannot read {}: {}", folder_->PathOf(db_, id_),
                  bytes ? "it is too short" : bytes.error().message);
+}
+
+void StoredFile::Track(const std::shared_ptr<io::File>& descriptor) {
+  std::erase_if(descriptors_, std::mem_fn(&std::weak_ptr<io::File>::expired));
+  descriptors_.push_back(descriptor);
+}
+
+bool StoredFile::InUse() const {
+  return !std::ranges::all_of(descriptors_, &std::weak_ptr<io::File>::expired);
 }
 
 std::optional<Bytes> StoredFile::ReadCached(std::uint64_t offset, std::size_t size) {

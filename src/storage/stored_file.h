@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/sync.h"
@@ -36,6 +37,9 @@ class StoredFile : public internal::Linked {
 
   enum class State : std::uint8_t { kAbsent, kSound, kDamaged };
 
+  void Track(const std::shared_ptr<io::File>& descriptor);
+  [[nodiscard]] bool InUse() const;
+
   FileFolder* folder_;  // Null once the store is gone.
   DbId db_;
   FileId id_;
@@ -43,7 +47,9 @@ class StoredFile : public internal::Linked {
   std::optional<Instant> floor_;
   std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.
   std::shared_ptr<io::File> descriptor_;  // While the folder lists it as open.
-  std::uint32_t copies_ = 0;              // How often a file may have taken its name.
+  // All that may still be open: an operation whose caller was cancelled keeps one until it ends.
+  std::vector<std::weak_ptr<io::File>> descriptors_;
+  std::uint32_t copies_ = 0;  // How often a file may have taken its name.
   State state_ = State::kAbsent;
   bool read_lately_ = false;
 };

@@ -195,6 +195,19 @@ TEST_F(FileStoreTest, AMissingFileIsDamage) {
             ErrorKind::kUnavailable);
 }
 
+TEST_F(FileStoreTest, AFileThatAStuckReadKeepsOpenStillCounts) {
+  FileRef file = a.Put("secret").file;
+  const DbId db = file->db();
+  ASSERT_EQ(a.Read(file), "secret");
+  a.machine.disk().Stall(10s);
+  ASSERT_FALSE(
+      world.Run(io::WithTimeout(a.machine.runtime(), 1s, file->Read(0, 6, io::Lane::kRead))));
+  a.machine.disk().Stall(0s);
+  file.reset();
+  ASSERT_TRUE(world.RunUntil([&] { return !a.store->Floor(db); }));
+  EXPECT_THAT(a.machine.disk().Search("secret"), testing::IsEmpty());
+}
+
 TEST_F(FileStoreTest, APassingReadErrorDoesNotCostTheOnlyCopy) {
   const WrittenFile written = a.Put("bytes");
   a.machine.disk().conditions().read_error_chance = 1;
