@@ -2,6 +2,11 @@
 
 #include <xxhash.h>
 
+// It makes the calls below pick SSE2, AVX2 or AVX-512 at run time.
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>
+#endif
+
 namespace neap {
 
 std::uint64_t Checksum(std::string_view bytes, std::uint64_t seed) {
