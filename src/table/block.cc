@@ -1,7 +1,6 @@
 #include "table/block.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/codec.h"
 #include "table/compression.h"
@@ -12,18 +11,6 @@ namespace {
 
 // Far more than a writer puts in a block. It bounds what a hostile one can make us allocate.
 constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
-
-// Keys are copied in whole strides, so each column has this much room after it.
-constexpr std::size_t kStride = 16;
-
-// `from` is in another column, or at least `size` before `to`.
-void CopyStrides(char* to, const char* from, std::size_t size) {
-  std::size_t at = 0;
-  do {
-    std::memmove(to + at, from + at, kStride);
-    at += kStride;
-  } while (at < size);
-}
 
 // Whether the key made of `shared` bytes of `previous`, and then `suffix`, comes after it.
 bool Increases(std::string_view previous, std::size_t shared, std::string_view suffix) {
@@ -51,14 +38,14 @@ bool Block::Unpack(const StoredBlock& stored, std::size_t entries) {
       key_bytes > kMaxKeyColumnBytes || values.raw_bytes > kMaxValueBytes) {
     return false;
   }
-  const std::size_t bytes = key_bytes + keys.raw_bytes + values.raw_bytes + (2 * kStride);
+  const std::size_t bytes = key_bytes + keys.raw_bytes + values.raw_bytes + (2 * kStrideBytes);
   size_ = entries;
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)
   bytes_ = std::make_unique_for_overwrite<char[]>(bytes);        // NOLINT(*-c-arrays)
   keys_ = bytes_.get();
-  coded_keys_ = keys_ + key_bytes + kStride;
-  values_ = coded_keys_ + keys.raw_bytes + kStride;
+  coded_keys_ = keys_ + key_bytes + kStrideBytes;
+  values_ = coded_keys_ + keys.raw_bytes + kStrideBytes;
   return Decompress(keys.compression, keys.stored, {coded_keys_, keys.raw_bytes}) &&
          Decompress(values.compression, values.stored, {values_, values.raw_bytes});
 }

@@ -36,6 +36,8 @@ class Block {
     return {values_ + items_[from].value, values_ + items_[to].value};
   }
 
+  [[nodiscard]] std::size_t value_offset(std::size_t at) const { return items_[at].value; }
+
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
  private:

@@ -20,7 +20,7 @@ EntryKind KindOf(const Entry& entry) {
 // Readers pay for compression at every miss, so it has to save an eighth.
 StoredBlock::Column Choose(Compression compression, std::string_view raw, std::string_view packed) {
   const auto raw_bytes = static_cast<std::uint32_t>(raw.size());
-  if (packed.empty() || packed.size() > raw.size() - (raw.size() / 8)) {
+  if (packed.size() >= raw.size() - (raw.size() / 8)) {
     return {Compression::kNone, raw_bytes, raw};
   }
   return {compression, raw_bytes, packed};
@@ -39,7 +39,8 @@ void BlockBuilder::Add(const Entry& entry) {
   last_key_ = entry.key;
 }
 
-void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to) {
+void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to,
+                        std::span<const Match> matches) {
   // Only the first key follows a different key here than it did there.
   AddKey(block.entry(from));
   keys_.append(block.coded_keys(from + 1, to));
@@ -48,7 +49,11 @@ void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to) {
     hashes_.push_back(Checksum(block.key(at)));
   }
   whole_key_bytes_ += block.keys(from, to).size();
-  values_.append(block.values(from, to));
+  const std::string_view values = block.values(from, to);
+  if (!matches.empty()) {
+    splicer_.Reuse(matches, block.value_offset(from), values_.size(), values.size());
+  }
+  values_.append(values);
   last_key_ = block.key(to - 1);
 }
 
@@ -74,17 +79,26 @@ void BlockBuilder::Tally(const Entry& entry) {
   }
 }
 
-Child BlockBuilder::Seal(std::string& out) {
-  packed_keys_.clear();
-  packed_values_.clear();
-  if (compression_ != Compression::kNone) {
-    // Without their shared prefixes, keys are often too small a part to be worth the time.
-    if (keys_.size() > values_.size() / 8) Compress(compression_, keys_, packed_keys_);
-    Compress(compression_, values_, packed_values_);
+StoredBlock::Column BlockBuilder::PackKeys() {
+  // Without their shared prefixes, keys are often too small a part to be worth LZ4's time.
+  const bool skip = compression_ == Compression::kLz4 && keys_.size() < values_.size() / 8;
+  return Choose(compression_, keys_,
+                skip ? std::string_view(keys_) : Compress(compression_, keys_, keys_scratch_));
+}
+
+StoredBlock::Column BlockBuilder::PackValues() {
+  const std::size_t size = values_.size();
+  if (compression_ != Compression::kLz4 || !splicer_.Suits(size)) {
+    return Choose(compression_, values_, Compress(compression_, values_, values_scratch_));
   }
-  Encoder(out).Put(StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_),
-                               Choose(compression_, keys_, packed_keys_),
-                               Choose(compression_, values_, packed_values_)});
+  values_.append(kStrideBytes, '\0');
+  const std::string_view raw(values_.data(), size);
+  return Choose(compression_, raw, splicer_.Compress(raw, values_scratch_));
+}
+
+Child BlockBuilder::Seal(std::string& out) {
+  Encoder(out).Put(
+      StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_), PackKeys(), PackValues()});
 
   filter_ = BuildFilter(hashes_);
   line_.first_key = first_key_;
@@ -95,6 +109,7 @@ Child BlockBuilder::Seal(std::string& out) {
   keys_.clear();
   values_.clear();
   hashes_.clear();
+  splicer_.Clear();
   whole_key_bytes_ = 0;
   return std::exchange(line_, {});
 }

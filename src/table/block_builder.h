@@ -3,11 +3,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "table/block.h"
 #include "table/format.h"
+#include "table/lz4_splicer.h"
 
 namespace neap::table {
 
@@ -26,7 +28,8 @@ class BlockBuilder {
 
   void Add(const Entry& entry);
   // As Add for each of the block's entries from `from` up to `to`, but they are not coded again.
-  void Copy(const Block& block, std::size_t from, std::size_t to);
+  // `matches`, if any, are those of the block's values under LZ4.
+  void Copy(const Block& block, std::size_t from, std::size_t to, std::span<const Match> matches);
 
   // Appends the block to `out`, and returns its line, without the extent. The line is valid until
   // the next call. The builder is then empty.
@@ -42,6 +45,8 @@ class BlockBuilder {
 
   void AddKey(const Entry& entry);
   void Tally(const Entry& entry);
+  [[nodiscard]] StoredBlock::Column PackKeys();
+  [[nodiscard]] StoredBlock::Column PackValues();
 
   Compression compression_;
   std::string keys_;
@@ -54,8 +59,9 @@ class BlockBuilder {
   std::string last_key_;
   std::string filter_;
 
-  std::string packed_keys_;
-  std::string packed_values_;
+  Lz4Splicer splicer_;
+  std::string keys_scratch_;
+  std::string values_scratch_;
 };
 
 }  // namespace neap::table

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/codec.h"
 #include "table/keys.h"
 
 namespace neap::table {
@@ -13,6 +14,9 @@ constexpr std::size_t kPieceBytes = kMiB;
 
 // Slices end between blocks, so small slices need small blocks.
 constexpr std::size_t kLeastBlocksInSlice = 4;
+
+// A block that is less full than this is joined to the next.
+constexpr double kLeastFill = 0.5;
 
 bool Within(std::string_view key, std::optional<std::string_view> limit) {
   return !limit || Before(key, *limit);
@@ -37,11 +41,15 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
     layers.push_back({std::move(cursor), &runs_[i].deleted});
     begun_input_bytes_ += runs[i]->source().size_bytes();
   }
+  const auto size = [](const auto& run) { return run->source().size_bytes(); };
+  largest_ = runs_.data() + (std::ranges::max_element(runs, {}, size) - runs.begin());
   merge_ = std::make_unique<MergingCursor>(std::move(layers));
 }
 
 std::vector<Piece> Compactor::Step() {
   const bool rewrite = plan_.kind == Plan::Kind::kRewrite;
+  // The last block may overshoot.
+  writer_->Reserve(std::min({input_bytes_, plan_.slice_bytes, kPieceBytes}) + (2 * kBlockBytes));
   const std::uint64_t stop_bytes =
       earlier_output_bytes_ + writer_->size_bytes() - writer_->ready_bytes() + kPieceBytes;
   while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
@@ -60,7 +68,7 @@ std::vector<Piece> Compactor::Step() {
 
 // Takes as much from the leading run as can be handled in one go.
 void Compactor::TakeFromLeader() {
-  const RunState& run = runs_[merge_->layer()];
+  RunState& run = runs_[merge_->layer()];
   SweepCursor& cursor = *run.cursor;
   const std::optional<std::string_view> limit = merge_->limit();
   if (MayCopyWhole(run, limit)) {
@@ -69,14 +77,16 @@ void Compactor::TakeFromLeader() {
       cursor.NextBlock();
     }
   } else if (const Block* block = cursor.Decoded()) {
-    TakeEntries(cursor, *block, limit);
+    if (run.entered_offset != cursor.offset()) Enter(run);
+    TakeEntries(run, *block, limit);
   }
   merge_->Resume();
 }
 
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
-  if (run.cursor->at() != 0 || !run.same_compression || writer_->mid_block()) return false;
+  if (run.cursor->at() != 0 || !run.same_compression) return false;
+  if (const double fill = writer_->fill(); fill > 0 && fill < kLeastFill) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite &&
       (line.tombstones > 0 || line.extent.size_bytes > plan_.slice_bytes / kLeastBlocksInSlice)) {
@@ -85,13 +95,25 @@ bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view
   return Within(line.last_key, limit);
 }
 
-void Compactor::TakeEntries(SweepCursor& cursor, const Block& block,
+// Blocks end where the largest run's did, if they can. Its matches are then still within reach,
+// and its next block can be copied whole.
+void Compactor::Enter(RunState& run) {
+  run.entered_offset = run.cursor->offset();
+  if (writer_->fill() >= (&run == largest_ ? kLeastFill : 1)) writer_->EndBlock();
+  if (&run != largest_) return;
+  const StoredBlock::Column values = Decode<StoredBlock>(run.cursor->stored()).value().values;
+  matches_.clear();
+  if (values.compression == Compression::kLz4) ListMatches(values.stored, matches_);
+}
+
+void Compactor::TakeEntries(const RunState& run, const Block& block,
                             std::optional<std::string_view> limit) {
+  SweepCursor& cursor = *run.cursor;
   const std::size_t from = cursor.at();
   std::size_t to = from + 1;
   if (Keeps(block, from)) {
     while (to < block.size() && Within(block.key(to), limit) && Keeps(block, to)) ++to;
-    to = writer_->Copy(block, from, to);
+    to = writer_->Copy(block, from, to, &run == largest_ ? matches_ : std::span<const Match>());
   } else if (plan_.kind == Plan::Kind::kMerge) {
     // Dropping an expired entry would uncover an older value.
     writer_->Add(Entry::Tombstone(block.key(from)));
@@ -126,7 +148,8 @@ bool Compactor::SliceIsFull(std::uint64_t block_bytes) const {
 void Compactor::StartOutput() {
   std::size_t block_bytes = kBlockBytes;
   if (plan_.kind == Plan::Kind::kRewrite) {
-    block_bytes = std::min<std::uint64_t>(block_bytes, plan_.slice_bytes / kLeastBlocksInSlice);
+    block_bytes =
+        std::clamp<std::uint64_t>(plan_.slice_bytes / kLeastBlocksInSlice, 1, block_bytes);
   }
   writer_ = std::make_unique<Writer>(plan_.compression, block_bytes);
   checksum_ = {};

@@ -32,11 +32,13 @@ class Compactor {
     SweepCursor* cursor = nullptr;
     RangeSet deleted;
     bool same_compression = false;
+    std::uint64_t entered_offset = 0;  // Of the last block that entries were taken from.
   };
 
   void TakeFromLeader();
   [[nodiscard]] bool MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const;
-  void TakeEntries(SweepCursor& cursor, const Block& block, std::optional<std::string_view> limit);
+  void Enter(RunState& run);
+  void TakeEntries(const RunState& run, const Block& block, std::optional<std::string_view> limit);
   [[nodiscard]] bool Keeps(const Block& block, std::size_t at) const;
 
   [[nodiscard]] bool SliceIsFull(std::uint64_t block_bytes) const;
@@ -51,6 +53,8 @@ class Compactor {
   bool last_slice_ = false;
   std::vector<RunState> runs_;
   std::unique_ptr<MergingCursor> merge_;
+  const RunState* largest_ = nullptr;
+  std::vector<Match> matches_;  // In the values of the largest run's present block.
 
   std::unique_ptr<Writer> writer_;
   RunningChecksum checksum_;

@@ -24,19 +24,18 @@ int IntSize(const Buffer& buffer) {
 
 }  // namespace
 
-void Compress(Compression compression, std::string_view raw, std::string& packed) {
-  if (compression == Compression::kLz4) {
-    packed.resize(LZ4_compressBound(IntSize(raw)));
-    packed.resize(LZ4_compress_default(raw.data(), packed.data(), IntSize(raw), IntSize(packed)));
-  } else if (compression == Compression::kZstd) {
-    packed.resize(ZSTD_compressBound(raw.size()));
-    const std::size_t size = ZSTD_compressCCtx(zstd_compressor.get(), packed.data(), packed.size(),
-                                               raw.data(), raw.size(), ZSTD_CLEVEL_DEFAULT);
-    NEAP_CHECK(ZSTD_isError(size) == 0);
-    packed.resize(size);
-  } else {
-    packed = raw;
-  }
+std::string_view Compress(Compression compression, std::string_view raw, std::string& scratch) {
+  if (compression == Compression::kNone) return raw;
+  const std::size_t room =
+      std::max<std::size_t>(LZ4_compressBound(IntSize(raw)), ZSTD_compressBound(raw.size()));
+  scratch.resize(std::max(scratch.size(), room));
+  const std::size_t size =
+      compression == Compression::kLz4
+          ? LZ4_compress_default(raw.data(), scratch.data(), IntSize(raw), IntSize(scratch))
+          : ZSTD_compressCCtx(zstd_compressor.get(), scratch.data(), scratch.size(), raw.data(),
+                              raw.size(), ZSTD_CLEVEL_DEFAULT);
+  NEAP_CHECK(size > 0 && size <= room);
+  return {scratch.data(), size};
 }
 
 bool Decompress(Compression compression, std::string_view packed, std::span<char> raw) {

@@ -9,8 +9,8 @@
 
 namespace neap::table {
 
-// Replaces the contents of `packed`.
-void Compress(Compression compression, std::string_view raw, std::string& packed);
+// The result is in `scratch`, unless it is `raw` itself.
+std::string_view Compress(Compression compression, std::string_view raw, std::string& scratch);
 
 // Whether `packed`, which may be any bytes, filled `raw` exactly.
 [[nodiscard]] bool Decompress(Compression compression, std::string_view packed,

@@ -1,4 +1,4 @@
-// table/keys.h: comparing keys. Most are too short to be worth a call to memcmp.
+// table/keys.h: comparing and copying keys, and other strings too short to be worth a call to libc.
 #pragma once
 
 #include <algorithm>
@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 
 namespace neap::table {
@@ -35,6 +36,17 @@ namespace neap::table {
   if (common == b.size()) return false;
   return common == a.size() ||
          static_cast<unsigned char>(a[common]) < static_cast<unsigned char>(b[common]);
+}
+
+inline constexpr std::size_t kStrideBytes = 16;
+
+// It reads and writes up to a stride past the end. `from` is elsewhere, or `size` before `to`.
+inline void CopyStrides(char* to, const char* from, std::size_t size) {
+  std::size_t at = 0;
+  do {
+    std::memmove(to + at, from + at, kStrideBytes);
+    at += kStrideBytes;
+  } while (at < size);
 }
 
 }  // namespace neap::table

@@ -27,7 +27,7 @@ void AppendWord(std::string& out, std::uint64_t word) {
 
 Writer::Writer(Compression compression, std::size_t block_bytes)
     : compression_(compression), block_bytes_(block_bytes), block_(compression), ready_(kMagic) {
-  NEAP_CHECK(block_bytes <= kBlockBytes);
+  NEAP_CHECK(block_bytes > 0 && block_bytes <= kBlockBytes);
 }
 
 void Writer::Add(const Entry& entry) {
@@ -35,16 +35,17 @@ void Writer::Add(const Entry& entry) {
   block_.Add(entry);
 }
 
-std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to) {
+std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to,
+                         std::span<const Match> matches) {
   const auto fits = [&](std::size_t end) {
-    return block_.weight() + BlockBuilder::Weight(block, from, end) <= block_bytes_;
+    return block_.weight() + BlockBuilder::Weight(block, from, end) <= block_bytes_ * 3 / 2;
   };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
     const std::size_t wanted = std::exchange(to, from + 1);
     while (to < wanted && fits(to + 1)) ++to;
   }
-  block_.Copy(block, from, to);
+  block_.Copy(block, from, to, matches);
   return to;
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,16 +22,22 @@ class Writer {
 
   // Keys must increase, and keys and values be within their limits.
   void Add(const Entry& entry);
+
+  // For compactions:
   // Adds the block's entries from `from`, up to `to` or until a block of its own is full. Returns
-  // where it stopped, which is after `from`.
-  std::size_t Copy(const Block& block, std::size_t from, std::size_t to);
-  // Adds another file's block as it is, with the index line that it has there. The caller has
-  // verified it.
+  // where it stopped, which is after `from`. See BlockBuilder::Copy. It lets a block grow by half,
+  // so that the caller can end blocks where the input's did.
+  std::size_t Copy(const Block& block, std::size_t from, std::size_t to,
+                   std::span<const Match> matches);
+  // Ends the block being filled, and adds another file's as it is, with the index line that it has
+  // there. The caller has verified it.
   void CopyWhole(const Child& line, std::string_view stored);
-  // Whether ending the block being filled, as CopyWhole does, would leave a short one.
-  [[nodiscard]] bool mid_block() const {
-    return !block_.empty() && block_.weight() < block_bytes_ / 2;
+  void EndBlock();
+  // Of the block being filled, as a share of `block_bytes`.
+  [[nodiscard]] double fill() const {
+    return static_cast<double>(block_.weight()) / static_cast<double>(block_bytes_);
   }
+  void Reserve(std::size_t ready_bytes) { ready_.reserve(ready_bytes); }
 
   // Ends the file, which may have no entries.
   Counts Finish(const RangeSet& deleted = {});
@@ -43,7 +50,6 @@ class Writer {
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
 
  private:
-  void EndBlock();
   void AddLine(const Child& line);
   void EndSection();
   // Of the last `size` bytes written.
