@@ -100,6 +100,18 @@ Entry Block::entry(std::size_t at) const {
   return entry;
 }
 
+void Block::Prefetch() const {
+  constexpr std::size_t kLineBytes = 64;
+  constexpr std::size_t kMostBytes = 4 * kKiB;
+  const auto fetch = [](const void* start, std::size_t size) {
+    for (std::size_t at = 0; at < size && at < kMostBytes; at += kLineBytes) {
+      __builtin_prefetch(static_cast<const char*>(start) + at);
+    }
+  };
+  fetch(items_.get(), size_ * sizeof(Item));
+  fetch(keys_, coded_keys_ - keys_);
+}
+
 std::size_t Block::From(std::string_view wanted) const {
   const Item* items = items_.get();
   const auto before = [&](const Item& item) { return Before(key(&item - items), wanted); };

@@ -22,6 +22,8 @@ class Block {
   [[nodiscard]] std::string_view key(std::size_t at) const { return keys(at, at + 1); }
   [[nodiscard]] EntryKind kind(std::size_t at) const { return items_[at].kind; }
   [[nodiscard]] Entry entry(std::size_t at) const;
+  // Asks for all the memory that From may touch at once, rather than a miss at a time.
+  void Prefetch() const;
   // The first entry at or after `wanted`, or size().
   [[nodiscard]] std::size_t From(std::string_view wanted) const;
 

@@ -50,7 +50,7 @@ void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to,
   }
   whole_key_bytes_ += block.keys(from, to).size();
   const std::string_view values = block.values(from, to);
-  if (!matches.empty()) {
+  if (compression_ == Compression::kLz4 && !matches.empty()) {
     splicer_.Reuse(matches, block.value_offset(from), values_.size(), values.size());
   }
   values_.append(values);
@@ -88,7 +88,7 @@ StoredBlock::Column BlockBuilder::PackKeys() {
 
 StoredBlock::Column BlockBuilder::PackValues() {
   const std::size_t size = values_.size();
-  if (compression_ != Compression::kLz4 || !splicer_.Suits(size)) {
+  if (compression_ != Compression::kLz4) {
     return Choose(compression_, values_, Compress(compression_, values_, values_scratch_));
   }
   values_.append(kStrideBytes, '\0');
@@ -109,7 +109,6 @@ Child BlockBuilder::Seal(std::string& out) {
   keys_.clear();
   values_.clear();
   hashes_.clear();
-  splicer_.Clear();
   whole_key_bytes_ = 0;
   return std::exchange(line_, {});
 }

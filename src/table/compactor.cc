@@ -102,8 +102,11 @@ void Compactor::Enter(RunState& run) {
   if (writer_->fill() >= (&run == largest_ ? kLeastFill : 1)) writer_->EndBlock();
   if (&run != largest_) return;
   const StoredBlock::Column values = Decode<StoredBlock>(run.cursor->stored()).value().values;
-  matches_.clear();
-  if (values.compression == Compression::kLz4) ListMatches(values.stored, matches_);
+  if (values.compression == Compression::kLz4) {
+    ListMatches(values.stored, matches_);
+  } else {
+    matches_.clear();
+  }
 }
 
 void Compactor::TakeEntries(const RunState& run, const Block& block,

@@ -1,6 +1,7 @@
 #include "table/index.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "table/keys.h"
@@ -33,19 +34,29 @@ Result<std::shared_ptr<const Index>> Index::Decode(const Child& line, const Byte
       children.back().last_key != line.last_key) {
     return Damaged("a malformed index page", line.extent.offset);
   }
+  index->prefix_bytes_ = CommonPrefix(line.first_key, line.last_key);
+  index->heads_.reserve(children.size());
+  for (const Child& child : children) index->heads_.push_back(index->Head(child.last_key));
   index->slots_ = std::vector<Cache::Slot>(children.size());
   return index;
 }
 
-const Child* Index::From(std::string_view key) const {
-  const auto found = std::ranges::partition_point(
-      children_, [key](const Child& child) { return Before(child.last_key, key); });
-  return found == children_.end() ? nullptr : &*found;
+const Child& Index::From(std::string_view key) const {
+  const auto [low, high] = std::ranges::equal_range(heads_, Head(key));
+  return *std::partition_point(children_.begin() + (low - heads_.begin()),
+                               children_.begin() + (high - heads_.begin()),
+                               [key](const Child& child) { return Before(child.last_key, key); });
+}
+
+std::uint64_t Index::Head(std::string_view key) const {
+  std::array<char, 8> head{};
+  key.copy(head.data(), head.size(), prefix_bytes_);
+  return boost::endian::endian_reverse(LoadWord(head.data()));
 }
 
 std::size_t Index::memory_bytes() const {
   return sizeof(Index) + stored_.size() + (children_.capacity() * sizeof(Child)) +
-         (slots_.size() * sizeof(Cache::Slot));
+         (slots_.size() * (sizeof(Cache::Slot) + sizeof(std::uint64_t)));
 }
 
 }  // namespace neap::table

@@ -20,8 +20,8 @@ class Index {
 
   // At least one. They are in order, both by key and in the file, and lie before this page.
   [[nodiscard]] std::span<const Child> children() const { return children_; }
-  // The first child that does not end before `key`, or null.
-  [[nodiscard]] const Child* From(std::string_view key) const;
+  // The first child that does not end before `key`, which is within the keys of the page's line.
+  [[nodiscard]] const Child& From(std::string_view key) const;
   // The child after one of its own, or null.
   [[nodiscard]] const Child* After(const Child& child) const {
     return &child == &children_.back() ? nullptr : &child + 1;
@@ -34,9 +34,15 @@ class Index {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
-  Bytes stored_;
+  [[nodiscard]] std::uint64_t Head(std::string_view key) const;
+
+  // A search is bound by memory, so it runs over eight bytes of each child's last key: those after
+  // the prefix that the whole page shares.
+  std::size_t prefix_bytes_ = 0;
+  std::vector<std::uint64_t> heads_;
   std::vector<Child> children_;
   mutable std::vector<Cache::Slot> slots_;
+  Bytes stored_;
 };
 
 }  // namespace neap::table

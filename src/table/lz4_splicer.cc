@@ -3,8 +3,10 @@
 #include <lz4.h>
 
 #include <algorithm>
-#include <cstring>
+#include <utility>
 
+#include "base/checksum.h"
+#include "table/compression.h"
 #include "table/keys.h"
 
 namespace neap::table {
@@ -17,6 +19,12 @@ constexpr std::size_t kLastMatchMargin = 12;
 constexpr std::size_t kNibbleMax = 15;
 
 constexpr int kHashBits = 12;
+constexpr std::size_t kSampleOdds = 16;
+constexpr double kBearableLoss = 0.01;
+
+// Denser matches than this are given up on, once there are enough of them to tell.
+constexpr std::size_t kLeastBytesPerMatch = 32;
+constexpr std::size_t kMatchesToTell = 16;
 
 std::size_t ReadLength(std::size_t nibble, const unsigned char*& in) {
   if (nibble < kNibbleMax) return nibble;
@@ -30,6 +38,7 @@ std::size_t ReadLength(std::size_t nibble, const unsigned char*& in) {
 }  // namespace
 
 void ListMatches(std::string_view packed, std::vector<Match>& matches) {
+  matches.clear();
   const auto* in = reinterpret_cast<const unsigned char*>(packed.data());
   const unsigned char* const end = in + packed.size();
   for (std::uint32_t at = 0;;) {
@@ -42,6 +51,7 @@ void ListMatches(std::string_view packed, std::vector<Match>& matches) {
     in += 2;
     match.start = at + literals;
     match.end = at = match.start + kMinMatch + ReadLength(token & kNibbleMax, in);
+    if (matches.size() > kMatchesToTell + (at / kLeastBytesPerMatch)) return matches.clear();
   }
 }
 
@@ -158,11 +168,33 @@ void Lz4Splicer::HintUnknown(std::size_t end) {
   hints_.push_back({static_cast<std::uint32_t>(hinted_end_), static_cast<std::uint32_t>(end)});
 }
 
-bool Lz4Splicer::Suits(std::size_t size) const {
-  return size > kLastMatchMargin && size < kMaxInputBytes && reused_bytes_ > size * 2 / 3;
+std::string_view Lz4Splicer::Compress(std::string_view raw, std::string& scratch) {
+  const std::string_view packed = SpliceOrSearch(raw, scratch);
+  hints_.clear();
+  hinted_end_ = 0;
+  reused_bytes_ = 0;
+  return packed;
 }
 
-std::string_view Lz4Splicer::Compress(std::string_view raw, std::string& scratch) {
+// Splicing never finds a match that was not there before, and on some data the loss adds up from
+// rewrite to rewrite. So a sample of blocks, a different one each time, is compressed both ways.
+std::string_view Lz4Splicer::SpliceOrSearch(std::string_view raw, std::string& scratch) {
+  const bool suits = raw.size() > kLastMatchMargin && raw.size() < kMaxInputBytes &&
+                     reused_bytes_ > raw.size() * 2 / 3;
+  if (!suits || (!trusted_ && untrusted_blocks_++ % kSampleOdds != 0)) {
+    return table::Compress(Compression::kLz4, raw, scratch);
+  }
+  const std::string_view spliced = Splice(raw, scratch);
+  if (trusted_ && Checksum(spliced.substr(0, kKiB)) % kSampleOdds != 0) return spliced;
+  const std::string_view searched = table::Compress(Compression::kLz4, raw, scratch);
+  const double loss =
+      (static_cast<double>(spliced.size()) / static_cast<double>(searched.size())) - 1;
+  excess_loss_ = (0.9 * excess_loss_) + loss - kBearableLoss;
+  trusted_ = excess_loss_ < 0;
+  return searched;
+}
+
+std::string_view Lz4Splicer::Splice(std::string_view raw, std::string& scratch) {
   HintUnknown(raw.size());
   const std::size_t room = LZ4_compressBound(static_cast<int>(raw.size())) + kStrideBytes;
   scratch.resize(std::max(scratch.size(), room));
@@ -170,12 +202,6 @@ std::string_view Lz4Splicer::Compress(std::string_view raw, std::string& scratch
   Output output(raw, scratch.data(), seen);
   for (const Match& hint : hints_) output.Follow(hint);
   return {scratch.data(), output.Finish()};
-}
-
-void Lz4Splicer::Clear() {
-  hints_.clear();
-  hinted_end_ = 0;
-  reused_bytes_ = 0;
 }
 
 }  // namespace neap::table

@@ -23,7 +23,9 @@ struct Match {
   std::uint16_t distance = 0;
 };
 
-// Appends the matches of an LZ4 block, which is known to be valid.
+// Replaces `matches` with those of a valid LZ4 block, or with none if they are too dense to be
+// worth reusing. Following a match costs about what finding it does; the saving is in the bytes
+// between.
 void ListMatches(std::string_view packed, std::vector<Match>& matches);
 
 class Lz4Splicer {
@@ -31,12 +33,8 @@ class Lz4Splicer {
   // The `size` bytes at `to` in the new input were at `from` in an old one, which had `matches`.
   // Calls go in the order of `to`.
   void Reuse(std::span<const Match> matches, std::size_t from, std::size_t to, std::size_t size);
-  // Whether it will be quicker than the library on the new input.
-  [[nodiscard]] bool Suits(std::size_t size) const;
-  // It reads up to kStrideBytes past the end of `raw`. The result is in `scratch`.
+  // Ends the new input. It reads up to kStrideBytes past `raw`. The result is in `scratch`.
   std::string_view Compress(std::string_view raw, std::string& scratch);
-  // Turns to the next input.
-  void Clear();
 
  private:
   class Output;
@@ -45,6 +43,8 @@ class Lz4Splicer {
   static constexpr std::size_t kGrainBytes = 16;
 
   void HintUnknown(std::size_t end);
+  std::string_view SpliceOrSearch(std::string_view raw, std::string& scratch);
+  std::string_view Splice(std::string_view raw, std::string& scratch);
 
   // Where a match is likely. With no distance, nothing is known of the bytes.
   std::vector<Match> hints_;
@@ -52,6 +52,10 @@ class Lz4Splicer {
   std::size_t reused_bytes_ = 0;
   // How far each grain of the old input moved. Stale figures only make for hints that fail.
   std::array<std::uint16_t, kMaxInputBytes / kGrainBytes> shifts_{};
+
+  double excess_loss_ = 0;  // Against the library, summed over recent samples.
+  bool trusted_ = false;
+  std::size_t untrusted_blocks_ = 0;
 };
 
 }  // namespace neap::table

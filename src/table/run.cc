@@ -15,16 +15,16 @@ namespace {
 // A scan caches this many blocks. A longer one would only push out pages that are used again.
 constexpr std::size_t kCachedScanBlocks = 4;
 
-// The child whose keys span `key`, or null.
-const Child* Spanning(const Index& index, std::string_view key) {
-  const Child* child = index.From(key);
-  return child == nullptr || Before(key, child->first_key) ? nullptr : child;
+// The index page whose keys span `key`, or null.
+const Child* Spanning(const Index& root, std::string_view key) {
+  const Child& section = root.From(key);
+  return Before(key, section.first_key) ? nullptr : &section;
 }
 
 // The block that may have the key, or null.
 const Child* Candidate(const Index& index, const Probe& probe) {
-  const Child* block = Spanning(index, probe.key);
-  return block != nullptr && MayContain(block->filter, probe.hash) ? block : nullptr;
+  const Child& block = index.From(probe.key);
+  return MayContain(block.filter, probe.hash) ? &block : nullptr;
 }
 
 }  // namespace
@@ -76,6 +76,7 @@ Found Run::Missing(std::string_view key) const {
 }
 
 Found Run::Search(Ref<Block> block, std::string_view key) const {
+  block->Prefetch();
   // The block's last key is not before `key`.
   const Entry entry = block->entry(block->From(key));
   if (entry.key != key) return Missing(key);
@@ -127,14 +128,13 @@ class Run::Scanner final : public Cursor {
   }
 
   Task<Result<>> Load() override {
-    // Each page ends where its line says, and the run does not end before the target.
-    if (!index_ || index_->From(target_) == nullptr) {
+    if (!index_ || Before(index_->children().back().last_key, target_)) {
       NEAP_CO_LET(const Ref<Index> root,
                   co_await run_->LoadPage<Index>(run_->root_line_, run_->root_slot_));
-      const Child& section = *root->From(target_);
+      const Child& section = Descend(*root);
       NEAP_CO_LET(index_, co_await run_->LoadPage<Index>(section, root->slot(section)));
     }
-    const Child& line = *index_->From(target_);
+    const Child& line = Descend(*index_);
     if (++blocks_ <= kCachedScanBlocks) {
       NEAP_CO_LET(block_, co_await run_->LoadPage<Block>(line, index_->slot(line)));
     } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
@@ -151,6 +151,11 @@ class Run::Scanner final : public Cursor {
     target_ = target;
     const bool more = run_->outline_.has_entries() && !Before(run_->summary().last_key, target_);
     state_ = more ? State::kBlocked : State::kDone;
+  }
+
+  // The page does not end before the target.
+  [[nodiscard]] const Child& Descend(const Index& page) const {
+    return page.From(std::max<std::string_view>(target_, page.children().front().first_key));
   }
 
   // Reads about as much again as the scan has read so far, within the section.
