@@ -27,7 +27,14 @@ concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T>;
 
 class Encoder {
  public:
-  explicit Encoder(std::string& out) : out_(out) {}
+  // Large Bytes that were not copied to the output, and where in it they belong.
+  struct Insert {
+    std::size_t offset = 0;
+    Bytes bytes;
+  };
+
+  explicit Encoder(std::string& out, std::vector<Insert>* inserts = nullptr)
+      : out_(out), inserts_(inserts) {}
 
   template <std::unsigned_integral T>
   void Put(T number) {
@@ -58,7 +65,11 @@ class Encoder {
     Put(text.size());
     out_.append(text);
   }
-  void Put(const Bytes& bytes) { Put(bytes.view()); }
+  void Put(const Bytes& bytes) {
+    if (inserts_ == nullptr || bytes.size() < kLeastInsertBytes) return Put(bytes.view());
+    Put(bytes.size());
+    inserts_->push_back({out_.size(), bytes});
+  }
   template <class T>
   void Put(const std::vector<T>& items) {
     Put(items.size());
@@ -81,7 +92,11 @@ class Encoder {
   }
 
  private:
+  // Fewer are quicker to copy than to send by themselves.
+  static constexpr std::size_t kLeastInsertBytes = std::size_t{256} << 10;
+
   std::string& out_;
+  std::vector<Insert>* inserts_;
 };
 
 // Decoded Bytes share the input, and decoded string_views point into it.

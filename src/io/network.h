@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,8 @@ class Stream {
  public:
   class Receiver {
    public:
+    // Where the receiver would copy the next bytes. A stream may put them there before OnData.
+    virtual std::span<char> Room() { return {}; }
     // `bytes` is valid only during the call.
     virtual void OnData(std::string_view bytes) = 0;
     // unsent_bytes() has fallen to zero, after a Write that had to wait for the other side.

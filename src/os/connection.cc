@@ -188,8 +188,10 @@ void Connection::UpdateWatch() {
 }
 
 void Connection::Receive() {
-  const ssize_t count = recv(socket_.get(), shared_.wire.get(), kReadBytes, 0);
-  if (count > 0) return Deliver({shared_.wire.get(), static_cast<std::size_t>(count)});
+  std::span<char> room = receiver_ != nullptr ? receiver_->Room() : std::span<char>();
+  if (room.empty()) room = {shared_.wire.get(), kReadBytes};
+  const ssize_t count = recv(socket_.get(), room.data(), std::min(room.size(), kReadBytes), 0);
+  if (count > 0) return Deliver({room.data(), static_cast<std::size_t>(count)});
   if (count < 0) return errno == EAGAIN ? void() : Break(FromErrno(errno));
 
   if (state_ != State::kOpen) {

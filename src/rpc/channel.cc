@@ -112,10 +112,7 @@ std::size_t Channel::BeginFrame(const Header& header) {
 
 void Channel::EndFrame(std::size_t start) {
   const std::string_view frame = std::string_view(out_).substr(start + kPrefixBytes);
-  NEAP_CHECK(frame.size() <= kMaxMessageBytes);
-  auto* prefix = reinterpret_cast<unsigned char*>(&out_[start]);
-  boost::endian::store_little_u32(prefix, static_cast<std::uint32_t>(frame.size()));
-  boost::endian::store_little_u64(prefix + 4, Checksum(frame));
+  SetPrefix(start, frame.size(), Checksum(frame));
   if (out_.size() >= kFlushBytes) {
     Flush();
   } else if (!flush_.pending()) {
@@ -123,8 +120,44 @@ void Channel::EndFrame(std::size_t start) {
   }
 }
 
+// Sends the frame in parts, so that its large ones are never copied.
+void Channel::EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts) {
+  RunningChecksum checksum;
+  std::size_t at = start + kPrefixBytes;
+  std::size_t size = out_.size() - at;
+  for (const auto& [offset, bytes] : inserts) {
+    checksum.Add(std::string_view(out_).substr(at, offset - at));
+    checksum.Add(bytes.view());
+    size += bytes.size();
+    at = offset;
+  }
+  checksum.Add(std::string_view(out_).substr(at));
+  SetPrefix(start, size, checksum.value());
+
+  const Bytes out(std::exchange(out_, {}));
+  at = 0;
+  for (const auto& [offset, bytes] : inserts) {
+    stream_->Write(out.Share(out.view().substr(at, offset - at)));
+    stream_->Write(bytes);
+    at = offset;
+  }
+  if (at < out.size()) stream_->Write(out.Share(out.view().substr(at)));
+}
+
+void Channel::SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum) {
+  NEAP_CHECK(size <= kMaxMessageBytes);
+  auto* prefix = reinterpret_cast<unsigned char*>(&out_[start]);
+  boost::endian::store_little_u32(prefix, static_cast<std::uint32_t>(size));
+  boost::endian::store_little_u64(prefix + 4, checksum);
+}
+
 void Channel::Flush() {
   if (!out_.empty()) stream_->Write(Bytes(std::exchange(out_, {})));
+}
+
+std::span<char> Channel::Room() {
+  if (frame_capacity_ < kFlushBytes) return {};
+  return {frame_.get() + frame_bytes_, frame_capacity_ - frame_bytes_};
 }
 
 void Channel::OnData(std::string_view bytes) {
@@ -148,13 +181,31 @@ Result<> Channel::Consume(std::string_view& bytes) {
   const auto* prefix = reinterpret_cast<const unsigned char*>(prefix_.data());
   const std::size_t size = boost::endian::load_little_u32(prefix);
   if (size > kMaxMessageBytes) return Fail(ErrorKind::kDamaged, "a message is too long");
-  if (frame_.empty()) frame_.reserve(std::min(size, kReserveBytes));
-  if (!Fill(frame_, size, bytes)) return {};
-  if (Checksum(frame_) != boost::endian::load_little_u64(prefix + 4)) {
+  const std::size_t taken = std::min(size - frame_bytes_, bytes.size());
+  if (!frame_ || frame_bytes_ + taken > frame_capacity_) {
+    GrowFrame(std::min(size, std::max(kReserveBytes, 2 * (frame_bytes_ + taken))));
+  }
+  // They are in place already if they were received into Room().
+  if (bytes.data() != frame_.get() + frame_bytes_) bytes.copy(frame_.get() + frame_bytes_, taken);
+  bytes.remove_prefix(taken);
+  frame_bytes_ += taken;
+  if (frame_bytes_ < size) return {};
+
+  const std::string_view frame(frame_.get(), size);
+  if (Checksum(frame) != boost::endian::load_little_u64(prefix + 4)) {
     return Fail(ErrorKind::kDamaged, "a message was damaged on its way");
   }
   prefix_.clear();
-  return Dispatch(Bytes(std::exchange(frame_, {})));
+  frame_bytes_ = frame_capacity_ = 0;
+  return Dispatch(Bytes(std::move(frame_), frame));
+}
+
+void Channel::GrowFrame(std::size_t size) {
+  // NOLINTNEXTLINE(*-c-arrays)
+  auto grown = std::make_shared_for_overwrite<char[]>(std::max<std::size_t>(size, 1));
+  std::copy_n(frame_.get(), frame_bytes_, grown.get());
+  frame_ = std::move(grown);
+  frame_capacity_ = size;
 }
 
 Result<> Channel::Dispatch(const Bytes& frame) {

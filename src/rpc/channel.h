@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -102,8 +103,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void Write(const Header& header, const Body& body) {
     if (closed()) return;
     const std::size_t start = BeginFrame(header);
-    Encoder(out_).Put(body);
-    EndFrame(start);
+    std::vector<Encoder::Insert> inserts;
+    Encoder(out_, &inserts).Put(body);
+    inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
 
   template <class Reply>
@@ -128,12 +130,16 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   std::unique_ptr<Pending> Expect(Duration limit);
   std::size_t BeginFrame(const Header& header);
   void EndFrame(std::size_t start);
+  void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
+  void SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum);
   void Flush();
   void Disconnect(const Error& why);
 
+  std::span<char> Room() override;
   void OnData(std::string_view bytes) override;
   void OnClosed(const Error& why) override { Close(why); }
   Result<> Consume(std::string_view& bytes);
+  void GrowFrame(std::size_t size);
   Result<> Dispatch(const Bytes& frame);
 
   io::Runtime& runtime_;
@@ -148,7 +154,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   bool greeted_ = false;
   Signal greeted_or_closed_;
   std::string prefix_;  // As much of the greeting, or of a frame's prefix, as has come.
-  std::string frame_;
+  std::shared_ptr<char[]> frame_;  // NOLINT(*-c-arrays): not cleared, unlike a string
+  std::size_t frame_bytes_ = 0;
+  std::size_t frame_capacity_ = 0;
   std::uint64_t received_bytes_ = 0;
 
   std::uint64_t last_call_ = 0;

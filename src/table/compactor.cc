@@ -15,8 +15,10 @@ constexpr std::size_t kPieceBytes = kMiB;
 // Slices end between blocks, so small slices need small blocks.
 constexpr std::size_t kLeastBlocksInSlice = 4;
 
-// A block that is less full than this is joined to the next.
-constexpr double kLeastFill = 0.5;
+// Short blocks compress badly. One that is less full than this is joined to the next, unless the
+// next could be copied whole, which is worth a shorter one.
+constexpr double kLeastFill = 0.75;
+constexpr double kLeastFillBeforeWhole = 0.5;
 
 bool Within(std::string_view key, std::optional<std::string_view> limit) {
   return !limit || Before(key, *limit);
@@ -86,7 +88,7 @@ void Compactor::TakeFromLeader() {
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
   if (run.cursor->at() != 0 || !run.same_compression) return false;
-  if (const double fill = writer_->fill(); fill > 0 && fill < kLeastFill) return false;
+  if (const double fill = writer_->fill(); fill > 0 && fill < kLeastFillBeforeWhole) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite &&
       (line.tombstones > 0 || line.extent.size_bytes > plan_.slice_bytes / kLeastBlocksInSlice)) {
