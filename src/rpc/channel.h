@@ -153,7 +153,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   bool greeted_ = false;
   Signal greeted_or_closed_;
-  std::string prefix_;  // As much of the greeting, or of a frame's prefix, as has come.
+  std::string prefix_;             // As much of the greeting, or of a frame's prefix, as has come.
   std::shared_ptr<char[]> frame_;  // NOLINT(*-c-arrays): not cleared, unlike a string
   std::size_t frame_bytes_ = 0;
   std::size_t frame_capacity_ = 0;

@@ -12,7 +12,7 @@ namespace {
 
 // A slice's runs share this in proportion to their sizes, so that they run dry about as often.
 // A window is never less than a section.
-constexpr std::size_t kWindowBytes = kMiB;
+constexpr std::size_t kWindowBytes = 512 * kKiB;
 
 using Sweeps = std::vector<std::unique_ptr<Sweep>>;
 
