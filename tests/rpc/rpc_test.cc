@@ -22,6 +22,12 @@ struct Note {
   std::string text;
 };
 
+struct Parcels {
+  static constexpr Type kType = 5;
+  using Reply = std::vector<Bytes>;
+  std::vector<Bytes> parcels;
+};
+
 struct Unheard {
   static constexpr Type kType = 3;
   using Reply = Done;
@@ -38,6 +44,8 @@ struct Service {
       : runtime(machine.runtime()), server(machine.runtime(), handlers) {
     handlers.On<Echo>([this](Channel&, Echo echo) { return Answer(std::move(echo)); });
     handlers.On<Note>([this](Channel&, const Note& note) { heard.push_back(note.text); });
+    handlers.On<Parcels>(
+        [](Channel&, Parcels sent) -> Task<Result<std::vector<Bytes>>> { co_return sent.parcels; });
     handlers.On<Bounce>([](Channel& channel, Bounce) { return channel.Call(Echo{"back"}, 1s); });
     EXPECT_TRUE(server.Listen(machine.network(), machine.name()));
   }
@@ -91,6 +99,18 @@ TEST_F(RpcTest, MessagesOfAnySizeTakeEffectInOrder) {
   }
   for (const auto& reply : world.Run(WhenAll(std::move(calls)))) EXPECT_TRUE(reply);
   EXPECT_TRUE(service.heard == sent);
+}
+
+TEST_F(RpcTest, LargeBytesSentWithoutCopyingKeepTheirPlaces) {
+  Parcels message;
+  char filler = 'a';
+  for (const std::size_t size : {kMiB, std::size_t{3}, 9 * kMiB, kMiB, std::size_t{0}}) {
+    message.parcels.emplace_back(std::string(size, filler++));
+  }
+  const auto channel = Connect();
+  channel->Send(Note{"before"});
+  EXPECT_TRUE(world.Run(channel->Call(message, 10s)).value() == message.parcels);
+  EXPECT_THAT(service.heard, ElementsAre("before"));
 }
 
 TEST_F(RpcTest, ASlowCallHoldsUpNoOther) {

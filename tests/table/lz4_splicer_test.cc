@@ -9,14 +9,15 @@
 namespace neap::table {
 namespace {
 
-// Noise, and long words that recur: matches that are sparse, and mostly between values.
-std::string Value(Random& random) {
-  Random word(random.Below(8));
-  return Noise(random, random.Below(400) >> random.Below(4)) + Noise(word, 20 + word.Below(300));
-}
-
 class Lz4SplicerTest : public testing::Test {
  protected:
+  // A word, then noise said twice: sparse matches, both between values and within them.
+  std::string Value() {
+    Random word(random_.Below(words_));
+    const std::string noise = Noise(random_, random_.Below(400) >> random_.Below(4));
+    return Noise(word, 20 + word.Below(300)) + noise + noise;
+  }
+
   // Checks that the library reads it back.
   std::size_t CompressedSize(Lz4Splicer& splicer, const std::string& raw) {
     const std::string padded = raw + std::string(kStrideBytes, '\0');
@@ -32,13 +33,13 @@ class Lz4SplicerTest : public testing::Test {
   std::string Edit(Lz4Splicer& splicer, bool honest) {
     std::vector<std::string> values(1 + random_.Below(80));
     std::string old;
-    for (std::string& value : values) old += value = Value(random_);
+    for (std::string& value : values) old += value = Value();
     if (honest) ListMatches(Compress(Compression::kLz4, old, scratch_), matches_);
 
     std::string raw;
     std::size_t from = 0;
     for (const std::string& value : values) {
-      if (random_.Chance(0.1)) raw += Value(random_);
+      if (random_.Chance(0.1)) raw += Value();
       if (random_.Chance(0.9)) {
         splicer.Reuse(matches_, from, raw.size(), value.size());
         raw += value;
@@ -48,23 +49,36 @@ class Lz4SplicerTest : public testing::Test {
     return raw;
   }
 
+  // Of the splicer's output, over many blocks, against the library's.
+  double SizeRatio() {
+    Lz4Splicer splicer;
+    std::size_t ours = 0;
+    std::size_t theirs = 0;
+    for (int block = 0; block < 2000; ++block) {
+      const std::string raw = Edit(splicer, true);
+      ours += CompressedSize(splicer, raw);
+      theirs += Compress(Compression::kLz4, raw, scratch_).size();
+    }
+    return static_cast<double>(ours) / static_cast<double>(theirs);
+  }
+
   Random random_{1};
+  std::size_t words_ = 1;
   std::vector<Match> matches_;
   std::string scratch_;
   std::size_t spliced_ = 0;
 };
 
 TEST_F(Lz4SplicerTest, CompressesAsWellAsTheLibrary) {
-  Lz4Splicer splicer;
-  std::size_t ours = 0;
-  std::size_t theirs = 0;
-  for (int block = 0; block < 2000; ++block) {
-    const std::string raw = Edit(splicer, true);
-    ours += CompressedSize(splicer, raw);
-    theirs += Compress(Compression::kLz4, raw, scratch_).size();
-  }
+  EXPECT_LT(SizeRatio(), 1.01);
   EXPECT_GT(spliced_, 500);
-  EXPECT_LT(ours, theirs + (theirs / 50));
+}
+
+// New values repeat words that stood only once in the old input, where no hint leads.
+TEST_F(Lz4SplicerTest, GivesWayOnDataThatItWouldCompressWorse) {
+  words_ = 30;
+  EXPECT_LT(SizeRatio(), 1.01);
+  EXPECT_LT(spliced_, 100);
 }
 
 TEST_F(Lz4SplicerTest, WrongHintsDoNoHarm) {
