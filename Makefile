@@ -30,7 +30,7 @@ demo: neap
 	$(BUILD)/neap demo
 
 test: configure
-	@$(NEED) test
+	@$(NEED) test package
 	cmake --build $(BUILD) -j $(JOBS)
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error
 	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \

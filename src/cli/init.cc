@@ -134,8 +134,7 @@ void AddInitCommand(CLI::App& neap) {
       ->check(CLI::Range(1, UINT16_MAX));
   command.add_option("--data", options.data, "Where nodes keep data (default: /var/lib/neap)")
       ->type_name("PATH");
-  AddSize(command, "--memory", options.memory_bytes, "A host's memory for writes not yet flushed");
-  AddSize(command, "--cache", options.cache_bytes, "A host's memory for blocks of files");
+  AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);
   command.add_flag("--no-tls", options.no_tls, "Do not encrypt between hosts and workers");
   command.add_flag("--no-client-tls", options.no_client_tls, "Do not encrypt for tenants or HTTP");
 }

@@ -102,6 +102,16 @@ Result<> ApplyFile(CLI::App& command, const fs::path& file) {
 
 }  // namespace
 
+void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
+                    std::optional<std::uint64_t>& cache_bytes) {
+  AddParsed(command, "--memory", memory_bytes, ParseMemory,
+            "A host's memory for unflushed writes (default: an eighth of what it has)")
+      ->type_name("SIZE");
+  AddParsed(command, "--cache", cache_bytes, ParseMemory,
+            "A host's memory for blocks of files (default: a quarter)")
+      ->type_name("SIZE");
+}
+
 void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) {
   command.option_defaults()->group(kNeeded);
   AddParsed(command, "--name", config.name, ParseName, "Unique in the cluster")->type_name("NAME");
@@ -132,12 +142,7 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   command.add_option("--log-level", config.log_level, "The least to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
   if (role == kHost) {
-    AddParsed(command, "--memory", config.memory_bytes, ParseMemory,
-              "For writes not yet flushed (default: an eighth of the machine's)")
-        ->type_name("SIZE");
-    AddParsed(command, "--cache", config.cache_bytes, ParseMemory,
-              "For blocks of files (default: a quarter of the machine's)")
-        ->type_name("SIZE");
+    AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
   } else {
     command.add_option("--slots", config.slots, "Jobs to run at once (default: one for each core)")
         ->check(CLI::Range(1, 1024));

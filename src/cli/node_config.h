@@ -43,6 +43,9 @@ struct NodeConfig {
 constexpr std::uint64_t DefaultMemoryBytes(std::uint64_t available) { return available / 8; }
 constexpr std::uint64_t DefaultCacheBytes(std::uint64_t available) { return available / 4; }
 
+void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
+                    std::optional<std::uint64_t>& cache_bytes);
+
 // Declares the settings of a role as flags.
 void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config);
 

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/local_layout.h"
+#include "cli/node_config.h"
 #include "cli/output.h"
 #include "os/signals.h"
 
@@ -99,8 +100,7 @@ void AddUpCommands(CLI::App& neap) {
 
   up.option_defaults()->group("For each new node");
   up.add_option("--zones", cluster.zones, "Deal the hosts into this many zones")->check(few);
-  AddSize(up, "--memory", cluster.memory_bytes, "A host's memory for writes not yet flushed");
-  AddSize(up, "--cache", cluster.cache_bytes, "A host's memory for blocks of files");
+  AddMemoryFlags(up, cluster.memory_bytes, cluster.cache_bytes);
   up.add_option("--slots", cluster.slots, "Jobs that a worker runs at once")->check(few);
 
   auto [down, stop] =

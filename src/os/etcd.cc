@@ -17,7 +17,8 @@ constexpr std::size_t kMaxBatchBytes = kMiB;  // Of 1.5 MiB, to leave room for t
 
 constexpr std::size_t kMaxSenders = 4;
 constexpr Duration kQueueLimit = 5s;
-constexpr int kPageItems = 5000;
+// Large, because etcd 3.4 walks the whole rest of the range for each page.
+constexpr int kPageItems = 20'000;
 
 std::string Encode(const std::string& bytes) { return absl::Base64Escape(bytes); }
 

@@ -85,7 +85,10 @@ def free_ports():
 class Cluster:
     def __init__(self, folder):
         self.dir = Path(folder)
-        self.file = self.dir / "cluster.json"
+
+    @property
+    def file(self):
+        return self.dir / "cluster.json"
 
     def up(self, *flags):
         """Starts whichever nodes aren't running, and returns once they serve."""

@@ -137,7 +137,7 @@ TEST_F(EtcdTest, OneOfManySwapsOfAKeyWins) {
 
 TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   StartCluster(1);
-  constexpr int kCount = 1500;
+  constexpr int kCount = 5100;
   std::vector<Task<Result<Swapped>>> swaps;
   for (int i = 0; i < kCount; ++i) {
     std::vector<Item> changes;
@@ -152,7 +152,7 @@ TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   }
   Do(Add("p0", "just past the prefix"));
   const auto listing = Do(etcd().List("p/"));
-  EXPECT_EQ(listing.items.size(), 4 * kCount + 3 * 123);
+  EXPECT_EQ(listing.items.size(), 4 * kCount + 11 * 123);
   EXPECT_TRUE(std::ranges::is_sorted(listing.items, {}, &Item::key));
   EXPECT_LT(listing.revision, kCount / 20);
 }

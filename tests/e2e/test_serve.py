@@ -1,0 +1,117 @@
+"""`neap init` and `neap serve`, with addresses on loopback standing in for machines."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from harness import NEAP, ROOT, Cluster, neap, refusal, wait_until
+
+MACHINES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+
+
+def init(folder, port, *flags, hosts=MACHINES, run=neap):
+    return run("init", "--dir", folder, "--port", port, "--data", "data",
+               "--etcd", ",".join(MACHINES), "--hosts", ",".join(hosts), "--workers", MACHINES[0],
+               *flags)
+
+
+@contextlib.contextmanager
+def serving(config, *flags):
+    role = config.name.partition("-")[0]
+    with subprocess.Popen([NEAP, "serve", role, "--config", config, *flags]) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def count_hosts(cluster):
+    return len(json.loads(cluster.run("host", "list", "--json", check=False).stdout or "[]"))
+
+
+def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):
+    init(tmp_path, port)
+    cluster = Cluster(tmp_path)
+    with contextlib.ExitStack() as nodes:
+        for config in tmp_path.glob("machines/*/*.toml"):
+            nodes.enter_context(serving(config))
+        wait_until(lambda: count_hosts(cluster) == 3)
+        assert cluster.create("acme").incr("count") == 1
+
+        init(tmp_path, port, hosts=[*MACHINES, "127.0.0.4@b"])
+        nodes.enter_context(serving(tmp_path / "machines/127.0.0.4/host-3.toml"))
+        wait_until(lambda: count_hosts(Cluster(tmp_path / "machines/127.0.0.4")) == 4)
+        assert cluster.redis("acme", "host-3").incr("count") == 2
+
+
+def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):
+    init(tmp_path / "new", port)
+    assert [path.parent.name for path in tmp_path.rglob("ca-key.pem")] == ["authority"]
+    assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o077] == []
+    assert "host-0 is on 127.0.0.1" in init(tmp_path / "new", port, hosts=MACHINES[::-1],
+                                            run=refusal)
+    assert "'../up'" in init(tmp_path / "other", port, hosts=["../up"], run=refusal)
+
+
+@pytest.fixture
+def config(tmp_path, port):
+    init(tmp_path, port)
+    return tmp_path / "machines/127.0.0.1/worker-0.toml"
+
+
+def slots_of(cluster):
+    with contextlib.suppress(OSError):
+        return cluster.get("worker-0").partition("\nneap_worker_slots ")[2].split()[0]
+
+
+def test_a_config_saved_on_windows_works_and_flags_override_it(config):
+    config.write_text(config.read_text() + "slots = 7\n", encoding="utf-8-sig", newline="\r\n")
+    for flags, slots in (([], "7"), (["--slots", "5"], "5")):
+        with serving(config, *flags):
+            assert wait_until(lambda: slots_of(Cluster(config.parent))) == slots
+
+
+@pytest.mark.parametrize("line, named", [
+    ("slotz = 1", "line 1, key 'slotz'"),
+    ("slots = 'many'", "line 1, key 'slots'"),
+    ("slots = 1.5", "line 1, key 'slots'"),
+    ("tls = 'perhaps'", "line 1, key 'tls'"),
+    ("cache = '1GiB'", "key 'cache': there is no such setting"),
+    ("config = 'other.toml'", "key 'config': there is no such setting"),
+    ("zone = ['a', 'b']", "key 'zone'"),
+    ("slots 1", "line 1: not valid TOML"),
+])
+def test_a_wrong_line_is_named(config, line, named):
+    config.write_text(line + "\n" + config.read_text())
+    assert named in refusal("serve", "worker", "--config", config, timeout=20)
+
+
+@pytest.mark.parametrize("flags, named", [
+    (["--peer", "7400"], "'7400' is not an address"),
+    (["--peer", "0.0.0.0:7400"], "name the machine"),
+    (["--etcd", "127.0.0.1:1"], "is not an etcd endpoint"),
+    (["--credentials", "nowhere"], "nowhere/secret"),
+])
+def test_a_wrong_flag_is_named(config, flags, named):
+    assert named in refusal("serve", "worker", "--config", config, *flags, timeout=20)
+
+
+def test_a_missing_setting_is_named():
+    assert "'peer' is not set" in refusal("serve", "host", "--name", "host-0")
+
+
+@pytest.mark.parametrize("role", ["host", "worker"])
+def test_the_example_configs_lack_only_credentials(tmp_path, role):
+    example = shutil.copy(ROOT / "packaging/examples" / f"{role}.toml", tmp_path)
+    assert f"{tmp_path}/credentials/secret" in refusal("serve", role, "--config", example)
+
+
+def test_two_hosts_never_share_a_folder(shared_cluster, port):
+    addresses = [f"--{use}=127.0.0.1:{port + i}"
+                 for i, use in enumerate(("peer", "client", "http"))]
+    config = shared_cluster.dir / "config/host-0.toml"
+    assert "the port is in use" in refusal("serve", "host", "--config", config)
+    assert "another process is using" in refusal("serve", "host", "--config", config, *addresses)

@@ -1,0 +1,171 @@
+"""`neap up` and `neap down`."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import stat
+import subprocess
+
+import pytest
+
+from harness import NEAP, Cluster, is_running, neap, refusal, split_address, wait_until
+
+
+def pids(cluster):
+    return {node["name"]: node["pid"] for node in cluster.nodes()}
+
+
+def test_cluster_json_describes_the_nodes(shared_cluster):
+    assert stat.S_IMODE(shared_cluster.file.stat().st_mode) == 0o600
+    assert shared_cluster.names() == [
+        "host-0", "host-1", "host-2", "worker-0", "worker-1", "etcd-0"]
+    for node in shared_cluster.nodes():
+        assert node["name"].startswith(node["role"])
+        assert node["dir"] == str(shared_cluster.dir / node["name"])
+        assert os.path.isdir(node["dir"]) and is_running(node["pid"])
+
+
+def test_nodes_serve_metrics_and_log_json(shared_cluster):
+    assert "\nneap_host_replicas " in shared_cluster.get("host-0")
+    assert "\nneap_worker_slots " in shared_cluster.get("worker-0")
+    for name in ("host-0", "worker-0"):
+        lines = [json.loads(line) for line in shared_cluster.log(name).splitlines()]
+        assert {line["node"] for line in lines} == {name}
+        assert all({"time", "level", "message"} <= line.keys() for line in lines)
+
+
+def test_up_starts_only_what_is_down_even_without_its_folder(cluster):
+    cluster.create("acme").set("key", "value")
+    before = pids(cluster)
+    cluster.send_signal(signal.SIGKILL, "host-1", "worker-0", "etcd-0")
+    wait_until(lambda: not is_running(before["host-1"]))
+    shutil.rmtree(cluster.node("host-1")["dir"])
+    cluster.up()
+    after = pids(cluster)
+    assert {name for name in after if after[name] != before[name]} == {
+        "host-1", "worker-0", "etcd-0"}
+    assert cluster.redis("acme", "host-1").get("key") == b"value"
+
+
+def test_data_and_settings_survive_down_and_a_move(start_cluster, tmp_path):
+    cluster = start_cluster("--worker-rate", "3MiB")
+    cluster.create("acme").set("key", "value")
+    cluster.pause("host-2")
+    before = pids(cluster)
+    cluster.down()
+    assert not any(map(is_running, before.values()))
+
+    cluster.dir.rename(tmp_path / "moved here")
+    cluster.dir = tmp_path / "moved here"
+    cluster.up()
+    assert cluster.redis("acme").get("key") == b"value"
+    assert "neap_worker_rate_limit_bytes 3145728" in cluster.get("worker-0")
+
+
+def test_up_adds_nodes_but_takes_none_away(cluster):
+    before = pids(cluster)
+    cluster.up("--hosts", 4, "--workers", 3)
+    assert before.items() < pids(cluster).items()
+    assert len(cluster.json("host", "list")) == 4
+    assert "has 4 hosts" in refusal("up", "--dir", cluster.dir, "--detach", "--hosts", 3)
+
+
+def test_an_etcd_member_that_lost_its_folder_rejoins(start_cluster):
+    cluster = start_cluster("--etcd-members", 3)
+    cluster.create("acme")
+    cluster.kill("etcd-1")
+    shutil.rmtree(cluster.node("etcd-1")["dir"])
+    cluster.up()
+    cluster.kill("etcd-0")  # Now there is no quorum without the new member.
+    listed = wait_until(lambda: cluster.run("db", "list", "--json", check=False).stdout)
+    assert [database["name"] for database in json.loads(listed)] == ["acme"]
+
+
+def test_a_reused_pid_is_left_alone(cluster):
+    cluster.kill("worker-0")
+    with subprocess.Popen(["sleep", "120"]) as bystander:
+        record = json.loads(cluster.file.read_text())
+        record["nodes"][3]["pid"] = bystander.pid
+        cluster.file.write_text(json.dumps(record))
+        cluster.down()
+        cluster.up()
+        assert bystander.poll() is None
+        bystander.kill()
+    assert cluster.get("worker-0", "/ready") == "ready\n"
+
+
+def test_ctrl_c_stops_a_cluster_in_the_foreground(tmp_path, port):
+    with subprocess.Popen([NEAP, "up", "--dir", tmp_path, "--port", str(port)],
+                          stdout=subprocess.PIPE, text=True) as up:
+        try:
+            assert any("Ctrl-C" in line for line in up.stdout)
+        finally:
+            up.send_signal(signal.SIGINT)
+        assert up.wait(60) == 0
+    assert not any(map(is_running, pids(Cluster(tmp_path)).values()))
+
+
+def test_sigterm_hands_over(cluster):
+    cluster.create("acme").set("key", "value")
+    shown = wait_until(lambda: (s := cluster.json("db", "show", "acme"))["in_sync"][2:] and s)
+    cluster.terminate(shown["primary"], "worker-0")
+    successor = cluster.json("db", "show", "acme")["primary"]
+    assert successor != shown["primary"]
+    assert cluster.redis("acme", successor).get("key") == b"value"
+    for name in (shown["primary"], "worker-0"):
+        assert json.loads(cluster.log(name).splitlines()[-1])["message"] == "stopped"
+
+
+def test_one_copy_when_asked_for_by_name(start_cluster):
+    client = start_cluster("--hosts", 1, "--replicas", 1).create("acme")
+    assert client.incr("count") == 1
+
+
+def test_a_port_in_use_leaves_nothing_behind(tmp_path, port):
+    with socket.create_server(("127.0.0.1", port + 7)):
+        message = refusal("up", "--dir", tmp_path / "new", "--port", port, "--detach")
+    assert f"127.0.0.1:{port + 7}: the port is in use" in message
+    assert not (tmp_path / "new").exists()
+
+
+def test_a_missing_etcd_leaves_nothing_behind(tmp_path, port):
+    message = refusal("up", "--dir", tmp_path / "new", "--port", port, env={"PATH": str(tmp_path)})
+    assert "apt install etcd-server" in message
+    assert not (tmp_path / "new").exists()
+
+
+def test_a_node_that_cannot_start_leaves_nothing_running(cluster):
+    cluster.down()
+    with open(cluster.dir / "config" / "host-1.toml", "a") as config:
+        config.write("memroy = '1GiB'\n")
+    message = refusal("up", "--dir", cluster.dir, "--detach")
+    assert "host-1 has exited" in message and "'memroy'" in message
+    assert not any(map(is_running, pids(cluster).values()))
+
+
+@pytest.mark.parametrize("flags, named", [
+    (["--interval", "7 days"], "--interval"),
+    (["--interval", "0"], "interval"),
+    (["--slice-size", "1"], "slice"),
+    (["--compression", "gzip"], "gzip"),
+    (["--hots", "3"], "--hots"),
+    (["--hosts", "0"], "--hosts"),
+    (["--hosts", "1"], "--replicas 1"),
+    (["--replicas", "4"], "--replicas 4"),
+    (["--memory", "10"], "--memory"),
+    (["--port", "65530"], "--port"),
+])
+def test_a_wrong_flag_is_named(tmp_path, port, flags, named):
+    ports = [] if "--port" in flags else ["--port", port]
+    assert named in refusal("up", "--dir", tmp_path / "new", *ports, *flags, timeout=20)
+    assert not (tmp_path / "new").exists()
+
+
+def test_down_needs_a_cluster_and_may_be_repeated(cluster, tmp_path):
+    assert "no cluster" in refusal("down", "--dir", tmp_path)
+    cluster.down()
+    assert "Stopped 0 nodes" in neap("down", "--dir", cluster.dir).stdout
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(split_address(cluster.node("host-0")["client"]))
