@@ -152,6 +152,7 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {
     return PutBack(cluster, *lost[i], accept_loss, rebuilt);
   }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().MarkRebuilt(); }));
   co_return rebuilt;
 }
 

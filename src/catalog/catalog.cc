@@ -213,6 +213,15 @@ Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> ch
   co_return settings;
 }
 
+// The time, so that the mark of an earlier rebuild, brought back by a snapshot, does not count.
+Task<Result<>> Catalog::MarkRebuilt() {
+  const std::string now = std::to_string(runtime_.WallTime().time_since_epoch().count());
+  NEAP_CO_LET(auto earlier, co_await consensus_.Get(io::kRebuiltKey));
+  std::vector<Item> writes{{io::kRebuiltKey, now}};
+  NEAP_CO_TRY(co_await consensus_.Swap({io::kRebuiltKey, std::move(earlier)}, std::move(writes)));
+  co_return {};
+}
+
 Task<Result<>> Catalog::ReplaceController(NodeName current, NodeName next) {
   co_return co_await Edit<NodeName>(layout::kController, [&](auto& stored) -> Result<> {
     if (stored == current) stored = next;

@@ -68,6 +68,9 @@ class Catalog {
   // Starts from the defaults if no settings were stored. Returns the new ones.
   Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);
 
+  // The last step of a rebuild. Nodes that saw the store replaced may then change it again.
+  Task<Result<>> MarkRebuilt();
+
   // Makes `next` the controller if `current` still is. An empty name is nobody.
   Task<Result<>> ReplaceController(NodeName current, NodeName next);
 

@@ -67,14 +67,11 @@ Result<> CheckCanStart(const ClusterFile& cluster) {
   return {};
 }
 
-void ApplySettings(const LocalClusterOptions& options, catalog::ClusterSettings& settings) {
-  engine::Settings& defaults = settings.defaults;
-  defaults.interval = options.interval.value_or(defaults.interval);
-  defaults.slice_bytes = options.slice_bytes.value_or(defaults.slice_bytes);
-  defaults.compression = options.compression.value_or(defaults.compression);
+Result<> ApplySettings(const LocalClusterOptions& options, catalog::ClusterSettings& settings) {
   settings.worker_bytes_per_s = options.worker_bytes_per_s.value_or(settings.worker_bytes_per_s);
   settings.replicas = options.replicas.value_or(settings.replicas);
   settings.replace_after = options.replace_after.value_or(settings.replace_after);
+  return admin::Apply(options.defaults, settings.defaults);
 }
 
 // One run of `neap up`.
@@ -94,10 +91,8 @@ class Launch {
     NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd; }));
     if (change_settings) {
       catalog::Catalog catalog(runtime_, environment_.consensus());
-      NEAP_CO_TRY(co_await catalog.UpdateSettings([this](auto& settings) -> Result<> {
-        ApplySettings(options_, settings);
-        return {};
-      }));
+      NEAP_CO_TRY(co_await catalog.UpdateSettings(
+          [this](auto& settings) { return ApplySettings(options_, settings); }));
     }
     co_return co_await StartAll([](const Node& node) { return node.role != kEtcd; });
   }
@@ -191,9 +186,10 @@ class Launch {
 
 }  // namespace
 
-Result<ClusterFile> StartLocalCluster(const LocalClusterOptions& given) {
-  LocalClusterOptions options = given;
-  options.dir = fs::weakly_canonical(fs::absolute(given.dir));
+Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
+  catalog::ClusterSettings trial;
+  NEAP_TRY(ApplySettings(options, trial));
+  options.dir = fs::weakly_canonical(fs::absolute(options.dir));
   const bool is_new = !fs::exists(ClusterFilePath(options.dir));
   if (is_new) {  // So that a mistake leaves no folder behind.
     NEAP_TRY(PlanLocalCluster(options).and_then(CheckCanStart));
@@ -205,9 +201,9 @@ Result<ClusterFile> StartLocalCluster(const LocalClusterOptions& given) {
   NEAP_TRY(WriteLocalFiles(cluster, options));
 
   if (is_new && CountNodes(cluster, kHost) == 2) options.replicas = options.replicas.value_or(2);
-  const bool change_settings = is_new || options.interval || options.slice_bytes ||
-                               options.compression || options.worker_bytes_per_s ||
-                               options.replicas || options.replace_after;
+  const bool change_settings = is_new || options.defaults != admin::SettingsChange{} ||
+                               options.worker_bytes_per_s || options.replicas ||
+                               options.replace_after;
   NEAP_LET(const auto environment, os::Environment::Open(cluster.access));
   Launch launch(*environment, cluster, options);
   const Result<> launched = environment->runtime().Run(launch.Run(change_settings));

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "admin/settings.h"
 #include "base/time.h"
 #include "cli/cluster_file.h"
 
@@ -29,9 +30,7 @@ struct LocalClusterOptions {
   std::optional<std::size_t> slots;
 
   // catalog::ClusterSettings.
-  std::optional<Duration> interval;
-  std::optional<std::uint64_t> slice_bytes;
-  std::optional<Compression> compression;
+  admin::SettingsChange defaults;
   std::optional<std::uint64_t> worker_bytes_per_s;
   std::optional<std::uint32_t> replicas;
   std::optional<Duration> replace_after;
@@ -40,7 +39,7 @@ struct LocalClusterOptions {
 // Creates the cluster or adds to it, starts the nodes that aren't running, and returns once they
 // serve. If it fails or is interrupted, it stops those that it started. The calling program must be
 // `neap`, which is what they run.
-Result<ClusterFile> StartLocalCluster(const LocalClusterOptions& options);
+Result<ClusterFile> StartLocalCluster(LocalClusterOptions options);
 
 // Returns how many nodes it stopped, once they are gone. Their data stays.
 Result<std::size_t> StopLocalCluster(const std::filesystem::path& dir);

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/local_layout.h"
 #include "cli/node_config.h"
+#include "cli/operating.h"
 #include "cli/output.h"
 #include "os/signals.h"
 
@@ -88,10 +89,10 @@ void AddUpCommands(CLI::App& neap) {
       ->check(CLI::Range(1, UINT16_MAX));
   up.add_flag("--tls", cluster.tls, "Use TLS on every link, although they are on loopback");
 
+  up.option_defaults()->group("For new databases (default: 7d, 1GiB, lz4, no limits)");
+  AddSettingsFlags(up, cluster.defaults);
+
   up.option_defaults()->group("For the whole cluster");
-  AddDuration(up, "--interval", cluster.interval, "Rewrite every file this often (default: 7d)");
-  AddSize(up, "--slice-size", cluster.slice_bytes, "The size of a slice (default: 1GiB)");
-  AddCompression(up, cluster.compression);
   AddSize(up, "--worker-rate", cluster.worker_bytes_per_s,
           "The input that each worker takes in a second (default: no cap)");
   up.add_option("--replicas", cluster.replicas, "Copies of each database (default: 3)")->check(few);

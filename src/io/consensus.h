@@ -15,6 +15,11 @@
 
 namespace neap::io {
 
+// A process that has seen the store replaced, by an empty one or from a snapshot, refuses every
+// Swap with kUnavailable. It stops once this key holds a higher decimal number than it has seen
+// there.
+inline constexpr const char* kRebuiltKey = "neap/rebuilt";
+
 class Consensus {
  public:
   using Revision = std::int64_t;

@@ -2,9 +2,6 @@
 //
 // Calls made at the same time travel together: each Swap becomes a transaction nested in a larger
 // one, so a failover of thousands of databases costs etcd a few dozen log entries.
-//
-// Once etcd is found to have been replaced, by another cluster or from a snapshot, every Swap is
-// refused, since its guard came from a catalog that no longer exists, until MarkRebuilt.
 #pragma once
 
 #include <deque>
@@ -29,9 +26,6 @@ class Etcd final : public io::Consensus {
   Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override;
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override;
-
-  // The last step of rebuilding the catalog. Running nodes may then change it again.
-  Task<Result<>> MarkRebuilt() { return gateway_.MarkRebuilt(); }
 
   // Lets the member with this peer URL rejoin with an empty folder. Safe to repeat.
   Task<Result<>> ReplaceMember(std::string peer_url);

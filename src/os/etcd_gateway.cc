@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "io/consensus.h"
 #include "os/http_socket.h"
 #include "os/network.h"
 
@@ -19,8 +20,6 @@ constexpr std::size_t kMaxIdleLines = 4;
 constexpr std::size_t kMaxReplyBytes = 256 * kMiB;
 // Parsing more than this on the loop would hold up heartbeats.
 constexpr std::size_t kInlineParseBytes = 128 * kKiB;
-
-constexpr const char* kRebuiltKey = "neap/rebuilt";
 
 std::int64_t RebuiltAt(const Json& range) {
   const Json& pairs = Field(range, "kvs");
@@ -103,13 +102,6 @@ Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
   co_return co_await Call(std::move(line), path, request);
 }
 
-Task<Result<>> EtcdGateway::MarkRebuilt() {
-  const std::string now = std::to_string(runtime_.WallTime().time_since_epoch().count());
-  NEAP_CO_TRY(co_await Write("/v3/kv/put", {{"key", absl::Base64Escape(kRebuiltKey)},
-                                            {"value", absl::Base64Escape(now)}}));
-  co_return {};
-}
-
 Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,
                                 std::function<Result<>(const Json&)> receive) {
   Result<Line> line = co_await Acquire(runtime_.Now() + kCallLimit);
@@ -167,7 +159,7 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
 Task<Result<>> EtcdGateway::Probe(Line& line) {
   const std::int64_t reached = revision_;
   const std::size_t replacements = replacements_;
-  const Json request = {{"key", absl::Base64Escape(kRebuiltKey)}};
+  const Json request = {{"key", absl::Base64Escape(io::kRebuiltKey)}};
   NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", request));
   const Json& cluster = Field(Field(reply, "header"), "cluster_id");
   if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");

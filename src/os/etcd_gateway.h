@@ -47,11 +47,7 @@ class EtcdGateway {
   Task<Error> Stream(std::string path, Json request, Duration silence,
                      std::function<Result<>(const Json&)> receive);
 
-  // Lets processes that saw etcd replaced write again. It leaves the time under a key, so that the
-  // mark of an earlier rebuild, brought back by a snapshot, does not count.
-  Task<Result<>> MarkRebuilt();
-
-  // How often etcd was found to have been replaced. Each time, Write is refused until a new mark.
+  // How often etcd was found to have been replaced. See io::kRebuiltKey for what Write does then.
   [[nodiscard]] std::size_t replacements() const { return replacements_; }
 
  private:

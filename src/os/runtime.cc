@@ -48,14 +48,10 @@ Runtime::~Runtime() {
 }
 
 void Runtime::Run(Task<> task) {
-  bool ended = false;
   Scope scope;
-  scope.Spawn([](Task<> inner, bool& flag) -> Task<> {
-    co_await inner;
-    flag = true;
-  }(std::move(task), ended));
+  scope.Spawn(std::move(task));
   RunReady();
-  while (!ended) Turn();
+  while (!scope.empty()) Turn();
 }
 
 Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }

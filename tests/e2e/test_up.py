@@ -83,6 +83,19 @@ def test_an_etcd_member_that_lost_its_folder_rejoins(start_cluster):
     assert [database["name"] for database in json.loads(listed)] == ["acme"]
 
 
+def test_running_hosts_fail_over_again_once_a_lost_etcd_is_rebuilt(cluster):
+    cluster.create("acme").set("key", "value")
+    shown = wait_until(lambda: (s := cluster.json("db", "show", "acme"))["in_sync"][2:] and s)
+    cluster.kill("etcd-0")
+    shutil.rmtree(cluster.node("etcd-0")["dir"])
+    cluster.up()
+    wait_until(lambda: all("etcd was replaced" in cluster.log(h) for h in cluster.names("host")))
+    cluster.run("catalog", "rebuild")
+    cluster.kill(shown["primary"])
+    survivor = next(host for host in shown["in_sync"] if host != shown["primary"])
+    assert cluster.redis("acme", survivor).getset("key", "new") == b"value"
+
+
 def test_a_reused_pid_is_left_alone(cluster):
     cluster.kill("worker-0")
     with subprocess.Popen(["sleep", "120"]) as bystander:

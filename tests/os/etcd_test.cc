@@ -139,6 +139,7 @@ TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   StartCluster(1);
   constexpr int kCount = 5100;
   std::vector<Task<Result<Swapped>>> swaps;
+  swaps.reserve(kCount);
   for (int i = 0; i < kCount; ++i) {
     std::vector<Item> changes;
     for (int copy = 0; copy < (i % 500 == 0 ? 127 : 4); ++copy) {
@@ -227,7 +228,7 @@ TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   RunUntil(runtime(), [&] { return watch_ended.has_value(); });
 
   Etcd command(runtime(), environment->network(), {{members[0].client}});
-  Do(command.MarkRebuilt());
+  Do(command.Swap({io::kRebuiltKey, std::nullopt}, {{io::kRebuiltKey, "1"}}));
   EXPECT_TRUE(Do(Add("b", "2")).applied);
 }
 

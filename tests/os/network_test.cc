@@ -160,6 +160,9 @@ TEST_F(NetworkTest, AnswersAClientThatHasStoppedSending) {
 }
 
 TEST_F(NetworkTest, AcceptsAgainOnceDescriptorsAreFree) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "this sanitizer opens a pipe to check a type, and faults the type if it can't";
+#endif
   Network& network = Join("ours", false);
   Listen(network, Audience::kTenants);
   End first(network.Dial(address, Audience::kTenants));
