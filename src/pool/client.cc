@@ -131,7 +131,7 @@ class Client::Attempt {
     const std::uint64_t size =
         read.input < sources_.size() ? sources_[read.input]->size_bytes() : 0;
     if (read.offset >= size || read.size_bytes > std::min(size - read.offset, kMaxReadBytes)) {
-      reply.Set(Fail(ErrorKind::kDamaged, "a read is outside the job's files"));
+      reply.Set(Fail(ErrorKind::kInvalid, "a read is too long, or outside the job's files"));
       co_return;
     }
     auto bytes = co_await sources_[read.input]->Read(read.offset, read.size_bytes, io::Lane::kBulk);
@@ -186,7 +186,11 @@ Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
     Result<Outcome> outcome = co_await attempt->Run(worker, offer);
     const bool started = attempt->started();
     attempt.reset();
-    if (outcome) KeepLine(worker, std::move(line));
+    if (outcome) {
+      KeepLine(worker, std::move(line));
+    } else {
+      idle_lines_.erase(worker);  // They may all have died without a word.
+    }
     if (started) co_return outcome;
     // A refusal says more about the pool than a worker that is gone.
     if (!best || (outcome && outcome->load.busy < best->load.busy)) best = std::move(outcome);

@@ -69,7 +69,6 @@ struct WriteOutput {
 };
 
 inline constexpr std::size_t kWritesAhead = 4;
-// Far more than any part of a sound file that is read at once.
-inline constexpr std::size_t kMaxReadBytes = 256 * kMiB;
+inline constexpr std::size_t kMaxReadBytes = 4 * kMiB;
 
 }  // namespace neap::pool

@@ -29,11 +29,14 @@ class HostFile final : public table::Source {
   }
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane /*lane*/) override {
     if (std::optional<Bytes> bytes = ReadCached(offset, size)) co_return *std::move(bytes);
-    if (size > kMaxReadBytes) {
-      ReportDamage();
-      co_return Fail(ErrorKind::kDamaged, "a run file has a part of {} bytes", size);
+    if (size <= kMaxReadBytes) co_return co_await ReadPart(offset, size);
+    std::string joined;
+    for (std::size_t at = 0; at < size; at += kMaxReadBytes) {
+      NEAP_CO_LET(const Bytes part,
+                  co_await ReadPart(offset + at, std::min(size - at, kMaxReadBytes)));
+      joined += part.view();
     }
-    co_return co_await channel_.Call(ReadInput{number_, offset, size}, kHostLimit);
+    co_return Bytes(std::move(joined));
   }
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
     if (!file_.bytes) return std::nullopt;
@@ -42,6 +45,10 @@ class HostFile final : public table::Source {
   void ReportDamage() override { channel_.Send(InputDamaged{number_}); }
 
  private:
+  Task<Result<Bytes>> ReadPart(std::uint64_t offset, std::size_t size) {
+    return channel_.Call(ReadInput{number_, offset, size}, kHostLimit);
+  }
+
   rpc::Channel& channel_;
   std::uint32_t number_;
   Offer::File file_;

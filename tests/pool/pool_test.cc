@@ -138,6 +138,14 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
   EXPECT_EQ(stats.running + stats.jobs_failed + stats.merge_input_bytes, 0);
 }
 
+TEST_F(PoolTest, CarriesTheLargestValuesFromMemory) {
+  StartWorker(AddMachine());
+  Model model;
+  model.cells["large"] = {table::Noise(random_, table::kMaxValueBytes)};
+  const Job job{.claim = {kDb}, .slices = {{table::AsInput(table::Build(model))}}};
+  EXPECT_TRUE(Contents(Do(job)) == model.cells);
+}
+
 TEST_F(PoolTest, ALaterJobUsesTheSameConnection) {
   sim::Machine& machine = AddMachine();
   StartWorker(machine);
