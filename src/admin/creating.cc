@@ -5,7 +5,6 @@
 
 #include "admin/placing.h"
 #include "admin/waiting.h"
-#include "base/checksum.h"
 #include "control/placement.h"
 
 namespace neap::admin {
@@ -137,7 +136,7 @@ class Creation {
   [[nodiscard]] Database Draft(const std::string& name) const {
     Database draft = model_;
     draft.name = name;
-    draft.settings.identity = {Checksum(name), cluster_.runtime().random().Next()};
+    draft.settings.identity = schedule::IdentityOf(name);
     return draft;
   }
 
@@ -195,7 +194,7 @@ Task<Result<Database>> CloneDatabase(Cluster& cluster, std::string source, std::
                  .settings = original.settings,
                  .passwords = original.passwords,
                  .origin = catalog::Origin{original.id}};
-  draft.settings.identity.copy_seed = cluster.runtime().random().Next();
+  draft.settings.identity.copy_seed = schedule::IdentityOf(draft.name).copy_seed;
   NEAP_CO_LET(const Database begun, co_await BeginCopy(cluster, std::move(draft)));
   co_return co_await FinishCopy(cluster, begun.id);
 }

@@ -22,7 +22,7 @@ double Normal(Random& random) {
 }  // namespace
 
 Database NamedDatabase(std::string name) {
-  const schedule::Identity identity{.phase_seed = Checksum(name), .copy_seed = Checksum(name, 1)};
+  const schedule::Identity identity = schedule::IdentityOf(name);
   return {std::move(name), identity};
 }
 

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
+
+#include "base/checksum.h"
 
 namespace neap::schedule {
 
@@ -12,5 +15,10 @@ struct Identity {
 
   bool operator==(const Identity&) const = default;
 };
+
+// For a new database. The simulator gives one of that name the same, so its forecasts are exact.
+[[nodiscard]] inline Identity IdentityOf(std::string_view name) {
+  return {.phase_seed = Checksum(name), .copy_seed = Checksum(name, 1)};
+}
 
 }  // namespace neap::schedule

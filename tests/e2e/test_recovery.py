@@ -1,0 +1,118 @@
+"""What an operator does when the cluster cannot safely go on alone."""
+
+import shutil
+
+from harness import refusal, wait_until
+from tenants import fill, holds, live_writes, serves
+
+
+def lose_catalog(cluster):
+    """Leaves etcd down, with nothing to start from."""
+    etcd, = cluster.nodes("etcd")
+    cluster.kill(etcd["name"])
+    shutil.rmtree(etcd["dir"])
+
+
+def test_the_fleet_can_be_seen_with_etcd_down(cluster):
+    cluster.create("acme")
+    cluster.kill(*cluster.names("etcd"))
+    status = cluster.json("status")
+    assert status["databases"]["serving"] == 1 and status["hosts"]["up"] == 3
+    assert "cannot read the catalog" in status["catalog"]
+    assert cluster.json("db", "show", "acme")["state"] == "serving"
+    assert "catalog" in refusal("db", "create", "more", "--cluster", cluster.file)
+
+
+def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
+    cluster = start_cluster("--hosts", 4, "--zones", 4, "--interval", "3h")
+    cluster.run("db", "create", *(f"db-{i}" for i in range(20)))
+    client = cluster.create("acme")
+    data = fill(client, 100)
+    before = [(one["name"], one["replicas"]) for one in cluster.json("db", "list")]
+    with live_writes(client):
+        lose_catalog(cluster)
+        cluster.up()
+        assert "catalog rebuild" in cluster.json("status")["catalog"]
+        assert "catalog rebuild" in refusal("db", "create", "acme", "--cluster", cluster.file)
+        assert cluster.json("catalog", "rebuild")["databases"] == 21
+        assert cluster.json("catalog", "rebuild")["present"] == 21
+    assert [(one["name"], one["replicas"]) for one in cluster.json("db", "list")] == before
+    assert len({host["zone"] for host in cluster.json("host", "list")}) == 4
+    assert cluster.json("cluster", "show")["interval_s"] == 3 * 3600
+
+    cluster.create("newcomer")
+    primary, backup, _ = cluster.json("db", "show", "acme")["replicas"]
+    cluster.kill(primary)
+    assert holds(cluster.redis("acme", backup), data)
+
+
+def test_a_stale_replica_cannot_be_rebuilt_into_power(cluster):
+    client = cluster.create("acme")
+    client.set("k", "old")
+    cluster.kill("host-2")
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "degraded")
+    client.set("k", "new")
+    cluster.kill("host-0", "host-1")
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.kill("host-0", "host-1")
+
+    done = cluster.run("catalog", "rebuild", check=False)
+    assert done.returncode == 1 and "acme stays frozen" in done.stdout
+    assert cluster.json("db", "show", "acme")["state"] == "unavailable"
+    cluster.up()
+    cluster.run("catalog", "rebuild")
+    stale = cluster.redis("acme", "host-2")
+    wait_until(lambda: serves(stale))
+    assert stale.get("k") == b"new"
+
+
+def test_an_override_rebuilds_without_a_host_which_can_still_return(cluster):
+    client = cluster.create("acme")
+    client.set("k", "v")
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.kill("host-2")
+    assert "--accept-loss" in refusal("catalog", "rebuild", "--cluster", cluster.file)
+    assert "--yes" in refusal("catalog", "rebuild", "--accept-loss", "--cluster", cluster.file)
+    cluster.run("catalog", "rebuild", "--accept-loss", "--yes")
+    wait_until(lambda: serves(client))
+    assert client.getset("k", "w") == b"v"
+    cluster.up()
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+
+
+def test_a_catalog_restored_from_a_snapshot_is_refused(cluster, tmp_path):
+    cluster.create("acme")
+    etcd, = cluster.nodes("etcd")
+    cluster.kill(etcd["name"])
+    shutil.copytree(etcd["dir"], tmp_path / "snapshot")
+    cluster.up()
+    cluster.run("db", "set", "acme", "--interval", "1h")
+    cluster.down()
+    shutil.rmtree(etcd["dir"])
+    shutil.copytree(tmp_path / "snapshot", etcd["dir"])
+    cluster.up()
+    wait_until(lambda: "older than" in cluster.json("status")["catalog"])
+    assert "snapshot" in refusal("catalog", "rebuild", "--cluster", cluster.file)
+
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.run("catalog", "rebuild")
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    assert cluster.json("db", "show", "acme")["interval_s"] == 3600
+
+
+def test_the_last_copy_leads_only_when_an_operator_accepts_loss(cluster):
+    client = cluster.create("acme")
+    data = fill(client, 100)
+    assert "serving" in refusal("db", "accept-loss", "acme", "--yes", "--cluster", cluster.file)
+    cluster.down()
+    for host in ("host-1", "host-2"):
+        shutil.rmtree(cluster.node(host)["dir"])
+    cluster.up()
+    wait_until(lambda: "neap db accept-loss acme" in cluster.run("status").stdout)
+    assert "lost for good" in refusal("db", "accept-loss", "acme", "--cluster", cluster.file)
+
+    assert cluster.json("db", "accept-loss", "acme", "--yes")["primary"] == "host-0"
+    assert holds(cluster.redis("acme"), data)
