@@ -11,7 +11,10 @@ namespace {
 constexpr Duration kConnectLimit = 3s;
 constexpr Duration kLongestPause = 500ms;
 
-Task<Result<>> Ready(catalog::Directory& directory) {
+Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
+  // The directory keeps its troubles to itself, and would stay ready after etcd had gone.
+  const Result<catalog::Database> probe = co_await catalog.Get(DbId{});
+  if (!probe && probe.error().kind != ErrorKind::kNotFound) co_return Failure(probe.error());
   co_await directory.WaitReady();
   co_return {};
 }
@@ -37,18 +40,21 @@ Cluster::Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& cons
   for (const catalog::Node& seed : options_.seeds) Learn(seed);
 }
 
-Task<Result<>> Cluster::Connect() {
-  if (co_await io::WithTimeout(runtime_, kConnectLimit, Ready(directory_))) {
-    std::erase_if(hearsay_, [&](const auto& entry) { return directory_.Knows(entry.first); });
-    directory_complete_ = hearsay_.empty();
-    hearsay_.insert(directory_.nodes().begin(), directory_.nodes().end());
-    co_return {};
+Task<Result<>> Cluster::Connect(Duration keep_trying) {
+  const Uptime deadline = runtime_.Now() + keep_trying;
+  while (true) {
+    const Result<> read =
+        co_await io::WithTimeout(runtime_, kConnectLimit, Read(catalog_, directory_));
+    if (read) break;
+    if (runtime_.Now() >= deadline) {
+      co_return Fail(ErrorKind::kUnavailable, "cannot read the catalog: {}", read.error().message);
+    }
+    co_await io::Sleep(runtime_, kLongestPause);
   }
-  // The directory keeps its troubles to itself, so ask once more to hear the reason.
-  const auto answer = co_await io::WithTimeout(runtime_, 1s, catalog_.Get(DbId{}));
-  co_return Fail(ErrorKind::kUnavailable, "cannot read the catalog: {}",
-                 answer || answer.error().kind == ErrorKind::kNotFound ? "etcd is slow to answer"
-                                                                       : answer.error().message);
+  std::erase_if(hearsay_, [&](const auto& entry) { return directory_.Knows(entry.first); });
+  directory_complete_ = hearsay_.empty();
+  hearsay_.insert(directory_.nodes().begin(), directory_.nodes().end());
+  co_return {};
 }
 
 const std::map<NodeName, catalog::Node>& Cluster::nodes() const {

@@ -19,6 +19,8 @@ namespace neap::admin {
 
 // For a question that a node answers from memory.
 inline constexpr Duration kQuickCall = 2s;
+// For one about all of a host's replicas, of which it may have tens of thousands.
+inline constexpr Duration kBulkCall = 30s;
 
 class Cluster {
  public:
@@ -33,8 +35,8 @@ class Cluster {
 
   Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& consensus, Options options);
 
-  // Waits a few seconds for the catalog's list of nodes. Only a survey can do without it.
-  Task<Result<>> Connect();
+  // Reads the catalog's list of nodes. Only a survey can do without it.
+  Task<Result<>> Connect(Duration keep_trying = {});
 
   [[nodiscard]] io::Runtime& runtime() { return runtime_; }
   [[nodiscard]] io::Network& network() { return network_; }

@@ -38,15 +38,26 @@ std::vector<NodeName> MissingWitnesses(const DatabaseView& view) {
   return missing;
 }
 
-Result<> CheckNotWoundBack(const Survey& survey) {
-  for (const HostView& host : survey.hosts) {
-    if (!host.report || !host.report->wound_back) continue;
-    return Fail(ErrorKind::kInvalid,
-                "the catalog is older than {}'s replicas, as after restoring etcd from a snapshot. "
-                "Start etcd empty, and run this again",
-                host.node.name);
+// The host is asked first, so a catalog that was never wound back is at least as new.
+Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
+  if (!host.report) co_return {};
+  const NodeName& name = host.node.name;
+  NEAP_CO_LET(const auto replicas,
+              co_await cluster.Call(name, host::DescribeReplicas{.with_records = true}, kBulkCall));
+  NEAP_CO_LET(const auto records, co_await cluster.catalog().ListHeldBy(name));
+  std::map<DbId, std::uint64_t> versions;
+  for (const host::ReplicaReport& replica : replicas) {
+    if (replica.record) versions[replica.id] = replica.record->version;
   }
-  return {};
+  for (const Database& record : records) {
+    if (record.version >= versions[record.id]) continue;
+    co_return Fail(
+        ErrorKind::kInvalid,
+        "the catalog's record of '{}' is older than {}'s, as after restoring etcd from a snapshot. "
+        "Start etcd empty, and run this again",
+        record.name, name);
+  }
+  co_return {};
 }
 
 Task<Result<>> PutBackDirectory(Cluster& cluster, host::ClusterReport recalled, Rebuilt& rebuilt) {
@@ -124,7 +135,9 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   host::ClusterReport recalled = co_await RecallDirectory(cluster);
   Survey survey = co_await SurveyFleet(cluster);
   NEAP_CO_TRY(survey.catalog);
-  NEAP_CO_TRY(CheckNotWoundBack(survey));
+  NEAP_CO_TRY(co_await ForEach(survey.hosts.size(), kAtOnce, [&](std::size_t i) {
+    return CheckNotOlderThan(cluster, survey.hosts[i]);
+  }));
   if (std::ranges::none_of(survey.hosts,
                            [](const HostView& host) { return host.report.has_value(); })) {
     co_return Fail(ErrorKind::kUnavailable, "no host answers, so there is nothing to rebuild from");

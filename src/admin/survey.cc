@@ -9,8 +9,6 @@ using catalog::Database;
 using catalog::Role;
 using Views = std::map<DbId, DatabaseView>;
 
-// A host may have tens of thousands of replicas to describe.
-constexpr Duration kBulkCall = 30s;
 constexpr std::size_t kHostsAtOnce = 32;
 
 Task<Result<>> AskWorkers(Cluster& cluster, Survey& survey) {
@@ -52,17 +50,6 @@ Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
     view.replicas[name] = std::move(report);
   }
   co_return {};
-}
-
-Task<Result<Database>> FindOnHosts(Cluster& cluster, const std::string& name, Error otherwise) {
-  co_await RecallDirectory(cluster);
-  Result<Database> newest = Failure(std::move(otherwise));
-  const auto age = [](const Database& record) { return std::pair(record.created, record.version); };
-  for (auto& found :
-       co_await cluster.CallAll(cluster.Names(Role::kHost), host::FindDatabase{name})) {
-    if (found && (!newest || age(*found) > age(*newest))) newest = std::move(found);
-  }
-  co_return newest;
 }
 
 }  // namespace
@@ -137,17 +124,20 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
 }
 
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name) {
-  const Result<> connected = co_await cluster.Connect();
-  Result<Database> record =
-      connected ? co_await cluster.catalog().Find(name) : Failure(connected.error());
-  const bool in_catalog = record.has_value();
-  const bool surely_none =
-      !record && record.error().kind == ErrorKind::kNotFound && cluster.directory_complete();
-  if (!record && !surely_none) record = co_await FindOnHosts(cluster, name, record.error());
-  NEAP_CO_TRY(record);
-  DatabaseView view = co_await View(cluster, std::move(*record));
-  view.in_catalog = in_catalog;
-  co_return view;
+  if (co_await cluster.Connect()) {
+    Result<Database> record = co_await cluster.catalog().Find(name);
+    if (record) co_return co_await View(cluster, std::move(*record));
+  }
+  // The catalog may be down or lost, and the hosts have it all the same.
+  Survey survey = co_await SurveyFleet(cluster);
+  NEAP_CO_TRY(CheckAnyAnswer(survey));
+  for (auto view = survey.databases.rbegin(); view != survey.databases.rend(); ++view) {
+    if (view->record.name == name && !view->record.dropped) co_return std::move(*view);
+  }
+  if (!survey.catalog)
+    co_return Fail(ErrorKind::kUnavailable, "no host has '{}', and {}", name,
+                   survey.catalog.error().message);
+  co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
 }
 
 Result<> CheckAnyAnswer(const Survey& survey) {

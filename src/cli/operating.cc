@@ -9,6 +9,9 @@
 namespace neap::cli {
 namespace {
 
+// Long enough for etcd to elect a leader.
+constexpr Duration kEtcdGrace = 4s;
+
 std::vector<catalog::Node> Seeds(const ClusterFile& file) {
   std::vector<catalog::Node> seeds;
   for (const ClusterFile::Node& node : file.nodes) {
@@ -23,7 +26,7 @@ std::vector<catalog::Node> Seeds(const ClusterFile& file) {
 }
 
 Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
-  if (needs == Needs::kCatalog) NEAP_CO_TRY(co_await cluster.Connect());
+  if (needs == Needs::kCatalog) NEAP_CO_TRY(co_await cluster.Connect(kEtcdGrace));
   co_return co_await operation(cluster);
 }
 

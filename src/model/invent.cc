@@ -5,7 +5,6 @@
 #include <numeric>
 #include <utility>
 
-#include "base/checksum.h"
 #include "base/result.h"
 
 namespace neap::model {
