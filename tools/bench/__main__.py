@@ -12,9 +12,11 @@ from pathlib import Path
 
 from .harness import BenchmarkError, Case, Figures, Setting
 from .main_job import main_job
+from .rewrite import REWRITE_CASES
 
 CASES: dict[str, Case] = {
     "main-job": main_job,
+    **REWRITE_CASES,
 }
 
 

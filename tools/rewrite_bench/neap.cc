@@ -178,7 +178,7 @@ class Hosts {
 };
 
 void Measure(const Workload& workload) {
-  const os::Access access{.credentials = workload.folder / "credentials"};
+  const os::Access access{.credentials = workload.folder / "credentials", .tls = workload.tls};
   Must(os::CreateAuthority(workload.folder / "authority"));
   Must(os::IssueCredentials(workload.folder / "authority", access.credentials, {"127.0.0.1"}));
   const Address worker = FreeAddress();
@@ -195,6 +195,5 @@ void Measure(const Workload& workload) {
 }  // namespace neap::rewrite_bench
 
 int main(int argc, char** argv) {
-  using namespace neap::rewrite_bench;
-  Measure(Workload::FromFlags(argc, argv));
+  neap::rewrite_bench::Measure(neap::rewrite_bench::Workload::FromFlags(argc, argv));
 }

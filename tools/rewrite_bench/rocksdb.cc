@@ -104,6 +104,5 @@ void Measure(const Workload& workload) {
 }  // namespace neap::rewrite_bench
 
 int main(int argc, char** argv) {
-  using namespace neap::rewrite_bench;
-  Measure(Workload::FromFlags(argc, argv));
+  neap::rewrite_bench::Measure(neap::rewrite_bench::Workload::FromFlags(argc, argv));
 }

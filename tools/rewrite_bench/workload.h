@@ -34,6 +34,7 @@ struct Workload {
   bool json = false;
   double changed = 0.1;
   bool contiguous = false;
+  bool tls = false;
   int rounds = 3;
   Compression compression = Compression::kLz4;
 };
