@@ -26,8 +26,18 @@ Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, bool fresh)
   std::shared_ptr<Route>& route = routes_[name];
   if (!route || route->record.id != record.id) route = std::make_shared<Route>(Route{record});
   route->Learn(record);
+  route->looked_up = context_.runtime.Now();
   if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
   co_return route;
+}
+
+Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
+  const auto known = routes_.find(name);
+  if (known != routes_.end() && replicas_.Find(name) == nullptr &&
+      context_.runtime.Now() - known->second->looked_up < kLookupPause) {
+    co_return known->second;
+  }
+  co_return co_await Find(std::move(name), false);
 }
 
 Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
@@ -82,8 +92,8 @@ Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
 
 Task<> Locator::Refresh(Route& route) {
   io::Runtime& runtime = context_.runtime;
-  if (runtime.Now() < std::max(route.next_lookup, catalog_down_until_)) co_return;
-  route.next_lookup = runtime.Now() + kLookupPause;
+  if (runtime.Now() < std::max(route.looked_up + kLookupPause, catalog_down_until_)) co_return;
+  route.looked_up = runtime.Now();
   const Result<catalog::Database> record =
       co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route.record.id));
   if (record) {

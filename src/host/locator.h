@@ -15,7 +15,7 @@ struct Route {
   bool Learn(const catalog::Database& heard);
 
   catalog::Database record;
-  Uptime next_lookup{};
+  Uptime looked_up{};
 };
 
 class Locator {
@@ -26,6 +26,8 @@ class Locator {
   // A member's record follows the catalog a moment behind. If that is not enough, ask for `fresh`.
   // kNotFound if there is no such database.
   Task<Result<std::shared_ptr<Route>>> Find(std::string name, bool fresh);
+  // Likewise, but content with an answer from a moment ago.
+  Task<Result<std::shared_ptr<Route>>> FindRecent(std::string name);
   // Asks the catalog, unless that was done a moment ago.
   Task<> Refresh(Route& route);
 

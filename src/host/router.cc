@@ -59,7 +59,7 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
 }
 
 Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
-  NEAP_CO_LET(const std::shared_ptr<Route> route, co_await locator_.Find(database, false));
+  NEAP_CO_LET(const std::shared_ptr<Route> route, co_await locator_.FindRecent(database));
   const catalog::Config& config = route->record.config;
   const catalog::Node* const primary = context_.directory.Find(config.primary);
   if (primary == nullptr) co_return Fail(ErrorKind::kUnavailable, "it has no primary yet");
