@@ -25,11 +25,15 @@ struct WatchedKey {
 
 struct Header {
   Protocol protocol = Protocol::kResp2;
-  std::uint64_t max_reply_bytes = 0;
+  // The memory that the client's host has set aside for the replies.
+  std::uint64_t room_bytes = 0;
   // The number of steps, if they are a MULTI block. That runs whole or not at all, with one reply.
   std::optional<std::uint64_t> block_steps;
   std::vector<WatchedKey> watched;
 };
+
+// Execute fails with this if the first step, or the block, needs more room and could have it.
+inline constexpr std::string_view kNeedsRoom = "the reply needs more room";
 
 struct Step {
   FamilyIndex family = 0;
@@ -49,7 +53,7 @@ struct Bookmark {
 };
 
 struct Footer {
-  // Fewer than were sent if they took more than a turn's work. The rest did not run.
+  // Fewer than were sent if they took a turn's work or ran out of room. The rest did not run.
   std::uint64_t steps_done = 0;
   bool aborted = false;  // A watched key had changed.
   std::vector<WatchedKey> watched;

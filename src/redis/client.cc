@@ -78,22 +78,22 @@ Result<bool> Client::ParseItem(std::string_view& input) {
   const char type = input.front();
   const std::string_view line = input.substr(0, end).substr(end == 0 ? 0 : 1);
   std::string_view rest = input.substr(end + 2);
+  const std::optional<std::int64_t> number = ParseInteger(line);
+  const std::size_t size = number.value_or(-1);
 
   Reply reply;
   if (type == '+' || type == '-') {
     reply = {.kind = type == '+' ? Reply::Kind::kStatus : Reply::Kind::kError,
              .text = std::string(line)};
-  } else if (const auto number = ParseInteger(line); !number) {
-    return NotResp();
-  } else if (type == ':') {
+  } else if (type == ':' && number) {
     reply = {.kind = Reply::Kind::kInteger, .integer = *number};
-  } else if (*number < 0) {
+  } else if (number == -1) {
     reply.kind = Reply::Kind::kNull;
-  } else if (const std::size_t size = *number; type == '$' && size <= kMaxMessageBytes) {
+  } else if (type == '$' && size <= kMaxMessageBytes) {
     if (rest.size() < size + 2) return false;
     reply = {.kind = Reply::Kind::kBulk, .text = std::string(rest.substr(0, size))};
     rest.remove_prefix(size + 2);
-  } else if (type == '*' && open_arrays_.size() < kMaxDepth) {
+  } else if (type == '*' && number >= 0 && open_arrays_.size() < kMaxDepth) {
     reply = {.kind = Reply::Kind::kArray, .integer = *number};
   } else {
     return NotResp();

@@ -53,6 +53,7 @@ class Seat {
 
   // Records what the connection now buffers.
   void Hold(std::size_t bytes);
+  [[nodiscard]] std::size_t held_bytes() const { return held_bytes_; }
   // What it may buffer in all.
   [[nodiscard]] std::size_t allowance() const;
 

@@ -134,10 +134,14 @@ void Connection::Flush() {
   }
   // Behind a slow reader, small replies are joined rather than queued one by one.
   if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kGuaranteedBytes / 4)) {
+    largest_write_bytes_ = std::max(largest_write_bytes_, out.size());
     stream_->Write(session_.out.Share());
     session_.out.Reset();
   }
-  session_.seat.Hold(parser_.held_bytes() + session_.held_bytes() + stream_->unsent_bytes());
+  // A write stays in memory whole until its last byte is sent.
+  const std::size_t unsent = stream_->unsent_bytes();
+  if (unsent == 0) largest_write_bytes_ = 0;
+  session_.seat.Hold(parser_.held_bytes() + session_.held_bytes() + unsent + largest_write_bytes_);
   TimeLogin();
 }
 

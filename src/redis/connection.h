@@ -46,6 +46,7 @@ class Connection final : io::Stream::Receiver {
   bool input_ended_ = false;
   bool abandoned_ = false;  // It stopped reading, so nothing more is done for it.
   std::size_t turn_commands_ = 0;
+  std::size_t largest_write_bytes_ = 0;  // Since the stream last had nothing to send.
   io::Timer login_deadline_;
   Scope scope_;
 };

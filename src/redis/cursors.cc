@@ -45,7 +45,8 @@ std::optional<std::string> Cursors::Use(const std::string& tenant, FamilyIndex f
 
 void Cursors::Forget(const Entry& entry) {
   bytes_ -= entry.bytes();
-  if ((tenant_bytes_[entry.tenant] -= entry.bytes()) == 0) tenant_bytes_.erase(entry.tenant);
+  tenant_bytes_[entry.tenant] -= entry.bytes();
+  if (tenant_bytes_[entry.tenant] == 0) tenant_bytes_.erase(entry.tenant);
   entries_.erase(entries_.iterator_to(entry));
 }
 

@@ -30,11 +30,9 @@ void Call::Delete(std::string_view name) {
 
 bool Call::Fits(std::size_t more_bytes) {
   if (reply.position() + more_bytes <= reply_limit) return true;
+  out_of_room = true;
   reply.Rewind(reply_start);
-  reply.Error(
-      "ERR reply is too large: the limit is {} MiB, or less while this database's clients leave "
-      "replies unread",
-      kMaxMessageBytes / kMiB);
+  reply.Error("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);
   return false;
 }
 

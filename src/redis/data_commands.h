@@ -57,6 +57,7 @@ struct Call {
 
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
+  bool out_of_room = false;
 
   // For the whole batch.
   std::size_t written_bytes = 0;

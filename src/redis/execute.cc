@@ -62,7 +62,7 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
 
 Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps, Call& call) {
   const std::size_t start = call.reply.position();
-  const std::size_t max_reply_bytes = std::min(header.max_reply_bytes, kMaxMessageBytes);
+  call.reply_limit = start + std::min(header.room_bytes, kMaxMessageBytes);
   for (Step step; !steps.rest().empty();) {
     steps.Get(step);
     const DataCommand* command = steps.failed() ? nullptr : Validate(step, batch);
@@ -70,8 +70,14 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     call.family = step.family;
     call.args = step.args;
     call.reply_start = call.reply.position();
-    call.reply_limit = (header.block_steps ? start : call.reply_start) + max_reply_bytes;
     NEAP_CO_TRY(co_await command->run(call));
+    if (std::exchange(call.out_of_room, false)) {
+      if (!header.block_steps && call.footer.steps_done > 0) {
+        call.reply.Rewind(call.reply_start);
+        break;
+      }
+      if (header.room_bytes < kMaxMessageBytes) co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
+    }
     ++call.footer.steps_done;
 
     // A short command can write a lot: APPEND and EXPIRE log the whole value.
@@ -81,7 +87,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     }
     const std::size_t work =
         call.reply.position() - start + call.written_bytes + call.keys_visited * kBytesPerVisit;
-    if (!header.block_steps && work >= std::min(kTurnBytes, max_reply_bytes)) break;
+    if (!header.block_steps && work >= kTurnBytes) break;
   }
   co_return {};
 }

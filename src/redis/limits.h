@@ -30,6 +30,8 @@ inline constexpr std::size_t kMaxSubscriptions = 32;
 
 // What a connection may always buffer, however much the others hold.
 inline constexpr std::size_t kGuaranteedBytes = 64 * kKiB;
+// How long a large reply waits for the tenant's other connections to free some memory.
+inline constexpr Duration kRoomPatience = 3s;
 // A client that is holding us up is disconnected if it reads nothing for this long.
 inline constexpr Duration kReadPatience = 10s;
 

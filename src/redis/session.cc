@@ -8,6 +8,8 @@
 namespace neap::redis {
 namespace {
 
+constexpr Duration kRoomPause = 10ms;
+
 // Why the command can't run, if it can't. The checks come in Redis's order.
 std::optional<std::string> Objection(Session& session, const Signature& signature, unsigned flags,
                                      Args args) {
@@ -39,6 +41,40 @@ Task<> Run(Session& session, const SessionCommand& command, Args args) {
   } else {
     co_await std::get<1>(command.run)(session, args);
   }
+}
+
+// Nobody knows a reply's size beforehand, and thousands of batches may be in flight. So each sets
+// aside room for what it expects, and asks again with more if that was too little.
+Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
+  constexpr std::size_t kGrowth = 8;
+  Seat& seat = session.seat;
+  std::string& out = session.out.text();
+  const std::size_t start = out.size();
+  const std::size_t held = seat.held_bytes();
+  std::size_t too_little = 0;
+  for (Duration waited{}; waited < kRoomPatience;) {
+    const std::size_t wanted = std::max(session.expected_reply_bytes, kGrowth * too_little);
+    // Its own unread replies are no reason to refuse it. The connection waits for those.
+    header.room_bytes =
+        std::clamp(wanted, kGuaranteedBytes, std::min(seat.allowance(), kMaxMessageBytes));
+    if (header.room_bytes <= too_little) {
+      Rare<"redis: a large reply waits for room">();
+      co_await io::Sleep(session.commons.runtime, kRoomPause);
+      waited += kRoomPause;
+      continue;
+    }
+    // The guaranteed part is not counted, or many small reads would crowd out a large one.
+    seat.Hold(held + header.room_bytes - kGuaranteedBytes);
+    ++session.commons.counters.batches;
+    const Result<> ran = co_await session.tenant->Run(session.batch.Seal(header), out);
+    Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+    if (!footer) out.resize(start);
+    session.expected_reply_bytes = 2 * (out.size() - start);
+    seat.Hold(held + out.size() - start);
+    if (footer || footer.error().message != kNeedsRoom) co_return footer;
+    too_little = header.room_bytes;
+  }
+  co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
 }
 
 // Answers a command that has just been added to the MULTI block.
@@ -79,6 +115,9 @@ Task<> Session::RunBatch() {
   const Result<Footer> footer = co_await Submit({});
   if (footer) {
     batch.Drop(std::max<std::size_t>(footer->steps_done, 1));
+  } else if (footer.error().message == kOutOfBuffers) {
+    reply().Error(kOutOfBuffers);
+    batch.Drop(1);
   } else if (footer.error().kind == ErrorKind::kUnknown) {
     // Its reads can't be tried again either: they might see writes that came after them.
     batch.Refuse(Access::kRead, footer.error().message, out.text());
@@ -91,26 +130,24 @@ Task<> Session::RunBatch() {
 
 Task<Result<Footer>> Session::Submit(Header header) {
   header.protocol = profile.protocol;
-  header.max_reply_bytes = seat.allowance();
-  const Batch sealed = batch.Seal(header);
-  ++commons.counters.batches;
-
-  const std::size_t start = out.text().size();
-  const Result<> ran = co_await tenant->Run(sealed, out.text());
-  Result<Footer> footer = ran ? TakeFooter(out.text(), start) : Failure(ran.error());
+  const bool writes = batch.access() >= Access::kShrink;
+  Result<Footer> footer = co_await RunWithRoom(*this, header);
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark));
     }
     co_return footer;
   }
-  out.text().resize(start);
   const Error& error = footer.error();
-  if (error.kind == ErrorKind::kUnknown && sealed.writes) {
+  if (error.kind == ErrorKind::kUnknown && writes) {
     Rare<"redis: a write's outcome is unknown">();
     ++commons.counters.unknown_batches;
     co_return Fail(error.kind, "{}: the write may or may not take effect: {}", kOutcomeUnknown,
                    error.message);
+  }
+  if (error.message == kNeedsRoom) {
+    ++commons.counters.limit_refusals;
+    co_return Fail(error.kind, kOutOfBuffers);
   }
   ++commons.counters.refused_batches;
   co_return Fail(error.kind, "{}", NotDone(error));

@@ -36,6 +36,9 @@ class Writer {
 
   void Integer(std::integral auto number) { Line(':', static_cast<std::int64_t>(number)); }
   void Bulk(std::string_view bytes) {
+    // With slack, or the few bytes after a large value would have it copied again.
+    constexpr std::size_t kSlackBytes = 64;
+    out_.reserve(out_.size() + bytes.size() + kSlackBytes);
     Line('$', bytes.size());
     out_.append(bytes).append("\r\n");
   }

@@ -177,6 +177,28 @@ TEST(Limits, AClientThatNeverReadsHoldsLittleAndIsDisconnected) {
   EXPECT_EQ(rig.server.counters().buffered_bytes, 0);
 }
 
+TEST(Limits, RepliesInFlightCountAndLargeOnesTakeTurns) {
+  Rig rig({.max_buffered_bytes = 16 * kMiB});
+  const std::string value(kMiB, 'v');
+  Wire(rig, "acme").Exchange(Request({"SET", "k", value}));
+  std::deque<Wire> readers;
+  for (int i = 0; i < 40; ++i) readers.emplace_back(rig, "acme");
+  rig.acme().delay = 5ms;
+  for (Wire& reader : readers) reader.Send("MULTI\nINCR n\nGET k\nEXEC\n");
+  EXPECT_FALSE(
+      rig.world.RunUntil([&] { return rig.server.counters().buffered_bytes > 9 * kMiB; }, 1s));
+  for (Wire& reader : readers) EXPECT_TRUE(reader.Take().ends_with(value + "\r\n"));
+  EXPECT_EQ(readers[0].Exchange("GET n\n"), "$2\r\n40\r\n");
+}
+
+TEST(Limits, AReplyThatFindsNoRoomIsRefusedAloneAndChangesNothing) {
+  Rig rig({.max_buffered_bytes = kMiB});
+  Wire wire(rig, "acme");
+  EXPECT_EQ(wire.Exchange("SETRANGE k 999999 v\nGETDEL k\nSTRLEN k\n"), ":1000000\r\n");
+  rig.world.RunFor(kRoomPatience);
+  EXPECT_THAT(wire.Take(), testing::MatchesRegex("-OOM [^\r]*\r\n:1000000\r\n"));
+}
+
 TEST(Limits, ASlowReaderGetsEverything) {
   Rig rig({.max_buffered_bytes = 2 * kMiB});
   Wire slow(rig, "acme");

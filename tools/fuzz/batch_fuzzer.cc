@@ -32,7 +32,7 @@ std::vector<std::string> Seeds() {
        }) {
     batch.Add(redis::Access::kGrow, 0, args);
   }
-  redis::Header header{.max_reply_bytes = kMiB};
+  redis::Header header{.room_bytes = kMiB};
   std::vector<std::string> seeds{std::string(batch.Seal(header).commands.view())};
   header.block_steps = batch.size();
   header.watched.push_back({.key = "w"});
