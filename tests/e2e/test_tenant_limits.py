@@ -1,0 +1,141 @@
+"""Tenants can't reach each other's data, and one that breaks a limit harms nobody else."""
+
+import re
+import resource
+from pathlib import Path
+
+import pytest
+
+from harness import PASSWORD, wait_until
+from resp import OK, Connection, encode, is_error, log_in
+
+KIB = 1024
+MIB = 1024 * KIB
+
+
+def memory_bytes(cluster, host):
+    status = Path(f"/proc/{cluster.node(host)['pid']}/status").read_text()
+    return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) * KIB
+
+
+def forwarding_host(cluster, database):
+    primary = wait_until(lambda: cluster.json("db", "show", database)["primary"])
+    return min(set(cluster.names("host")) - {primary})
+
+
+def test_a_tenant_sees_and_changes_only_its_own(shared_cluster):
+    shared_cluster.create("victim").mset({"secret:1": "a", "secret:2": "b"})
+    shared_cluster.run("db", "create", "snoop", "--password", "mine")
+    cursor = log_in(shared_cluster, "victim")("SCAN", 0, "COUNT", 1)[1][0][1]
+
+    snoop = Connection(shared_cluster.node("host-0")["client"])
+    assert is_error(snoop("GET", "secret:1"), "NOAUTH")
+    assert snoop("AUTH", "victim", "mine") == snoop("AUTH", "nobody", "mine")
+    assert snoop("AUTH", "snoop", "mine") == OK
+    replies = snoop.pipeline([
+        ["AUTH", "victim", "mine"], ["GET", "secret:1"], ["KEYS", "*"], ["SCAN", cursor],
+        ["RANGE", "", "z"], ["SELECT", 1], ["INFO", "everything"], ["CONFIG", "GET", "*"],
+        ["CLIENT", "LIST"], ["SENTINEL", "MASTERS"], ["FLUSHDB"], ["FLUSHALL"]])
+    assert not re.search("victim|secret", repr(replies))
+    assert snoop("SENTINEL", "MASTER", "victim") == snoop("SENTINEL", "MASTER", "nobody")
+    assert shared_cluster.redis("victim").dbsize() == 2
+
+
+@pytest.mark.release_only
+def test_the_largest_key_value_request_and_reply_work_when_forwarded(shared_cluster):
+    shared_cluster.create("large")
+    client = log_in(shared_cluster, "large", forwarding_host(shared_cluster, "large"))
+    key, value = b"k" * 64 * KIB, b"v" * 16 * MIB
+    assert client("MSET", key, value, "b", value, "c", value) == OK
+    assert client("MGET", key, "b", "c") == ("*", [("$", value)] * 3)
+    assert client("MSET", *range(2**18 - 2)) == OK
+    assert client("EXISTS", *range(2**18 - 2)) == (":", 2**17 - 1)
+
+    for command, error in [
+        (["SET", key + b"k", "v"], "ERR key is too long"),
+        (["SET", "d", value + b"v"], "ERR value is too large"),
+        (["APPEND", "b", "v"], "ERR string exceeds"),
+        (["MSET", *["d", value] * 4], "ERR request is too large"),
+        (["DEL", *range(2**18)], "ERR too many arguments"),
+        (["MGET", *["b"] * 5], "ERR reply is too large"),
+    ]:
+        assert is_error(client(*command), error)
+    replies = client.pipeline([["MULTI"], *[["SET", "d", value]] * 4, ["EXEC"]])
+    assert is_error(replies[-2], "ERR transaction is too large")
+    assert is_error(replies[-1], "EXECABORT")
+    assert client("DBSIZE") == (":", 3 + 2**17 - 1)
+
+
+@pytest.mark.parametrize("logged_in, request_bytes", [
+    (False, b"*1000\r\n"),
+    (False, b"*2\r\n$4\r\nAUTH\r\n$100000\r\n"),
+    (True, b"*1\r\n" * 100_000),
+    (True, b"*1\r\n$99999999999\r\n"),
+    (True, b"a" * MIB),
+], ids=["guest's count", "guest's length", "nesting", "length", "endless line"])
+def test_garbage_gets_an_error_and_is_disconnected(shared_cluster, logged_in, request_bytes):
+    if "garbage" not in [db["name"] for db in shared_cluster.json("db", "list")]:
+        shared_cluster.create("garbage")
+    client = Connection(shared_cluster.node("host-0")["client"])
+    if logged_in:
+        assert client("AUTH", "garbage", PASSWORD) == OK
+    client.socket.sendall(request_bytes)
+    assert is_error(client.read(), "ERR Protocol error")
+    with pytest.raises(ConnectionError):
+        client.read()
+
+
+def test_a_client_that_only_stops_sending_gets_all_its_replies(shared_cluster):
+    shared_cluster.create("half").set("k", b"v" * MIB)
+    client = log_in(shared_cluster, "half")
+    client.socket.sendall(encode("GET", "k") * 100)
+    client.socket.shutdown(1)
+    assert all(client.read() == ("$", b"v" * MIB) for _ in range(100))
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("forwarded", [False, True])
+def test_clients_that_never_read_or_finish_hold_bounded_memory(cluster, forwarded):
+    cluster.create("greedy").set("k", b"v" * 4 * MIB)
+    cluster.create("quiet")
+    host = (forwarding_host(cluster, "greedy") if forwarded
+            else cluster.json("db", "show", "greedy")["primary"])
+    before = memory_bytes(cluster, host)
+
+    # 3.2 GB of requests, and 4 TB of replies.
+    hoarders = [log_in(cluster, "greedy", host) for _ in range(400)]
+    for hoarder in hoarders[:200]:
+        hoarder.socket.sendall(encode("GET", "k") * 5000)
+    unfinished = encode("SET", "k", b"v" * 16 * MIB)[:-10]
+    for hoarder in hoarders[200:]:
+        hoarder.socket.sendall(unfinished)
+
+    quiet = cluster.redis("quiet", host)
+    assert quiet.set("k", b"q" * 8 * MIB) and quiet.get("k") == b"q" * 8 * MIB
+    assert memory_bytes(cluster, host) - before < 512 * MIB
+    assert is_error(hoarders[-1].read(), "OOM")
+
+
+@pytest.mark.release_only
+def test_ten_thousand_connections(cluster):
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    cluster.create("crowd")
+    before = memory_bytes(cluster, "host-0")
+    clients = [log_in(cluster, "crowd") for _ in range(10_000)]
+    for client in clients:
+        client.socket.sendall(encode("INCR", "n"))
+    assert sorted(client.read()[1] for client in clients) == list(range(1, 10_001))
+    assert memory_bytes(cluster, "host-0") - before < 10_000 * 16 * KIB
+    for client in clients:
+        client.close()
+
+
+def test_a_dropped_database_answers_no_more(shared_cluster):
+    shared_cluster.create("brief").set("k", "old")
+    client = log_in(shared_cluster, "brief")
+    shared_cluster.run("db", "drop", "brief", "--yes")
+    shared_cluster.run("db", "create", "brief", "--password", "new owner")
+    shared_cluster.redis("brief", password="new owner").set("k", "new")
+    wait_until(lambda: is_error(client("GET", "k"), "ERR"))
+    assert is_error(client("AUTH", "brief", PASSWORD), "WRONGPASS")
