@@ -116,7 +116,10 @@ def node_clients(tmp_path_factory):
 @pytest.mark.parametrize("library", ["ioredis", "node-redis"])
 def test_node_client_follows_a_failover(cluster, node_clients, library, fault):
     create_with_three_in_sync(cluster, "acme", "--families", "a,b")
-    addresses = [node["client"] for node in cluster.nodes("host")]
+    old = primary_of(cluster, "acme")
+    # The worst case: the host that fails is also the first sentinel.
+    hosts = sorted(cluster.nodes("host"), key=lambda node: node["name"] != old)
+    addresses = [node["client"] for node in hosts]
     with subprocess.Popen(
             ["timeout", "60", "node", "follow.js", library, "acme", PASSWORD, *addresses],
             cwd=node_clients, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
@@ -126,7 +129,6 @@ def test_node_client_follows_a_failover(cluster, node_clients, library, fault):
 
         assert json.loads(node.stdout.readline()) == [1, "héllo", None]
         assert increment("n") == "1\n"
-        old = primary_of(cluster, "acme")
         getattr(cluster, fault)(old)
         assert increment("n") == "2\n"
         if fault == "pause":

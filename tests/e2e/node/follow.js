@@ -20,7 +20,8 @@ const libraries = {
     following: () =>
       new Redis({
         sentinels: hosts, name, ...login, sentinelUsername: name, sentinelPassword: password,
-        failoverDetector: true, autoResendUnfulfilledCommands: false, commandTimeout: 2000,
+        failoverDetector: true, commandTimeout: 2000, sentinelCommandTimeout: 2000,
+        autoResendUnfulfilledCommands: false, enableOfflineQueue: false,
       }).on("error", ignore),
   },
   "node-redis": {
