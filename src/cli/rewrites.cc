@@ -12,7 +12,28 @@ namespace {
 struct RewritesOptions : OperatingOptions {
   std::string db;
   std::string events;
+  std::optional<double> since;
 };
+
+// The measures by interval, under the simulator's names.
+Result<Json> ByInterval(const std::vector<host::RecordedRewrite>& rows, const admin::Survey& survey,
+                        Instant since) {
+  constexpr std::int64_t kMostIntervals = 1000;
+  const Duration interval =
+      rows.empty() ? survey.settings.defaults.interval : rows.back().rewrite.interval;
+  const std::int64_t intervals = (survey.taken - since) / interval + 1;
+  if (since > survey.taken || intervals > kMostIntervals) {
+    return Fail(ErrorKind::kInvalid, "--since must be within the last {} intervals",
+                kMostIntervals);
+  }
+  schedule::Measures measures({since, interval, static_cast<std::size_t>(intervals)},
+                              static_cast<double>(survey.settings.worker_bytes_per_s));
+  for (const host::RecordedRewrite& row : rows) measures.Add(row.rewrite);
+  return Json{{"interval_s", ToSeconds(interval)},
+              {"waste", measures.waste()},
+              {"lateness", measures.lateness()},
+              {"demand", measures.demand()}};
+}
 
 struct Totals {
   void Add(const schedule::Rewrite& rewrite) {
@@ -37,10 +58,10 @@ struct Totals {
 };
 
 Outcome Describe(const Totals& totals, const std::vector<NodeName>& missing, Instant now) {
-  Outcome outcome{{{"since", TimeJson(totals.since)},
+  Outcome outcome{{{"first_ask", TimeJson(totals.since)},
                    {"rewrites", totals.rewrites},
                    {"bytes", totals.bytes},
-                   {"waste", totals.waste()},
+                   {"mean_waste", totals.waste()},
                    {"worst_lateness_s", ToSeconds(totals.lateness)},
                    {"refusals", totals.refusals},
                    {"missing_hosts", missing}},
@@ -63,11 +84,13 @@ Task<Result<Outcome>> Rewrites(admin::Cluster& cluster, const RewritesOptions& o
   Export events;
   NEAP_CO_TRY(events.Open(options.events));
 
+  const Instant since = Instant{} + Scale(1s, options.since.value_or(0));
   Totals totals;
   std::vector<host::RecordedRewrite> rows;
   const auto add = [&](const host::RecordedRewrite& row) {
+    if (row.rewrite.finished < since) return;
     totals.Add(row.rewrite);
-    if (events.wanted()) rows.push_back(row);
+    if (events.wanted() || options.since) rows.push_back(row);
   };
   NEAP_CO_LET(const auto missing, co_await admin::VisitRewrites(cluster, options.db, add));
   if (!options.db.empty() && totals.rewrites == 0 && survey.catalog) {
@@ -83,7 +106,12 @@ Task<Result<Outcome>> Rewrites(admin::Cluster& cluster, const RewritesOptions& o
     events.Write(line);
   }
   NEAP_CO_TRY(events.Close());
-  co_return Describe(totals, missing, survey.taken);
+  Outcome outcome = Describe(totals, missing, survey.taken);
+  if (options.since && options.json) {
+    NEAP_CO_LET(const Json by_interval, ByInterval(rows, survey, since));
+    outcome.json.update(by_interval);
+  }
+  co_return outcome;
 }
 
 }  // namespace
@@ -95,6 +123,11 @@ void AddRewritesCommand(CLI::App& neap) {
   command.add_option("--db", options.db, "Only this database's")->type_name("NAME");
   command.add_option("--events", options.events, "Write a row for each, as the simulator does")
       ->type_name("FILE.csv");
+  command
+      .add_option("--since", options.since,
+                  "Only those since then; --json adds demand, waste and lateness by interval")
+      ->type_name("UNIX_SECONDS")
+      ->check(CLI::Range(0.0, 1e11));
 }
 
 }  // namespace neap::cli

@@ -1,0 +1,1 @@
+"""A power loss on real processes, beside the simulation of the same fleet."""

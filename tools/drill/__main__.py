@@ -1,0 +1,135 @@
+"""Loads a skewed fleet, caps the pool at twice its average load, kills every process, restarts
+them past all deadlines, and compares the next intervals with the simulation of the same fleet."""
+
+import argparse
+import csv
+import json
+import os
+import signal
+import sys
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from ..bench.cluster import Cluster, running_cluster
+from ..bench.harness import BenchmarkError, Setting, progress
+from ..bench.load import running_load, tenant_names
+
+PASSWORD = "drill"
+HEADROOM = 2
+BINS = 100
+
+# What `neap simulate --json` and `neap rewrites --json` have in common.
+Measures = dict[str, Any]
+
+
+def fleet_bytes(cluster: Cluster) -> int:
+    return sum(database["bytes"] for database in json.loads(cluster.neap("db", "list", "--json")))
+
+
+def lose_power(cluster: Cluster, down_s: float) -> float:
+    """Returns when the restart began."""
+    for role in ("host", "worker", "etcd"):
+        for node in cluster.nodes(role):
+            os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(down_s)
+    restarted = time.time()
+    cluster.neap("up", "--dir", cluster.folder, "--detach")
+    return restarted
+
+
+def scenario_of(events: Path, restarted: float, rate: int,
+                arguments: argparse.Namespace) -> dict[str, Any]:
+    """The fleet as it was at the restart, which each slice's first rewrite afterwards tells."""
+    slices: dict[tuple[str, str], list[dict[str, str]]] = defaultdict(list)
+    with events.open(newline="") as file:
+        for row in csv.DictReader(file):
+            if float(row["purged_through"]) < restarted:
+                slices[row["db"], row["cf"]].append(row)
+    sizes = {family: [int(row["bytes"]) for row in rows] for family, rows in slices.items()}
+    total = sum(map(sum, sizes.values()))
+    return {
+        "interval_s": arguments.interval,
+        "intervals": arguments.intervals,
+        "slice_bytes": max(max(sum(each) // len(each) for each in sizes.values() if len(each) > 8),
+                           1),
+        "pool": {"workers": arguments.workers,
+                 "headroom": rate * arguments.workers * arguments.interval / total},
+        "families": [{"db": db, "cf": cf, "bytes": sum(sizes[db, cf]),
+                      "age": (restarted - float(rows[0]["purged_through"])) / arguments.interval}
+                     for (db, cf), rows in slices.items()],
+    }
+
+
+def print_comparison(real: Measures, simulated: Measures, intervals: int) -> None:
+    ideal = simulated["fleet_bytes"] / BINS
+    print("            peak/ideal       bytes/fleet      waste            lateness")
+    print("interval" + "    real     sim " * 4)
+    for i in range(intervals):
+        bins = [each["demand"][i * BINS:(i + 1) * BINS] for each in (real, simulated)]
+        print(f"{i:8}",
+              *(f"{max(each) / ideal:7.2f}" for each in bins), "",
+              *(f"{sum(each) / ideal / BINS:7.3f}" for each in bins), "",
+              *(f"{each['waste'][i]:7.1%}" for each in (real, simulated)), "",
+              *(f"{each['lateness'][i]:7.3f}" for each in (real, simulated)))
+    print(f"refusals: {real['refusals']} real, {simulated['refusals']} simulated")
+
+
+def drill(arguments: argparse.Namespace) -> None:
+    out: Path = arguments.out
+    out.mkdir(parents=True, exist_ok=True)
+    setting = Setting(arguments.build, out, arguments.port, seed=1)
+    interval_s = arguments.interval
+    with running_cluster(setting, "--workers", arguments.workers, "--interval", f"{interval_s}s",
+                         "--slice-size", arguments.slice_size) as cluster:
+        cluster.neap("db", "create", *tenant_names(arguments.databases), "--families", "a,b,c",
+                     "--password", PASSWORD)
+        with running_load(setting, cluster.addresses(), "--password", PASSWORD, "--families", 3,
+                          "--tenants", arguments.databases, "--size", arguments.size) as load:
+            progress("filling")
+            load.take("fill")
+            progress("waiting for flushes and splits")
+            time.sleep(1.5 * interval_s)
+            rate = HEADROOM * fleet_bytes(cluster) // (arguments.workers * interval_s)
+            cluster.neap("pool", "set", "--worker-rate", rate)
+
+            progress("killing every process, for longer than an interval")
+            restarted = lose_power(cluster, 1.1 * interval_s)
+            progress(f"running for {arguments.intervals} intervals")
+            time.sleep(max(restarted + (arguments.intervals + 0.2) * interval_s - time.time(), 0))
+            real = json.loads(cluster.neap("rewrites", "--since", restarted, "--json",
+                                           "--events", out / "rewrites.csv"))
+            progress("reading everything back")
+            load.take("read_back")
+
+        scenario = scenario_of(out / "rewrites.csv", restarted, rate, arguments)
+        (out / "scenario.json").write_text(json.dumps(scenario))
+        simulated = json.loads(cluster.neap("simulate", out / "scenario.json", "--json"))
+    (out / "measures.json").write_text(json.dumps({"real": real, "simulated": simulated}))
+    print(f"{arguments.databases} databases, {simulated['fleet_bytes'] / 1e6:.0f} MB of files, "
+          f"{arguments.workers} workers at {simulated['headroom']:.2f}x, N = {interval_s} s")
+    print_comparison(real, simulated, arguments.intervals)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.drill", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--databases", type=int, default=1000, help="of three families each")
+    parser.add_argument("--size", default="1GiB", help="of all the values")
+    parser.add_argument("--slice-size", default="64KiB", help="as for neap up")
+    parser.add_argument("--workers", type=int, default=8, help="in the pool")
+    parser.add_argument("--interval", type=int, default=40, help="in seconds")
+    parser.add_argument("--intervals", type=int, default=10, choices=range(1, 13), metavar="N",
+                        help="to run after the restart, up to 12")
+    parser.add_argument("--build", type=Path, default=Path("build"), help="holds the programs")
+    parser.add_argument("--out", type=Path, default=Path("build/drill"), help="for the results")
+    parser.add_argument("--port", type=int, default=7900, help="the first port to use")
+    try:
+        drill(parser.parse_args())
+    except BenchmarkError as error:
+        sys.exit(str(error))
+
+
+if __name__ == "__main__":
+    main()
