@@ -68,6 +68,14 @@ CLI::Option* AddSize(CLI::App& command, const std::string& flag, Target& target,
 }
 
 template <class Target>
+CLI::Option* AddCount(CLI::App& command, const std::string& flag, Target& target, int least,
+                      int most, const std::string& help) {
+  return command.add_option(flag, target, help)
+      ->check(CLI::Range(least, most).description(""))
+      ->type_name("N");
+}
+
+template <class Target>
 CLI::Option* AddCompression(CLI::App& command, Target& target) {
   return AddParsed(command, "--compression", target, ParseCompression, "How blocks are compressed")
       ->type_name("lz4|zstd|none");

@@ -125,13 +125,13 @@ void AddInitCommand(CLI::App& neap) {
                  "Make credentials and config files for real machines, or for more of them", Init);
   command.add_option("--dir", options.dir, "Where to write them")->type_name("PATH")->required();
   const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
-    command.add_option(flag, list, help)->type_name("MACHINE,...")->delimiter(',')->required();
+    command.add_option(flag, list, help)->type_name("MACHINE")->delimiter(',')->required();
   };
   add_list("--etcd", options.etcd, "The machine of each etcd member: three or five of them");
   add_list("--hosts", options.hosts, "The machine of each host, as MACHINE or MACHINE@ZONE");
   add_list("--workers", options.workers, "The machine of each worker");
-  command.add_option("--port", options.port, "The first port on each machine (default: 7400)")
-      ->check(CLI::Range(1, UINT16_MAX));
+  AddCount(command, "--port", options.port, 1, UINT16_MAX,
+           "The first port on each machine (default: 7400)");
   command.add_option("--data", options.data, "Where nodes keep data (default: /var/lib/neap)")
       ->type_name("PATH");
   AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);

@@ -144,8 +144,8 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   if (role == kHost) {
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
   } else {
-    command.add_option("--slots", config.slots, "Jobs to run at once (default: one for each core)")
-        ->check(CLI::Range(1, 1024));
+    AddCount(command, "--slots", config.slots, 1, 1024,
+             "Jobs to run at once (default: one for each core)");
   }
 }
 

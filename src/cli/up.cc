@@ -11,6 +11,8 @@
 namespace neap::cli {
 namespace {
 
+constexpr int kMost = 1000;
+
 struct UpOptions {
   std::string dir;
   LocalClusterOptions cluster;
@@ -76,17 +78,16 @@ void AddUpCommands(CLI::App& neap) {
   auto [up, options] =
       AddCommand(neap, "up", "Start a cluster on this machine, or its nodes that are down", Up);
   LocalClusterOptions& cluster = options.cluster;
-  const CLI::Range few(1, 1000);
   up.add_option("--dir", options.dir, "The cluster's folder")->type_name("PATH")->required();
   up.add_flag("--detach", options.detach, "Return once it serves, and leave it running");
-  up.add_option("--hosts", cluster.hosts, "How many hosts; may be raised later (default: 3)")
-      ->check(few);
-  up.add_option("--workers", cluster.workers, "How many workers; likewise (default: 2)")
-      ->check(CLI::Range(0, 1000));
+  AddCount(up, "--hosts", cluster.hosts, 1, kMost,
+           "How many hosts; may be raised later (default: 3)");
+  AddCount(up, "--workers", cluster.workers, 0, kMost, "How many workers; likewise (default: 2)");
   up.add_option("--etcd-members", cluster.etcd_members, "How many etcd members (default: 1)")
-      ->check(CLI::IsMember({1, 3, 5}));
-  up.add_option("--port", cluster.port, "The first of its ports on loopback (default: 7400)")
-      ->check(CLI::Range(1, UINT16_MAX));
+      ->check(CLI::IsMember({1, 3, 5}).description(""))
+      ->type_name("1|3|5");
+  AddCount(up, "--port", cluster.port, 1, UINT16_MAX,
+           "The first of its ports on loopback (default: 7400)");
   up.add_flag("--tls", cluster.tls, "Use TLS on every link, although they are on loopback");
 
   up.option_defaults()->group("For new databases (default: 7d, 1GiB, lz4, no limits)");
@@ -95,14 +96,14 @@ void AddUpCommands(CLI::App& neap) {
   up.option_defaults()->group("For the whole cluster");
   AddSize(up, "--worker-rate", cluster.worker_bytes_per_s,
           "The input that each worker takes in a second (default: no cap)");
-  up.add_option("--replicas", cluster.replicas, "Copies of each database (default: 3)")->check(few);
+  AddCount(up, "--replicas", cluster.replicas, 1, kMost, "Copies of each database (default: 3)");
   AddDuration(up, "--replace-after", cluster.replace_after,
               "How long a host may be away and keep its replicas (default: 10m)");
 
   up.option_defaults()->group("For each new node");
-  up.add_option("--zones", cluster.zones, "Deal the hosts into this many zones")->check(few);
+  AddCount(up, "--zones", cluster.zones, 1, kMost, "Deal the hosts into this many zones");
   AddMemoryFlags(up, cluster.memory_bytes, cluster.cache_bytes);
-  up.add_option("--slots", cluster.slots, "Jobs that a worker runs at once")->check(few);
+  AddCount(up, "--slots", cluster.slots, 1, kMost, "Jobs that a worker runs at once");
 
   auto [down, stop] =
       AddCommand(neap, "down", "Stop a cluster on this machine; its data stays", Down);
