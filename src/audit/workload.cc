@@ -25,8 +25,9 @@ bool IsError(const Reply& reply) { return reply.kind == Reply::Kind::kError; }
 
 class Workload::Connection {
  public:
-  explicit Connection(Workload& workload)
+  explicit Connection(Workload& workload, std::optional<Copy> copy = std::nullopt)
       : workload_(workload),
+        copy_(std::move(copy)),
         random_(workload.runtime_.random()),
         patience_(workload.options_.patience),
         number_(++workload.connections_),
@@ -34,7 +35,7 @@ class Workload::Connection {
                 workload.options_.hosts[random_.Below(workload.options_.hosts.size())]) {}
 
   Task<Result<>> LogIn(const Tenant& tenant) {
-    return client_.LogIn(tenant.name, tenant.password, patience_);
+    return client_.LogIn(copy_ ? copy_->name : tenant.name, tenant.password, patience_);
   }
 
   // Sends the operations together and records them. Fails unless all of them succeed.
@@ -109,6 +110,10 @@ class Workload::Connection {
     }
     Operation& operation = workload_.history_[index];
     operation.returned = Now();
+    if (copy_) {
+      operation.invoked = copy_->from - workload_.began_;
+      operation.returned = copy_->to - workload_.began_;
+    }
     if (!reply) co_return Failure(reply.error());
     if (IsError(*reply)) {
       if (!reply->outcome_unknown()) operation.outcome = Outcome::kRefused;
@@ -126,6 +131,7 @@ class Workload::Connection {
   }
 
   Workload& workload_;
+  std::optional<Copy> copy_;
   Random& random_;
   Duration patience_;
   std::uint64_t number_;
@@ -162,14 +168,15 @@ Task<Result<>> Workload::ReadBack(Duration limit) {
   std::vector<Task<Result<>>> reads;
   reads.reserve(options_.tenants.size());
   for (const Tenant& tenant : options_.tenants) {
-    reads.push_back(ReadBack(tenant, runtime_.Now() + limit));
+    reads.push_back(ReadBack(tenant, std::nullopt, limit));
   }
   co_return co_await AllSucceed(std::move(reads));
 }
 
-Task<Result<>> Workload::ReadBack(const Tenant& tenant, Uptime deadline) {
+Task<Result<>> Workload::ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit) {
+  const Uptime deadline = runtime_.Now() + limit;
   for (std::size_t index = 0;; co_await io::Sleep(runtime_, kRetryGap)) {
-    Connection connection(*this);
+    Connection connection(*this, copy);
     Result<> going = co_await connection.LogIn(tenant);
     while (going) {
       if (index == planner_.keys()) co_return {};

@@ -26,6 +26,13 @@ class Workload {
     Duration patience = 3s;
   };
 
+  // Another database, which started as a tenant was at some moment from `from` to `to`.
+  struct Copy {
+    std::string name;
+    Uptime from;
+    Uptime to;
+  };
+
   Workload(io::Runtime& runtime, io::Network& network, Options options);
 
   void Start();
@@ -33,6 +40,10 @@ class Workload {
   void Stop() { clients_.Cancel(); }
   // Reads every key, so that a lost write shows. Fails if that takes longer than `limit`.
   Task<Result<>> ReadBack(Duration limit);
+  // Likewise, and records each read as one of the source at that time. Nobody may write the copy.
+  Task<Result<>> ReadCopy(const Tenant& source, Copy copy, Duration limit) {
+    return ReadBack(source, std::move(copy), limit);
+  }
 
   // Its times count from the workload's creation.
   [[nodiscard]] const History& history() const { return history_; }
@@ -41,7 +52,7 @@ class Workload {
   class Connection;
 
   Task<> RunClient();
-  Task<Result<>> ReadBack(const Tenant& tenant, Uptime deadline);
+  Task<Result<>> ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit);
 
   io::Runtime& runtime_;
   io::Network& network_;

@@ -1,4 +1,4 @@
-neap_part(torture USES neap_audit neap_host neap_sim)
+neap_part(torture USES neap_admin neap_audit neap_sim)
 target_include_directories(neap_torture PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 
 find_package(CLI11 REQUIRED)

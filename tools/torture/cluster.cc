@@ -83,9 +83,16 @@ std::vector<catalog::Database> Cluster::Records() const {
   return records;
 }
 
+Result<catalog::Database> Cluster::Record(DbId id) const {
+  const std::string key = catalog::layout::DatabaseKey(id);
+  const io::Consensus::Value value = world_.consensus().Get(key);
+  if (!value) return Fail(ErrorKind::kNotFound, "the catalog lacks a database\n{}", key);
+  return catalog::layout::FromValue<catalog::Database>(key, *value);
+}
+
 void Cluster::Start(Node& node) {
   node.enabled = true;
-  if (node.machine.running()) return;
+  if (node.machine.running() || node.destroyed) return;
   node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
 }
 

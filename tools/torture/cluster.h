@@ -18,6 +18,10 @@ struct Tenant : audit::Tenant {
 
 struct Node {
   [[nodiscard]] const NodeName& name() const { return record.name; }
+  // Null unless it is a running host that has a replica of the database.
+  [[nodiscard]] const replication::Replica* Find(DbId id) const {
+    return host == nullptr ? nullptr : host->replicas().Find(id);
+  }
 
   sim::Machine& machine;
   catalog::Node record;
@@ -25,6 +29,8 @@ struct Node {
   host::Host* host = nullptr;
   pool::Worker* worker = nullptr;
   bool enabled = false;  // If its process exits, it is started again.
+  bool destroyed = false;
+  bool rolled_back = false;  // Its disk has brought back data that no promise covers.
 };
 
 class Cluster {
@@ -43,15 +49,19 @@ class Cluster {
   [[nodiscard]] const std::vector<Node*>& hosts() const { return hosts_; }
   [[nodiscard]] const std::vector<Node*>& workers() const { return workers_; }
   [[nodiscard]] Node& Host(const NodeName& name) const;
+  [[nodiscard]] Node& AnyHost() { return *hosts_[world_.random().Below(hosts_.size())]; }
   [[nodiscard]] std::vector<Address> ClientAddresses() const;
   [[nodiscard]] const std::vector<Tenant>& tenants() const { return tenants_; }
   // What the catalog holds now, whether or not anyone can reach it.
   [[nodiscard]] std::vector<catalog::Database> Records() const;
+  [[nodiscard]] Result<catalog::Database> Record(DbId id) const;
 
   void Start(Node& node);
   void Stop(Node& node, bool power_lost);
   // As SIGTERM does.
   void Terminate(Node& node);
+
+  bool catalog_lost = false;  // And not yet wholly rebuilt.
 
  private:
   Node& AddNode(catalog::Role role, std::size_t number);

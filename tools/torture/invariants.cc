@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "storage/files.h"
@@ -18,9 +19,7 @@ Failure Broken(fmt::format_string<Args...> format, Args&&... args) {
 Result<> CheckSettled(const Cluster& cluster, const catalog::Database& record) {
   const catalog::Config& config = record.config;
   for (const NodeName& name : catalog::Members(record)) {
-    host::Host* const host = cluster.Host(name).host;
-    const replication::Replica* replica =
-        host == nullptr ? nullptr : host->replicas().Find(record.id);
+    const replication::Replica* replica = cluster.Host(name).Find(record.id);
     if (replica == nullptr) return Broken("a member has no replica\n{}", name);
     if (const std::string why = replica->Obstacle(); !why.empty())
       return Broken("{}\non {}", why, name);
@@ -40,7 +39,10 @@ Result<> CheckSettled(const Cluster& cluster, const catalog::Database& record) {
 
 Result<> CheckFiles(const Node& host) {
   std::map<std::string, FileInfo> live;
+  std::set<std::string> checkpoints;
   for (const auto& [id, replica] : host.host->replicas().all()) {
+    if (!replica->store().member()) continue;
+    checkpoints.insert("checkpoints/" + storage::NameOf<1>({static_cast<std::uint64_t>(id)}));
     for (const FileInfo& file : engine::Files(replica->store().history().manifest())) {
       live["files/" + storage::NameOf<2>({static_cast<std::uint64_t>(id),
                                           static_cast<std::uint64_t>(file.id)})] = file;
@@ -54,7 +56,8 @@ Result<> CheckFiles(const Node& host) {
       if (Checksum(disk.Contents(path)) == file.mapped().checksum) continue;
       return Broken("a file is still damaged\n{} on {}", path, host.name());
     }
-    if (path.starts_with("files/") || path.ends_with(storage::kPartSuffix)) {
+    const bool orphan = path.starts_with("checkpoints/") && !checkpoints.contains(path);
+    if (orphan || path.starts_with("files/") || path.ends_with(storage::kPartSuffix)) {
       return Broken("a file was leaked\n{} on {}", path, host.name());
     }
   }
@@ -114,6 +117,7 @@ Result<> CheckSettled(const Cluster& cluster) {
 
 Result<> CheckFiles(const Cluster& cluster) {
   for (const Node* host : cluster.hosts()) {
+    if (host->destroyed) continue;
     if (host->host == nullptr) return Broken("a host is down\n{}", host->name());
     NEAP_TRY(CheckFiles(*host));
   }

@@ -91,8 +91,16 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
   co_return {};
 }
 
-Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, std::string_view promise) {
-  const std::vector<std::string> paths = host.machine.disk().Search(marker.bytes);
+Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
+                              std::string_view promise) {
+  std::vector<std::string> paths = host.machine.disk().Search(marker.bytes);
+  if (!from_copies_too) {
+    const std::string own =
+        fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
+    std::erase_if(paths, [&](const std::string& path) {
+      return path.starts_with("files/") && !path.starts_with(own);
+    });
+  }
   if (paths.empty()) return {};
   return Fail(ErrorKind::kDamaged,
               "{}: {} is still on disk\n{}, deleted by {:.3f} s, is in {} on {}", promise,
@@ -100,7 +108,17 @@ Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, std::stri
               host.name());
 }
 
-Result<> Markers::CheckClaims() {
+Result<> Markers::CheckClaim(DbId database, Instant time, std::string_view claim) const {
+  for (const Deleted& marker : deleted_) {
+    if (marker.database != database || marker.when >= time) continue;
+    for (const Node* host : cluster_.hosts()) {
+      if (!host->rolled_back) NEAP_TRY(CheckAbsent(marker, *host, false, claim));
+    }
+  }
+  return {};
+}
+
+Result<> Markers::CheckHostsClaims() {
   for (Node* host : cluster_.hosts()) {
     if (host->host == nullptr || !host->host->replicas().listed()) continue;
     std::map<DbId, Instant> claims;
@@ -110,7 +128,7 @@ Result<> Markers::CheckClaims() {
     for (Deleted& marker : deleted_) {
       if (claims.contains(marker.database) && claims[marker.database] <= marker.when) continue;
       if (!marker.vouched.insert(host).second) continue;
-      NEAP_TRY(CheckAbsent(marker, *host, "purged_through claims too much"));
+      NEAP_TRY(CheckAbsent(marker, *host, false, "a host's purged_through claims too much"));
     }
   }
   return {};
@@ -121,7 +139,8 @@ Result<> Markers::CheckGone(Instant time) {
   for (const Deleted& marker : deleted_) {
     if (!due(marker)) continue;
     for (const Node* host : cluster_.hosts()) {
-      NEAP_TRY(CheckAbsent(marker, *host, "a purge deadline was missed"));
+      NEAP_TRY(
+          CheckAbsent(marker, *host, marker.when < first_copy_, "a purge deadline was missed"));
     }
   }
   purged_ += std::erase_if(deleted_, due);

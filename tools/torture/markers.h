@@ -18,8 +18,13 @@ class Markers {
   void Start(const Tenant& tenant) { planters_.Spawn(Plant(tenant)); }
   void Stop() { planters_.Cancel(); }
 
+  // A copy of a database may keep whatever is deleted from its source from now on.
+  void OnCopyBegun() { first_copy_ = std::min(first_copy_, cluster_.world().WallTime()); }
+
+  // Fails, blaming `claim`, if the database has anything on disk that was deleted before `time`.
+  [[nodiscard]] Result<> CheckClaim(DbId database, Instant time, std::string_view claim) const;
   // Fails if a running host has anything that was deleted before its purged_through.
-  [[nodiscard]] Result<> CheckClaims();
+  [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.
   [[nodiscard]] Result<> CheckGone(Instant time);
   [[nodiscard]] std::size_t purged() const { return purged_; }
@@ -36,12 +41,14 @@ class Markers {
   Task<> Plant(Tenant tenant);
   Task<Result<>> PlantOne(const Tenant& tenant);
   std::string RandomWord();
-  static Result<> CheckAbsent(const Deleted& marker, const Node& host, std::string_view promise);
+  static Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
+                              std::string_view promise);
 
   Cluster& cluster_;
   io::Runtime& runtime_;
   std::vector<Deleted> deleted_;
   std::size_t purged_ = 0;
+  Instant first_copy_ = Instant::max();
   Scope planters_;
 };
 

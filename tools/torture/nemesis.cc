@@ -30,6 +30,9 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FlipBit,        &Nemesis::StepClock}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
+  for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost}) {
+    if (random_.Chance(0.1)) repertoire_.push_back(fault);
+  }
   const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
   for (Node* host : cluster.hosts()) {
     host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);
@@ -40,6 +43,7 @@ Nemesis::Nemesis(Cluster& cluster)
 
 void Nemesis::Strike() {
   if (repertoire_.empty()) return;
+  established_ = established_ || CheckSettled(cluster_).has_value();
   Node& host = Target();
   AwaitMoment(host);
   std::invoke(repertoire_[random_.Below(repertoire_.size())], this, host);
@@ -51,9 +55,11 @@ void Nemesis::Relent() {
 
 // A primary more often than not.
 Node& Nemesis::Target() {
-  const std::vector<catalog::Database> records = cluster_.Records();
-  const NodeName& primary = records[random_.Below(records.size())].config.primary;
-  return primary.empty() || random_.Chance(0.5) ? AnyOf(cluster_.hosts()) : cluster_.Host(primary);
+  const std::vector<Tenant>& tenants = cluster_.tenants();
+  const Result<catalog::Database> record =
+      cluster_.Record(tenants[random_.Below(tenants.size())].id);
+  if (!record || record->config.primary.empty() || random_.Chance(0.5)) return cluster_.AnyHost();
+  return cluster_.Host(record->config.primary);
 }
 
 // Most moments are idle. The ones that matter are between two steps on a disk, or just after a
@@ -118,7 +124,7 @@ void Nemesis::Pause(Node& host) {
 void Nemesis::HarmWorker(Node&) {
   constexpr std::array kHarms = {&Nemesis::Kill,    &Nemesis::CutPower, &Nemesis::Pause,
                                  &Nemesis::Isolate, &Nemesis::Delay,    &Nemesis::StopGracefully};
-  Node& worker = AnyOf(cluster_.workers());
+  Node& worker = AnyWorker();
   (void)world_.RunUntil(
       [&] { return worker.worker != nullptr && worker.worker->stats().running > 0; }, 2s);
   world_.RunFor(random_.Between(0ms, 2ms));
@@ -127,7 +133,7 @@ void Nemesis::HarmWorker(Node&) {
 
 void Nemesis::CutOneWay(Node& host) {
   Node* from = &host;
-  Node* to = &AnyOf(cluster_.hosts());
+  Node* to = &cluster_.AnyHost();
   if (from == to) return;
   if (random_.Chance(0.5)) std::swap(from, to);
   from->machine.network().Cut(to->machine.network());
@@ -198,6 +204,18 @@ void Nemesis::UpsetConsensus(Node&) {
   });
 }
 
+void Nemesis::LoseCatalog(Node&) {
+  // Hosts can give back only what they have heard, and a lost host gives back nothing.
+  if (std::ranges::any_of(cluster_.hosts(), &Node::destroyed) || !VictimRecovered() ||
+      !established_)
+    return;
+  victim_ = nullptr;
+  images_.clear();
+  world_.consensus().Wipe();
+  cluster_.catalog_lost = true;
+  Inflict("etcd is emptied", [] {});
+}
+
 void Nemesis::StallDisk(Node& host) {
   const Duration stall = random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
   host.machine.disk().Stall(stall);
@@ -224,23 +242,34 @@ void Nemesis::FillDisk(Node& host) {
           [&capacity] { capacity = sim::Disk::Conditions().capacity_bytes; });
 }
 
-bool Nemesis::FlipsRemain() const {
+bool Nemesis::VictimRecovered() const {
+  if (victim_ == nullptr) return true;
   const sim::Disk::Image image = victim_->machine.disk().TakeImage();
-  return std::ranges::any_of(flips_, [&](const Flip& flip) {
+  const auto remains = [&](const Flip& flip) {
     const auto file = image.files.find(flip.path);
     return file != image.files.end() && flip.offset < file->second.size() &&
            file->second[flip.offset] == flip.byte;
-  });
+  };
+  return std::ranges::none_of(flips_, remains) && CheckSettled(cluster_).has_value();
 }
 
 bool Nemesis::MayDamage(Node& host) {
-  if (victim_ != &host) {
-    if (victim_ != nullptr && (FlipsRemain() || !CheckSettled(cluster_))) return false;
-    flips_.clear();
-    images_.erase(victim_ != nullptr ? victim_->name() : "");
-  }
+  if (cluster_.catalog_lost || cluster_.setup().cluster.replicas == 1) return false;
+  if (victim_ == &host) return true;
+  if (!VictimRecovered()) return false;
+  flips_.clear();
+  if (victim_ != nullptr) images_.erase(victim_->name());
   victim_ = &host;
   return true;
+}
+
+void Nemesis::DestroyHost(Node& host) {
+  const auto left = std::ranges::count(cluster_.hosts(), false, &Node::destroyed);
+  if (host.destroyed || left <= cluster_.setup().cluster.replicas || !MayDamage(host)) return;
+  cluster_.Stop(host, true);
+  host.machine.disk().Restore({});
+  host.destroyed = true;
+  Inflict(host.name() + " is destroyed", [] {});
 }
 
 void Nemesis::EmptyDisk(Node& host) {
@@ -257,9 +286,10 @@ void Nemesis::RollBackDisk(Node& host) {
     world_.RunFor(random_.Between(0ms, 1s));
     if (random_.Chance(0.5)) return;
   }
-  if (!MayDamage(host)) return;
+  if (host.destroyed || !MayDamage(host)) return;
   Crash(host, true);
   spdlog::warn("FAULT {} has its disk rolled back", host.name());
+  host.rolled_back = true;
   host.machine.disk().Restore(images_.extract(host.name()).mapped());
 }
 
@@ -278,8 +308,8 @@ void Nemesis::FlipBit(Node& host) {
 }
 
 void Nemesis::StepClock(Node& host) {
-  if (wrong_clock_ != nullptr) return;
-  wrong_clock_ = random_.Chance(0.2) ? &AnyOf(cluster_.workers()) : &host;
+  if (wrong_clock_ != nullptr || cluster_.setup().cluster.replicas == 1) return;
+  wrong_clock_ = random_.Chance(0.2) ? &AnyWorker() : &host;
   constexpr std::array<Duration, 4> kSteps = {2s, 1min, 24h * 365, 24h * 365};
   const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.7) ? 1 : -1);
   wrong_clock_->machine.runtime().SetClockError(step);

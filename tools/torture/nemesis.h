@@ -1,7 +1,7 @@
 // tools/torture/nemesis.h: inflicts faults, within the fault model, and undoes each after a while.
 //
 // Any number of nodes may crash, pause, be cut off or have disks that stall or refuse. But only one
-// host at a time has lost or damaged data, and only one has a wall clock that is far off.
+// host at a time, or else the catalog, has lost data, and only one wall clock is far off.
 #pragma once
 
 #include <functional>
@@ -52,24 +52,26 @@ class Nemesis {
   void StopConsensus(Node& host);
   void CutFromConsensus(Node& host);
   void UpsetConsensus(Node& host);
+  void LoseCatalog(Node& host);
 
   void StallDisk(Node& host);
   void FailDisk(Node& host);
   void FillDisk(Node& host);
   void EmptyDisk(Node& host);
+  void DestroyHost(Node& host);
   void RollBackDisk(Node& host);
   void FlipBit(Node& host);
 
   void StepClock(Node& host);
 
   Node& Target();
-  Node& AnyOf(const std::vector<Node*>& nodes) { return *nodes[random_.Below(nodes.size())]; }
+  Node& AnyWorker() { return *cluster_.workers()[random_.Below(cluster_.workers().size())]; }
   void AwaitMoment(Node& host);
   // Logs the fault, and calls `undo` when it has lasted long enough.
   void Inflict(const std::string& what, std::function<void()> undo);
   void Crash(Node& node, bool power_lost);
   [[nodiscard]] bool MayDamage(Node& host);
-  [[nodiscard]] bool FlipsRemain() const;
+  [[nodiscard]] bool VictimRecovered() const;
 
   Cluster& cluster_;
   sim::World& world_;
@@ -78,6 +80,7 @@ class Nemesis {
   std::uint64_t faults_ = 0;
   std::map<std::uint64_t, std::function<void()>> undos_;
 
+  bool established_ = false;  // Every database has reached all of its replicas.
   Node* victim_ = nullptr;
   std::vector<Flip> flips_;
   std::map<NodeName, sim::Disk::Image> images_;

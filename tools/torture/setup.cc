@@ -21,6 +21,7 @@ Setup Setup::Draw(Random& random) {
   setup.workers = 1 + random.Below(2);
   setup.databases = 1 + random.Below(3);
   setup.families = 1 + random.Below(3);
+  setup.cluster.replicas = OneOf<std::uint32_t>(random, {3, 3, 3, 3, 3, 3, 3, 3, 2, 1});
   setup.cluster.replace_after = OneOf<Duration>(random, {3s, 10s, 10min});
   engine::Settings& defaults = setup.cluster.defaults;
   defaults.interval = OneOf<Duration>(random, {8s, 15s, 30s});
@@ -33,6 +34,7 @@ Setup Setup::Draw(Random& random) {
   setup.storm = OneOf<Duration>(random, {5s, 15s, 40s});
   setup.fault_gap = OneOf<Duration>(random, {300ms, 1s, 3s});
   setup.fault_share = OneOf(random, {0.1, 0.25, 0.25, 0.5, 1.0});
+  setup.chore_share = OneOf(random, {0.0, 0.25, 0.5, 1.0});
 
   setup.clients = OneOf<std::size_t>(random, {3, 6, 12});
   setup.keys = OneOf<std::size_t>(random, {8, 60, 300});
@@ -43,9 +45,10 @@ Setup Setup::Draw(Random& random) {
 
 std::string Setup::Describe() const {
   return fmt::format(
-      "{} hosts with {} KiB, {} workers, {} databases of {} families, interval {} s, slices of {} "
-      "KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for {} s, {} s apart",
-      hosts, memory_bytes / kKiB, workers, databases, families,
+      "{} hosts with {} KiB, {} workers; {} databases of {} families and {} replicas, interval {} "
+      "s, slices of {} KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for "
+      "{} s, {} s apart",
+      hosts, memory_bytes / kKiB, workers, databases, families, cluster.replicas,
       ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
       ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
       ToSeconds(fault_gap));

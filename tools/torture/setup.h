@@ -36,6 +36,7 @@ struct Setup {
   Duration storm{};  // How long the faults go on.
   Duration fault_gap{};
   double fault_share = 0;  // The chance that each kind of fault is in use.
+  double chore_share = 0;  // And each of the operators' commands.
 };
 
 }  // namespace neap::torture

@@ -1,5 +1,6 @@
 #include "torture/tracer.h"
 
+#include <fmt/format.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -27,6 +28,21 @@ class Sink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> 
   sim::World& world_;
 };
 
+std::string Describe(const replication::Replica& replica) {
+  constexpr std::array kStandings = {"unsound", "restarted", "current"};
+  const replication::Store& store = replica.store();
+  const replication::History& history = store.history();
+  const char* role = replica.primary() != nullptr  ? "primary"
+                     : replica.backup() != nullptr ? "backup"
+                                                   : "no role";
+  return fmt::format(
+      "{} in epoch {}, {}, log {}..{}..{} of epoch {}, {} files missing, purged through {:.3f}. {}",
+      role, store.record().config.epoch, kStandings.at(static_cast<std::size_t>(store.standing())),
+      history.base(), history.committed(), history.last().index, history.last().epoch,
+      store.holdings().missing_files(),
+      ToSeconds(store.PurgedThrough().value_or(sim::kGenesis) - sim::kGenesis), replica.Obstacle());
+}
+
 }  // namespace
 
 Tracer::Tracer(sim::World& world, bool on) {
@@ -35,5 +51,17 @@ Tracer::Tracer(sim::World& world, bool on) {
 }
 
 Tracer::~Tracer() { spdlog::set_default_logger(std::make_shared<spdlog::logger>("")); }
+
+void TraceReplicas(const Cluster& cluster) {
+  for (const catalog::Database& record : cluster.Records()) {
+    spdlog::info("{} ({:016x}): epoch {} led by {}; in sync {}; wanted {}", record.name,
+                 static_cast<std::uint64_t>(record.id), record.config.epoch, record.config.primary,
+                 fmt::join(record.config.in_sync, " "), fmt::join(record.wanted, " "));
+    for (const Node* host : cluster.hosts()) {
+      if (const auto* replica = host->Find(record.id))
+        spdlog::info("  {}: {}", host->name(), Describe(*replica));
+    }
+  }
+}
 
 }  // namespace neap::torture

@@ -2,7 +2,7 @@
 // line.
 #pragma once
 
-#include "sim/world.h"
+#include "torture/cluster.h"
 
 namespace neap::torture {
 
@@ -14,5 +14,8 @@ class Tracer {
   Tracer& operator=(const Tracer&) = delete;
   ~Tracer();
 };
+
+// Logs the state of every replica.
+void TraceReplicas(const Cluster& cluster);
 
 }  // namespace neap::torture

@@ -1,0 +1,275 @@
+#include "torture/operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "admin/backup.h"
+#include "admin/creating.h"
+#include "admin/erasing.h"
+#include "admin/placing.h"
+#include "admin/recovery.h"
+#include "base/rare.h"
+
+namespace neap::torture {
+namespace {
+
+using replication::Standing;
+
+constexpr Duration kPatience = 15s;
+constexpr int kTries = 5;
+constexpr int kMostCopies = 3;
+
+std::optional<Standing> StandingOf(const Node& node, DbId id) {
+  if (node.destroyed) return Standing::kUnsound;
+  const replication::Replica* replica = node.Find(id);
+  if (replica == nullptr || !replica->confirmed()) return std::nullopt;
+  return replica->store().standing();
+}
+
+}  // namespace
+
+Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers)
+    : cluster_(cluster),
+      workload_(workload),
+      markers_(markers),
+      machine_(cluster.outside()),
+      random_(cluster.world().random()) {
+  for (const Chore chore : {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
+                            &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
+                            &Operator::BackUpAndRestore}) {
+    if (random_.Chance(cluster.setup().chore_share)) repertoire_.push_back(chore);
+  }
+}
+
+void Operator::Start() {
+  scope_.Spawn(WatchCatalog());
+  for (int i = 0; i < 2 && !repertoire_.empty(); ++i) scope_.Spawn(Work());
+}
+
+template <class Command>
+std::invoke_result_t<Command&, Operator::Session&> Operator::Run(std::string what,
+                                                                 Command command) {
+  spdlog::info("OPERATOR {}", what);
+  Session::Options options{.patience = kPatience};
+  for (const Node* host : cluster_.hosts()) {
+    if (!host->destroyed) options.seeds.push_back(host->record);
+  }
+  Session session(machine_.runtime(), machine_.network(), machine_.consensus(), std::move(options));
+  NEAP_CO_TRY(co_await session.Connect());
+  auto result = co_await command(session);
+  spdlog::info("OPERATOR {}: {}", what, result ? "done" : result.error().message);
+  co_return result;
+}
+
+template <class Command>
+std::invoke_result_t<Command&, Operator::Session&> Operator::Insist(std::string what,
+                                                                    Command command) {
+  for (int tries = 1;; ++tries) {
+    const Duration limit = tries == 1 && random_.Chance(0.3) ? random_.Between(0s, 100ms) : 1h;
+    auto result = co_await io::WithTimeout(machine_.runtime(), limit, Run(what, command));
+    if (result || tries == kTries) co_return result;
+    co_await io::Sleep(machine_.runtime(), random_.Between(0s, 1s));
+  }
+}
+
+void Operator::Note(Result<> result) {
+  if (verdict_) verdict_ = std::move(result);
+}
+
+Task<> Operator::Work() {
+  const std::vector<Tenant>& tenants = cluster_.tenants();
+  while (true) {
+    co_await io::Sleep(machine_.runtime(), random_.Between(0s, cluster_.setup().storm / 4));
+    const Chore chore = repertoire_[random_.Below(repertoire_.size())];
+    (void)co_await std::invoke(chore, this, tenants[random_.Below(tenants.size())]);
+  }
+}
+
+Task<> Operator::WatchCatalog() {
+  while (true) {
+    co_await io::Sleep(machine_.runtime(), random_.Between(0s, 5s));
+    (void)co_await RebuildCatalog();
+  }
+}
+
+Task<Result<>> Operator::RebuildCatalog() {
+  if (!cluster_.catalog_lost) co_return {};
+  NEAP_CO_LET(const admin::Rebuilt rebuilt, co_await Run("catalog rebuild", [](Session& session) {
+                return admin::RebuildCatalog(session, false);
+              }));
+  if (!rebuilt.frozen.empty()) co_return admin::NotYet("frozen: {}", rebuilt.frozen[0].why);
+  // It knows only of the databases on the hosts that answered.
+  for (const Node* host : cluster_.hosts()) {
+    if (host->host == nullptr) co_return admin::NotYet("{} is down", host->name());
+    for (const auto& [id, replica] : host->host->replicas().all()) {
+      if (replica->store().member()) NEAP_CO_TRY(cluster_.Record(id));
+    }
+  }
+  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
+  Rare<"torture: the catalog was rebuilt">();
+  cluster_.catalog_lost = false;
+  co_return {};
+}
+
+Task<Result<>> Operator::Move(const Tenant& tenant) {
+  const NodeName& host = cluster_.AnyHost().name();
+  NEAP_CO_TRY(co_await Run(
+      fmt::format("db move {} --to {}", tenant.name, host),
+      [&](Session& session) { return admin::MoveDatabase(session, tenant.name, host); }));
+  Rare<"torture: a database was moved">();
+  co_return {};
+}
+
+Task<Result<>> Operator::Drain(const Tenant&) {
+  const NodeName& host = cluster_.AnyHost().name();
+  if (co_await Run("host drain " + host,
+                   [&](Session& session) { return admin::Drain(session, host); })) {
+    Rare<"torture: a host was drained">();
+  }
+  co_return co_await Run("host undrain " + host,
+                         [&](Session& session) { return admin::Undrain(session, host); });
+}
+
+Task<Result<>> Operator::Purge(const Tenant& tenant) {
+  const Instant asked = cluster_.world().WallTime();
+  NEAP_CO_TRY(co_await Run("db purge --wait " + tenant.name, [&](Session& session) {
+    return admin::PurgeDatabase(session, tenant.name, true);
+  }));
+  Rare<"torture: a database was purged">();
+  Note(markers_.CheckClaim(tenant.id, asked, "db purge --wait returned too soon"));
+  co_return {};
+}
+
+Task<Result<>> Operator::Show(const Tenant& tenant) {
+  NEAP_CO_LET(const admin::DatabaseView view,
+              co_await Run("db show " + tenant.name, [&](Session& session) {
+                return admin::SurveyDatabase(session, tenant.name);
+              }));
+  Note(markers_.CheckClaim(tenant.id, view.PurgedThrough(), "db show claims too much"));
+  co_return {};
+}
+
+Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
+  const engine::Settings& first = cluster_.setup().cluster.defaults;
+  const admin::SettingsChange change{
+      .interval = first.interval / (1 + random_.Below(3)),
+      .slice_bytes = std::max(4 * kKiB, (first.slice_bytes / 4) << random_.Below(5)),
+      .compression = static_cast<Compression>(random_.Below(3))};
+  NEAP_CO_TRY(co_await Run("db set " + tenant.name, [&](Session& session) {
+    return admin::ChangeDatabase(session, tenant.name, {change});
+  }));
+  co_return {};
+}
+
+Task<Result<>> Operator::PausePool(const Tenant&) {
+  NEAP_CO_TRY(co_await SetPoolPaused(true));
+  co_await io::Sleep(machine_.runtime(), random_.Between(0s, 10s));
+  co_return co_await SetPoolPaused(false);
+}
+
+Task<Result<>> Operator::SetPoolPaused(bool paused) {
+  if (cluster_.catalog_lost) co_return admin::NotYet("the catalog is lost");
+  NEAP_CO_TRY(co_await Run(paused ? "pool pause" : "pool resume", [&](Session& session) {
+    return session.catalog().UpdateSettings([paused](auto& settings) -> Result<> {
+      settings.pool_paused = paused;
+      return {};
+    });
+  }));
+  co_return {};
+}
+
+Task<Result<>> Operator::Clone(const Tenant& tenant) {
+  if (copies_ == kMostCopies) co_return {};
+  const std::string name = fmt::format("copy{}", copies_++);
+  markers_.OnCopyBegun();
+  const Uptime began = machine_.runtime().Now();
+  NEAP_CO_LET(
+      catalog::Database copy,
+      co_await Insist(fmt::format("db clone {} {}", tenant.name, name), [&](Session& session) {
+        return admin::CloneDatabase(session, tenant.name, name);
+      }));
+  Rare<"torture: a database was cloned">();
+  co_return co_await Examine(tenant, std::move(copy), began, machine_.runtime().Now());
+}
+
+Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
+  if (copies_ == kMostCopies) co_return {};
+  const std::string name = fmt::format("copy{}", copies_++);
+  markers_.OnCopyBegun();
+  io::Disk& folder = machine_.Start<sim::Disk>(machine_.runtime());
+  Uptime began;
+  do {
+    began = machine_.runtime().Now();
+    NEAP_CO_TRY(co_await Insist("db backup " + tenant.name, [&](Session& session) {
+      return admin::BackUp(session, tenant.name, folder);
+    }));
+  } while (random_.Chance(0.3));
+  const Uptime ended = machine_.runtime().Now();
+  NEAP_CO_LET(catalog::Database copy, co_await Insist("db restore " + name, [&](Session& session) {
+                return admin::Restore(session, name, folder, std::nullopt);
+              }));
+  Rare<"torture: a backup was restored">();
+  co_return co_await Examine(tenant, std::move(copy), began, ended);
+}
+
+Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,
+                                 Uptime to) {
+  NEAP_CO_TRY(co_await workload_.ReadCopy(source, {copy.name, from, to}, kPatience));
+  if (random_.Chance(0.5)) co_return {};
+  NEAP_CO_TRY(co_await Run("db drop " + copy.name, [&](Session& session) {
+    return admin::DropDatabase(session, copy.id);
+  }));
+  Rare<"torture: a database was dropped">();
+  co_return {};
+}
+
+Task<Result<>> Operator::TidyUp() {
+  scope_.Cancel();
+  for (int tries = 1; cluster_.catalog_lost; ++tries) {
+    co_await io::Sleep(machine_.runtime(), 1s);
+    const Result<> rebuilt = co_await RebuildCatalog();
+    if (tries == kTries) NEAP_CO_TRY(rebuilt);
+  }
+  // A change that was cut off may still be on its way to the catalog.
+  co_await io::Sleep(machine_.runtime(), cluster_.setup().chore_share > 0 ? 10s : 0s);
+  NEAP_CO_TRY(co_await SetPoolPaused(false));
+  for (const Node* host : cluster_.hosts()) {
+    NEAP_CO_TRY(co_await Run("host undrain " + host->name(), [&](Session& session) {
+      return admin::Undrain(session, host->name());
+    }));
+  }
+  for (const catalog::Database& record : cluster_.Records()) {
+    if (!record.origin || record.dropped) continue;
+    NEAP_CO_TRY(co_await Run("db drop " + record.name, [&](Session& session) {
+      return admin::DropDatabase(session, record.id);
+    }));
+  }
+  for (const Node* host : cluster_.hosts()) {
+    if (!host->destroyed) continue;
+    NEAP_CO_TRY(
+        co_await Insist("host remove " + host->name(), [&](Session& session) -> Task<Result<>> {
+          if (!session.directory().Knows(host->name())) co_return {};
+          co_return co_await admin::RemoveNode(session, host->name());
+        }));
+    Rare<"torture: a destroyed host was removed">();
+  }
+  co_return {};
+}
+
+void Operator::AcceptLossIfStuck(const Node& victim) {
+  for (const catalog::Database& record : cluster_.Records()) {
+    std::vector<NodeName> others = record.config.in_sync;
+    if (record.dropped || record.accept_loss_on || std::erase(others, victim.name()) == 0 ||
+        others.size() != 1 || StandingOf(victim, record.id) != Standing::kUnsound ||
+        StandingOf(cluster_.Host(others[0]), record.id) != Standing::kRestarted) {
+      continue;
+    }
+    spdlog::info("OPERATOR db accept-loss {} --on {}", record.name, others[0]);
+    catalog::Database next = record;
+    next.accept_loss_on = others[0];
+    (void)cluster_.world().Run(cluster_.catalog().Swap(record, next));
+  }
+}
+
+}  // namespace neap::torture
