@@ -14,7 +14,10 @@ constexpr std::size_t kAppendBytes = 256 * kKiB;
 constexpr std::size_t kLinkBytes = kMiB;
 constexpr Duration kLinkFullPause = 1ms;
 
-constexpr Duration kRestoreLimit = 1min;
+// A snapshot goes over a connection that may have died unnoticed while idle, and the database may
+// be down meanwhile. So it gets little time at first, and more if it is large or has timed out.
+constexpr double kRestoreBytesPerSecond = 10 * kMiB;
+constexpr Duration kLongestRestore = 1min;
 // A transfer that stalls fails by itself, and one to a host that dies fails with the link.
 constexpr Duration kStockLimit = 1h;
 
@@ -60,16 +63,24 @@ Task<Result<>> Follower::Attach() {
     co_return Fail(ErrorKind::kUnavailable, "deposed");
   }
   const std::optional<LogIndex> match = history.Match(reply.outline);
-  if (!match) {
-    Rare<"replication: a replica caught up by files">();
-    ++context_.counters.snapshots_sent;
-    NEAP_CO_TRY(co_await context_.Call(
-        context_.snapshots, name_, Restore{store_.record(), history.ToSnapshot()}, kRestoreLimit));
-    co_return {};
-  }
+  if (!match) co_return co_await SendSnapshot();
   sent_ = *match;
   Update(true, {});
   Send();
+  co_return {};
+}
+
+Task<Result<>> Follower::SendSnapshot() {
+  Rare<"replication: a replica caught up by files">();
+  ++context_.counters.snapshots_sent;
+  const History& history = store_.history();
+  const Duration limit =
+      restore_patience_ + Scale(1s, history.memory_bytes() / kRestoreBytesPerSecond);
+  const Result<rpc::Done> restored = co_await context_.Call(
+      context_.snapshots, name_, Restore{store_.record(), history.ToSnapshot()}, limit);
+  const bool unanswered = !restored && restored.error().kind == ErrorKind::kUnknown;
+  restore_patience_ = unanswered ? std::min(2 * restore_patience_, kLongestRestore) : kSilence;
+  NEAP_CO_TRY(restored);
   co_return {};
 }
 

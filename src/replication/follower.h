@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "replication/store.h"
+#include "replication/timing.h"
 
 namespace neap::replication {
 
@@ -53,6 +54,7 @@ class Follower final : Link::Watcher {
   void OnLinkChanged() override;
   Task<> Run();
   Task<Result<>> Attach();
+  Task<Result<>> SendSnapshot();
   void Update(bool attached, const Ack& ack);
 
   Context& context_;
@@ -62,6 +64,7 @@ class Follower final : Link::Watcher {
   std::shared_ptr<Link> link_;
 
   bool attached_ = false;
+  Duration restore_patience_ = kSilence;
   LogIndex sent_ = 0;
   Ack ack_;
   Uptime since_;

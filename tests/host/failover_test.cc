@@ -33,6 +33,19 @@ class Failover : public ::testing::Test {
   Scope scope_;
 };
 
+TEST_F(Failover, ASnapshotDoesNotWaitLongOnAConnectionThatDiedWhileIdle) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(Cluster::kInterval / 2);
+  for (int round = 0; round < 2; ++round) {
+    cluster_.machine(1).network().SilenceConnections();
+    cluster_.machine(1).LosePower();
+    cluster_.machine(1).disk().Restore({});
+    cluster_.Start(1);
+    world_.RunFor(4s);
+    EXPECT_EQ(cluster_.Do(0, {"SET", "k", "next"}), "OK");
+  }
+}
+
 TEST_F(Failover, AnyHostForwards) {
   for (std::size_t host = 0; host < 4; ++host) {
     EXPECT_EQ(cluster_.Do(host, {"INCR", "n"}), std::to_string(host + 1));
