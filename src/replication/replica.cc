@@ -245,13 +245,29 @@ Task<Votes> Replica::Canvass(const NodeName& skipped) {
 // If the outcome is unknown, the watch on the catalog or the next try tells.
 Task<Result<>> Replica::Stand(Votes votes) {
   const catalog::Database current = record();
-  if (NeedsSeed() && !seed_) {
-    NEAP_CO_LET(seed_, co_await context_.copy_source(current));
-  }
+  if (NeedsSeed() && !seed_) NEAP_CO_TRY(co_await CopySeed());
   catalog::Database next = Elected(current, votes, context_.self);
   if (current.accept_loss_on == context_.self) excused_epoch_ = next.config.epoch;
   NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
   Learn(std::move(outcome));
+  co_return {};
+}
+
+// A copy may take long, or hang. Meanwhile another member may finish first and hand over to this
+// one, or the database may be dropped.
+Task<Result<>> Replica::CopySeed() {
+  std::optional<Result<Seed>> copied;
+  Scope copying;
+  copying.Spawn([](Replica& self, std::optional<Result<Seed>>& out) -> Task<> {
+    out = co_await self.context_.copy_source(self.record());
+    self.changed_.NotifyAll();
+  }(*this, copied));
+  while (!copied && store_.member() && NeedsSeed()) co_await changed_.Wait();
+  if (!copied) {
+    Rare<"replication: a copy of the source was abandoned">();
+    co_return Fail(ErrorKind::kUnavailable, "it is choosing a primary");
+  }
+  NEAP_CO_LET(seed_, std::move(*copied));
   co_return {};
 }
 

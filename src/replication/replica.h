@@ -56,6 +56,7 @@ class Replica final : Session::Watcher {
   Task<> Campaign();
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
+  Task<Result<>> CopySeed();
   Task<> TakeOffice();
   void Lead();
 
