@@ -13,13 +13,13 @@ Directory::Directory(io::Runtime& runtime, io::Consensus& consensus) {
                        .changed = [this](const auto& item) { OnChanged(item); },
                        .listed =
                            [this] {
-                             ready_ = true;
+                             ++listings_;
                              changed_.NotifyAll();
                            }}));
 }
 
 Task<> Directory::WaitReady() {
-  while (!ready_) co_await changed_.Wait();
+  while (!ready()) co_await changed_.Wait();
 }
 
 const Node* Directory::Find(const NodeName& name) const {

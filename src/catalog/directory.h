@@ -22,8 +22,10 @@ class Directory {
   Directory(io::Runtime& runtime, io::Consensus& consensus);
 
   // Until the store has been read once, it is empty and has the default settings.
-  [[nodiscard]] bool ready() const { return ready_; }
+  [[nodiscard]] bool ready() const { return listings_ > 0; }
   Task<> WaitReady();
+  // It lists the store again whenever its watch is lost.
+  [[nodiscard]] std::uint64_t listings() const { return listings_; }
 
   // Notified after every change.
   [[nodiscard]] Signal& changed() { return changed_; }
@@ -33,6 +35,9 @@ class Directory {
   // Whether the node is there, or was until an operator removed it.
   [[nodiscard]] bool Knows(const NodeName& name) const {
     return nodes_.contains(name) || removed_.contains(name);
+  }
+  [[nodiscard]] bool Removed(const NodeName& name) const {
+    return Knows(name) && !nodes_.contains(name);
   }
   // The peer addresses of the workers.
   [[nodiscard]] const std::vector<Address>& workers() const;
@@ -44,7 +49,7 @@ class Directory {
   void OnChanged(const io::Consensus::Item& item);
   Result<> Store(const std::string& key, const std::string& value);
 
-  bool ready_ = false;
+  std::uint64_t listings_ = 0;
   std::map<NodeName, Node> nodes_;
   std::set<NodeName> removed_;
   mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.

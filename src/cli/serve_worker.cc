@@ -3,6 +3,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/registration.h"
 #include "cli/metrics.h"
 #include "cli/service.h"
 #include "pool/worker.h"
@@ -55,13 +56,13 @@ class WorkerService final : public Service {
   // It takes jobs at once, even with etcd down: hosts may know it from before.
   Task<Result<>> Run() override {
     scope_.Spawn(FollowRate());
-    scope_.Spawn(Register());
+    registration_.emplace(runtime_, catalog_, directory_, self_);
     return worker_.Run();
   }
 
   Task<> HandOver() override { return worker_.Drain(kDrainLimit); }
 
-  [[nodiscard]] bool ready() override { return registered_ && directory_.ready(); }
+  [[nodiscard]] bool ready() override { return registration_ && registration_->done(); }
   [[nodiscard]] std::string ReportMetrics() override { return FormatMetrics(worker_.stats()); }
 
  private:
@@ -72,22 +73,12 @@ class WorkerService final : public Service {
     }
   }
 
-  Task<> Register() {
-    for (bool warned = false; !registered_; warned = true) {
-      const Result<> registered = co_await catalog_.Register(self_);
-      registered_ = registered.has_value();
-      if (registered_) break;
-      if (!warned) spdlog::warn("cannot register yet: {}", registered.error().message);
-      co_await io::Sleep(runtime_, runtime_.random().Between(200ms, 1s));
-    }
-  }
-
   io::Runtime& runtime_;
   const catalog::Node self_;
   catalog::Catalog catalog_;
   catalog::Directory directory_;
   pool::Worker worker_;
-  bool registered_ = false;
+  std::optional<catalog::Registration> registration_;
   Scope scope_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "catalog/directory.h"
 #include "catalog/layout.h"
+#include "catalog/registration.h"
 #include "sim/world.h"
 
 namespace neap::catalog {
@@ -163,6 +164,20 @@ TEST(Names, AreSafeInKeysAndUrls) {
     EXPECT_FALSE(CheckName("database", name)) << name;
   }
   EXPECT_FALSE(CheckName("database", std::string(129, 'a')));
+}
+
+TEST_F(CatalogTest, AWorkerRegistersAgainAfterALossButNotAfterItsRemoval) {
+  Directory directory(machine.runtime(), machine.consensus());
+  const Registration registration(machine.runtime(), catalog, directory, {"w", Role::kWorker});
+  const auto registered_after_a_loss = [&] {
+    world.RunFor(5s);
+    world.consensus().Wipe();
+    world.RunFor(1min);
+    return world.consensus().Get(layout::NodeKey("w")).has_value();
+  };
+  EXPECT_TRUE(registered_after_a_loss());
+  ASSERT_TRUE(world.Run(catalog.Unregister("w")));
+  EXPECT_FALSE(registered_after_a_loss());
 }
 
 }  // namespace
