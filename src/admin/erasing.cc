@@ -18,16 +18,21 @@ Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   co_return view;
 }
 
-// The database's time follows the second fastest of its replicas' clocks. The operator's clock may
-// be far ahead of that, and would then keep every slice due.
-Task<Instant> TimeOf(Cluster& cluster, const Database& record) {
-  std::vector<Instant> clocks;
-  for (const auto& report : co_await cluster.CallAll(record.config.in_sync, host::DescribeHost{})) {
+// One wrong clock, even the operator's, must not decide. If it were behind, the purge would leave
+// recent deletions; if ahead of the database's time, it would keep every slice due.
+Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
+  std::vector<Instant> clocks = {cluster.runtime().WallTime()};
+  for (const auto& report : co_await cluster.CallAll(Members(record), host::DescribeHost{})) {
     if (report) clocks.push_back(report->wall_time);
   }
-  if (clocks.empty()) co_return cluster.runtime().WallTime();
+  // The time of a database with one copy is its host's.
+  if (clocks.size() == 1 || record.wanted.size() == 1) co_return clocks.back();
   std::ranges::sort(clocks, std::greater());
-  co_return clocks[std::min<std::size_t>(1, clocks.size() - 1)];
+  if (clocks.size() > 2) co_return clocks[1];
+  if (clocks[0] - clocks[1] < replication::kClockSlack) co_return clocks[0];
+  co_return NotYet(
+      "{}: only one of its hosts answers, and that one's clock differs from this machine's",
+      record.name);
 }
 
 Task<Result<>> Scour(Cluster& cluster, NodeName host, DbId id) {
@@ -74,7 +79,8 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
 
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
-  Purge purge{.requested = co_await TimeOf(cluster, found)};
+  Purge purge;
+  NEAP_CO_LET(purge.requested, co_await cluster.Persevere([&] { return TimeOf(cluster, found); }));
   NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     if (!record.dropped) record.settings.purge_before = purge.requested;
     return {};
