@@ -25,14 +25,14 @@ bool IsError(const Reply& reply) { return reply.kind == Reply::Kind::kError; }
 
 class Workload::Connection {
  public:
-  explicit Connection(Workload& workload, std::optional<Copy> copy = std::nullopt)
+  Connection(Workload& workload, std::uint64_t host, std::optional<Copy> copy = std::nullopt)
       : workload_(workload),
         copy_(std::move(copy)),
         random_(workload.runtime_.random()),
         patience_(workload.options_.patience),
         number_(++workload.connections_),
         client_(workload.runtime_, workload.network_,
-                workload.options_.hosts[random_.Below(workload.options_.hosts.size())]) {}
+                workload.options_.hosts[host % workload.options_.hosts.size()]) {}
 
   Task<Result<>> LogIn(const Tenant& tenant) {
     return client_.LogIn(copy_ ? copy_->name : tenant.name, tenant.password, patience_);
@@ -154,7 +154,7 @@ Task<> Workload::RunClient() {
   Random& random = runtime_.random();
   while (true) {
     const Tenant& tenant = options_.tenants[Skewed(random, options_.tenants.size())];
-    Connection connection(*this);
+    Connection connection(*this, random.Next());
     Result<> going = co_await connection.LogIn(tenant);
     while (going && !random.Chance(0.01)) {
       going = co_await connection.Perform(planner_.Draw(tenant, random));
@@ -175,8 +175,9 @@ Task<Result<>> Workload::ReadBack(Duration limit) {
 
 Task<Result<>> Workload::ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit) {
   const Uptime deadline = runtime_.Now() + limit;
+  std::uint64_t host = runtime_.random().Next();
   for (std::size_t index = 0;; co_await io::Sleep(runtime_, kRetryGap)) {
-    Connection connection(*this, copy);
+    Connection connection(*this, host++, copy);
     Result<> going = co_await connection.LogIn(tenant);
     while (going) {
       if (index == planner_.keys()) co_return {};

@@ -6,6 +6,7 @@
 
 #include "catalog/layout.h"
 #include "catalog/password.h"
+#include "catalog/registration.h"
 
 namespace neap::torture {
 namespace {
@@ -111,6 +112,9 @@ Task<> Cluster::RunWorker(Node& node) {
   co_await io::Yield(machine.runtime());
   node.worker = &machine.Start<pool::Worker>(machine.runtime(), machine.network(),
                                              pool::Worker::Options{node.record.peer, {2, 2}});
+  auto& catalog = machine.Start<catalog::Catalog>(machine.runtime(), machine.consensus());
+  auto& directory = machine.Start<catalog::Directory>(machine.runtime(), machine.consensus());
+  machine.Start<catalog::Registration>(machine.runtime(), catalog, directory, node.record);
   NEAP_CHECK(co_await node.worker->Run());
 }
 

@@ -61,6 +61,7 @@ class Cluster {
   // As SIGTERM does.
   void Terminate(Node& node);
 
+  int catalog_losses = 0;
   bool catalog_lost = false;  // And not yet wholly rebuilt.
 
  private:

@@ -213,6 +213,7 @@ void Nemesis::LoseCatalog(Node&) {
   images_.clear();
   world_.consensus().Wipe();
   cluster_.catalog_lost = true;
+  ++cluster_.catalog_losses;
   Inflict("etcd is emptied", [] {});
 }
 

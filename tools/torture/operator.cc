@@ -95,10 +95,20 @@ Task<> Operator::WatchCatalog() {
 
 Task<Result<>> Operator::RebuildCatalog() {
   if (!cluster_.catalog_lost) co_return {};
+  const int losses = cluster_.catalog_losses;
   NEAP_CO_LET(const admin::Rebuilt rebuilt, co_await Run("catalog rebuild", [](Session& session) {
                 return admin::RebuildCatalog(session, false);
               }));
-  if (!rebuilt.frozen.empty()) co_return admin::NotYet("frozen: {}", rebuilt.frozen[0].why);
+  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
+  // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
+  for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
+    if (losses != cluster_.catalog_losses) break;
+    doomed_.insert(frozen.name);
+    NEAP_CO_TRY(co_await Run("catalog rebuild --accept-loss", [](Session& session) {
+      return admin::RebuildCatalog(session, true);
+    }));
+  }
+  if (losses != cluster_.catalog_losses) co_return admin::NotYet("it was lost again");
   // It knows only of the databases on the hosts that answered.
   for (const Node* host : cluster_.hosts()) {
     if (host->host == nullptr) co_return admin::NotYet("{} is down", host->name());
@@ -106,7 +116,6 @@ Task<Result<>> Operator::RebuildCatalog() {
       if (replica->store().member()) NEAP_CO_TRY(cluster_.Record(id));
     }
   }
-  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
   Rare<"torture: the catalog was rebuilt">();
   cluster_.catalog_lost = false;
   co_return {};
@@ -240,7 +249,7 @@ Task<Result<>> Operator::TidyUp() {
     }));
   }
   for (const catalog::Database& record : cluster_.Records()) {
-    if (!record.origin || record.dropped) continue;
+    if (record.dropped || !(record.origin || doomed_.contains(record.name))) continue;
     NEAP_CO_TRY(co_await Run("db drop " + record.name, [&](Session& session) {
       return admin::DropDatabase(session, record.id);
     }));

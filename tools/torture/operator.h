@@ -2,7 +2,7 @@
 // claim. A command may fail, or be cut off and run again, but may not be wrong.
 #pragma once
 
-#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +60,7 @@ class Operator {
   Random& random_;
   std::vector<Chore> repertoire_;
   int copies_ = 0;
+  std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;
   Scope scope_;
 };

@@ -54,6 +54,7 @@ Tracer::~Tracer() { spdlog::set_default_logger(std::make_shared<spdlog::logger>(
 
 void TraceReplicas(const Cluster& cluster) {
   for (const catalog::Database& record : cluster.Records()) {
+    if (record.holders.empty()) continue;
     spdlog::info("{} ({:016x}): epoch {} led by {}; in sync {}; wanted {}", record.name,
                  static_cast<std::uint64_t>(record.id), record.config.epoch, record.config.primary,
                  fmt::join(record.config.in_sync, " "), fmt::join(record.wanted, " "));
