@@ -69,7 +69,8 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
     const Result<> ran = co_await session.tenant->Run(session.batch.Seal(header), out);
     Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
     if (!footer) out.resize(start);
-    session.expected_reply_bytes = 2 * (out.size() - start);
+    session.expected_reply_bytes =
+        std::max(2 * (out.size() - start), session.expected_reply_bytes / 4 * 3);
     seat.Hold(held + out.size() - start);
     if (footer || footer.error().message != kNeedsRoom) co_return footer;
     too_little = header.room_bytes;

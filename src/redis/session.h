@@ -90,7 +90,7 @@ struct Session {
   Subscriptions subscriptions;
 
   SharedBuffer out;
-  std::size_t expected_reply_bytes = 0;  // For the next batch, going by the last.
+  std::size_t expected_reply_bytes = 0;  // For the next batch, going by the last few.
   Signal wake;  // For the connection: there is something to read or to send.
   bool quitting = false;
 };
