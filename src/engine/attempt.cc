@@ -14,9 +14,12 @@ namespace {
 constexpr std::size_t kPageBytes = kMiB;
 constexpr std::size_t kVisitsPerCall = 8192;
 
-// One command may read a great deal. It lets heartbeats and other tenants in after this many calls.
+// A transaction may read a great deal, and compute between its reads. It lets heartbeats and other
+// tenants in after this much of either. A scan counts as many gets.
 constexpr std::size_t kGetsPerTurn = 512;
-constexpr std::size_t kScansPerTurn = 4;
+constexpr Duration kTurn = 2ms;
+constexpr std::size_t kGetsPerScan = 128;
+constexpr std::size_t kGetsPerGlance = 32;  // At the clock. A usual pipeline never pays for one.
 
 }  // namespace
 
@@ -29,7 +32,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree)
 
 Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_view key) {
   NEAP_CHECK(family < tree_.families());
-  if (++gets_ % kGetsPerTurn == 0) co_await io::Yield(context_.shared.runtime);
+  if (TurnIsOver(1)) co_await io::Yield(context_.shared.runtime);
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
   std::optional<FamilyKeys::Hit> hit;
@@ -66,6 +69,16 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
   return std::nullopt;
 }
 
+bool Attempt::TurnIsOver(std::size_t gets) {
+  const std::size_t before = std::exchange(turn_gets_, turn_gets_ + gets);
+  if (before / kGetsPerGlance == turn_gets_ / kGetsPerGlance) return false;
+  const Uptime now = context_.shared.runtime.Now();
+  if (before < kGetsPerGlance) turn_ends_ = now + kTurn;
+  if (turn_gets_ < kGetsPerTurn && now < turn_ends_) return false;
+  turn_gets_ = 0;
+  return true;
+}
+
 bool Attempt::Alive(const std::optional<Expiry>& expiry) {
   if (!expiry) return true;
   if (*expiry > ToExpiry(now_)) {
@@ -78,7 +91,7 @@ bool Attempt::Alive(const std::optional<Expiry>& expiry) {
 
 Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t limit) {
   NEAP_CHECK(family < tree_.families());
-  if (++scans_ % kScansPerTurn == 0) co_await io::Yield(context_.shared.runtime);
+  ++scans_;
   if (std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
     scanned_.push_back(family);
   }
@@ -94,6 +107,7 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
 }
 
 Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit) {
+  if (TurnIsOver(kGetsPerScan)) co_await io::Yield(context_.shared.runtime);
   if (range.empty()) co_return Page{};
   if (limit == 0) co_return Page{.next = std::move(range.start)};
   NEAP_CO_LET(View view, co_await Look(family, std::move(range), limit));
@@ -121,6 +135,7 @@ Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t
 }
 
 Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
+  if (TurnIsOver(kGetsPerScan)) co_await io::Yield(context_.shared.runtime);
   NEAP_CO_LET(View view, co_await Look(family, {std::move(start), {}}, kVisitsPerCall));
   if (const table::Counts* counts = view.WholeRun(); counts && Alive(counts->first_expiry)) {
     co_return Tally{counts->entries - counts->tombstones, view.Beyond()};

@@ -62,6 +62,8 @@ class Attempt final : public Transaction {
   // Looks in memory. `holder` is set to the memtable that has the answer.
   std::optional<FamilyKeys::Hit> FindLogged(FamilyIndex family, const HashedKey& key,
                                             const std::shared_ptr<Memtable>*& holder);
+  // Counts work that is about to be done. If true, the caller yields first.
+  bool TurnIsOver(std::size_t gets);
   // Whether a value with this expiry is still there.
   bool Alive(const std::optional<Expiry>& expiry);
   Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
@@ -80,7 +82,8 @@ class Attempt final : public Transaction {
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
   absl::InlinedVector<FamilyIndex, 2> scanned_;
-  std::size_t gets_ = 0;
+  std::size_t turn_gets_ = 0;
+  Uptime turn_ends_;
   std::size_t scans_ = 0;
   LogIndex observed_index_ = 0;
   std::optional<Expiry> last_expired_;

@@ -33,7 +33,7 @@ Task<> Connection::Serve() {
   while (!session_.quitting) {
     const Status status = parser_.Next(session_.tenant != nullptr);
     if (status == Status::kRequest) ++commons_.counters.commands;
-    ++turn_commands_;
+    ++turn_.commands;
     const bool batched = status == Status::kRequest && session_.TryBatch(parser_.args());
     if (batched && !turn_over()) continue;
 
@@ -51,7 +51,9 @@ Task<> Connection::Serve() {
 Task<> Connection::Answer(Status status) {
   switch (status) {
     case Status::kRequest:
+      if (!turn_.ends) turn_.ends = commons_.runtime.Now() + kTurnTime;
       co_await session_.Handle(parser_.args());
+      if (commons_.runtime.Now() > turn_.ends) turn_.commands = kTurnCommands;
       break;
     case Status::kIncomplete:
       co_await AwaitInput();
@@ -84,20 +86,20 @@ Task<> Connection::AwaitInput() {
     }
     SetPaused(false);
     co_await session_.wake.Wait();
-    turn_commands_ = 0;
+    turn_ = {};
   }
 }
 
 bool Connection::turn_over() {
   const std::size_t batched_bytes = session_.block ? 0 : session_.batch.size_bytes();
-  return turn_commands_ >= kTurnCommands ||
+  return turn_.commands >= kTurnCommands ||
          std::max(batched_bytes, session_.out.text().size()) >= kTurnBytes;
 }
 
 Task<> Connection::EndTurn() {
   co_await AwaitReader(max_unsent_bytes());
   co_await io::Yield(commons_.runtime);
-  turn_commands_ = 0;
+  turn_ = {};
 }
 
 // Generous, because many clients write a whole pipeline before they read any of its replies.

@@ -20,6 +20,12 @@ class Connection final : io::Stream::Receiver {
   void Wake() { session_.wake.NotifyAll(); }
 
  private:
+  // Since it last let other connections in.
+  struct Turn {
+    std::size_t commands = 0;
+    std::optional<Uptime> ends;  // Only commands that are not batched look at the clock.
+  };
+
   void OnData(std::string_view bytes) override;
   void OnDrained() override { Wake(); }
   void OnClosed(const Error& why) override;
@@ -45,7 +51,7 @@ class Connection final : io::Stream::Receiver {
   bool paused_ = false;
   bool input_ended_ = false;
   bool abandoned_ = false;  // It stopped reading, so nothing more is done for it.
-  std::size_t turn_commands_ = 0;
+  Turn turn_;
   std::size_t largest_write_bytes_ = 0;  // Since the stream last had nothing to send.
   io::Timer login_deadline_;
   Scope scope_;

@@ -35,9 +35,10 @@ inline constexpr Duration kRoomPatience = 3s;
 // A client that is holding us up is disconnected if it reads nothing for this long.
 inline constexpr Duration kReadPatience = 10s;
 
-// A batch or a turn on the loop ends at either of these, and other connections get theirs.
+// A batch or a turn on the loop ends at any of these, and other connections get theirs.
 inline constexpr std::size_t kTurnCommands = 256;
 inline constexpr std::size_t kTurnBytes = kMiB;
+inline constexpr Duration kTurnTime = 2ms;
 
 // How much of something one tenant may hold: half of what the others leave. So one tenant can use
 // an idle host well, and a few greedy ones still leave some for the rest.

@@ -40,19 +40,18 @@ Task<Result<engine::Page>> NextPage(Call& call, std::optional<engine::KeyRange>&
   co_return page;
 }
 
-std::optional<engine::KeyRange> Between(std::string_view start, std::optional<std::string> end) {
-  if (end && start >= *end) return std::nullopt;
-  return engine::KeyRange{std::string(start), std::move(end)};
+engine::KeyRange GivenRange(const Call& call) {
+  return {std::string(call.args[1]), std::string(call.args[2])};
 }
 
 // The keys from `start` on that begin with `prefix`.
-std::optional<engine::KeyRange> WithPrefix(std::string_view start, std::string_view prefix) {
+engine::KeyRange WithPrefix(std::string_view start, std::string_view prefix) {
   std::optional<std::string> end;
   if (const std::size_t last = prefix.find_last_not_of('\xff'); last != std::string_view::npos) {
     end = prefix.substr(0, last + 1);
     end->back() = static_cast<char>(static_cast<std::uint8_t>(end->back()) + 1);
   }
-  return Between(std::max(start, prefix), std::move(end));
+  return {std::string(std::max(start, prefix)), std::move(end)};
 }
 
 Result<> TooManyKeys(Call& call, std::string_view advice) {
@@ -69,7 +68,7 @@ Task<Result<>> Range(Call& call) {
     if (!given || *given < 0) co_return call.Refuse(kNotAnInteger);
     limit = *given;
   }
-  auto range = Between(call.args[1], std::string(call.args[2]));
+  std::optional range = GivenRange(call);
   Listing listing;
   while (range && limit > 0) {
     // Only keys that it returns count, or no LIMIT could get past a long run of deleted ones.
@@ -87,10 +86,8 @@ Task<Result<>> Range(Call& call) {
 }
 
 Task<Result<>> DelRange(Call& call) {
-  if (auto range = Between(call.args[1], std::string(call.args[2]))) {
-    call.written_bytes += call.args[1].size() + call.args[2].size();
-    call.transaction.DeleteRange(call.family, std::move(*range));
-  }
+  call.written_bytes += call.args[1].size() + call.args[2].size();
+  call.transaction.DeleteRange(call.family, GivenRange(call));
   call.reply.Ok();
   co_return {};
 }
@@ -153,7 +150,8 @@ Task<Result<>> ScanFrom(Call& call) {
   const Result<Glob> glob = Glob::Compile(options->pattern);
   if (!glob) co_return call.Refuse("ERR " + glob.error().message);
 
-  auto range = options->wants_strings ? WithPrefix(call.args[2], glob->prefix()) : std::nullopt;
+  std::optional range = WithPrefix(call.args[2], glob->prefix());
+  if (!options->wants_strings) range->end = "";
   NEAP_CO_LET(const Listing listing,
               co_await ListMatches(call, range, *glob, options->count, kTurnBytes));
   if (!call.Fits(listing.resp.size())) co_return {};
@@ -170,7 +168,7 @@ Task<Result<>> ScanFrom(Call& call) {
 Task<Result<>> ListKeys(Call& call) {
   const Result<Glob> glob = Glob::Compile(call.args[1]);
   if (!glob) co_return call.Refuse("ERR " + glob.error().message);
-  auto range = WithPrefix("", glob->prefix());
+  std::optional range = WithPrefix("", glob->prefix());
   NEAP_CO_LET(const Listing listing,
               co_await ListMatches(call, range, *glob, kMaxKeysVisited, kMaxMessageBytes));
   if (!call.Fits(listing.resp.size())) co_return {};

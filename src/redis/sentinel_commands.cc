@@ -11,6 +11,10 @@ namespace {
 // Small beside the time that a failover takes.
 constexpr Duration kPrimaryPollPeriod = 200ms;
 
+constexpr std::string_view kSwitchChannel = "+switch-master";
+// A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
+constexpr std::string_view kReplicaChannel = "+slave";
+
 struct Endpoint {
   explicit Endpoint(std::string_view address) {
     const std::size_t colon = address.rfind(':');
@@ -112,10 +116,9 @@ void Announce(const Account& account, const std::string& name, const Address& ol
     for (const auto& [id, subscriber] : account.subscribers) subscriber(channel, message);
   };
   const std::string primary = Endpoint(where.primary).Words();
-  publish("+switch-master", fmt::format("{} {} {}", name, Endpoint(old_primary).Words(), primary));
-  // A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
+  publish(kSwitchChannel, fmt::format("{} {} {}", name, Endpoint(old_primary).Words(), primary));
   for (const Address& backup : where.backups) {
-    publish("+slave",
+    publish(kReplicaChannel,
             fmt::format("slave {} {} @ {} {}", backup, Endpoint(backup).Words(), name, primary));
   }
 }
@@ -141,10 +144,11 @@ void Deliver(Session& session, std::string_view channel, std::string_view messag
     writer.Push(items.size());
     for (const std::string_view item : items) writer.Bulk(item);
   };
-  if (subscriptions.channels.contains(channel)) push({"message", channel, message});
-  for (const std::string& pattern : subscriptions.patterns) {
-    const Result<Glob> glob = Glob::Compile(pattern);
-    if (glob && glob->Matches(channel)) push({"pmessage", pattern, channel, message});
+  for (const auto& [name, matches] : subscriptions.channels) {
+    if (std::ranges::count(matches, channel) > 0) push({"message", channel, message});
+  }
+  for (const auto& [name, matches] : subscriptions.patterns) {
+    if (std::ranges::count(matches, channel) > 0) push({"pmessage", name, channel, message});
   }
   session.wake.NotifyAll();
 }
@@ -172,6 +176,16 @@ void Confirm(Session& session, std::string_view command, std::optional<std::stri
   reply.Integer(session.subscriptions.size());
 }
 
+// Worked out now, so that an announcement costs little however many listen.
+std::vector<std::string_view> Matches(std::string_view name, bool is_pattern) {
+  std::vector channels{kSwitchChannel, kReplicaChannel};
+  const Result<Glob> glob = Glob::Compile(name);
+  std::erase_if(channels, [&](std::string_view channel) {
+    return is_pattern ? !glob || !glob->Matches(channel) : name != channel;
+  });
+  return channels;
+}
+
 // `Names` is the session's channels or its patterns.
 template <auto Names>
 void Subscribe(Session& session, Args args) {
@@ -183,7 +197,7 @@ void Subscribe(Session& session, Args args) {
                                  kMaxSubscriptions, kMaxNameBytes);
   }
   for (const std::string_view name : names) {
-    (session.subscriptions.*Names).emplace(name);
+    (session.subscriptions.*Names).emplace(name, Matches(name, Names == &Subscriptions::patterns));
     Confirm(session, args[0], name);
   }
   UpdateAccount(session);
@@ -193,7 +207,9 @@ template <auto Names>
 void Unsubscribe(Session& session, Args args) {
   auto& subscribed = session.subscriptions.*Names;
   std::vector<std::string> names(args.begin() + 1, args.end());
-  if (names.empty()) names.assign(subscribed.begin(), subscribed.end());
+  if (names.empty()) {
+    for (const auto& [name, matches] : subscribed) names.push_back(name);
+  }
   if (names.empty()) Confirm(session, args[0], std::nullopt);
   for (const std::string& name : names) {
     subscribed.erase(name);

@@ -4,6 +4,7 @@
 // then answered here, so replies keep their order and one batch at most is in flight.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -43,8 +44,11 @@ struct Block {
 struct Subscriptions {
   [[nodiscard]] std::size_t size() const { return channels.size() + patterns.size(); }
 
-  std::set<std::string, std::less<>> channels;
-  std::set<std::string, std::less<>> patterns;
+  // Each name, with the announced channels that it matches.
+  using Names = std::map<std::string, std::vector<std::string_view>>;
+
+  Names channels;
+  Names patterns;
   std::string messages;  // They wait here while a reply is being written.
 };
 

@@ -139,3 +139,19 @@ def test_a_dropped_database_answers_no_more(shared_cluster):
     shared_cluster.redis("brief", password="new owner").set("k", "new")
     wait_until(lambda: is_error(client("GET", "k"), "ERR"))
     assert is_error(client("AUTH", "brief", PASSWORD), "WRONGPASS")
+
+
+@pytest.mark.release_only
+def test_the_costliest_commands_do_not_get_the_host_deposed(cluster):
+    cluster.create("heavy").mset({i: i for i in range(100_000)})
+    primary = cluster.json("db", "show", "heavy")["primary"]
+    client = log_in(cluster, "heavy", primary)
+    for costly, times in [
+        (["INCRBYFLOAT", "f", "1e4000"], 2000),
+        (["SCAN", 0, "MATCH", "?" * 255, "TYPE", "hash"], 10_000),
+        (["CONFIG", "GET", *["?" * 128] * 64], 300),
+        (["KEYS", "*x"], 100),
+    ]:
+        client.pipeline([["MULTI"], *[costly] * times, ["EXEC"]])
+    assert client("SET", "k", "v") == OK
+    assert cluster.json("db", "show", "heavy")["epoch"] == 1
