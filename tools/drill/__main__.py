@@ -39,6 +39,10 @@ def lose_power(cluster: Cluster, down_s: float) -> float:
     return restarted
 
 
+def first_ask(cluster: Cluster, since: float) -> float:
+    return float(json.loads(cluster.neap("rewrites", "--since", since, "--json"))["first_ask"])
+
+
 def scenario_of(events: Path, restarted: float, rate: int,
                 arguments: argparse.Namespace) -> dict[str, Any]:
     """The fleet as it was at the restart, which each slice's first rewrite afterwards tells."""
@@ -49,11 +53,11 @@ def scenario_of(events: Path, restarted: float, rate: int,
                 slices[row["db"], row["cf"]].append(row)
     sizes = {family: [int(row["bytes"]) for row in rows] for family, rows in slices.items()}
     total = sum(map(sum, sizes.values()))
+    largest = max(sizes.values(), key=sum)
     return {
         "interval_s": arguments.interval,
         "intervals": arguments.intervals,
-        "slice_bytes": max(max(sum(each) // len(each) for each in sizes.values() if len(each) > 8),
-                           1),
+        "slice_bytes": sum(largest) // len(largest),
         "pool": {"workers": arguments.workers,
                  "headroom": rate * arguments.workers * arguments.interval / total},
         "families": [{"db": db, "cf": cf, "bytes": sum(sizes[db, cf]),
@@ -97,7 +101,9 @@ def drill(arguments: argparse.Namespace) -> None:
             progress("killing every process, for longer than an interval")
             restarted = lose_power(cluster, 1.1 * interval_s)
             progress(f"running for {arguments.intervals} intervals")
-            time.sleep(max(restarted + (arguments.intervals + 0.2) * interval_s - time.time(), 0))
+            time.sleep(max(restarted + (arguments.intervals + 0.5) * interval_s - time.time(), 0))
+            # The simulated fleet is back at once, so time counts from the real one's first ask.
+            restarted = first_ask(cluster, restarted)
             real = json.loads(cluster.neap("rewrites", "--since", restarted, "--json",
                                            "--events", out / "rewrites.csv"))
             progress("reading everything back")

@@ -1,0 +1,136 @@
+// The schedule as whole hosts keep it, judged by their own record of rewrites.
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "rpc/dialer.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using schedule::Rewrite;
+
+constexpr Duration kN = 200s;
+
+class Schedule : public testing::Test {
+ protected:
+  // A converged database of about a hundred slices.
+  Schedule() {
+    SetInterval(kN);
+    cluster_.Change([](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
+    cluster_.Fill(0, 2000, "kept");
+    world_.RunFor(8 * kN);
+    mark_ = world_.WallTime();
+  }
+
+  void SetInterval(Duration interval) {
+    cluster_.Change([&](catalog::Database& record) { record.settings.interval = interval; });
+  }
+
+  // Those that finished since `mark_`.
+  std::vector<Rewrite> Rewrites() {
+    rpc::Dialer dialer(observer_.runtime(), observer_.network());
+    std::vector<Rewrite> rewrites;
+    for (std::size_t host = 0; host < 3; ++host) {
+      for (std::optional<std::uint64_t> next = 0; next;) {
+        const Address peer = cluster_.machine(host).name() + ":2";
+        const RewritePage page = world_.Run(dialer.Call(peer, ListRewrites{"", *next}, 5s)).value();
+        for (const RecordedRewrite& row : page.rows) {
+          if (row.rewrite.finished >= mark_) rewrites.push_back(row.rewrite);
+        }
+        next = page.next;
+      }
+    }
+    return rewrites;
+  }
+
+  const engine::Manifest& manifest() { return cluster_.replica(2).store().history().manifest(); }
+  std::size_t Slices() { return manifest().families[0].slices.size(); }
+  Instant PurgedThrough() { return *engine::PurgedThrough(manifest()); }
+
+  // The most that were first asked for in one tenth of an interval, over an even share.
+  double Peak(const std::vector<Rewrite>& rewrites) {
+    std::map<std::int64_t, double> counts;
+    double most = 0;
+    for (const Rewrite& each : rewrites) most = std::max(most, ++counts[(each.asked - mark_) / (kN / 10)]);
+    return most * 10 / static_cast<double>(Slices());
+  }
+
+  Cluster cluster_;
+  sim::World& world_ = cluster_.world();
+  sim::Machine& observer_ = world_.AddMachine("observer");
+  Instant mark_;
+};
+
+TEST_F(Schedule, RewritesComeAtTheirPhasesBeforeAndAfterAFailover) {
+  world_.RunFor(kN);
+  cluster_.machine(0).Kill();
+  world_.RunFor(2 * kN);
+  cluster_.Start(0);
+  ASSERT_TRUE(cluster_.Settle());
+
+  const schedule::Steering steering(cluster_.Record().settings.identity, "default", kN, {});
+  const std::vector<Rewrite> rewrites = Rewrites();
+  EXPECT_NEAR(rewrites.size(), 3 * Slices(), 5);
+  for (const Rewrite& rewrite : rewrites) {
+    const double turns = ToUnixSeconds(rewrite.started) / ToSeconds(kN);
+    EXPECT_NEAR(std::remainder(turns - steering.SlicePhase({rewrite.slice}), 1), 0, 0.02);
+    EXPECT_LT(Lateness(rewrite), kN / 20);
+  }
+}
+
+TEST_F(Schedule, ARestartHerdIsSpreadOutThoughOneHostKeepsRestarting) {
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).LosePower();
+  world_.RunFor(kN * 13 / 10);
+  mark_ = world_.WallTime();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.Start(host);
+  while (world_.WallTime() < mark_ + kN * 6 / 10) {
+    world_.RunFor(kN / 20);
+    cluster_.machine(0).Kill();
+    cluster_.Start(0);
+  }
+  EXPECT_GT(PurgedThrough(), mark_);
+  ASSERT_TRUE(cluster_.Settle());
+  EXPECT_LT(Peak(Rewrites()), 2.2);
+
+  mark_ += kN;
+  world_.RunFor(2 * kN);
+  EXPECT_LT(Peak(Rewrites()), 1.3);
+}
+
+TEST_F(Schedule, AFailoverWhileThePoolIsGoneAddsNoWait) {
+  cluster_.worker().Kill();
+  world_.RunFor(kN / 2);
+  cluster_.machine(0).Kill();
+  cluster_.StartWorker();
+  world_.RunFor(kN / 20);
+  EXPECT_GT(PurgedThrough(), world_.WallTime() - kN - kN / 100);
+}
+
+TEST_F(Schedule, RewritesGoOnWhenEveryClockStepsBack) {
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).runtime().SetClockError(-24h);
+  for (std::size_t key = 1; key <= 3; ++key) {
+    const std::string value = fmt::format("kept-{:0200}", key * 500);
+    ASSERT_THAT(cluster_.Search(value), testing::Not(testing::IsEmpty()));
+    ASSERT_EQ(cluster_.Do(0, {"DEL", fmt::format("key-{}", key * 500)}), "1");
+    world_.RunFor(kN + kN / 20);
+    EXPECT_THAT(cluster_.Search(value), testing::IsEmpty());
+  }
+}
+
+TEST_F(Schedule, AChangedIntervalAppliesAtOnce) {
+  SetInterval(10 * kN);
+  world_.RunFor(2 * kN);
+  EXPECT_LT(Rewrites().size(), Slices() / 4);
+
+  SetInterval(kN / 2);
+  world_.RunFor(kN / 40);
+  for (int look = 0; look < 40; ++look) {
+    ASSERT_GT(PurgedThrough(), world_.WallTime() - kN / 2 - kN / 40);
+    world_.RunFor(kN / 20);
+  }
+}
+
+}  // namespace
+}  // namespace neap::host
