@@ -80,7 +80,6 @@ Result<model::Outcome> RunAndExport(const SimulateOptions& options,
     };
   }
   if (asks.wanted()) {
-    asks.Write("asked\n");
     run.on_ask = [&](Instant at, bool /*retry*/) {
       asks.Write(fmt::format("{:.6f}\n", ToSeconds(at - start) / ToSeconds(scenario.interval)));
     };

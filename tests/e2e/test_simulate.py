@@ -44,7 +44,7 @@ def test_the_measures_follow_from_the_rows_by_their_definitions(tmp_path):
 
     assert not any(2 < row["finished"] < 2.3 for row in rows)
     assert out["refusals"] == sum(row["refusals"] for row in rows) > 0
-    asks = (tmp_path / "asks.csv").read_text().split()[1:]
+    asks = (tmp_path / "asks.csv").read_text().split()
     assert len(asks) == pytest.approx(len(rows) + out["refusals"], abs=30)
 
 
@@ -68,7 +68,8 @@ def test_each_example_runs_with_coarser_slices(tmp_path, example):
     if "fleet" in scenario:
         scenario["fleet"]["databases"] = 100
         scenario["slice_bytes"] = "1TB"
-    out = json.loads(neap("simulate", write_scenario(tmp_path, **scenario), "--json").stdout)
+    (tmp_path / example.name).write_text(json.dumps(scenario))
+    out = json.loads(neap("simulate", tmp_path / example.name, "--json").stdout)
     assert len(out["waste"]) == scenario["intervals"]
 
 

@@ -53,7 +53,8 @@ class Schedule : public testing::Test {
   double Peak(const std::vector<Rewrite>& rewrites) {
     std::map<std::int64_t, double> counts;
     double most = 0;
-    for (const Rewrite& each : rewrites) most = std::max(most, ++counts[(each.asked - mark_) / (kN / 10)]);
+    for (const Rewrite& each : rewrites)
+      most = std::max(most, ++counts[(each.asked - mark_) / (kN / 10)]);
     return most * 10 / static_cast<double>(Slices());
   }
 
