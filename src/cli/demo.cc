@@ -172,8 +172,8 @@ class Demo {
 
   Task<> ShowCount(std::string what) {
     for (;;) {
-      progress_.Show(fmt::format("   {} {}", clients_->tally().succeeded(), what));
       co_await io::Sleep(runtime_, 250ms);
+      progress_.Show(fmt::format("   {} {}", clients_->tally().succeeded(), what));
     }
   }
 

@@ -36,8 +36,8 @@ std::string DemoChart::Row(std::size_t number, std::vector<schedule::Rewrite> re
     rewrite.interval = interval_;
     rewrite.in_service = restart_;
     measures.Add(rewrite);
-    // Each slice has just one rewrite that is its first since the restart.
-    if (rewrite.purged_through < restart_) fleet_bytes += rewrite.bytes;
+    // Each slice has just one rewrite that is its first since the interval began.
+    if (rewrite.purged_through < start && rewrite.started >= start) fleet_bytes += rewrite.bytes;
     if (rewrite.asked >= start && rewrite.asked < start + interval_) ++count;
   }
 
