@@ -164,6 +164,14 @@ Instant Agenda::NextRewrite(const LiveSlice& slice) const {
   return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
 }
 
+bool Agenda::behind() const {
+  for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
+    if (running_[lane] < kMostRunning[lane] || queues_[lane].empty()) continue;
+    if (queues_[lane].begin()->first <= context_.journal.Now()) return true;
+  }
+  return false;
+}
+
 void Agenda::Wake() {
   if (std::exchange(awake_, true)) return;
   timer_.Set(Duration::zero(), [this] { Dispatch(); });

@@ -37,6 +37,8 @@ class Agenda {
 
   // The runs in the tallest slice, if that is taller than the merge policy wants. Otherwise zero.
   [[nodiscard]] std::size_t tallest_pile() const { return piles_.empty() ? 0 : *piles_.rbegin(); }
+  // Whether some job is due, and waits only because so many others are running.
+  [[nodiscard]] bool behind() const;
   // Why the last merge or split failed. Empty if it did not.
   [[nodiscard]] const std::string& merge_failure() const { return merge_failure_; }
   // When the slice is next to be rewritten.

@@ -47,7 +47,7 @@ struct Engine::Parts {
   Context context;
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
   Tree tree{context};
-  Flusher flusher{context, memtables, tree};
+  Flusher flusher{context, memtables, tree, [this] { return agenda.behind(); }};
   Jobs jobs{context, memtables, tree, flusher};
   Agenda agenda{context, tree, jobs};
   Throttle throttle{context, flusher, agenda};

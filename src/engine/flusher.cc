@@ -23,6 +23,9 @@ constexpr double kOverdueSpread = 0.025;
 // Clearing a family frees its files at the next flush. The wait lets a burst of them share it.
 constexpr Duration kClearDelay = 100ms;
 
+// Jobs that commit nothing for this long are waiting for the pool, not for the manifest.
+constexpr Duration kJobPatience = 250ms;
+
 void ForgetIn(Excerpt& excerpt, const RunFile& run, LogIndex index) {
   const table::Summary& summary = run.summary();
   if (summary.counts.entries > 0) excerpt.ForgetItems(index, summary.first_key, summary.last_key);
@@ -35,10 +38,12 @@ void ForgetRewritten(Excerpt& excerpt, const Stack& slice) {
   if (slice.ahead_index > 0) ForgetIn(excerpt, *slice.runs.back(), slice.ahead_index);
 }
 
-Flusher::Flusher(const Context& context, Memtables& memtables, Tree& tree)
+Flusher::Flusher(const Context& context, Memtables& memtables, Tree& tree,
+                 std::function<bool()> jobs_behind)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
+      jobs_behind_(std::move(jobs_behind)),
       account_(context.shared.memory, [this] { Request(); }),
       timer_(context.shared.runtime) {}
 
@@ -93,6 +98,7 @@ Task<> Flusher::FlushWhileWanted() {
   io::Runtime& runtime = context_.shared.runtime;
   auto backoff = schedule::Backoff::Urgent(context_.settings.identity, runtime.random().Next());
   while (wanted_) {
+    co_await LetJobsCatchUp();
     const Result<> flushed = co_await FlushLocked();
     if (flushed) {
       failure_.clear();
@@ -109,6 +115,20 @@ Task<> Flusher::FlushWhileWanted() {
   }
 }
 
+// No job begins or ends during a flush. So that one flush after another cannot make rewrites late,
+// jobs that are behind get as much time as the last flush took, for as long as they make use of it.
+Task<> Flusher::LetJobsCatchUp() {
+  io::Runtime& runtime = context_.shared.runtime;
+  for (std::uint64_t edits = 0; edits != context_.manifest.edits;) {
+    edits = context_.manifest.edits;
+    const Duration left = jobs_turn_until_ - runtime.Now();
+    if (left <= Duration::zero() || !jobs_behind_()) break;
+    if (!flush_waiters_.empty() || !snapshot_waiters_.empty()) break;
+    Rare<"engine: flush waited for jobs">();
+    co_await io::Sleep(runtime, std::min(left, kJobPatience));
+  }
+}
+
 Task<Result<>> Flusher::FlushLocked() {
   const Semaphore::Permit lock = co_await context_.journal.LockManifest();
   wanted_ = hurried_ = false;
@@ -121,7 +141,10 @@ Task<Result<>> Flusher::FlushLocked() {
   if (through > context_.manifest.flushed_index) {
     memtables_.Freeze();
     OnMemory();
+    const Uptime began = context_.shared.runtime.Now();
     flushed = co_await Write(through);
+    const Uptime ended = context_.shared.runtime.Now();
+    jobs_turn_until_ = ended + (ended - began);
     if (!flushed) memtables_.Thaw();
     OnMemory();
   }

@@ -2,7 +2,7 @@
 // request.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -24,7 +24,9 @@ void ForgetRewritten(Excerpt& excerpt, const Stack& slice);
 // else holds the lock finds no frozen memtable.
 class Flusher {
  public:
-  Flusher(const Context& context, Memtables& memtables, Tree& tree);
+  // `jobs_behind` tells whether due jobs are waiting for earlier ones to finish.
+  Flusher(const Context& context, Memtables& memtables, Tree& tree,
+          std::function<bool()> jobs_behind);
 
   void Start();
   // Call after each change to the memtables.
@@ -43,6 +45,7 @@ class Flusher {
  private:
   void SetAgeTimer();
   Task<> FlushWhileWanted();
+  Task<> LetJobsCatchUp();
   Task<Result<>> FlushLocked();
   Task<Result<>> Write(LogIndex through);
   // Gives each slice that the frozen memtable touches in this family a task that adds its change.
@@ -56,11 +59,13 @@ class Flusher {
   const Context& context_;
   Memtables& memtables_;
   Tree& tree_;
+  std::function<bool()> jobs_behind_;
   MemoryBudget::Account account_;
   io::Timer timer_;
   bool started_ = false;
   bool wanted_ = false;
   bool hurried_ = false;  // The timer is set for a cleared family.
+  Uptime jobs_turn_until_{};
   std::string failure_;
   std::vector<Promise<Result<>>> flush_waiters_;
   std::vector<Promise<Result<Snapshot>>> snapshot_waiters_;

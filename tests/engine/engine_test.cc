@@ -21,7 +21,9 @@ void Load(Rig& rig, const Stored& db, std::uint64_t keys) {
     }
   }));
   rig.Flush(db);
-  rig.world.RunFor(1s);
+  do {
+    rig.world.RunFor(1s);
+  } while (rig.engine(db).Report().merges_running > 0);
 }
 
 void PutExpiring(Rig& rig, const Stored& db, const std::string& key, Duration life) {
@@ -354,6 +356,21 @@ TEST(ScheduleTest, AHotDatabaseKeepsItsDeadlinesWithoutAFlushForEachRewrite) {
   }
   EXPECT_LT(waste, 0.02);
   EXPECT_LE(rig.shared().counters.flushes, 2 * 10);
+}
+
+TEST(ScheduleTest, OneLongFlushAfterAnotherDoesNotStarveRewrites) {
+  Writer writer{.value_bytes = 100, .keys = 30000};
+  Rig rig({.memory = {.flush_bytes = 256 * kKiB}, .workers = 4, .worker_limits = {32, 32}});
+  Stored& db = rig.Create({.interval = 5s, .slice_bytes = 4 * kKiB});
+  Load(rig, db, writer.keys);
+  ASSERT_GT(Slices(db).size(), 500);
+  rig.world.RunFor(3 * db.settings.interval);
+  rig.host().disk().conditions().sync_latency = {10ms, 12ms};
+  rig.host().Spawn(writer.Run(rig, db));
+  for (int look = 0; look < 20; ++look) {
+    rig.world.RunFor(1s);
+    ASSERT_LT(rig.engine(db).Report().lateness, 3s);
+  }
 }
 
 TEST(ScheduleTest, AnErasureRewritesEverySliceOnceAndResultsShareCommits) {
