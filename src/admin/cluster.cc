@@ -19,14 +19,6 @@ Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
   co_return {};
 }
 
-Task<Result<>> TakeJobs(std::size_t& next, std::size_t count,
-                        const std::function<Task<Result<>>(std::size_t)>& job) {
-  Result<> result;
-  while (result && next < count) result = co_await job(next++);
-  next = count;
-  co_return result;
-}
-
 }  // namespace
 
 Cluster::Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& consensus,
@@ -106,14 +98,6 @@ Task<bool> Cluster::PauseAfter(Error& error, Wait& wait) {
   co_await io::Sleep(runtime_, wait.pause);
   wait.pause = std::min(Scale(wait.pause, 1.3), kLongestPause);
   co_return true;
-}
-
-Task<Result<>> ForEach(std::size_t count, std::size_t width,
-                       std::function<Task<Result<>>(std::size_t)> job) {
-  std::size_t next = 0;
-  std::vector<Task<Result<>>> lanes;
-  while (lanes.size() < std::min(count, width)) lanes.push_back(TakeJobs(next, count, job));
-  co_return co_await AllSucceed(std::move(lanes));
 }
 
 }  // namespace neap::admin

@@ -120,9 +120,4 @@ template <class... Args>
   return Fail(ErrorKind::kUnavailable, format, std::forward<Args>(args)...);
 }
 
-// Runs `job(i)` for each i below `count`, `width` at a time, and starts no more once one has
-// failed.
-Task<Result<>> ForEach(std::size_t count, std::size_t width,
-                       std::function<Task<Result<>>(std::size_t)> job);
-
 }  // namespace neap::admin

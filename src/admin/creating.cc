@@ -13,7 +13,7 @@ namespace {
 using catalog::Database;
 
 // Enough for etcd and the hosts' logs to commit many with each sync.
-constexpr std::size_t kAtOnce = 64;
+constexpr std::size_t kAtOnce = 256;
 constexpr std::size_t kMostFamilies = 64;
 
 Result<> CheckNames(std::string_view what, const std::vector<std::string>& names) {

@@ -43,8 +43,9 @@ Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host) {
       return std::pair(member(database), std::ranges::count(database.wanted, host) == 0);
     });
     const std::string outstanding = Outstanding(co_await View(cluster, *on_its_way));
-    co_return NotYet("replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
-                     outstanding.empty() ? "it waits for a host that can take it" : outstanding);
+    co_return NotYet(
+        "replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
+        outstanding.empty() ? "waiting for a host with time and room for it" : outstanding);
   }
   if (!held.empty() && co_await Answers(cluster, host)) {
     co_return NotYet("replicas left for {} to erase: {}", host, held.size());

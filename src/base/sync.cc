@@ -1,5 +1,7 @@
 #include "base/sync.h"
 
+#include <algorithm>
+
 namespace neap {
 
 // A place in the queue. Leaving it, by getting in or by being cancelled, calls the next task.
@@ -34,6 +36,24 @@ void Semaphore::CallNext() {
 Task<Result<>> AllSucceed(std::vector<Task<Result<>>> tasks) {
   for (Result<>& result : co_await WhenAll(std::move(tasks))) NEAP_CO_TRY(std::move(result));
   co_return {};
+}
+
+Task<Result<>> ForEach(std::size_t count, std::size_t width,
+                       std::function<Task<Result<>>(std::size_t)> step,
+                       AfterFailure after_failure) {
+  std::size_t next = 0;
+  const auto take_steps = [&]() -> Task<Result<>> {
+    Result<> outcome;
+    while (next < count) {
+      Result<> done = co_await step(next++);
+      if (!done && after_failure == AfterFailure::kStartNoMore) next = count;
+      if (outcome) outcome = std::move(done);
+    }
+    co_return outcome;
+  };
+  std::vector<Task<Result<>>> takers;
+  while (takers.size() < std::min(width, count)) takers.push_back(take_steps());
+  co_return co_await AllSucceed(std::move(takers));
 }
 
 }  // namespace neap

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -84,5 +86,12 @@ Task<std::vector<T>> WhenAll(std::vector<Task<T>> tasks) {
 
 // Runs the tasks side by side, waits for all of them, and returns the first error, if any.
 Task<Result<>> AllSucceed(std::vector<Task<Result<>>> tasks);
+
+enum class AfterFailure : std::uint8_t { kStartNoMore, kGoOn };
+
+// Runs `step(0)` to `step(count - 1)`, `width` at a time, and returns the first error, if any.
+Task<Result<>> ForEach(std::size_t count, std::size_t width,
+                       std::function<Task<Result<>>(std::size_t)> step,
+                       AfterFailure after_failure = AfterFailure::kStartNoMore);
 
 }  // namespace neap

@@ -58,22 +58,6 @@ Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string 
   }
 }
 
-Task<Result<>> ForEach(std::size_t count, std::size_t width,
-                       std::function<Task<Result<>>(std::size_t)> step) {
-  std::size_t next = 0;
-  const auto take_steps = [&]() -> Task<Result<>> {
-    Result<> outcome;
-    while (next < count) {
-      Result<> done = co_await step(next++);
-      if (outcome) outcome = std::move(done);
-    }
-    co_return outcome;
-  };
-  std::vector<Task<Result<>>> takers;
-  while (takers.size() < std::min(width, count)) takers.push_back(take_steps());
-  co_return co_await AllSucceed(std::move(takers));
-}
-
 Task<Result<>> Appender::Append(Bytes bytes) {
   if (held_.size() + bytes.size() < kLeastWriteBytes) {
     held_.append(bytes.view());

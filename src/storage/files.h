@@ -56,11 +56,6 @@ Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::strin
 Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
                               std::uint64_t size_bytes);
 
-// Runs `step(0)` to `step(count - 1)`, `width` at a time, and returns the first error, if any.
-// A failure stops none of the other steps.
-Task<Result<>> ForEach(std::size_t count, std::size_t width,
-                       std::function<Task<Result<>>(std::size_t)> step);
-
 // Fills a new file from its start. It syncs as it goes, because a disk that is given a mountain of
 // dirty pages at once makes the log's next commit wait for them.
 class Appender {

@@ -196,8 +196,9 @@ Task<Result<>> Log::WriteCheckpoints() {
     if (database.owed) owed.push_back(&database);
   }
   const std::size_t needed = 1 + (owed.size() * kCheckpointTime / (round_allowed_ + 1us));
-  NEAP_CO_TRY(co_await ForEach(owed.size(), std::min(needed, kMostCheckpointsAtOnce),
-                               [&](std::size_t i) { return WriteCheckpoint(*owed[i]); }));
+  NEAP_CO_TRY(co_await ForEach(
+      owed.size(), std::min(needed, kMostCheckpointsAtOnce),
+      [&](std::size_t i) { return WriteCheckpoint(*owed[i]); }, AfterFailure::kGoOn));
   co_return co_await disk_.SyncFolder(kCheckpointFolder);
 }
 

@@ -114,7 +114,7 @@ bool Cluster::Settle() {
 Task<std::string> Cluster::Send(std::size_t host, std::vector<std::string> command) {
   redis::Client client(client_->runtime(), client_->network(),
                        NodeOf(machine(host), catalog::Role::kHost).client);
-  if (const Result<> in = co_await client.LogIn("acme", "secret", kReplyLimit); !in) {
+  if (const Result<> in = co_await client.LogIn(database_, "secret", kReplyLimit); !in) {
     co_return "(no login) " + in.error().message;
   }
   client.Send(std::vector<std::string_view>(command.begin(), command.end()));

@@ -37,6 +37,8 @@ class Cluster {
   // Waits until the database is where it is wanted, and serving.
   [[nodiscard]] bool Settle();
 
+  // Later commands go to this database, which has the same password.
+  void Use(std::string database) { database_ = std::move(database); }
   // One command on a new connection. The reply as text: "OK", "7", "(nil)", "-ERR ...".
   Task<std::string> Send(std::size_t host, std::vector<std::string> command);
   std::string Do(std::size_t host, std::vector<std::string> command) {
@@ -58,6 +60,7 @@ class Cluster {
   sim::Machine* worker_;
   sim::Machine* client_;
   catalog::Catalog catalog_;
+  std::string database_ = "acme";
 };
 
 }  // namespace neap::host

@@ -1,0 +1,55 @@
+// A simulated cluster with the database "acme", and an operator on a machine of their own.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "admin/backup.h"
+#include "admin/creating.h"
+#include "admin/erasing.h"
+#include "admin/placing.h"
+#include "tests/host/cluster.h"
+
+namespace neap::admin {
+
+class Rig : public host::Cluster {
+ public:
+  static constexpr std::size_t kHosts = 5;
+  static constexpr std::size_t kKeys = 200;
+
+  explicit Rig(std::uint64_t seed = 1) : host::Cluster(kHosts, seed) { Reconnect(); }
+
+  [[nodiscard]] sim::Machine& desk() { return desk_; }
+  [[nodiscard]] admin::Cluster& admin() { return *admin_; }
+
+  // A new process on the operator's machine.
+  void Reconnect() {
+    admin_ = &desk_.Start<admin::Cluster>(desk_.runtime(), desk_.network(), desk_.consensus(),
+                                          admin::Cluster::Options{});
+    NEAP_CHECK(world().Run(admin_->Connect(10s)));
+  }
+
+  template <class T>
+  T Must(Task<Result<T>> operation) {
+    Result<T> result = world().Run(std::move(operation));
+    if (!result) ADD_FAILURE() << result.error().message;
+    return std::move(result).value();
+  }
+  void Must(Task<Result<>> operation) {
+    if (const Result<> result = world().Run(std::move(operation)); !result) {
+      ADD_FAILURE() << result.error().message;
+    }
+  }
+
+  DatabaseView Show(const std::string& name) { return Must(SurveyDatabase(admin(), name)); }
+
+  void RestartEverything() {
+    for (std::size_t host = 0; host < kHosts; ++host) machine(host).LosePower();
+    for (std::size_t host = 0; host < kHosts; ++host) Start(host);
+  }
+
+ private:
+  sim::Machine& desk_ = world().AddMachine("desk");
+  admin::Cluster* admin_ = nullptr;
+};
+
+}  // namespace neap::admin
