@@ -44,7 +44,7 @@ def test_tenants_from_a_template_have_its_data_and_their_own_phases(shared_clust
     assert len({phase for each in everyone for phase in each}) == 8
 
 
-def test_a_backup_is_incremental_and_restores_into_another_cluster(shared_cluster, cluster, tmp_path):
+def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster, tmp_path):
     client = shared_cluster.create("saved", "--slice-size", "256KiB")
     data = fill(client, 20_000)
     shared_cluster.run("db", "purge", "saved", "--wait")

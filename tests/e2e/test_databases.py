@@ -1,6 +1,5 @@
 """Creating, inspecting, changing and dropping databases."""
 
-import collections
 import csv
 import io
 import os
@@ -62,7 +61,7 @@ def test_many_at_once_serve_with_their_own_passwords_and_are_spread_evenly(start
     hosts = {host["name"]: host for host in cluster.json("host", "list")}
     assert all(len({hosts[name]["zone"] for name in one["replicas"]}) == 3 for one in listed)
     assert all(290 <= host["replicas"] <= 310 for host in hosts.values())
-    assert all(90 <= n <= 110 for n in collections.Counter(one["primary"] for one in listed).values())
+    assert all(90 <= host["primaries"] <= 110 for host in hosts.values())
 
 
 @pytest.mark.parametrize("args, named", [
