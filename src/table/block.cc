@@ -55,7 +55,7 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
   Decoder decoder(column);
   char* const keys = keys_;
   Item* const items = items_.get();
-  std::string_view previous(keys, 0);
+  std::string_view previous(keys, keys);
   std::size_t key_end = 0;
   std::size_t value_end = 0;
   const auto start_item = [&](std::size_t at) {

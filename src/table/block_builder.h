@@ -25,6 +25,9 @@ class BlockBuilder {
     return block.keys(from, to).size() + block.values(from, to).size() +
            ((to - from) * kEntryWeight);
   }
+  [[nodiscard]] static std::size_t Weight(const StoredBlock& block, std::size_t entries) {
+    return (entries * kEntryWeight) + block.whole_key_bytes + block.values.raw_bytes;
+  }
 
   void Add(const Entry& entry);
   // As Add for each of the block's entries from `from` up to `to`, but they are not coded again.

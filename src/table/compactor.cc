@@ -15,10 +15,8 @@ constexpr std::size_t kPieceBytes = kMiB;
 // Slices end between blocks, so small slices need small blocks.
 constexpr std::size_t kLeastBlocksInSlice = 4;
 
-// Short blocks compress badly. One that is less full than this is joined to the next, unless the
-// next could be copied whole, which is worth a shorter one.
+// Where the largest run's block ends, a block that is less full than this goes on.
 constexpr double kLeastFill = 0.75;
-constexpr double kLeastFillBeforeWhole = 0.5;
 
 bool Within(std::string_view key, std::optional<std::string_view> limit) {
   return !limit || Before(key, *limit);
@@ -62,8 +60,8 @@ std::vector<Piece> Compactor::Step() {
   }
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) EndOutput();
-  } else if (writer_->ready_bytes() >= kPieceBytes / 2 || merge_->ready()) {
-    if (!writer_->empty()) TakePiece();
+  } else if (writer_->ready_bytes() >= kPieceBytes / 2) {
+    TakePiece();
   }
   return std::exchange(pieces_, {});
 }
@@ -88,13 +86,14 @@ void Compactor::TakeFromLeader() {
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
   if (run.cursor->at() != 0 || !run.same_compression) return false;
-  if (const double fill = writer_->fill(); fill > 0 && fill < kLeastFillBeforeWhole) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite &&
       (line.tombstones > 0 || line.extent.size_bytes > plan_.slice_bytes / kLeastBlocksInSlice)) {
     return false;
   }
-  return Within(line.last_key, limit);
+  if (!Within(line.last_key, limit)) return false;
+  const Result<StoredBlock> block = Decode<StoredBlock>(run.cursor->stored());
+  return block && !writer_->ShouldJoin(BlockBuilder::Weight(*block, line.entries));
 }
 
 // Blocks end where the largest run's did, if they can. Its matches are then still within reach,

@@ -45,7 +45,7 @@ void ListMatches(std::string_view packed, std::vector<Match>& matches) {
     const std::size_t token = *in++;
     const std::size_t literals = ReadLength(token >> 4, in);
     in += literals;
-    if (in == end) return;
+    if (in >= end) return;
     Match& match = matches.emplace_back();
     match.distance = boost::endian::load_little_u16(in);
     in += 2;

@@ -37,9 +37,7 @@ void Writer::Add(const Entry& entry) {
 
 std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to,
                          std::span<const Match> matches) {
-  const auto fits = [&](std::size_t end) {
-    return block_.weight() + BlockBuilder::Weight(block, from, end) <= block_bytes_ * 3 / 2;
-  };
+  const auto fits = [&](std::size_t end) { return Fits(BlockBuilder::Weight(block, from, end)); };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
     const std::size_t wanted = std::exchange(to, from + 1);
@@ -55,6 +53,11 @@ void Writer::CopyWhole(const Child& line, std::string_view stored) {
   moved.extent.offset = size_bytes();
   ready_.append(stored);
   AddLine(moved);
+}
+
+bool Writer::ShouldJoin(std::size_t weight) const {
+  const std::size_t shorter = block_.empty() ? weight : std::min(weight, block_.weight());
+  return shorter < block_bytes_ / 2 && Fits(weight);
 }
 
 void Writer::EndBlock() {

@@ -32,6 +32,9 @@ class Writer {
   // Ends the block being filled, and adds another file's as it is, with the index line that it has
   // there. The caller has verified it.
   void CopyWhole(const Child& line, std::string_view stored);
+  // Whether a block of this weight had better not be copied whole: it is short, or the one being
+  // filled is, and they fit together. Short blocks compress badly, and would stay for good.
+  [[nodiscard]] bool ShouldJoin(std::size_t weight) const;
   void EndBlock();
   // Of the block being filled, as a share of `block_bytes`.
   [[nodiscard]] double fill() const {
@@ -50,6 +53,9 @@ class Writer {
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
 
  private:
+  [[nodiscard]] bool Fits(std::size_t weight) const {
+    return block_.weight() + weight <= block_bytes_ * 3 / 2;
+  }
   void AddLine(const Child& line);
   void EndSection();
   // Of the last `size` bytes written.

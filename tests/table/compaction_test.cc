@@ -174,6 +174,18 @@ TEST_F(CompactionTest, ChangedRunsDoNotGrowFromRewriteToRewrite) {
   EXPECT_EQ(bench_.Read(file).cells, model.cells);
 }
 
+TEST_F(CompactionTest, TinyRunsMergedOneByOneMakeFullBlocks) {
+  Model model;
+  Bytes file = Build(model);
+  for (std::uint64_t from = 0; from < 2000; from += 5) {
+    Model appended = Filled(from, from + 5);
+    file = bench_.Compact({}, {{AsInput(Build(appended)), AsInput(file)}}).value().at(0);
+    model.cells.merge(appended.cells);
+  }
+  EXPECT_EQ(bench_.Read(file).cells, model.cells);
+  EXPECT_LT(file.size(), Build(model).size() * 115 / 100);
+}
+
 TEST_F(CompactionTest, AWrongPlanIsRefused) {
   const Input input = AsInput(Build({}));
   const auto kind = [](const auto& result) { return result.error().kind; };

@@ -77,11 +77,12 @@ inline Model RandomModel(Random& random, std::uint64_t key_space) {
 // `runs` is newest first.
 inline Cells Merged(const std::vector<Model>& runs) {
   Cells cells;
-  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    for (const KeyRange& range : run->deleted.ranges()) {
+  for (std::size_t older = runs.size(); older > 0; --older) {
+    const Model& run = runs[older - 1];
+    for (const KeyRange& range : run.deleted.ranges()) {
       std::erase_if(cells, [&](const auto& item) { return range.Contains(item.first); });
     }
-    for (const auto& [key, cell] : run->cells) cells[key] = cell;
+    for (const auto& [key, cell] : run.cells) cells[key] = cell;
   }
   return cells;
 }
