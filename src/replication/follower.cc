@@ -42,6 +42,10 @@ bool Follower::failing() const {
   return now - since_ >= kCatchUp;
 }
 
+Duration Follower::KeptUpFor() const {
+  return caught_up_ ? context_.runtime.Now() - *caught_up_ : Duration::zero();
+}
+
 Task<> Follower::Run() {
   while (true) {
     io::Patience patience(context_.runtime, 10ms, 500ms);
@@ -122,6 +126,8 @@ void Follower::Update(bool attached, const Ack& ack) {
   const bool was_attached = std::exchange(attached_, attached);
   ack_ = ack;
   if (sound() != was_sound) since_ = context_.runtime.Now();
+  if (!attached) caught_up_.reset();
+  if (sound() && !caught_up_) caught_up_ = since_;
   if (sound() == was_sound && attached == was_attached) return;
   changed_.NotifyAll();
   leader_.OnFollowerChanged();

@@ -33,6 +33,10 @@ class Follower final : Link::Watcher {
   [[nodiscard]] bool sound() const { return attached_ && ack_.sound; }
   // When sound() last changed.
   [[nodiscard]] Uptime since() const { return since_; }
+  // How long ago it first became sound, since it last attached. One that is not in sync gets an
+  // edit before its files, so it is unsound for a moment after every flush, through no fault of its
+  // own.
+  [[nodiscard]] Duration KeptUpFor() const;
   // It has not been sound for so long that writes should stop waiting for it.
   [[nodiscard]] bool failing() const;
   [[nodiscard]] std::optional<Instant> purged_through() const { return purged_through_; }
@@ -68,6 +72,7 @@ class Follower final : Link::Watcher {
   LogIndex sent_ = 0;
   Ack ack_;
   Uptime since_;
+  std::optional<Uptime> caught_up_;
   std::optional<Instant> purged_through_;
 
   io::Timer resume_;

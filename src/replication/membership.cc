@@ -97,7 +97,7 @@ bool Membership::Admissible(const Follower& follower) const {
   if (Blocked()) return true;
   const auto probation = probation_.find(follower.name());
   return !follower.link().condition().leaving &&
-         (probation == probation_.end() || now - follower.since() >= probation->second.length);
+         (probation == probation_.end() || follower.KeptUpFor() >= probation->second.length);
 }
 
 // Whether nothing will need doing until something changes.

@@ -67,7 +67,7 @@ class Membership {
 
   // Required but not yet in sync, each with the last entry that was logged without it.
   std::map<NodeName, LogIndex> joining_;
-  // How long a follower must stay sound to be admitted. It grows if the follower keeps failing.
+  // How long a follower must keep up to be admitted. It grows if the follower keeps failing.
   struct Probation {
     Duration length{};
     Uptime evicted{};

@@ -46,6 +46,19 @@ TEST_F(Failover, ASnapshotDoesNotWaitLongOnAConnectionThatDiedWhileIdle) {
   }
 }
 
+TEST_F(Failover, ABackupIsReadmittedHoweverOftenThePrimaryFlushes) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(3s);
+  ASSERT_THAT(cluster_.InSync(), testing::SizeIs(2));
+  cluster_.Start(2);
+  for (int i = 0; i < 30; ++i) {
+    ASSERT_EQ(cluster_.Do(0, {"INCR", "n"}), std::to_string(i + 1));
+    cluster_.replica(0).primary()->FlushSoon();
+    world_.RunFor(50ms);
+  }
+  EXPECT_THAT(cluster_.InSync(), testing::SizeIs(3));
+}
+
 TEST_F(Failover, AnyHostForwards) {
   for (std::size_t host = 0; host < 4; ++host) {
     EXPECT_EQ(cluster_.Do(host, {"INCR", "n"}), std::to_string(host + 1));
