@@ -57,9 +57,12 @@ Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
 Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
   host::ClusterReport recalled{.settings = cluster.directory().settings()};
   std::map<NodeName, catalog::Node> nodes;
-  // Each host has the whole directory, so a few of them are enough.
+  // A few hosts are enough, unless they have restarted since the loss and know only of each other.
   std::vector<NodeName> unasked = cluster.Names(Role::kHost);
-  while (nodes.empty() && !unasked.empty()) {
+  const auto all_recalled = [&, known = unasked] {
+    return std::ranges::all_of(known, [&](const NodeName& name) { return nodes.contains(name); });
+  };
+  while (!unasked.empty() && !all_recalled()) {
     const auto first = unasked.end() - std::min<std::ptrdiff_t>(kHostsAtOnce, std::ssize(unasked));
     const std::vector<NodeName> hosts(first, unasked.end());
     unasked.erase(first, unasked.end());

@@ -74,6 +74,10 @@ void Host::ServePeers() {
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
+  handlers_.On<DescribeCluster>(
+      [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
+        co_return RecallCluster();
+      });
   handlers_.On<ListRewrites>(
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   control::Controller::Serve(handlers_, disk_, [this] {
@@ -171,6 +175,14 @@ Task<> Host::HandOver() {
   }
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
+}
+
+ClusterReport Host::RecallCluster() const {
+  ClusterReport report{.settings = directory_.settings()};
+  for (const auto& [name, node] : directory_.nodes()) report.nodes.push_back(node);
+  // The catalog may have been lost between its registering and anyone's hearing of that.
+  if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);
+  return report;
 }
 
 HostReport Host::Report() {

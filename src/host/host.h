@@ -42,6 +42,7 @@ class Host {
  private:
   Task<Result<replication::Seed>> CopySource(catalog::Database record);
   void ServePeers();
+  [[nodiscard]] ClusterReport RecallCluster() const;
   Task<> Register();
   Task<> FollowSettings();
   Task<> WatchDisk();

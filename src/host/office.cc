@@ -66,7 +66,7 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 }
 
 void Office::Serve(rpc::Handlers& handlers) {
-  AnswerEach<DescribeReplicas, DescribeCluster, Forecast, FindDatabase, Scour, Verify>(handlers);
+  AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify>(handlers);
   handlers.On<Export>(
       [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
   handlers.On<Import>([this](rpc::Channel& channel, Import request) {
@@ -84,12 +84,6 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
     if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
   }
   co_return reports;
-}
-
-Task<Result<ClusterReport>> Office::Answer(DescribeCluster /*request*/) {
-  ClusterReport report{.settings = context_.directory.settings()};
-  for (const auto& [name, node] : context_.directory.nodes()) report.nodes.push_back(node);
-  co_return report;
 }
 
 Task<Result<std::vector<engine::Upcoming>>> Office::Answer(Forecast /*request*/) {

@@ -16,7 +16,6 @@ class Office {
 
  private:
   Task<Result<std::vector<ReplicaReport>>> Answer(DescribeReplicas request);
-  Task<Result<ClusterReport>> Answer(DescribeCluster request);
   Task<Result<std::vector<engine::Upcoming>>> Answer(Forecast request);
   Task<Result<catalog::Database>> Answer(FindDatabase request);
   Task<Result<ReplicaReport>> Answer(Scour request);

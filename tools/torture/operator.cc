@@ -10,6 +10,7 @@
 #include "admin/placing.h"
 #include "admin/recovery.h"
 #include "base/rare.h"
+#include "catalog/layout.h"
 
 namespace neap::torture {
 namespace {
@@ -111,7 +112,9 @@ Task<Result<>> Operator::RebuildCatalog() {
   if (losses != cluster_.catalog_losses) co_return admin::NotYet("it was lost again");
   // It knows only of the databases on the hosts that answered.
   for (const Node* host : cluster_.hosts()) {
-    if (host->host == nullptr) co_return admin::NotYet("{} is down", host->name());
+    if (host->host == nullptr ||
+        !cluster_.world().consensus().Get(catalog::layout::NodeKey(host->name())))
+      co_return admin::NotYet("{} was out of reach", host->name());
     for (const auto& [id, replica] : host->host->replicas().all()) {
       if (replica->store().member()) NEAP_CO_TRY(cluster_.Record(id));
     }
