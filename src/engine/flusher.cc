@@ -24,7 +24,8 @@ constexpr double kOverdueSpread = 0.025;
 constexpr Duration kClearDelay = 100ms;
 
 // Jobs that commit nothing for this long are waiting for the pool, not for the manifest.
-constexpr Duration kJobPatience = 250ms;
+constexpr Duration kJobPatience = 1s;
+constexpr Duration kJobPoll = 20ms;
 
 void ForgetIn(Excerpt& excerpt, const RunFile& run, LogIndex index) {
   const table::Summary& summary = run.summary();
@@ -119,13 +120,15 @@ Task<> Flusher::FlushWhileWanted() {
 // jobs that are behind get as much time as the last flush took, for as long as they make use of it.
 Task<> Flusher::LetJobsCatchUp() {
   io::Runtime& runtime = context_.shared.runtime;
-  for (std::uint64_t edits = 0; edits != context_.manifest.edits;) {
-    edits = context_.manifest.edits;
-    const Duration left = jobs_turn_until_ - runtime.Now();
-    if (left <= Duration::zero() || !jobs_behind_()) break;
-    if (!flush_waiters_.empty() || !snapshot_waiters_.empty()) break;
+  std::uint64_t edits = context_.manifest.edits;
+  Uptime progressed = runtime.Now();
+  while (runtime.Now() < std::min(jobs_turn_until_, progressed + kJobPatience) && jobs_behind_() &&
+         flush_waiters_.empty() && snapshot_waiters_.empty()) {
     Rare<"engine: flush waited for jobs">();
-    co_await io::Sleep(runtime, std::min(left, kJobPatience));
+    co_await io::Sleep(runtime, kJobPoll);
+    if (std::exchange(edits, context_.manifest.edits) < context_.manifest.edits) {
+      progressed = runtime.Now();
+    }
   }
 }
 

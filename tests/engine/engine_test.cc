@@ -377,14 +377,23 @@ TEST(ScheduleTest, AnErasureRewritesEverySliceOnceAndResultsShareCommits) {
   Rig rig({.workers = 4});
   Stored& db = rig.Create({.slice_bytes = 16 * kKiB});
   Load(rig, db, 20000);
-  const std::uint64_t edits = db.edits_logged;
   const std::size_t slices = Slices(db).size();
   db.settings.purge_before = rig.world.WallTime();
   rig.engine(db).OnSettings();
+
+  // The first jobs all finish while the manifest is locked.
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+  Semaphore::Permit lock = rig.world.Run(rig.copy(db).LockManifest());
+  rig.world.RunFor(1s);
+  const std::uint64_t edits = db.manifest.edits;
+  lock.reset();
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.shared().counters.rewrites > 0; }));
+  EXPECT_EQ(rig.shared().counters.rewrites, 8);
+  EXPECT_EQ(db.manifest.edits, edits + 1);
+
   rig.world.RunFor(10s);
   EXPECT_GE(PurgedThrough(db.manifest), db.settings.purge_before);
   EXPECT_EQ(rig.shared().counters.rewrites, slices);
-  EXPECT_LT(db.edits_logged - edits, slices / 2);
   EXPECT_THAT(rig.rewrites, IsEmpty());  // They were not periodic.
 }
 

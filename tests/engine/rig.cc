@@ -76,7 +76,6 @@ Task<Result<>> OneCopy::Commit(Edit edit) {
     co_return Fail(ErrorKind::kUnavailable, "a backup would not take the files");
   }
   Hold(NewFiles(edit));
-  ++stored_.edits_logged;
   co_await Committed(Log({.edit = Decode<Edit>(Bytes(Encode(edit))).value()}));
   co_return {};
 }

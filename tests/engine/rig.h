@@ -31,7 +31,6 @@ struct Stored {
   Mark last;
   LogIndex committed = 0;
   Instant time{};
-  std::uint64_t edits_logged = 0;
   std::function<void()> on_edit;  // After each is applied.
 };
 
