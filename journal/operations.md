@@ -26,6 +26,15 @@ I first refused a rebuild when any host reported that it had seen the catalog wo
 restored a snapshot, and then followed the advice to empty etcd, was refused again: the hosts had seen
 nothing since to clear the flag. The rebuild now compares the records themselves.
 
+## A figure that went back
+A host that is away counts with the `purged_through` in its catalog record. Only a primary's backups had
+theirs written, at eviction. So when a primary died, the database's figure fell back to its creation:
+true, but a false alarm, and a retraction of what a customer may have been told. Writing it after every
+rewrite would put the pool's traffic into etcd. Instead the controller remembers the figures that come
+with its usage reports, and writes them for a host that has been away for 5 s; and `db show` and
+`db purge` write the one that they print. If the controller itself is the host that dies, its databases
+still fall back to their last written figure.
+
 ## Passwords
 A slow hash for each of 24,000 databases would take most of a minute even at PostgreSQL's 4,096 rounds
 (about 1.5 ms each here), and again at the first logins after a power loss. A generated password has 128

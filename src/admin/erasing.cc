@@ -77,6 +77,21 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id); });
 }
 
+Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
+  const Instant reached = view.PurgedThrough();
+  // An empty database is always purged through now, by a clock that may be wrong.
+  if (!view.in_catalog || reached == view.asked) co_return;
+  const auto raise = [&](Database& record) -> Result<> {
+    if (record.version != view.record.version) return NotYet("it may have other holders by now");
+    for (catalog::Holder& holder : record.holders) {
+      holder.purged_through = std::max(holder.purged_through, reached);
+    }
+    return {};
+  };
+  (void)co_await io::WithTimeout(cluster.runtime(), kQuickCall,
+                                 cluster.catalog().Update(view.record.id, raise));
+}
+
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
@@ -93,6 +108,7 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   } else {
     purge.view = co_await View(cluster, std::move(marked));
   }
+  co_await RecordPurgedThrough(cluster, purge.view);
   co_return purge;
 }
 

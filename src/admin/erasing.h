@@ -11,6 +11,10 @@ namespace neap::admin {
 // For a database that was dropped already, it only waits.
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 
+// Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
+// told still stands when a holder can no longer be asked.
+Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
+
 struct Purge {
   Instant requested{};  // It concerns whatever was deleted, overwritten or expired before this.
   DatabaseView view;

@@ -134,9 +134,10 @@ Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name) {
   // The catalog may be down or lost, and the hosts have it all the same.
   Survey survey = co_await SurveyFleet(cluster);
   NEAP_CO_TRY(CheckAnyAnswer(survey));
-  for (auto view = survey.databases.rbegin(); view != survey.databases.rend(); ++view) {
-    if (view->record.name == name && !view->record.dropped) co_return std::move(*view);
-  }
+  const auto found = std::find_if(
+      survey.databases.rbegin(), survey.databases.rend(),
+      [&](const DatabaseView& view) { return view.record.name == name && !view.record.dropped; });
+  if (found != survey.databases.rend()) co_return std::move(*found);
   if (!survey.catalog)
     co_return Fail(ErrorKind::kUnavailable, "no host has '{}', and {}", name,
                    survey.catalog.error().message);

@@ -1,4 +1,5 @@
 // cli/db_view.cc: `neap db list` and `neap db show`.
+#include "admin/erasing.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
 #include "cli/commands.h"
@@ -83,6 +84,7 @@ struct ShowOptions : OperatingOptions {
 
 Task<Result<Outcome>> Show(admin::Cluster& cluster, const ShowOptions& options) {
   NEAP_CO_LET(const DatabaseView view, co_await admin::SurveyDatabase(cluster, options.name));
+  co_await admin::RecordPurgedThrough(cluster, view);
   co_return Outcome{DatabaseJson(view), fmt::format("{}\n{}\n{}", SummaryText(view),
                                                     FamiliesText(view), HoldersText(view))};
 }

@@ -47,8 +47,12 @@ void FleetMap::Erase(DbId id) {
   }
 }
 
-void FleetMap::ForgetSurvivors() {
-  for (auto& [id, database] : databases_) database.has_survivor = false;
+void FleetMap::BeginRound() {
+  for (auto& [id, database] : databases_) {
+    database.has_survivor = false;
+    database.reports = 0;
+    database.least_purged_through = Instant::max();
+  }
 }
 
 void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
@@ -61,6 +65,10 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     // A replica that is still catching up would understate the size.
     if (std::ranges::find(database.in_sync, index) == database.in_sync.end()) continue;
     database.has_survivor |= replica.stayed_up;
+    database.least_purged_through = std::min(database.least_purged_through, replica.purged_through);
+    if (++database.reports == database.wanted.size() && database.settled) {
+      database.purged_through = std::max(database.purged_through, database.least_purged_through);
+    }
     const std::uint64_t growth = replica.bytes - database.bytes;  // May wrap, and wraps back.
     for (const HostIndex wanted : database.wanted) hosts_[wanted].bytes += growth;
     bytes_ += growth;

@@ -45,7 +45,13 @@ class FleetMap {
     std::uint64_t bytes = 0;
     bool pinned = false;
     bool settled = false;
-    bool has_survivor = false;  // In the last round of usage reports, a replica had stayed up.
+    // The latest time that all of its replicas were seen to have purged through, in one round.
+    Instant purged_through{};
+
+    // From the last round of usage reports.
+    bool has_survivor = false;  // A replica had stayed up.
+    std::uint8_t reports = 0;
+    Instant least_purged_through = Instant::max();
   };
 
   void SetNodes(const std::map<NodeName, catalog::Node>& nodes);
@@ -55,8 +61,8 @@ class FleetMap {
   void SetWanted(DbId id, HostList wanted);
   void Erase(DbId id);
 
-  // A round of usage reports is ForgetSurvivors, then SetUsage for each host that answered.
-  void ForgetSurvivors();
+  // A round of usage reports is BeginRound, then SetUsage for each host that answered.
+  void BeginRound();
   void SetUsage(const NodeName& host, const Usage& usage);
 
   [[nodiscard]] HostIndex Index(const NodeName& host);

@@ -19,6 +19,7 @@ struct ReplicaUsage {
   std::uint64_t bytes = 0;
   // It has been in sync since its host started, so it could catch up a new replica by itself.
   bool stayed_up = false;
+  Instant purged_through{};
 };
 
 struct Usage {

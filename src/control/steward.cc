@@ -14,7 +14,10 @@ namespace {
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kBusyPause = 50ms;
 constexpr Duration kPausePerPing = 5ms;
-constexpr Duration kUsageEvery = 10min;
+// Usage is gathered as often as it can be at a negligible cost.
+constexpr Duration kPausePerDatabase = 10ms;
+constexpr Duration kShortestUsagePause = 5s;
+constexpr Duration kLongestUsagePause = 10min;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
@@ -89,12 +92,15 @@ Task<Result<>> Steward::PingHost(catalog::Node host) {
   if (news) {
     spdlog::info("{} {}", host.name, up ? "answers again" : "does not answer");
     usage_due_ = {};
+    if (!up) scope_.Spawn(RecordLastPurges(host.name));
   }
   co_return {};
 }
 
 Task<> Steward::GatherUsage() {
-  usage_due_ = runtime_.Now() + kUsageEvery;
+  usage_due_ =
+      runtime_.Now() + std::clamp<Duration>(std::ssize(map_.databases()) * kPausePerDatabase,
+                                            kShortestUsagePause, kLongestUsagePause);
   std::vector<NodeName> hosts;
   std::vector<Task<Result<Usage>>> calls;
   for (const auto& [name, node] : directory_.nodes()) {
@@ -103,7 +109,7 @@ Task<> Steward::GatherUsage() {
     calls.push_back(dialer_.Call(node.peer, GetUsage{}, kUsageLimit));
   }
   const std::vector<Result<Usage>> usages = co_await WhenAll(std::move(calls));
-  map_.ForgetSurvivors();
+  map_.BeginRound();
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (usages[i]) {
       map_.SetUsage(hosts[i], *usages[i]);
@@ -113,6 +119,25 @@ Task<> Steward::GatherUsage() {
     co_await io::Yield(runtime_);
   }
   unexamined_ = map_.databases().size();
+}
+
+// A host that is away counts as purged only through the time in the catalog, which may be ancient.
+Task<> Steward::RecordLastPurges(NodeName host) {
+  const std::set<DbId> databases = map_.hosts()[map_.Index(host)].databases;
+  // Failovers go first: they swap the same records.
+  co_await io::Sleep(runtime_, kUnblockAfter);
+  for (const DbId id : databases) {
+    const auto database = map_.databases().find(id);
+    if (!away_since_.contains(host)) break;
+    if (database == map_.databases().end()) continue;
+    const Instant reached = database->second.purged_through;
+    (void)co_await catalog_.Update(id, [&](catalog::Database& record) -> Result<> {
+      for (catalog::Holder& holder : record.holders) {
+        if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
+      }
+      return {};
+    });
+  }
 }
 
 Task<> Steward::Work() {

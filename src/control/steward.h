@@ -1,8 +1,8 @@
 // control/steward.h: the elected controller's work: repair, drains and balance.
 //
-// It only edits each database's `wanted` hosts; the replicas do the rest. All that it knows comes
-// from the catalog and from asking the hosts, so it may be destroyed at any point, and its
-// successor carries on.
+// It moves nothing itself: it edits each database's `wanted` hosts, and the replicas do the rest.
+// All that it knows comes from the catalog and from asking the hosts, so it may be destroyed at any
+// point, and its successor carries on.
 #pragma once
 
 #include <map>
@@ -36,6 +36,7 @@ class Steward {
   Task<> PingHosts();
   Task<Result<>> PingHost(catalog::Node host);
   Task<> GatherUsage();
+  Task<> RecordLastPurges(NodeName host);
 
   Task<> Work();
   // Each of these returns whether it has more to do at once.

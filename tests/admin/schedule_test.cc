@@ -57,6 +57,16 @@ TEST_F(ScheduleTest, SurvivesRestartAndFailover) {
   ExpectUndisturbed("acme");
 }
 
+TEST_F(ScheduleTest, PurgedThroughStandsWhileThePrimaryIsAway) {
+  rig.Must(MoveDatabase(rig.admin(), "acme", "host-2"));
+  rig.world().RunFor(kInterval + 10s);
+  const Instant before = rig.Show("acme").PurgedThrough();
+  ASSERT_GT(before, converged);
+  rig.machine(2).LosePower();
+  rig.world().RunFor(20s);
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), before);
+}
+
 TEST_F(ScheduleTest, SurvivesMoves) {
   rig.Must(MoveDatabase(rig.admin(), "acme", "host-3"));
   rig.Must(MoveDatabase(rig.admin(), "acme", "host-4"));

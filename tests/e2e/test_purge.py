@@ -143,7 +143,7 @@ def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path
         cluster.run("db", "move", "acme", "--to", host)
     cluster.kill("host-3")
     wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "degraded")
-    assert schedule("acme")[1] == before[1]
+    assert schedule("acme") == before
     cluster.restart(*(name for name in cluster.names() if name != "host-3"))
     for name in ("acme", "clone", "restored"):
         wait_until(lambda: schedule(name) == before and next_rewrite(name))
