@@ -37,8 +37,7 @@ My first version let a host gain two peers in one move, and a test found one wit
 A round of balancing that finds nothing took 1.96 s of CPU at 24,000 databases, because it looked for
 each replica's best host and only then asked whether the move paid. Starting the search from the present
 host, with the margin already taken off, lets one comparison reject nearly every other: 0.31 s, and 2.7 s
-at 240,000. A round follows each gathering of sizes, in slices. That happens when a host comes or goes,
-and otherwise after 10 ms for each database in the fleet, from 5 s to 10 minutes.
+at 240,000. A round runs every ten minutes, in slices, and when a host comes or goes.
 
 ## Election without writes
 An etcd lease would need a keepalive for ever, and isn't a fence anyway. Every decision here is one

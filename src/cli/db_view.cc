@@ -16,6 +16,7 @@ std::vector<engine::FamilyReport> Families(const DatabaseView& view) {
   if (view.engine() != nullptr) return view.engine()->families;
   std::vector<engine::FamilyReport> families;
   const engine::Settings& settings = view.record.settings;
+  families.reserve(settings.families.size());
   for (const std::string& name : settings.families) {
     families.push_back({.name = name, .phase = schedule::Phase(settings.identity, name)});
   }

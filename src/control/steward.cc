@@ -17,7 +17,8 @@ constexpr Duration kPausePerPing = 5ms;
 // Usage is gathered as often as it can be at a negligible cost.
 constexpr Duration kPausePerDatabase = 10ms;
 constexpr Duration kShortestUsagePause = 5s;
-constexpr Duration kLongestUsagePause = 10min;
+// Sizes swing with flushes and merges, and replicas should not chase them.
+constexpr Duration kBalanceEvery = 10min;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
@@ -67,7 +68,7 @@ Task<> Steward::FollowNodes() {
   while (true) {
     map_.SetNodes(directory_.nodes());
     std::erase_if(away_since_, [&](const auto& away) { return !directory_.Find(away.first); });
-    usage_due_ = {};
+    balance_due_ = {};
     co_await directory_.changed().Wait();
   }
 }
@@ -91,7 +92,7 @@ Task<Result<>> Steward::PingHost(catalog::Node host) {
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
   if (news) {
     spdlog::info("{} {}", host.name, up ? "answers again" : "does not answer");
-    usage_due_ = {};
+    balance_due_ = {};
     if (!up) scope_.Spawn(RecordLastPurges(host.name));
   }
   co_return {};
@@ -100,7 +101,7 @@ Task<Result<>> Steward::PingHost(catalog::Node host) {
 Task<> Steward::GatherUsage() {
   usage_due_ =
       runtime_.Now() + std::clamp<Duration>(std::ssize(map_.databases()) * kPausePerDatabase,
-                                            kShortestUsagePause, kLongestUsagePause);
+                                            kShortestUsagePause, kBalanceEvery);
   std::vector<NodeName> hosts;
   std::vector<Task<Result<Usage>>> calls;
   for (const auto& [name, node] : directory_.nodes()) {
@@ -118,7 +119,6 @@ Task<> Steward::GatherUsage() {
     }
     co_await io::Yield(runtime_);
   }
-  unexamined_ = map_.databases().size();
 }
 
 // A host that is away counts as purged only through the time in the catalog, which may be ancient.
@@ -146,6 +146,11 @@ Task<> Steward::Work() {
     busy = false;
     // With most hosts silent, the fault is more likely here, or in the power, than in them.
     if (!listed_ || 2 * away_since_.size() > map_.hosts().size()) continue;
+    if (balance_due_ <= runtime_.Now()) {
+      balance_due_ = runtime_.Now() + kBalanceEvery;
+      usage_due_ = {};
+      unexamined_ = map_.databases().size();
+    }
     if (usage_due_ <= runtime_.Now()) co_await GatherUsage();
     FreeSlots();
     busy = co_await Repair();

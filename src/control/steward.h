@@ -60,9 +60,11 @@ class Steward {
   std::map<NodeName, Uptime> away_since_;
   std::map<DbId, Move> moves_;
 
-  Uptime usage_due_{};          // Brought forward when a host comes or goes.
-  DbId examined_{};             // Balancing goes round the databases in order of id,
-  std::size_t unexamined_ = 0;  // until it has been all the way round with nothing to do.
+  Uptime usage_due_{};
+  Uptime balance_due_{};  // Brought forward when a host comes or goes.
+  // Balancing goes round the databases in order of id, until a whole round finds nothing to do.
+  DbId examined_{};
+  std::size_t unexamined_ = 0;
   Scope scope_;
 };
 
