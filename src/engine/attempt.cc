@@ -172,7 +172,9 @@ void Attempt::Delete(FamilyIndex family, std::string_view key) {
 void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
   NEAP_CHECK(family < tree_.families());
   AppendWrite(writes_, family, entry);
-  maybe_written_[memtables_.Hash(entry.key).hash % maybe_written_.size()] = true;
+  const std::uint32_t hash = memtables_.Hash(entry.key).hash;
+  maybe_written_[hash % maybe_written_.size()] = true;
+  if (const FamilyKeys* keys = memtables_.active()->keys(family)) keys->Prefetch(hash);
 }
 
 void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {

@@ -31,19 +31,9 @@ class ItemCursor final : public table::Cursor {
   void SkipTo(std::string_view key) override { MoveTo(From(rest_, key)); }
 
  private:
-  // Writes lie in the order of the log, so each step would otherwise miss the CPU's cache.
-  static constexpr std::size_t kPrefetchAhead = 8;
-  static constexpr std::size_t kCacheLineBytes = 64;
-
   void MoveTo(Items rest) {
     rest_ = rest;
     state_ = rest.empty() ? State::kDone : State::kReady;
-    if (rest.size() > kPrefetchAhead) {
-      const std::string_view ahead = rest[kPrefetchAhead].write;
-      __builtin_prefetch(&ahead.front());
-      __builtin_prefetch(&ahead[std::min(ahead.size() - 1, kCacheLineBytes)]);
-      __builtin_prefetch(&ahead.back());
-    }
     if (ready()) entry_ = EntryOf(rest.front().write);
   }
 
@@ -72,7 +62,7 @@ std::optional<std::string> Excerpt::FirstKeyFrom(std::string_view start) const {
 Excerpt Excerpt::Within(const table::KeyRange& bounds) const {
   Items inside = From(items, bounds.start);
   if (bounds.end) inside = inside.first(inside.size() - From(inside, *bounds.end).size());
-  Excerpt part{.items = {inside.begin(), inside.end()}};
+  Excerpt part{.owner = owner, .items = {inside.begin(), inside.end()}};
   for (const Deleted& each : From(deleted, bounds.start)) {
     if (!bounds.EndsAfter(each.range.start)) break;
     part.deleted.push_back(each);

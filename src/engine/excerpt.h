@@ -13,7 +13,6 @@
 
 namespace neap::engine {
 
-// It points into its memtable, which must outlive it.
 struct Excerpt {
   struct Item {
     std::string_view write;  // Encoded.
@@ -40,8 +39,9 @@ struct Excerpt {
   [[nodiscard]] std::unique_ptr<table::Cursor> Scan() const;
   [[nodiscard]] table::RangeSet DeletedRanges() const;
 
-  std::vector<Item> items;       // Each is newer than any range that covers it.
-  std::vector<Deleted> deleted;  // No two overlap.
+  std::shared_ptr<const void> owner;  // Of the bytes that the items point into.
+  std::vector<Item> items;            // Each is newer than any range that covers it.
+  std::vector<Deleted> deleted;       // No two overlap.
   // Set if it was cut short: it is complete only before this key.
   std::optional<std::string> stop;
 };

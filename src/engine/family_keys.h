@@ -41,6 +41,8 @@ class FamilyKeys {
   void Add(const HashedKey& key, std::string_view encoded, LogIndex index);
   void Delete(std::string_view start, std::optional<std::string_view> end, LogIndex index);
 
+  // Asks for the memory that adding or finding this hash will need.
+  void Prefetch(std::uint32_t hash) const { __builtin_prefetch(cells_.data() + Home(hash)); }
   [[nodiscard]] std::optional<Hit> Find(const HashedKey& key) const;
   // Whether an entry after `index` may have changed a key with this hash.
   [[nodiscard]] bool MayHaveChanged(std::uint32_t hash, LogIndex index) const;
@@ -51,7 +53,7 @@ class FamilyKeys {
 
   // Puts up to `count` more keys in order.
   void Order(std::size_t count);
-  // It first orders all the keys.
+  // It first orders all the keys. Neither this nor Sorted gives the excerpt its owner.
   [[nodiscard]] Excerpt Cut(const table::KeyRange& range, Limits limits);
   // Another thread may call this while nothing is being added or deleted.
   [[nodiscard]] Excerpt Sorted() const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "base/rare.h"
@@ -163,8 +164,13 @@ Task<Result<>> Flusher::Write(LogIndex through) {
     NEAP_CO_TRY(co_await Distribute(family, tasks, changes));
   }
   NEAP_CO_TRY(co_await RunSideBySide(std::move(tasks)));
+  std::shared_ptr<Memtable> flushed = memtables_.frozen();
   NEAP_CO_TRY(co_await tree_.Commit(std::move(changes), {.flushed_index = through}));
   ++context_.shared.counters.flushes;
+  // Freeing a few hundred thousand writes would hold up the loop.
+  if (flushed->memory_bytes() > kMiB) {
+    context_.shared.runtime.Compute([last = std::move(flushed)]() mutable { last.reset(); }, [] {});
+  }
   co_return {};
 }
 
@@ -176,8 +182,9 @@ Task<Result<>> Flusher::Distribute(FamilyIndex family, std::vector<Task<Result<>
   const FamilyKeys* keys = memtables_.frozen()->keys(family);
   if (keys == nullptr) co_return {};
   const auto sort = [owner = memtables_.frozen(), keys] { return keys->Sorted(); };
-  const Excerpt all =
+  Excerpt all =
       keys->keys() < kInlineKeys ? sort() : co_await io::Offload(context_.shared.runtime, sort);
+  all.owner = memtables_.frozen();
 
   for (std::optional<std::string> key = all.FirstKeyFrom(""); key;) {
     NEAP_CO_LET(Place place, co_await tree_.Locate(family, *key));

@@ -154,6 +154,7 @@ Task<Result<std::optional<Jobs::Taken>>> Jobs::ReserveLocked(std::vector<SliceRe
   for (std::size_t i = 0; i < places.size(); ++i) {
     excerpts[i] = memtable->keys(family)->Cut(places[i].bounds, {.visits = most_keys});
     if (excerpts[i].stop) co_return std::nullopt;
+    excerpts[i].owner = memtable;
     ForgetRewritten(excerpts[i], *slices[i]);
   }
 

@@ -16,10 +16,10 @@
 namespace neap::engine {
 namespace {
 
-// The loop gathers this much, in about a quarter of a millisecond, and another thread compresses
-// it.
-constexpr std::size_t kBatchBytes = 512 * kKiB;
-constexpr std::size_t kBatchVisits = 8192;
+// Writes go to another thread to be compressed, this many bytes at a time. Copying the smaller
+// amount takes the loop about a quarter of a millisecond.
+constexpr std::size_t kInPlaceBatchBytes = 2 * kMiB;
+constexpr std::size_t kCopiedBatchBytes = 256 * kKiB;
 // Less than this is quicker to compress than to hand over.
 constexpr std::size_t kInlineBytes = 16 * kKiB;
 
@@ -54,80 +54,132 @@ class Reach {
   table::RangeSet keys_;
 };
 
-// Turns batches of entries into the bytes of a run.
+// Turns encoded writes into the bytes of a run. One thread at a time may use it.
 class Packer {
  public:
-  Packer(const Context& context, Sink sink)
+  Packer(const Context& context, const Runs& older)
+      : writer_(context.settings.compression), reach_(older), now_(ToExpiry(context.Horizon())) {}
+
+  void Add(std::span<const Excerpt::Item> items) {
+    for (; !items.empty(); items = items.subspan(1)) {
+      PrefetchAhead(items);
+      const table::Entry entry = EntryOf(items.front().write);
+      const bool gone = entry.GoneAt(now_);
+      if (gone && !reach_.Has(entry.key)) continue;
+      writer_.Add(gone ? table::Entry::Tombstone(entry.key) : entry);
+      empty_ = false;
+    }
+  }
+
+  void Finish(const table::RangeSet& deleted) {
+    const table::RangeSet trimmed = reach_.Trim(deleted);
+    empty_ = empty_ && trimmed.empty();
+    if (!empty_) counts_ = writer_.Finish(trimmed);
+  }
+
+  // A run that holds nothing has no bytes.
+  [[nodiscard]] std::string Take() { return empty_ ? "" : writer_.Take(); }
+  [[nodiscard]] const table::Counts& counts() const { return counts_; }
+
+ private:
+  // A memtable's writes lie in the order of the log, so each would otherwise miss the CPU's cache.
+  static void PrefetchAhead(std::span<const Excerpt::Item> items) {
+    constexpr std::size_t kAhead = 8;
+    constexpr std::size_t kCacheLineBytes = 64;
+    if (items.size() <= kAhead) return;
+    const std::string_view write = items[kAhead].write;
+    __builtin_prefetch(&write.front());
+    __builtin_prefetch(&write[std::min(write.size() - 1, kCacheLineBytes)]);
+    __builtin_prefetch(&write.back());
+  }
+
+  table::Writer writer_;
+  Reach reach_;
+  Expiry now_;
+  bool empty_ = true;
+  table::Counts counts_;
+};
+
+// Hands batches to a Packer on another thread, and its bytes to a sink.
+class Producer {
+ public:
+  Producer(const Context& context, const Runs& older, Sink sink)
       : runtime_(context.shared.runtime),
-        writer_(std::make_shared<table::Writer>(context.settings.compression)),
+        packer_(std::make_shared<Packer>(context, older)),
         sink_(sink) {}
 
+  Task<Result<table::Counts>> Produce(const Newer& newer) {
+    table::RangeSet deleted = newer.excerpt.DeletedRanges();
+    NEAP_CO_TRY(
+        co_await (newer.runs.empty() ? PackInPlace(newer.excerpt) : PackMerged(newer, deleted)));
+    for (const auto& run : newer.runs) deleted.Add(run->summary().deleted);
+    NEAP_CO_TRY(co_await Pack(std::move(deleted)));
+    co_return packer_->counts();
+  }
+
+ private:
+  // The loop never touches the writes themselves.
+  Task<Result<>> PackInPlace(const Excerpt& excerpt) {
+    for (const Excerpt::Item& item : excerpt.items) {
+      if (batch_bytes_ >= kInPlaceBatchBytes) NEAP_CO_TRY(co_await Pack(std::nullopt));
+      if (batch_.items.empty()) batch_.owner = excerpt.owner;
+      batch_.items.push_back(item);
+      batch_bytes_ += item.write.size();
+    }
+    co_return {};
+  }
+
+  // Runs can only be read on the loop, so it copies their entries.
+  Task<Result<>> PackMerged(const Newer& newer, const table::RangeSet& excerpt_deleted) {
+    std::vector<table::MergingCursor::Layer> layers;
+    layers.push_back({newer.excerpt.Scan(), &excerpt_deleted});
+    for (const auto& run : newer.runs) {
+      layers.push_back({run->reader().Scan(newer.bounds.start), &run->summary().deleted});
+    }
+    std::string copied;
+    for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
+      if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
+      if (cursor.done() || !newer.bounds.EndsAfter(cursor.entry().key)) break;
+      AppendWrite(copied, 0, cursor.entry());
+      if (copied.size() < kCopiedBatchBytes) continue;
+      SetBatch(std::exchange(copied, {}));
+      NEAP_CO_TRY(co_await Pack(std::nullopt));
+    }
+    SetBatch(std::move(copied));
+    co_return {};
+  }
+
+  void SetBatch(std::string writes) {
+    batch_bytes_ = writes.size();
+    const auto owner = std::make_shared<const std::string>(std::move(writes));
+    batch_.owner = owner;
+    for (std::string_view rest = *owner; !rest.empty();) {
+      const char* const start = rest.data();
+      std::ignore = TakeWrite(rest);
+      batch_.items.push_back({{start, rest.data()}});
+    }
+  }
+
   // `deleted` ends the run.
-  Task<Result<>> Pack(std::string batch, std::optional<table::RangeSet> deleted) {
-    const bool trivial = deleted && batch.size() < kInlineBytes;
-    auto work = [writer = writer_, batch = std::move(batch), deleted = std::move(deleted)] {
-      for (std::string_view rest = batch; !rest.empty();) writer->Add(TakeWrite(rest).entry);
-      const table::Counts counts = deleted ? writer->Finish(*deleted) : table::Counts{};
-      return std::pair(writer->Take(), counts);
+  Task<Result<>> Pack(std::optional<table::RangeSet> deleted) {
+    const bool trivial = std::exchange(batch_bytes_, 0) < kInlineBytes;
+    auto work = [packer = packer_, batch = std::exchange(batch_, {}),
+                 deleted = std::move(deleted)] {
+      packer->Add(batch.items);
+      if (deleted) packer->Finish(*deleted);
+      return packer->Take();
     };
-    std::string packed;
-    std::tie(packed, counts_) = trivial ? work() : co_await io::Offload(runtime_, std::move(work));
+    std::string packed = trivial ? work() : co_await io::Offload(runtime_, std::move(work));
     if (packed.empty()) co_return {};
     co_return co_await sink_(Bytes(std::move(packed)));
   }
 
-  [[nodiscard]] const table::Counts& counts() const { return counts_; }
-
- private:
   io::Runtime& runtime_;
-  std::shared_ptr<table::Writer> writer_;
+  std::shared_ptr<Packer> packer_;
   Sink sink_;
-  table::Counts counts_;
+  Excerpt batch_;
+  std::size_t batch_bytes_ = 0;
 };
-
-// The sink gets nothing if the run would be empty.
-Task<Result<table::Counts>> Produce(const Context& context, const Newer& newer, const Runs& older,
-                                    Sink sink) {
-  const table::RangeSet excerpt_deleted = newer.excerpt.DeletedRanges();
-  table::RangeSet deleted = excerpt_deleted;
-  std::vector<table::MergingCursor::Layer> layers;
-  layers.push_back({newer.excerpt.Scan(), &excerpt_deleted});
-  for (const auto& run : newer.runs) {
-    layers.push_back({run->reader().Scan(newer.bounds.start), &run->summary().deleted});
-    deleted.Add(run->summary().deleted);
-  }
-
-  const Reach reach(older);
-  const Expiry now = ToExpiry(context.Horizon());
-  Packer packer(context, sink);
-  std::string batch;
-  bool has_entries = false;
-  std::size_t visits = 0;
-  for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
-    if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
-    if (cursor.done() || !newer.bounds.EndsAfter(cursor.entry().key)) break;
-    const table::Entry& entry = cursor.entry();
-    if (!entry.GoneAt(now)) {
-      AppendWrite(batch, 0, entry);
-    } else if (reach.Has(entry.key)) {
-      AppendWrite(batch, 0, table::Entry::Tombstone(entry.key));
-    }
-    has_entries |= !batch.empty();
-    if (++visits < kBatchVisits && batch.size() < kBatchBytes) continue;
-    visits = 0;
-    if (!has_entries) {
-      co_await io::Yield(context.shared.runtime);
-      continue;
-    }
-    NEAP_CO_TRY(co_await packer.Pack(std::exchange(batch, {}), std::nullopt));
-    batch.reserve(kBatchBytes + kInlineBytes);
-  }
-  deleted = reach.Trim(deleted);
-  if (has_entries || !deleted.empty()) {
-    NEAP_CO_TRY(co_await packer.Pack(std::move(batch), std::move(deleted)));
-  }
-  co_return packer.counts();
-}
 
 // A run's file, created by its first bytes.
 class RunOutput {
@@ -177,14 +229,16 @@ Task<Result<Bytes>> EncodeRun(const Context& context, Newer newer, Runs older) {
     run.append(bytes.view());
     co_return {};
   };
-  NEAP_CO_TRY(co_await Produce(context, newer, older, append));
+  Producer producer(context, older, append);
+  NEAP_CO_TRY(co_await producer.Produce(newer));
   co_return Bytes(std::move(run));
 }
 
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor) {
   RunOutput output(context, floor);
   const auto append = [&output](Bytes bytes) { return output.Append(std::move(bytes)); };
-  NEAP_CO_LET(const table::Counts counts, co_await Produce(context, newer, older, append));
+  Producer producer(context, older, append);
+  NEAP_CO_LET(const table::Counts counts, co_await producer.Produce(newer));
   if (!output.empty()) {
     NEAP_CO_LET(auto run, co_await output.Finish(counts));
     older.insert(older.begin(), std::move(run));

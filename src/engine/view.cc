@@ -19,7 +19,8 @@ View::View(FamilyIndex family, KeyRange range, const Place& place,
     StopAt(excerpt.stop);
     if (excerpt.empty()) continue;
     table::RangeSet deleted = excerpt.DeletedRanges();
-    unflushed_.push_back({memtable, std::move(excerpt), std::move(deleted)});
+    excerpt.owner = memtable;
+    unflushed_.push_back({std::move(excerpt), std::move(deleted)});
   }
 }
 

@@ -39,7 +39,6 @@ class View {
 
  private:
   struct Unflushed {
-    std::shared_ptr<Memtable> memtable;
     Excerpt excerpt;
     table::RangeSet deleted;
   };
