@@ -1,7 +1,6 @@
 """`neap init` and `neap serve`, with addresses on loopback standing in for machines."""
 
 import contextlib
-import json
 import shutil
 import subprocess
 
@@ -28,8 +27,9 @@ def serving(config, *flags):
             process.kill()
 
 
-def count_hosts(cluster):
-    return len(json.loads(cluster.run("host", "list", "--json", check=False).stdout or "[]"))
+def all_ready(cluster):
+    with contextlib.suppress(OSError):
+        return all(cluster.get(host, "/ready") for host in cluster.names("host"))
 
 
 def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):
@@ -38,12 +38,13 @@ def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):
     with contextlib.ExitStack() as nodes:
         for config in tmp_path.glob("machines/*/*.toml"):
             nodes.enter_context(serving(config))
-        wait_until(lambda: count_hosts(cluster) == 3)
+        wait_until(lambda: all_ready(cluster))
         assert cluster.create("acme").incr("count") == 1
 
         init(tmp_path, port, hosts=[*MACHINES, "127.0.0.4@b"])
         nodes.enter_context(serving(tmp_path / "machines/127.0.0.4/host-3.toml"))
-        wait_until(lambda: count_hosts(Cluster(tmp_path / "machines/127.0.0.4")) == 4)
+        wait_until(lambda: all_ready(cluster))
+        assert Cluster(tmp_path / "machines/127.0.0.4").json("db", "list")[0]["name"] == "acme"
         assert cluster.redis("acme", "host-3").incr("count") == 2
 
 
