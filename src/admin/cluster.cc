@@ -64,6 +64,10 @@ std::vector<NodeName> Cluster::Names(catalog::Role role) const {
   for (const auto& [name, node] : nodes()) {
     if (node.role == role) names.push_back(name);
   }
+  // So that host-2 comes before host-10.
+  std::ranges::sort(names, {}, [](const NodeName& name) {
+    return std::pair<std::size_t, std::string_view>(name.size(), name);
+  });
   return names;
 }
 

@@ -34,10 +34,13 @@ std::string DescribeMistake(const CLI::App* neap, const CLI::Error& error) {
     command = command->get_subcommands().front();
     path += " " + command->get_name();
   }
-  const std::vector<std::string> unknown = neap->remaining(true);
-  return fmt::format(
-      "neap: {}\nRun '{} --help' for usage.\n",
-      unknown.empty() ? error.what() : fmt::format("'{}' was not expected", unknown.front()), path);
+  std::string mistake = error.what();
+  if (const std::vector<std::string> unknown = neap->remaining(true); !unknown.empty()) {
+    mistake = fmt::format("'{}' was not expected", unknown.front());
+  } else if (command->get_require_subcommand_min() > 0) {
+    return command->help("", CLI::AppFormatMode::Normal);
+  }
+  return fmt::format("neap: {}\nRun '{} --help' for usage.\n", mistake, path);
 }
 
 int Main(int argc, char** argv) {

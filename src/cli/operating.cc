@@ -80,7 +80,7 @@ void AddSettingsFlags(CLI::App& command, admin::SettingsChange& change) {
   command
       .add_option("--max-ops", change.max_operations_per_s,
                   "A limit on operations a second; 0 for none")
-      ->check(CLI::NonNegativeNumber.description(""));
+      ->check(CLI::Range(0, 1'000'000'000).description(""));
 }
 
 Task<Result<catalog::ClusterSettings>> ChangeSettings(

@@ -155,9 +155,13 @@ Task<Result<Outcome>> Status(admin::Cluster& cluster, const StatusOptions& optio
   while (true) {
     const admin::Survey survey = co_await admin::SurveyFleet(cluster);
     const Summary summary = Summarize(survey);
-    const Outcome outcome{AsJson(survey, summary), AsText(survey, summary),
-                          admin::CheckAnyAnswer(survey)};
-    if (!options.watch) co_return outcome;
+    Outcome outcome{AsJson(survey, summary), AsText(survey, summary),
+                    admin::CheckAnyAnswer(survey)};
+    if (!options.watch) {
+      NEAP_CO_TRY(outcome.result);
+      co_return outcome;
+    }
+    if (!outcome.result) outcome.text = outcome.result.error().message + "\n";
     if (options.json) {
       fmt::print("{}\n", outcome.json.dump());
     } else {
