@@ -53,6 +53,12 @@ std::string Outstanding(const DatabaseView& view) {
       return fmt::format("files left to copy to {}: {}", host, replica->second.missing_files);
     }
   }
+  if (record.origin && record.config.in_sync.empty() && view.primary() == nullptr) {
+    std::uint64_t copied = 0;
+    for (const auto& [host, replica] : view.replicas)
+      copied = std::max(copied, replica.stored_files);
+    if (copied > 0) return fmt::format("files copied from its source: {}", copied);
+  }
   if (!view.serving()) return view.WhyNotServing();
   for (const NodeName& host : record.wanted) {
     if (std::ranges::count(view.away, host) > 0) continue;

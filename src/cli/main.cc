@@ -38,7 +38,7 @@ std::string DescribeMistake(const CLI::App* neap, const CLI::Error& error) {
   if (const std::vector<std::string> unknown = neap->remaining(true); !unknown.empty()) {
     mistake = fmt::format("'{}' was not expected", unknown.front());
   } else if (command->get_require_subcommand_min() > 0) {
-    return command->help("", CLI::AppFormatMode::Normal);
+    return command->help(path.substr(0, path.rfind(' ')));
   }
   return fmt::format("neap: {}\nRun '{} --help' for usage.\n", mistake, path);
 }

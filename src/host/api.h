@@ -70,6 +70,7 @@ struct ReplicaReport {
   // dips, even to Instant{}, while files of unknown age come or go; any earlier figure still holds.
   std::optional<Instant> purged_through;
   std::optional<engine::EngineReport> engine;  // From a primary that has started.
+  std::uint64_t stored_files = 0;  // In its manifest or not, so it shows how far a clone has come.
 };
 
 struct DescribeReplicas {

@@ -14,7 +14,7 @@ using replication::Served;
 // A report on thousands of replicas lets tenants in between.
 constexpr std::size_t kReportsAtOnce = 128;
 
-ReplicaReport Describe(const Replica& replica, bool with_record) {
+ReplicaReport Describe(const Replica& replica, const storage::FileStore& files, bool with_record) {
   const replication::Store& store = replica.store();
   ReplicaReport report{.id = store.id(),
                        .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
@@ -24,7 +24,8 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
                        .committed = store.history().committed(),
                        .bytes = FileBytes(replica),
                        .missing_files = store.holdings().missing_files(),
-                       .purged_through = store.PurgedThrough()};
+                       .purged_through = store.PurgedThrough(),
+                       .stored_files = files.CountSound(store.id())};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
@@ -80,7 +81,7 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   for (const DbId id : request.ids) {
     const Replica* const replica = replicas_.Find(id);
     if (replica == nullptr) continue;
-    reports.push_back(Describe(*replica, request.with_records));
+    reports.push_back(Describe(*replica, context_.files, request.with_records));
     if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
   }
   co_return reports;
@@ -112,7 +113,7 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
   }
   if (replica->store().member()) NEAP_CO_TRY(co_await context_.log.Scour(request.id));
   co_await context_.files.WaitRemoved(request.id);
-  co_return Describe(*replica, false);
+  co_return Describe(*replica, context_.files, false);
 }
 
 Task<Result<Verified>> Office::Answer(Verify request) {

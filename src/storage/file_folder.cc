@@ -86,6 +86,12 @@ std::optional<Instant> FileFolder::Floor(DbId db) const {
   return floor;
 }
 
+std::size_t FileFolder::CountSound(DbId db) const {
+  return std::count_if(
+      files_.lower_bound({db, FileId{}}), files_.upper_bound({db, FileId{UINT64_MAX}}),
+      [](const auto& entry) { return entry.second->state_ == StoredFile::State::kSound; });
+}
+
 void FileFolder::Release(StoredFile& file) {
   Close(file);
   ++removals_[file.db_];

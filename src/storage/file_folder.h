@@ -43,6 +43,7 @@ class FileFolder {
   // A ref, whatever the file's state, and even if there is no such file yet.
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
+  [[nodiscard]] std::size_t CountSound(DbId db) const;
   Task<> WaitRemoved(DbId db);
 
   void ReportDamage(DbId db, FileId id);

@@ -40,6 +40,7 @@ class FileStore {
 
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);
+  [[nodiscard]] std::size_t CountSound(DbId db) const { return folder_.CountSound(db); }
   Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor);
   // Copies the file from the first of `peers` that can give it, unless it is here and sound. A
   // damaged copy is replaced in place, so its refs stay good. A file that was here keeps its floor.

@@ -1,0 +1,53 @@
+#include <gmock/gmock.h>
+
+#include "admin/waiting.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Instant At(int seconds) { return Instant(std::chrono::seconds(seconds)); }
+
+class DatabaseViewTest : public testing::Test {
+ protected:
+  DatabaseView view{
+      .record = {.settings = {.interval = 100s},
+                 .wanted = {"a", "b"},
+                 .config = {1, "a", {"a", "b"}},
+                 .holders = {{"a", At(10)}, {"b", At(20)}}},
+      .asked = At(1000),
+      .replicas = {
+          {"a", {.role = host::Role::kPrimary, .serving = true, .purged_through = At(950)}},
+          {"b", {.purged_through = At(940)}}}};
+};
+
+TEST_F(DatabaseViewTest, TheLeastPurgedHolderCounts) {
+  EXPECT_EQ(view.PurgedThrough(), At(940));
+  EXPECT_EQ(view.Overdue(), 0s);
+}
+
+TEST_F(DatabaseViewTest, AHolderWithNoDataIsPurgedThroughNow) {
+  view.replicas["a"].purged_through.reset();
+  view.replicas.erase("b");
+  EXPECT_EQ(view.PurgedThrough(), At(1000));
+}
+
+TEST_F(DatabaseViewTest, AFormerMemberThatIsAwayCountsWithItsRecordedTime) {
+  view.record.holders.push_back({"c", At(500)});
+  view.away = {"c"};
+  EXPECT_EQ(view.PurgedThrough(), At(500));
+  EXPECT_EQ(view.Overdue(), 400s);
+  EXPECT_THAT(view.WhyOverdue(), HasSubstr("c is away"));
+}
+
+TEST_F(DatabaseViewTest, ACopyStillOnItsWayClaimsNothingAndShowsProgress) {
+  view.record.origin.emplace();
+  view.record.config = {};
+  view.replicas = {{"a", {.stored_files = 7}}};
+  EXPECT_EQ(view.PurgedThrough(), At(10));
+  EXPECT_EQ(Outstanding(view), "files copied from its source: 7");
+}
+
+}  // namespace
+}  // namespace neap::admin
