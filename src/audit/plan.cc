@@ -32,6 +32,13 @@ std::vector<Step> Planner::Read(const Tenant& tenant, std::size_t index) {
   return {get(family, 'k')};
 }
 
+Step Planner::ReadAnyCounter(const Tenant& tenant, Random& random) const {
+  // In the first family, since a connection to a paused host could not select another.
+  const std::size_t stride = kRoles * tenant.families;
+  return Read(tenant,
+              random.Below(keys_) / stride * stride + static_cast<std::size_t>(Role::kCounter))[0];
+}
+
 std::vector<std::vector<Step>> Planner::Draw(const Tenant& tenant, Random& random) {
   const std::size_t group = Skewed(random, (keys_ + kRoles - 1) / kRoles);
   const std::size_t index = (group * kRoles + random.Below(kRoles)) % keys_;

@@ -38,6 +38,7 @@ class Planner {
   [[nodiscard]] std::vector<std::vector<Step>> Draw(const Tenant& tenant, Random& random);
   // Reads all that is at `index`, which is below keys().
   [[nodiscard]] static std::vector<Step> Read(const Tenant& tenant, std::size_t index);
+  [[nodiscard]] Step ReadAnyCounter(const Tenant& tenant, Random& random) const;
   [[nodiscard]] std::size_t keys() const { return keys_; }
 
  private:

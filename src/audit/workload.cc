@@ -10,6 +10,7 @@ namespace {
 using redis::Reply;
 
 constexpr Duration kRetryGap = 50ms;
+constexpr Duration kLongestIdle = 2s;
 // Far longer than any run, so a key that expires was lost to a wrong clock.
 constexpr std::string_view kThirtyDays = "2592000";
 
@@ -148,6 +149,24 @@ Workload::Workload(io::Runtime& runtime, io::Network& network, Options options)
 
 void Workload::Start() {
   for (std::size_t i = 0; i < options_.clients; ++i) clients_.Spawn(RunClient());
+  for (std::size_t i = 0; i < options_.chasers; ++i) clients_.Spawn(RunChaser());
+}
+
+Task<> Workload::RunChaser() {
+  Random& random = runtime_.random();
+  for (;; co_await io::Sleep(runtime_, random.Between(kRetryGap, kLongestIdle))) {
+    const Tenant& tenant = options_.tenants[Skewed(random, options_.tenants.size())];
+    Connection writer(*this, random.Next());
+    Connection reader(*this, random.Next());
+    Result<> going = co_await writer.LogIn(tenant);
+    if (going) going = co_await reader.LogIn(tenant);
+    while (going) {
+      co_await io::Sleep(runtime_, random.Between(0s, kLongestIdle));
+      const Step read = planner_.ReadAnyCounter(tenant, random);
+      going = co_await writer.Perform({{Step{Verb::kIncr, read.key}}});
+      if (going) going = co_await reader.Perform({{read}});
+    }
+  }
 }
 
 Task<> Workload::RunClient() {

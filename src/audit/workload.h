@@ -20,6 +20,10 @@ class Workload {
     std::vector<Address> hosts;
     std::vector<Tenant> tenants;  // Empty at first. The earlier get more of the load.
     std::size_t clients = 16;
+    // Each adds to a counter through one host and then reads it through another, about once a
+    // second. By the time that a primary is deposed, the busy clients are all stuck in writes to
+    // it. These are free to catch it in a stale read.
+    std::size_t chasers = 16;
     std::size_t keys = 1000;  // For each tenant.
     std::size_t value_bytes = 100;
     Duration think{};  // The most that a client waits between requests.
@@ -52,6 +56,7 @@ class Workload {
   class Connection;
 
   Task<> RunClient();
+  Task<> RunChaser();
   Task<Result<>> ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit);
 
   io::Runtime& runtime_;

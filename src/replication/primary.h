@@ -32,6 +32,8 @@ class Primary final : engine::Journal, Membership::Leader {
   // Null until it first serves.
   [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
   [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
+  // Whether it would answer a read now, without asking anyone.
+  [[nodiscard]] bool leased() const { return started_ && followers_.Leased(); }
   // Why it is not serving, or not promptly.
   [[nodiscard]] std::string Obstacle() const;
   // Whether an in-sync backup follows it, or did a moment ago.

@@ -313,21 +313,23 @@ void Network::HealAll() {
   }
 }
 
-void Network::BreakConnections(double chance, Duration delay, const std::string& why) {
+void Network::BreakConnections(double chance, bool heard_here, bool heard_there) {
+  const auto end = [this](Socket& socket, bool heard) {
+    heard ? socket.Break(conditions_.latency.most, "Connection reset by peer")
+          : socket.Break(kGiveUpAfter, "Connection timed out");
+  };
   for (const auto& socket : Sockets()) {
     if (!socket->peer() || !runtime_.timeline().random().Chance(chance)) continue;
-    socket->peer()->Break(delay, why);
-    socket->Break(delay, why);
+    end(*socket->peer(), heard_there);
+    end(*socket, heard_here);
   }
 }
 
-void Network::ResetConnections(double chance) {
-  BreakConnections(chance, conditions_.latency.most, "Connection reset by peer");
-}
+void Network::ResetConnections(double chance) { BreakConnections(chance, true, true); }
 
-void Network::SilenceConnections(double chance) {
-  BreakConnections(chance, kGiveUpAfter, "Connection timed out");
-}
+void Network::SilenceConnections(double chance) { BreakConnections(chance, false, false); }
+
+void Network::OrphanConnections(double chance) { BreakConnections(chance, false, true); }
 
 void Network::CloseAll(bool power_lost) {
   for (const auto& socket : Sockets()) socket->Crash(power_lost);

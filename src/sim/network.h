@@ -56,6 +56,8 @@ class Network final : public io::Network {
   void ResetConnections(double chance = 1);
   // Each, by `chance`, delivers nothing more. Its ends hear so only when TCP gives up, a minute on.
   void SilenceConnections(double chance = 1);
+  // Likewise, but the other end hears at once.
+  void OrphanConnections(double chance = 1);
 
   // For Machine, once its process has ended. A machine without power answers nothing, not even
   // with a refusal, until it next listens or dials.
@@ -70,7 +72,7 @@ class Network final : public io::Network {
   }
   std::shared_ptr<Socket> NewSocket();
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
-  void BreakConnections(double chance, Duration delay, const std::string& why);
+  void BreakConnections(double chance, bool heard_here, bool heard_there);
 
   Runtime& runtime_;
   Fabric& fabric_;

@@ -25,7 +25,7 @@ io::Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   // Rounded up, so that no timer fires early by this machine's clock.
   if (drift_ != 0 && delay > 0us && delay < 24h * 365) delay = Scale(delay, 1 / (1 + drift_)) + 2us;
   // Even a turn of the loop takes time, or a task that only yields would stop the world.
-  return TimerId{timeline_.After(std::max(delay, 1us), std::move(callback), &actor_)};
+  return TimerId{timeline_.SetTimer(std::max(delay, 1us), std::move(callback), actor_)};
 }
 
 void Runtime::Cancel(TimerId timer) { timeline_.Cancel(static_cast<Timeline::EventId>(timer)); }

@@ -17,8 +17,15 @@ Timeline::EventId Timeline::After(Duration delay, Callback callback, Actor* acto
   Slot& slot = slots_[index];
   slot.callback = std::move(callback);
   slot.actor = actor;
+  slot.timer = false;
   const EventId event = EventId{slot.generation} << 32 | index;
   queue_.push({now_ + std::clamp(delay, 0us, Duration::max() - now_), ++events_added_, event});
+  return event;
+}
+
+Timeline::EventId Timeline::SetTimer(Duration delay, Callback callback, Actor& actor) {
+  const EventId event = After(delay, std::move(callback), &actor);
+  Find(event)->timer = true;
   return event;
 }
 
@@ -49,9 +56,14 @@ void Timeline::CancelAll(const Actor* actor) {
 }
 
 void Timeline::Resume(Actor& actor) {
+  constexpr Duration kWaking = 100us;
+  const Duration timers = random_.Between(0us, kWaking);
   actor.paused = false;
   for (const EventId event : std::exchange(actor.held, {})) {
-    queue_.push({now_, ++events_added_, event});
+    const Slot* slot = Find(event);
+    if (slot == nullptr) continue;
+    const Duration delay = slot->timer ? timers : random_.Between(0us, kWaking);
+    queue_.push({now_ + delay, ++events_added_, event});
   }
 }
 

@@ -45,6 +45,8 @@ class Timeline {
 
   // Events due at the same time run in the order that they were added.
   EventId After(Duration delay, Callback callback, Actor* actor = nullptr);
+  // Likewise, but after a pause timers keep their order, and other events come in any.
+  EventId SetTimer(Duration delay, Callback callback, Actor& actor);
   void Cancel(EventId event);
   void CancelAll(const Actor* actor);
   void Resume(Actor& actor);
@@ -58,6 +60,7 @@ class Timeline {
     Callback callback;
     Actor* actor = nullptr;
     std::uint32_t generation = 0;
+    bool timer = false;
   };
   struct Due {
     Duration time;

@@ -40,7 +40,7 @@ TEST_F(WorldTest, APauseHoldsTimersButNotClocks) {
   world.RunFor(1min);
   runtime.Resume();
   world.RunFor(1s);
-  EXPECT_EQ(fired - before, 1min);
+  EXPECT_EQ(std::chrono::floor<std::chrono::milliseconds>(fired - before), 1min);
 }
 
 TEST_F(WorldTest, ACrashDestroysTheProcessAndItsEvents) {

@@ -106,6 +106,27 @@ Result<> Agreement::Check(const Node& host, const replication::Store& store) {
   return {};
 }
 
+Result<> CheckLeases(const Cluster& cluster) {
+  std::multimap<DbId, replication::Primary*> primaries;
+  for (const Node* host : cluster.hosts()) {
+    if (host->host == nullptr) continue;
+    for (const auto& [id, replica] : host->host->replicas().all()) {
+      if (replica->primary() != nullptr) primaries.emplace(id, replica->primary());
+    }
+  }
+  for (const auto& [id, earlier] : primaries) {
+    for (auto [other, end] = primaries.equal_range(id); other != end; ++other) {
+      replication::Primary& later = *other->second;
+      if (&later != earlier && earlier->epoch() <= later.epoch() && earlier->leased() &&
+          later.engine() != nullptr) {
+        return Broken("two primaries serve at once\nin epochs {} and {}", earlier->epoch(),
+                      later.epoch());
+      }
+    }
+  }
+  return {};
+}
+
 Result<> CheckSettled(const Cluster& cluster) {
   for (const catalog::Database& record : cluster.Records()) {
     if (const Result<> settled = CheckSettled(cluster, record); !settled) {

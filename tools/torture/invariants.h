@@ -25,6 +25,9 @@ class Agreement {
   std::map<std::pair<DbId, NodeName>, LogIndex> compared_through_;
 };
 
+// No primary holds a lease once a later one has begun to serve.
+[[nodiscard]] Result<> CheckLeases(const Cluster& cluster);
+
 // Every database is served by its wanted primary, and its wanted replicas, and no others, are in
 // sync and have all their files.
 [[nodiscard]] Result<> CheckSettled(const Cluster& cluster);

@@ -153,6 +153,7 @@ void Nemesis::CutFromHosts(Node& host) {
     }
   });
   if (random_.Chance(0.5)) CutFromConsensus(host);
+  if (random_.Chance(0.3)) host.machine.network().OrphanConnections(0.8);
 }
 
 void Nemesis::Isolate(Node& host) {
@@ -168,13 +169,13 @@ void Nemesis::Delay(Node& host) {
 }
 
 void Nemesis::BreakConnections(Node& host) {
-  const bool silently = random_.Chance(0.5);
-  if (silently) {
-    host.machine.network().SilenceConnections(random_.Fraction());
-  } else {
-    host.machine.network().ResetConnections(random_.Fraction());
-  }
-  Inflict(host.name() + (silently ? " has connections die" : " has connections reset"), [] {});
+  constexpr std::array kWays = {
+      std::pair("reset", &sim::Network::ResetConnections),
+      std::pair("die", &sim::Network::SilenceConnections),
+      std::pair("closed behind its back", &sim::Network::OrphanConnections)};
+  const auto [what, how] = kWays[random_.Below(kWays.size())];
+  std::invoke(how, host.machine.network(), random_.Fraction());
+  Inflict(fmt::format("{} has connections {}", host.name(), what), [] {});
 }
 
 void Nemesis::StopConsensus(Node&) {

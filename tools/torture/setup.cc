@@ -37,9 +37,19 @@ Setup Setup::Draw(Random& random) {
   setup.chore_share = OneOf(random, {0.0, 0.25, 0.5, 1.0});
 
   setup.clients = OneOf<std::size_t>(random, {3, 6, 12});
+  setup.chasers = OneOf<std::size_t>(random, {0, 20, 60});
   setup.keys = OneOf<std::size_t>(random, {8, 60, 300});
   setup.value_bytes = OneOf<std::size_t>(random, {16, 200, 1000});
   setup.think = 2 * setup.storm * setup.clients / kRequestsInStorm;
+
+  // Now and then, enough data to pile up runs, fill links, and take several chunks to copy a file.
+  if (random.Chance(0.02)) {
+    defaults.slice_bytes = OneOf(random, {256 * kKiB, 2 * kMiB});
+    defaults.compression = Compression::kNone;
+    setup.memory_bytes = OneOf(random, {kMiB, 64 * kMiB});
+    setup.keys = 300;
+    setup.value_bytes = 40 * kKiB;
+  }
   return setup;
 }
 

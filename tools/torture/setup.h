@@ -29,6 +29,7 @@ struct Setup {
   std::size_t cache_bytes = 0;
 
   std::size_t clients = 0;
+  std::size_t chasers = 0;
   std::size_t keys = 0;
   std::size_t value_bytes = 0;
   Duration think{};

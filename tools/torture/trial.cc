@@ -28,6 +28,7 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
   return {.hosts = cluster.ClientAddresses(),
           .tenants = {cluster.tenants().begin(), cluster.tenants().end()},
           .clients = setup.clients,
+          .chasers = setup.chasers,
           .keys = setup.keys,
           .value_bytes = setup.value_bytes,
           .think = setup.think,
@@ -124,6 +125,7 @@ class Trial {
     for (; duration > 0s; duration -= kCheckGap) {
       world_.RunFor(std::min(duration, kCheckGap));
       NEAP_TRY(agreement_.Check(cluster_));
+      NEAP_TRY(CheckLeases(cluster_));
       NEAP_TRY(markers_.CheckHostsClaims());
       NEAP_TRY(operator_.verdict());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
