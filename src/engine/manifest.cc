@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -68,8 +69,8 @@ std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
   if (!Fits(manifest, edit)) return left;
   ++manifest.edits;
   // Backwards, so that each splice leaves the positions of the rest alone.
-  for (auto splice = edit.splices.rbegin(); splice != edit.splices.rend(); ++splice) {
-    Apply(manifest, *splice, left);
+  for (const Splice& splice : std::views::reverse(edit.splices)) {
+    Apply(manifest, splice, left);
   }
   if (edit.schedule) manifest.schedule = *edit.schedule;
   if (edit.flushed_index) {

@@ -1,6 +1,7 @@
 #include "engine/tree.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -157,8 +158,8 @@ bool Tree::Apply(const Edit& edit, const Observer& observer) {
   if (std::exchange(edits_, context_.manifest.edits) == context_.manifest.edits) return false;
   std::vector<SliceRef> removed;
   std::vector<SliceRef> changed;
-  for (auto splice = edit.splices.rbegin(); splice != edit.splices.rend(); ++splice) {
-    Apply(*splice, removed, changed);
+  for (const Splice& splice : std::views::reverse(edit.splices)) {
+    Apply(splice, removed, changed);
   }
   if (edit.flushed_index) {
     for (const auto& slices : families_) {

@@ -52,7 +52,8 @@ def main() -> None:
         print("| case |", " | ".join(COLUMNS.values()), "|\n|" + " --- |" * (len(COLUMNS) + 1))
         for name, sides in runs.items():
             ours, theirs = (side.result() for side in sides)
-            cells = [f"{ours[c]:.2f} / {theirs[c]:.2f} = {ours[c] / theirs[c]:.2f}" for c in COLUMNS]
+            cells = [f"{ours[c]:.2f} / {theirs[c]:.2f} = {ours[c] / theirs[c]:.2f}"
+                     for c in COLUMNS]
             print("|", " | ".join([name, *cells]), "|", flush=True)
 
 
