@@ -3,6 +3,7 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/checksum.h"
@@ -106,7 +107,14 @@ class Lz4Splicer::Output {
   }
 
   [[nodiscard]] std::size_t MatchLength(std::size_t at, std::size_t distance) const {
-    return CommonPrefix(raw_ + at, raw_ + at - distance, size_ - kLastLiterals - at);
+    constexpr std::size_t kLeap = 32;  // Compared as vectors.
+    const char* const start = raw_ + at;
+    const char* const limit = raw_ + size_ - kLastLiterals;
+    const char* end = start;
+    while (limit - end >= std::ptrdiff_t{kLeap} && std::memcmp(end, end - distance, kLeap) == 0) {
+      end += kLeap;
+    }
+    return (end - start) + CommonPrefix(end, end - distance, limit - end);
   }
 
   void Write(std::size_t at, std::size_t distance, std::size_t length) {
