@@ -45,7 +45,7 @@ lint: configure
 	@$(NEED) test lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
-	find tools -name '*.py' | xargs --no-run-if-empty $(PYTHON) -m mypy --strict
+	$(PYTHON) -m mypy --strict --explicit-package-bases tools
 	cmake --build $(BUILD) -j $(JOBS) --target neap
 	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|tools)/'
 

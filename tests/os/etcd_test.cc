@@ -141,10 +141,10 @@ TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   std::vector<Task<Result<Swapped>>> swaps;
   swaps.reserve(kCount);
   for (int i = 0; i < kCount; ++i) {
-    std::vector<Item> changes;
-    for (int copy = 0; copy < (i % 500 == 0 ? 127 : 4); ++copy) {
-      changes.push_back(
-          {fmt::format("p/{}/{}", copy, i), std::string(i % 500 == 1 ? 200'000 : 9, 'v')});
+    std::vector<Item> changes(i % 500 == 0 ? 127 : 4);
+    for (std::size_t copy = 0; copy < changes.size(); ++copy) {
+      changes[copy] = {fmt::format("p/{}/{}", copy, i),
+                       std::string(i % 500 == 1 ? 200'000 : 9, 'v')};
     }
     swaps.push_back(etcd().Swap({changes[0].key, std::nullopt}, changes));
   }
