@@ -132,6 +132,10 @@ Task<> Replicas::Trace(DbId id) {
     if (replica->store().member() || !replica->confirmed()) {
       const Result<catalog::Database> record = co_await context_.catalog.Get(id);
       if (record) replica->Confirm(*record);
+      // Files with no log are what a crash leaves of an erasure. No manifest can name them again,
+      // and the tombstone that would have them removed may have been lost with the catalog.
+      if (!record && record.error().kind == ErrorKind::kNotFound && replica->record().version == 0)
+        replica->store().holdings().Clear();
     }
     if (replica->gone() && unlisted_.erase(id) > 0) {
       if (const auto named = by_name_.find(replica->record().name);

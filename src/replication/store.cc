@@ -93,6 +93,8 @@ bool Store::sound() const {
 }
 
 std::optional<Instant> Store::PurgedThrough() const {
+  // The log no longer speaks for the files of its uncommitted edits, and they have yet to go.
+  if (erasing_) return Instant{};
   std::optional<Instant> least;
   for (const std::optional<Instant>& floor :
        {engine::PurgedThrough(history_.manifest()), context_.files.Floor(id()),

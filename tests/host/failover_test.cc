@@ -59,6 +59,17 @@ TEST_F(Failover, ABackupIsReadmittedHoweverOftenThePrimaryFlushes) {
   EXPECT_THAT(cluster_.InSync(), testing::SizeIs(3));
 }
 
+TEST_F(Failover, FilesThatNeitherLogNorCatalogKnowsOfAreRemoved) {
+  cluster_.machine(3).Kill();
+  sim::Disk& disk = cluster_.machine(3).disk();
+  sim::Disk::Image image = disk.TakeImage();
+  image.files["files/00000000000000aa-00000000000000bb"] = "left by an erasure";
+  disk.Restore(image);
+  cluster_.Start(3);
+  world_.RunFor(5s);
+  EXPECT_THAT(disk.Search("left by an erasure"), testing::IsEmpty());
+}
+
 TEST_F(Failover, AnyHostForwards) {
   for (std::size_t host = 0; host < 4; ++host) {
     EXPECT_EQ(cluster_.Do(host, {"INCR", "n"}), std::to_string(host + 1));
