@@ -68,6 +68,10 @@ void Inode::Tear(const Unsynced& write, Random& random) {
   }
 }
 
+bool Inode::Holds(std::string_view bytes) const {
+  return Contains(cached_, bytes) || (stored_ != cached_ && Contains(stored_, bytes));
+}
+
 void Inode::FlipBit(std::size_t offset, unsigned bit) {
   for (std::string* copy : {&cached_, &stored_}) {
     if (offset < copy->size()) (*copy)[offset] = static_cast<char>((*copy)[offset] ^ (1 << bit));
@@ -108,7 +112,7 @@ std::vector<std::string> FileSystem::Search(std::string_view bytes) const {
   std::vector<std::string> found;
   for (const Known& known : inodes_) {
     const auto inode = known.inode.lock();
-    if (!inode || !(Contains(inode->cached(), bytes) || Contains(inode->stored(), bytes))) continue;
+    if (!inode || !inode->Holds(bytes)) continue;
     const auto named = std::ranges::find(names_, inode, &Names::value_type::second);
     found.push_back(named != names_.end() ? named->first : known.first_name + " (removed)");
   }

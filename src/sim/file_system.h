@@ -25,6 +25,8 @@ class Inode {
   [[nodiscard]] const std::string& cached() const { return cached_; }
   // What is sure to outlast a power loss.
   [[nodiscard]] const std::string& stored() const { return stored_; }
+  // In either.
+  [[nodiscard]] bool Holds(std::string_view bytes) const;
 
   void Write(ChangeNumber number, std::size_t offset, std::string_view bytes);
   void Sync(ChangeNumber through);
