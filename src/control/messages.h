@@ -17,7 +17,8 @@ struct Ping {
 struct ReplicaUsage {
   DbId id{};
   std::uint64_t bytes = 0;
-  // It has been in sync since its host started, so it could catch up a new replica by itself.
+  // It is waiting for its peers, and has been current since its host started, so it could catch up
+  // a new replica by itself. Only this shows that hosts which the controller can't hear are gone.
   bool stayed_up = false;
   Instant purged_through{};
 };

@@ -77,15 +77,16 @@ Task<> Steward::PingHosts() {
   while (true) {
     std::vector<Task<Result<>>> pings;
     for (const auto& [name, node] : directory_.nodes()) {
-      if (node.role == catalog::Role::kHost) pings.push_back(PingHost(node));
+      if (node.role != catalog::Role::kHost) continue;
+      pings.push_back(PingHost(node, std::ssize(pings) * kPausePerPing));
     }
-    const Duration pause = std::max<Duration>(kIdlePause, std::ssize(pings) * kPausePerPing);
     (void)co_await AllSucceed(std::move(pings));
-    co_await io::Sleep(runtime_, pause);
+    co_await io::Sleep(runtime_, kIdlePause);
   }
 }
 
-Task<Result<>> Steward::PingHost(catalog::Node host) {
+Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay) {
+  co_await io::Sleep(runtime_, delay);
   const bool up = (co_await dialer_.Call(host.peer, Ping{}, kPingLimit)).has_value();
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
@@ -145,7 +146,10 @@ Task<> Steward::Work() {
     co_await io::Sleep(runtime_, busy ? kBusyPause : kIdlePause);
     busy = false;
     // With most hosts silent, the fault is more likely here, or in the power, than in them.
-    if (!listed_ || 2 * away_since_.size() > map_.hosts().size()) continue;
+    if (!listed_ || 2 * away_since_.size() > map_.hosts().size()) {
+      for (auto& [name, since] : away_since_) since = runtime_.Now();
+      continue;
+    }
     if (balance_due_ <= runtime_.Now()) {
       balance_due_ = runtime_.Now() + kBalanceEvery;
       usage_due_ = {};

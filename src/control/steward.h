@@ -34,7 +34,7 @@ class Steward {
   void OnDatabase(DbId id, const catalog::Database* record);
   Task<> FollowNodes();
   Task<> PingHosts();
-  Task<Result<>> PingHost(catalog::Node host);
+  Task<Result<>> PingHost(catalog::Node host, Duration delay);
   Task<> GatherUsage();
   Task<> RecordLastPurges(NodeName host);
 

@@ -84,7 +84,7 @@ void Host::ServePeers() {
     std::vector<control::ReplicaUsage> usage;
     for (const auto& [id, replica] : replicas_.all()) {
       const bool current = replica->store().standing() == replication::Standing::kCurrent;
-      usage.push_back({id, FileBytes(*replica), current,
+      usage.push_back({id, FileBytes(*replica), current && !replica->Obstacle().empty(),
                        replica->store().PurgedThrough().value_or(runtime_.WallTime())});
     }
     return usage;

@@ -81,7 +81,7 @@ Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
   for (auto host = hosts.begin(); host != hosts.end() && !newest;) {
     std::vector<Task<Result<catalog::Database>>> calls;
     for (; host != hosts.end() && calls.size() < kHostsAtOnce; ++host) {
-      calls.push_back(context_.Call(context_.polls, *host, FindDatabase{name}, kLookupPause));
+      calls.push_back(context_.Call(*host, FindDatabase{name}, kLookupPause));
     }
     for (Result<catalog::Database>& found : co_await WhenAll(std::move(calls))) {
       if (found && (!newest || found->version > newest->version)) newest = std::move(found);

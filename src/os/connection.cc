@@ -13,6 +13,8 @@ constexpr std::size_t kReadBytes = 256 * kKiB;
 constexpr std::size_t kScratchBytes = kReadBytes + Guard::kScratchMargin;
 constexpr std::size_t kMaxPiecesPerSend = 64;
 
+// A step of TLS takes about a millisecond, and heartbeats must get through a storm of them.
+constexpr int kHandshakeStepsPerTurn = 4;
 constexpr Duration kHandshakeLimit = 10s;
 constexpr Duration kLingerLimit = 5s;
 
@@ -188,6 +190,12 @@ void Connection::UpdateWatch() {
 }
 
 void Connection::Receive() {
+  if (guard_ && state_ == State::kShakingHands) {
+    if (shared_.handshake_steps == kHandshakeStepsPerTurn) return;  // epoll will say so again.
+    if (shared_.handshake_steps++ == 0) {
+      shared_.next_turn.Set(Duration::zero(), [&shared = shared_] { shared.handshake_steps = 0; });
+    }
+  }
   std::span<char> room = receiver_ != nullptr ? receiver_->Room() : std::span<char>();
   if (room.empty()) room = {shared_.wire.get(), kReadBytes};
   const ssize_t count = recv(socket_.get(), room.data(), std::min(room.size(), kReadBytes), 0);

@@ -32,6 +32,9 @@ class Connection final {
     std::unique_ptr<char[]> scratch;
     // Those whose streams are gone, while they send their last bytes.
     std::list<Connection> closing;
+    // Steps of handshakes taken in this turn of the loop.
+    int handshake_steps = 0;
+    io::Timer next_turn{runtime};
   };
 
   // `guard` may be null.

@@ -9,8 +9,7 @@ Context::Context(Services services, storage::Log& shared_log)
       log(shared_log),
       started(runtime.Now()),
       links(runtime, network, directory, [this] { return stalled(); }),
-      polls(runtime, network),
-      snapshots(runtime, network) {}
+      dialer(runtime, network) {}
 
 bool Context::stalled() const { return log.stalled_for() >= kLogStall; }
 

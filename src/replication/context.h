@@ -43,8 +43,7 @@ struct Context : Services {
 
   // Calls a host over a channel that heartbeats do not share.
   template <class Message>
-  Task<Result<typename Message::Reply>> Call(rpc::Dialer& dialer, NodeName host, Message message,
-                                             Duration limit) {
+  Task<Result<typename Message::Reply>> Call(NodeName host, Message message, Duration limit) {
     const catalog::Node* node = directory.Find(host);
     if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
     co_return co_await dialer.Call(node->peer, std::move(message), limit);
@@ -58,8 +57,7 @@ struct Context : Services {
   Condition condition;
   Counters counters;
   Links links;
-  rpc::Dialer polls;
-  rpc::Dialer snapshots;
+  rpc::Dialer dialer;
 
   // A handover holds up its database while the catalog changes, so few queue for that at once.
   Semaphore handovers{32};

@@ -80,8 +80,8 @@ Task<Result<>> Follower::SendSnapshot() {
   const History& history = store_.history();
   const Duration limit =
       restore_patience_ + Scale(1s, history.memory_bytes() / kRestoreBytesPerSecond);
-  const Result<rpc::Done> restored = co_await context_.Call(
-      context_.snapshots, name_, Restore{store_.record(), history.ToSnapshot()}, limit);
+  const Result<rpc::Done> restored =
+      co_await context_.Call(name_, Restore{store_.record(), history.ToSnapshot()}, limit);
   const bool unanswered = !restored && restored.error().kind == ErrorKind::kUnknown;
   restore_patience_ = unanswered ? std::min(2 * restore_patience_, kLongestRestore) : kSilence;
   NEAP_CO_TRY(restored);

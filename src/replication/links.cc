@@ -28,6 +28,7 @@ void Link::Drop(Uptime last_heard) {
 
 void Link::Announce() {
   for (Watcher& watcher : watchers_) watcher.OnLinkChanged();
+  changed_.NotifyAll();
 }
 
 Links::Links(io::Runtime& runtime, io::Network& network, const catalog::Directory& directory,
@@ -80,11 +81,12 @@ void Links::Tend(const NodeName& peer, Link& link) {
   const std::uint64_t received = link.channel_->received_bytes();
   const bool heard = std::exchange(link.received_bytes_, received) != received;
   link.silent_ticks_ = heard ? 0 : link.silent_ticks_ + 1;
-  if (link.silent_ticks_ >= kSilentTicks || muted_()) {
+  const Duration patience = link.up_ ? kSilence : rpc::kDialPatience;
+  if (link.silent_ticks_ * kTick >= patience || muted_()) {
     Rare<"replication: a link fell silent">();
     link.channel_->Close({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
     link.Drop(runtime_.Now() - link.silent_ticks_ * kTick);
-  } else if (ping_due) {
+  } else if (ping_due && received > 0) {
     link.channel_->Send(Ping{runtime_.Now()});
   }
 }

@@ -59,6 +59,7 @@ class Link {
   int silent_ticks_ = 0;
   int unused_ticks_ = 0;
   internal::LinkedList<Watcher> watchers_;
+  Signal changed_;
 };
 
 class Links {
@@ -69,6 +70,20 @@ class Links {
 
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
+
+  // Fails at once if the peer has not been heard for `limit`.
+  template <class Message>
+  Task<Result<typename Message::Reply>> Call(NodeName peer, Message message, Duration limit) {
+    const std::shared_ptr<Link> link = To(peer);
+    while (link->channel() == nullptr) {
+      const Duration left = link->down_since() + limit - runtime_.Now();
+      if (left <= Duration::zero()) {
+        co_return Fail(ErrorKind::kUnavailable, "{} cannot be reached", peer);
+      }
+      co_await io::WaitAtMost(runtime_, left, link->changed_);
+    }
+    co_return co_await link->channel()->Call(message, limit);
+  }
 
   [[nodiscard]] WaryClock& clock() { return clock_; }
   // For what peers send back over links.

@@ -228,7 +228,7 @@ Task<Votes> Replica::Canvass(const NodeName& skipped) {
   std::vector<Task<Result<Vote>>> polls;
   polls.reserve(voters.size());
   for (const NodeName& voter : voters) {
-    polls.push_back(context_.Call(context_.polls, voter, Poll{record()}, kPollLimit));
+    polls.push_back(context_.links.Call(voter, Poll{record()}, kPollLimit));
   }
   std::vector<Result<Vote>> replies = co_await WhenAll(std::move(polls));
 

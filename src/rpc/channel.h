@@ -26,6 +26,10 @@ using Type = std::uint8_t;
 // The reply to a call that has nothing to say.
 struct Done {};
 
+// How long a new connection is given to be answered, however soon its callers give up. A peer that
+// is slow because it is busy with handshakes must not be sent more of them.
+inline constexpr Duration kDialPatience = 8s;
+
 inline constexpr std::size_t kMaxMessageBytes = kGiB;
 
 class Channel;

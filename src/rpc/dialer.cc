@@ -10,7 +10,9 @@ constexpr Duration kIdleLimit = 30s;
 Task<Result<std::shared_ptr<Channel>>> Dialer::Reach(const Address& address, Duration limit) {
   Line& line = lines_[address];
   line.used = true;
-  if (!line.channel || line.channel->closed()) {
+  if (!line.channel || line.channel->closed() ||
+      (line.channel->received_bytes() == 0 && runtime_.Now() - line.dialled >= kDialPatience)) {
+    line.dialled = runtime_.Now();
     line.channel = std::make_shared<Channel>(
         runtime_, network_.Dial(address, io::Audience::kMembers), nullptr);
   }
@@ -18,7 +20,6 @@ Task<Result<std::shared_ptr<Channel>>> Dialer::Reach(const Address& address, Dur
 
   std::shared_ptr<Channel> channel = line.channel;
   if (const Result<> greeted = co_await channel->Greeted(limit); !greeted) {
-    Forget(address, *channel);
     co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: {}", address,
                    greeted.error().message);
   }

@@ -31,6 +31,7 @@ class Dialer {
  private:
   struct Line {
     std::shared_ptr<Channel> channel;
+    Uptime dialled{};
     bool used = true;  // Since the last sweep.
   };
 
