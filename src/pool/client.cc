@@ -19,7 +19,10 @@ constexpr int kOfferPulses = 2;
 constexpr Duration kForever = std::chrono::years(1);
 
 constexpr Duration kIdleLimit = 30s;
-constexpr std::size_t kMaxIdleLines = 64;
+constexpr std::size_t kJobsOfEachKind = 32;
+constexpr std::size_t kMaxIdleLines = 2 * kJobsOfEachKind;
+// After a refusal, the next offers may well be refused too, so they go without their input.
+constexpr Duration kCrowdedFor = 1s;
 
 Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
   file.bytes = source.ReadCached(0, file.size_bytes);
@@ -29,7 +32,7 @@ Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
   co_return {};
 }
 
-Task<Result<Offer>> MakeOffer(const Job& job) {
+Task<Result<Offer>> MakeOffer(const Job& job, bool enclose) {
   std::uint64_t input_bytes = 0;
   for (const auto& inputs : job.slices) {
     for (const Input& input : inputs) input_bytes += input.source->size_bytes();
@@ -39,7 +42,9 @@ Task<Result<Offer>> MakeOffer(const Job& job) {
     auto& files = offer.slices.emplace_back();
     for (const Input& input : inputs) {
       files.push_back({input.source->size_bytes(), input.checksum});
-      if (input_bytes <= kSmallJobBytes) NEAP_CO_TRY(co_await Enclose(*input.source, files.back()));
+      if (enclose && input_bytes <= kSmallJobBytes) {
+        NEAP_CO_TRY(co_await Enclose(*input.source, files.back()));
+      }
     }
   }
   co_return offer;
@@ -171,17 +176,26 @@ Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& s
       network_(network),
       store_(store),
       workers_(std::move(workers)),
+      merges_(kJobsOfEachKind),
+      rewrites_(kJobsOfEachKind),
       sweep_(runtime) {}
 
 Client::~Client() = default;
 
 Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
   Result<Outcome> best = Fail(ErrorKind::kUnavailable, "the pool has no workers");
-  NEAP_CO_LET(Offer offer, co_await MakeOffer(job));
+  const Semaphore::Permit turn =
+      co_await (job.claim.share == schedule::Share::kMerge ? merges_ : rewrites_).Acquire();
+  NEAP_CO_LET(Offer offer, co_await MakeOffer(job, runtime_.Now() >= crowded_until_));
   const std::vector<Address> workers = PickWorkers();
   for (const Address& worker : workers) {
     offer.claim.may_wait = &worker == &workers.back();
-    std::unique_ptr<Line> line = TakeLine(worker);
+    Result<std::unique_ptr<Line>> taken = co_await TakeLine(worker);
+    if (!taken) {
+      if (!best) best = Failure(std::move(taken.error()));
+      continue;
+    }
+    std::unique_ptr<Line> line = std::move(*taken);
     auto attempt = std::make_unique<Attempt>(*this, *line, job, on_start);
     Result<Outcome> outcome = co_await attempt->Run(worker, offer);
     const bool started = attempt->started();
@@ -192,6 +206,7 @@ Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
       idle_lines_.erase(worker);  // They may all have died without a word.
     }
     if (started) co_return outcome;
+    crowded_until_ = runtime_.Now() + kCrowdedFor;
     // A refusal says more about the pool than a worker that is gone.
     if (!best || (outcome && outcome->load.busy < best->load.busy)) best = std::move(outcome);
   }
@@ -206,11 +221,24 @@ std::vector<Address> Client::PickWorkers() {
   return {all[first], all[second]};
 }
 
-std::unique_ptr<Client::Line> Client::TakeLine(const Address& address) {
-  while (auto idle = idle_lines_.extract(address)) {
-    if (!idle.mapped()->channel->closed()) return std::move(idle.mapped());
+Task<Result<std::unique_ptr<Client::Line>>> Client::TakeLine(const Address& address) {
+  const Uptime deadline = runtime_.Now() + kOfferPulses * kPulse;
+  while (true) {
+    while (auto idle = idle_lines_.extract(address)) {
+      if (!idle.mapped()->channel->closed()) co_return std::move(idle.mapped());
+    }
+    std::unique_ptr<Line>& line = new_lines_[address];
+    if (!line || line->channel->closed() ||
+        runtime_.Now() - line->idle_since >= rpc::kDialPatience) {
+      line = std::make_unique<Line>(runtime_, network_.Dial(address, io::Audience::kMembers));
+      line->idle_since = runtime_.Now();
+    }
+    const std::shared_ptr<rpc::Channel> channel = line->channel;
+    if (const Result<> greeted = co_await channel->Greeted(deadline - runtime_.Now()); !greeted) {
+      co_return Fail(ErrorKind::kUnavailable, "worker {}: {}", address, greeted.error().message);
+    }
+    if (line && line->channel == channel) co_return std::move(line);
   }
-  return std::make_unique<Line>(runtime_, network_.Dial(address, io::Audience::kMembers));
 }
 
 void Client::KeepLine(const Address& address, std::unique_ptr<Line> line) {

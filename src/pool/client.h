@@ -40,7 +40,7 @@ class Client {
   struct Line;
 
   [[nodiscard]] std::vector<Address> PickWorkers();
-  [[nodiscard]] std::unique_ptr<Line> TakeLine(const Address& address);
+  Task<Result<std::unique_ptr<Line>>> TakeLine(const Address& address);
   void KeepLine(const Address& address, std::unique_ptr<Line> line);
   void DropIdleLines();
 
@@ -49,6 +49,12 @@ class Client {
   storage::FileStore& store_;
   Workers workers_;
   std::multimap<Address, std::unique_ptr<Line>> idle_lines_;
+  // One for each worker at most. More handshakes would only slow a worker that is slow to answer.
+  std::map<Address, std::unique_ptr<Line>> new_lines_;
+  // However many jobs are due, these bound the connections and the offers in memory.
+  Semaphore merges_;
+  Semaphore rewrites_;
+  Uptime crowded_until_{};
   io::Timer sweep_;
 };
 

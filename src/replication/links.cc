@@ -21,6 +21,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
 }
 
 void Link::Drop(Uptime last_heard) {
+  changed_.NotifyAll();
   if (!std::exchange(up_, false)) return;
   down_since_ = last_heard;
   Announce();

@@ -71,13 +71,13 @@ class Links {
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
 
-  // Fails at once if the peer has not been heard for `limit`.
+  // Fails at once if the peer has hung up, or has not been heard for `limit`.
   template <class Message>
   Task<Result<typename Message::Reply>> Call(NodeName peer, Message message, Duration limit) {
     const std::shared_ptr<Link> link = To(peer);
     while (link->channel() == nullptr) {
       const Duration left = link->down_since() + limit - runtime_.Now();
-      if (left <= Duration::zero()) {
+      if (left <= Duration::zero() || !link->channel_ || link->channel_->closed()) {
         co_return Fail(ErrorKind::kUnavailable, "{} cannot be reached", peer);
       }
       co_await io::WaitAtMost(runtime_, left, link->changed_);
