@@ -16,7 +16,7 @@ static_assert(kLease < kGrant);
 // Silence is counted in ticks of the listener's own loop, so a host that was itself held up does
 // not blame its peers.
 inline constexpr Duration kTick = 100ms;
-inline constexpr int kTicksPerPing = 2;
+inline constexpr int kTicksPerPing = 3;
 inline constexpr int kSilentTicks = 10;
 inline constexpr Duration kSilence = kSilentTicks * kTick;
 
