@@ -171,7 +171,9 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   NEAP_CO_LET(const Database record, co_await cluster.Find(name));
   BackupFolder backup(folder);
   // An index that can't be read may be someone else's file, so it is not overwritten either.
-  NEAP_CO_LET(const auto earlier, co_await backup.ReadIndex());
+  auto read = co_await backup.ReadIndex();
+  if (!read) read.error().message += ". Remove that file, or use another folder";
+  NEAP_CO_LET(const auto earlier, std::move(read));
   if (earlier &&
       (earlier->name != name || earlier->settings.identity != record.settings.identity)) {
     co_return Fail(
