@@ -35,6 +35,12 @@ with its usage reports, and writes them for a host that has been away for 5 s; a
 `db purge` write the one that they print. If the controller itself is the host that dies, its databases
 still fall back to their last written figure.
 
+## A move that paused for a whole lease
+With one client writing through 15 moves, the longest wait was 10 to 26 ms in 13 of them and about
+800 ms in two. An heir that heard of its epoch from the catalog first would detach, and the old primary
+told only attached backups that it had resigned, so the heir waited out the lease. It now tells every
+member. In 40 moves the longest wait was then 5 to 34 ms, and no request failed.
+
 ## Passwords
 A slow hash for each of 24,000 databases would take most of a minute even at PostgreSQL's 4,096 rounds
 (about 1.5 ms each here), and again at the first logins after a power loss. A generated password has 128

@@ -212,8 +212,9 @@ void Primary::FlushSoon() {
 void Primary::Resign(const catalog::Database& record) {
   store_.Persist();
   const Detach detach{record, started_ ? std::optional(epoch_) : std::nullopt};
+  // An heir that heard of its epoch first has detached already, and is waiting out the lease.
   for (const Follower& follower : followers_) {
-    if (follower.channel() != nullptr) follower.channel()->Send(detach);
+    if (rpc::Channel* const channel = follower.link().channel()) channel->Send(detach);
   }
 }
 
