@@ -11,9 +11,23 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kUpdatesAtOnce = 32;
+constexpr Duration kRestartTime = 10s;
+constexpr Duration kPingPause = 200ms;
 
 bool IsMember(const Database& database, const NodeName& host) {
   return std::ranges::count(Members(database), host) > 0;
+}
+
+// A host that is only restarting is no reason to refuse.
+Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
+  const Uptime deadline = cluster.runtime().Now() + kRestartTime;
+  while (true) {
+    const Result<rpc::Done> pong = co_await cluster.Call(host, control::Ping{});
+    if (pong) co_return {};
+    if (cluster.runtime().Now() >= deadline) co_return Failure(pong.error());
+    cluster.Report(pong.error().message);
+    co_await io::Sleep(cluster.runtime(), kPingPause);
+  }
 }
 
 Task<Result<>> CheckRoomWithout(Cluster& cluster, const NodeName& host) {
@@ -83,7 +97,7 @@ Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName
     co_return Fail(ErrorKind::kInvalid, "{} is drained. `neap host undrain {}` ends that", host,
                    host);
   }
-  if (found.wanted.front() != host) NEAP_CO_TRY(co_await cluster.Call(host, control::Ping{}));
+  if (found.wanted.front() != host) NEAP_CO_TRY(co_await CheckUp(cluster, host));
 
   NEAP_CO_TRY(co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     NEAP_TRY(StillThere(record));
