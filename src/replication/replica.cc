@@ -52,7 +52,7 @@ void Replica::Learn(catalog::Database record) {
 }
 
 void Replica::Plant(Seed seed) {
-  if (NeedsSeed() && !primary_) seed_ = std::move(seed);
+  if (store_.member() && NeedsSeed() && !primary_) seed_ = std::move(seed);
   changed_.NotifyAll();
 }
 

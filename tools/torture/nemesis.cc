@@ -51,6 +51,7 @@ void Nemesis::Strike() {
 
 void Nemesis::Relent() {
   for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
+  world_.RunFor(std::max(stalls_end_ - world_.elapsed(), 0us));
 }
 
 // A primary more often than not.
@@ -221,6 +222,7 @@ void Nemesis::LoseCatalog(Node&) {
 void Nemesis::StallDisk(Node& host) {
   const Duration stall = random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
   host.machine.disk().Stall(stall);
+  stalls_end_ = std::max(stalls_end_, world_.elapsed() + stall);
   Inflict(fmt::format("{} has its disk stall {:.3f} s", host.name(), ToSeconds(stall)),
           [&host] { host.machine.disk().Stall(0s); });
 }

@@ -20,7 +20,7 @@ class Nemesis {
 
   // Runs the world up to a telling moment, and inflicts one fault.
   void Strike();
-  // Undoes all that can be undone.
+  // Undoes all that can be undone, and waits for the disk operations that a stall has caught.
   void Relent();
 
   [[nodiscard]] std::uint64_t faults() const { return faults_; }
@@ -85,6 +85,7 @@ class Nemesis {
   std::vector<Flip> flips_;
   std::map<NodeName, sim::Disk::Image> images_;
   Node* wrong_clock_ = nullptr;
+  Duration stalls_end_{};
 };
 
 }  // namespace neap::torture

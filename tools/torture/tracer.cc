@@ -58,6 +58,10 @@ void TraceReplicas(const Cluster& cluster) {
     spdlog::info("{} ({:016x}): epoch {} led by {}; in sync {}; wanted {}", record.name,
                  static_cast<std::uint64_t>(record.id), record.config.epoch, record.config.primary,
                  fmt::join(record.config.in_sync, " "), fmt::join(record.wanted, " "));
+    for (const auto& [host, time] : record.holders) {
+      spdlog::info("  {} holds it, known to be purged through {:.3f}", host,
+                   ToSeconds(time - sim::kGenesis));
+    }
     for (const Node* host : cluster.hosts()) {
       if (const auto* replica = host->Find(record.id))
         spdlog::info("  {}: {}", host->name(), Describe(*replica));
