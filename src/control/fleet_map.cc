@@ -29,6 +29,7 @@ void FleetMap::Set(const catalog::Database& record) {
   database.version = record.version;
   database.pinned = record.pinned;
   database.settled = Settled(record);
+  database.has_former_holder = record.holders.size() > record.wanted.size();
 }
 
 void FleetMap::SetWanted(DbId id, HostList wanted) {
@@ -66,7 +67,8 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     if (std::ranges::find(database.in_sync, index) == database.in_sync.end()) continue;
     database.has_survivor |= replica.stayed_up;
     database.least_purged_through = std::min(database.least_purged_through, replica.purged_through);
-    if (++database.reports == database.wanted.size() && database.settled) {
+    if (++database.reports == database.wanted.size() && database.settled &&
+        !database.has_former_holder) {
       database.purged_through = std::max(database.purged_through, database.least_purged_through);
     }
     const std::uint64_t growth = replica.bytes - database.bytes;  // May wrap, and wraps back.

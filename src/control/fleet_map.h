@@ -45,6 +45,7 @@ class FleetMap {
     std::uint64_t bytes = 0;
     bool pinned = false;
     bool settled = false;
+    bool has_former_holder = false;
     // The latest time that all of its replicas were seen to have purged through, in one round.
     Instant purged_through{};
 

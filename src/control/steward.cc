@@ -124,14 +124,14 @@ Task<> Steward::GatherUsage() {
 
 // A host that is away counts as purged only through the time in the catalog, which may be ancient.
 Task<> Steward::RecordLastPurges(NodeName host) {
-  const std::set<DbId> databases = map_.hosts()[map_.Index(host)].databases;
+  // As of now: soon it may be replaced, and the others purge on without it.
+  std::map<DbId, Instant> times;
+  for (const DbId id : map_.hosts()[map_.Index(host)].databases)
+    times[id] = map_.databases().at(id).purged_through;
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
-  for (const DbId id : databases) {
-    const auto database = map_.databases().find(id);
+  for (const auto& [id, reached] : times) {
     if (!away_since_.contains(host)) break;
-    if (database == map_.databases().end()) continue;
-    const Instant reached = database->second.purged_through;
     (void)co_await catalog_.Update(id, [&](catalog::Database& record) -> Result<> {
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);

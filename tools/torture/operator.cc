@@ -159,7 +159,10 @@ Task<Result<>> Operator::Show(const Tenant& tenant) {
                 return admin::SurveyDatabase(session, tenant.name);
               }));
   Note(markers_.CheckClaim(tenant.id, view.PurgedThrough(), "db show claims too much"));
-  co_return {};
+  co_return co_await Run("db show, noting the time", [&](Session& session) -> Task<Result<>> {
+    co_await admin::RecordPurgedThrough(session, view);
+    co_return {};
+  });
 }
 
 Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
