@@ -77,6 +77,12 @@ about 3 s, and only one lane's worth of jobs got through between them. The worst
 Flushing a few slices at a time was rejected: a rewrite between two instalments could purge a key
 whose older value a later instalment would then write. Instead the next flush waits while jobs are
 behind, for at most as long as the last one took. In a simulation of the same load, lateness went from
-14.7 s and growing to at most 1.1 s. On the real cluster the first version still gave 13 s: it took
-250 ms without a commit to mean that jobs were stuck in the pool, and jobs took longer than that. It
-now allows a second. A rewrite can still be late by about two flushes.
+14.7 s and growing to at most 1.1 s.
+
+The real cluster took three tries. The first version gave 13 s. The guess was that it gave up on the
+jobs too soon, after 250 ms without a commit; allowing a second gave 18 s and 28 s. Timing each flush
+showed that the wait was ending early. It stopped whenever somebody had asked for a flush, and "behind"
+required a full lane, which is not so for a moment after each batch of results. With both conditions
+gone the worst lateness was 4.7 s. Having the backups copy one group of files while the next is written
+then gave 3.4 s at 29 MB a second, though the machine was also quieter for that run. A rewrite can
+still be late by about two flushes.

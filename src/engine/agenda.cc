@@ -164,9 +164,13 @@ Instant Agenda::NextRewrite(const LiveSlice& slice) const {
   return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
 }
 
+bool Agenda::HeldBack(Lane lane) const {
+  return lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused);
+}
+
 bool Agenda::behind() const {
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
-    if (running_[lane] < kMostRunning[lane] || queues_[lane].empty()) continue;
+    if (HeldBack(lane) || queues_[lane].empty()) continue;
     if (queues_[lane].begin()->first <= context_.journal.Now()) return true;
   }
   return false;
@@ -183,7 +187,7 @@ void Agenda::Dispatch() {
   WatchClock(now);
   Instant next = Instant::max();
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
-    if (lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused)) continue;
+    if (HeldBack(lane)) continue;
     while (!queues_[lane].empty() && running_[lane] < kMostRunning[lane]) {
       const auto [due, id] = *queues_[lane].begin();
       if (due > now) {

@@ -76,6 +76,7 @@ class Agenda {
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);
 
+  [[nodiscard]] bool HeldBack(Lane lane) const;
   void Wake();
   void Dispatch();
   void Begin(Entry& entry, Lane lane, Instant now);

@@ -123,8 +123,7 @@ Task<> Flusher::LetJobsCatchUp() {
   io::Runtime& runtime = context_.shared.runtime;
   std::uint64_t edits = context_.manifest.edits;
   Uptime progressed = runtime.Now();
-  while (runtime.Now() < std::min(jobs_turn_until_, progressed + kJobPatience) && jobs_behind_() &&
-         flush_waiters_.empty() && snapshot_waiters_.empty()) {
+  while (runtime.Now() < std::min(jobs_turn_until_, progressed + kJobPatience) && jobs_behind_()) {
     Rare<"engine: flush waited for jobs">();
     co_await io::Sleep(runtime, kJobPoll);
     if (std::exchange(edits, context_.manifest.edits) < context_.manifest.edits) {
@@ -163,13 +162,38 @@ Task<Result<>> Flusher::Write(LogIndex through) {
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     NEAP_CO_TRY(co_await Distribute(family, tasks, changes));
   }
-  NEAP_CO_TRY(co_await RunSideBySide(std::move(tasks)));
+  NEAP_CO_TRY(co_await WriteAndShip(std::move(tasks), changes));
   std::shared_ptr<Memtable> flushed = memtables_.frozen();
   NEAP_CO_TRY(co_await tree_.Commit(std::move(changes), {.flushed_index = through}));
   ++context_.shared.counters.flushes;
   // Freeing a few hundred thousand writes would hold up the loop.
   if (flushed->memory_bytes() > kMiB) {
     context_.shared.runtime.Compute([last = std::move(flushed)]() mutable { last.reset(); }, [] {});
+  }
+  co_return {};
+}
+
+// The backups copy one group's files while the next is being written. The commit ships the last.
+Task<Result<>> Flusher::WriteAndShip(std::vector<Task<Result<>>> tasks,
+                                     const std::vector<Change>& changes) {
+  constexpr std::size_t kGroupSlices = 256;
+  const auto ship = [](Journal& journal, std::vector<FileInfo> files) -> Task<Result<>> {
+    if (!files.empty()) co_await journal.Ship(std::move(files));
+    co_return {};
+  };
+  std::size_t shipped = 0;
+  for (std::span rest = tasks; !rest.empty();) {
+    const std::span group = rest.first(std::min(kGroupSlices, rest.size()));
+    rest = rest.subspan(group.size());
+    std::vector<FileInfo> files;
+    for (; shipped < changes.size(); ++shipped) {
+      const Runs& runs = changes[shipped].after.front().runs;
+      if (!runs.empty()) files.push_back(runs.front()->record().file);
+    }
+    std::vector<Task<Result<>>> both;
+    both.push_back(RunSideBySide(group));
+    both.push_back(ship(context_.journal, std::move(files)));
+    NEAP_CO_TRY(co_await AllSucceed(std::move(both)));
   }
   co_return {};
 }

@@ -48,6 +48,8 @@ class Flusher {
   Task<> LetJobsCatchUp();
   Task<Result<>> FlushLocked();
   Task<Result<>> Write(LogIndex through);
+  Task<Result<>> WriteAndShip(std::vector<Task<Result<>>> tasks,
+                              const std::vector<Change>& changes);
   // Gives each slice that the frozen memtable touches in this family a task that adds its change.
   Task<Result<>> Distribute(FamilyIndex family, std::vector<Task<Result<>>>& tasks,
                             std::vector<Change>& changes);

@@ -116,7 +116,7 @@ Task<Result<Change>> Installer::Plan(const Rewritten& rewritten, Numbers& number
     if (i + 1 < stacks.size()) bounds.end = rewritten.outputs[i + 1]->summary().first_key;
     tasks.push_back(Restack(stacks[i], late, std::move(bounds)));
   }
-  NEAP_CO_TRY(co_await RunSideBySide(std::move(tasks)));
+  NEAP_CO_TRY(co_await RunSideBySide(tasks));
   co_return change;
 }
 

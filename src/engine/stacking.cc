@@ -267,7 +267,7 @@ void DropCovered(Runs& runs, const table::RangeSet& deleted, std::size_t kept) {
   }
 }
 
-Task<Result<>> RunSideBySide(std::vector<Task<Result<>>> tasks) {
+Task<Result<>> RunSideBySide(std::span<Task<Result<>>> tasks) {
   constexpr std::size_t kAtOnce = 16;
   std::span<Task<Result<>>> waiting = tasks;
   std::vector<Task<Result<>>> turns;

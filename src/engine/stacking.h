@@ -4,7 +4,7 @@
 
 #include <cstdint>
 #include <memory>
-#include <vector>
+#include <span>
 
 #include "base/bytes.h"
 #include "engine/context.h"
@@ -39,6 +39,6 @@ Task<Result<std::shared_ptr<RunFile>>> StoreRun(const Context& context, Bytes ru
 void DropCovered(Runs& runs, const table::RangeSet& deleted, std::size_t kept);
 
 // Runs the tasks a few at a time, so that their syncs overlap, and stops at the first error.
-Task<Result<>> RunSideBySide(std::vector<Task<Result<>>> tasks);
+Task<Result<>> RunSideBySide(std::span<Task<Result<>>> tasks);
 
 }  // namespace neap::engine
