@@ -6,6 +6,8 @@ namespace {
 using Kind = redis::Reply::Kind;
 
 constexpr Duration kAnswerLimit = 30s;
+// Kvrocks now and then answers WAIT only when its time is up, so a long limit would slow it.
+constexpr std::string_view kWaitLimitMs = "200";
 
 Task<Result<redis::Reply>> Require(Task<Result<redis::Reply>> call) {
   NEAP_CO_LET(redis::Reply reply, co_await call);
@@ -60,10 +62,21 @@ void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {
   requests_.push_back({operation, index, version, due});
 }
 
+void Connection::EndBatch() {
+  if (context_.target.wait == 0 || !waiting()) return;
+  client_->Send({"WAIT", std::to_string(context_.target.wait), kWaitLimitMs});
+  requests_.push_back({Operation::kWait});
+}
+
 Task<bool> Connection::ReceiveAll() {
   bool all_succeeded = true;
   for (; waiting(); requests_.pop_front()) {
-    const Result<redis::Reply> reply = co_await client_->Receive(kAnswerLimit);
+    Result<redis::Reply> reply = co_await client_->Receive(kAnswerLimit);
+    // Under load Kvrocks sometimes answers WAIT twice.
+    while (context_.target.wait > 0 && reply && reply->kind == Kind::kInteger &&
+           requests_.front().operation != Operation::kWait) {
+      reply = co_await client_->Receive(kAnswerLimit);
+    }
     all_succeeded &= Settle(requests_.front(), reply);
   }
   co_return all_succeeded;
@@ -71,7 +84,8 @@ Task<bool> Connection::ReceiveAll() {
 
 // A connection keeps its order, so every write before this request has been settled.
 bool Connection::Settle(const Request& request, const Result<redis::Reply>& reply) {
-  const bool writes = request.operation != Operation::kGet;
+  const bool writes =
+      request.operation == Operation::kSet || request.operation == Operation::kDelete;
   if (!reply || reply->kind == Kind::kError) {
     if (writes && (!reply || reply->outcome_unknown())) {
       in_doubt_.emplace(request.index, request.version);
@@ -81,7 +95,6 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
   }
 
   Tally& tally = context_.tally;
-  const Duration latency = context_.runtime.Now() - request.due;
   if (const Result<> right = Check(request, *reply); !right) {
     if (tally.wrong++ == 0) {
       tally.first_wrong = fmt::format("{} of {}: {}", KeyName(stripe_.first_key + request.index),
@@ -89,15 +102,27 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
     }
   } else if (writes) {
     keys_[request.index].acknowledged = request.version;
-    tally.writes.Add(latency);
-    if (stripe_.quiet) tally.quiet_writes.Add(latency);
+    context_.target.wait > 0 ? unconfirmed_.push_back(request.due) : TallyWrite(request.due);
+  } else if (request.operation == Operation::kWait) {
+    for (const Uptime due : unconfirmed_) TallyWrite(due);
+    unconfirmed_.clear();
   } else {
-    tally.reads.Add(latency);
+    tally.reads.Add(context_.runtime.Now() - request.due);
   }
   return true;
 }
 
+void Connection::TallyWrite(Uptime due) {
+  const Duration latency = context_.runtime.Now() - due;
+  context_.tally.writes.Add(latency);
+  if (stripe_.quiet) context_.tally.quiet_writes.Add(latency);
+}
+
 Result<> Connection::Check(const Request& request, const redis::Reply& reply) const {
+  if (request.operation == Operation::kWait) {
+    if (reply.kind == Kind::kInteger && reply.integer >= context_.target.wait) return {};
+    return Fail(ErrorKind::kDamaged, "WAIT did not answer {}", context_.target.wait);
+  }
   const Version acknowledged = keys_[request.index].acknowledged;
   if (request.operation == Operation::kSet) {
     if (reply.kind == Kind::kStatus && reply.text == "OK") return {};

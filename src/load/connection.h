@@ -19,12 +19,13 @@ struct Target {
   std::vector<Address> addresses;  // Tenants are spread over them.
   std::string password;            // Every tenant's. With none, there is no AUTH.
   bool sentinel = false;           // Ask them for each tenant's primary, and go there.
+  int wait = 0;  // For servers that replicate later: a write counts once WAIT gives this many.
 };
 
 // By SENTINEL, on a connection that is logged in as the tenant.
 Task<Result<Address>> FindPrimary(redis::Client& client, std::size_t tenant);
 
-enum class Operation : std::uint8_t { kGet, kSet, kDelete };
+enum class Operation : std::uint8_t { kGet, kSet, kDelete, kWait };
 
 // What the connections of one thread share.
 struct Context {
@@ -44,9 +45,12 @@ class Connection {
   [[nodiscard]] bool open() const { return client_ && !client_->closed(); }
   // Only while no request is waiting.
   Task<Result<>> Open();
+  void Close() { client_.reset(); }
 
   // `index` counts the stripe's keys. While the connection is closed, requests fail.
   void Send(Operation operation, std::uint64_t index, Uptime due);
+  // Ends a batch of requests with WAIT, if the target needs that.
+  void EndBatch();
   [[nodiscard]] bool waiting() const { return !requests_.empty(); }
   // Tallies the requests that are waiting, and any sent meanwhile. False if one failed.
   Task<bool> ReceiveAll();
@@ -69,6 +73,7 @@ class Connection {
   Task<Result<std::unique_ptr<redis::Client>>> LogIn(Address address);
   bool Settle(const Request& request, const Result<redis::Reply>& reply);
   [[nodiscard]] Result<> Check(const Request& request, const redis::Reply& reply) const;
+  void TallyWrite(Uptime due);
   void NoteFailure(std::string_view why);
 
   Context& context_;
@@ -76,6 +81,7 @@ class Connection {
   std::unique_ptr<redis::Client> client_;
   std::size_t attempts_ = 0;
   std::deque<Request> requests_;
+  std::vector<Uptime> unconfirmed_;  // When the writes that await a WAIT were due.
   std::vector<Key> keys_;
   // Writes whose outcome is unknown. Each may take effect at any time.
   std::set<std::pair<std::uint64_t, Version>> in_doubt_;

@@ -42,6 +42,16 @@ Task<Result<>> Driver::ReadBack() {
   return ForEachConnection([this](Connection& one) { return Sweep(one, Operation::kGet, 1); });
 }
 
+Task<Result<>> Driver::Touch() {
+  return ForEachConnection(
+      [this](Connection& one) { return Sweep(one, Operation::kGet, one.stripe().keys); });
+}
+
+Task<Result<>> Driver::Disconnect() {
+  for (Connection& connection : connections_) connection.Close();
+  co_return {};
+}
+
 Task<Result<>> Driver::Delete(std::uint64_t stride) {
   return ForEachConnection(
       [this, stride](Connection& one) { return Sweep(one, Operation::kDelete, stride); });
@@ -78,6 +88,7 @@ Task<Result<>> Driver::Insist(Connection& connection, std::function<void()> send
     if (!connection.open()) done = co_await connection.Open();
     if (done) {
       send();
+      connection.EndBatch();
       if (co_await connection.ReceiveAll()) co_return {};
       done = Fail(ErrorKind::kUnavailable, "requests keep failing; the first was of {}",
                   tally().first_failed);
@@ -102,6 +113,7 @@ Task<> Driver::RunClosed(Traffic traffic) {
       for (std::size_t i = 0; i < traffic.pipeline; ++i) {
         SendRandom(connection, traffic, runtime.Now());
       }
+      connection.EndBatch();
       co_await connection.ReceiveAll();
       if (!connection.open()) co_await Reopen(connection);
     }
@@ -128,6 +140,7 @@ Task<> Driver::RunOpen(Traffic traffic) {
     const std::size_t i = std::ranges::lower_bound(shares_through, random_.Fraction() * share) -
                           shares_through.begin();
     SendRandom(connections_[i], traffic, due);
+    connections_[i].EndBatch();
     sent[i].NotifyAll();
   }
   for (const Connection& connection : connections_) {

@@ -29,9 +29,12 @@ class Driver {
   Task<Result<>> Connect();
   Task<Result<>> Fill();
   Task<Result<>> ReadBack();
+  Task<Result<>> Touch();  // Reads one key on each connection.
   // Each acts on every `stride`-th key.
   Task<Result<>> Delete(std::uint64_t stride);
   [[nodiscard]] std::vector<Marker> Markers(std::uint64_t stride) const;
+
+  Task<Result<>> Disconnect();
 
   // Reads and overwrites keys, a few of them very often.
   Task<> Run(Traffic traffic);

@@ -30,8 +30,8 @@ std::vector<Stripe> Stripes(const Shape& shape) {
     const double share = sizes[tenant] / total / count;
     const std::uint64_t keys = std::max(std::llround(share * all_keys), 1LL);
     for (std::size_t i = 0; i < count; ++i, next_key += keys) {
-      stripes.push_back(
-          {tenant, i % shape.families, next_key, keys, share, tenant >= (shape.tenants + 1) / 2});
+      stripes.push_back({shape.first_tenant + tenant, i % shape.families, next_key, keys, share,
+                         tenant >= (shape.tenants + 1) / 2});
     }
   }
   return stripes;

@@ -13,6 +13,7 @@ namespace neap::load {
 
 struct Shape {
   std::size_t tenants = 200;
+  std::size_t first_tenant = 0;  // Lets two fleets share a cluster.
   std::size_t families = 1;
   std::uint64_t bytes = 60 * kMiB;  // Of all the values.
   std::size_t value_bytes = 200;    // At least kLeastValueBytes.

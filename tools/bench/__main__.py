@@ -11,11 +11,20 @@ import sys
 from pathlib import Path
 
 from .harness import BenchmarkError, Case, Figures, Setting
-from .main_job import main_job
+from .idle import idle
+from .main_job import catch_up, main_job
 from .rewrite import REWRITE_CASES
+from .serving import flood, gets, sets
+from .write_amp import write_amp
 
 CASES: dict[str, Case] = {
     "main-job": main_job,
+    "catch-up": catch_up,
+    "flood": flood,
+    "set": sets,
+    "get": gets,
+    "idle": idle,
+    "write-amp": write_amp,
     **REWRITE_CASES,
 }
 

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -14,8 +16,16 @@ from .harness import Setting
 
 def cpu_seconds(pid: int) -> float:
     """The user and system time of all the process's threads."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return time.clock_gettime((~pid << 3) | 2)  # What clock_getcpuclockid gives on Linux.
+
+
+def has_exited(pid: int) -> bool:
+    """True once every thread has gone, and with them the process's ports and locks."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return (fields[0], fields[17]) == ("Z", "1")
 
 
 class Cluster:
@@ -38,6 +48,17 @@ class Cluster:
 
     def cpu_seconds(self, role: str) -> float:
         return sum(cpu_seconds(node["pid"]) for node in self.nodes(role))
+
+    def kill(self, *roles: str) -> None:
+        pids = [node["pid"] for role in roles for node in self.nodes(role)]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        while not all(map(has_exited, pids)):
+            time.sleep(0.01)
+
+    def restart(self) -> None:
+        """Starts the nodes that are down."""
+        self.neap("up", "--dir", self.folder, "--detach")
 
     def rewritten_bytes(self) -> int:
         """The input of the rewrites that the workers have finished, without merges."""

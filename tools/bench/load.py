@@ -6,9 +6,12 @@ import subprocess
 from collections.abc import Iterator
 from typing import IO, Any
 
+from .cluster import Cluster
 from .harness import BenchmarkError, Setting
 
 Outcome = dict[str, Any]
+
+PASSWORD = "benchmark"
 
 
 def tenant_names(count: int) -> list[str]:
@@ -21,8 +24,14 @@ class Load:
         self.outcomes = outcomes
 
     def take(self, step: str, **fields: float) -> Outcome:
-        """A figure counts only if no answer was wrong, and no timed request failed."""
+        self.begin(step, **fields)
+        return self.end(step)
+
+    def begin(self, step: str, **fields: float) -> None:
         print(json.dumps({"step": step, **fields}), file=self.steps, flush=True)
+
+    def end(self, step: str) -> Outcome:
+        """A figure counts only if no answer was wrong, and no timed request failed."""
         line = self.outcomes.readline()
         if not line:
             raise BenchmarkError(f"neap-load stopped during '{step}'")
@@ -44,3 +53,9 @@ def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iter
             yield Load(process.stdin, process.stdout)
         finally:
             process.kill()
+
+
+def load_on(setting: Setting, cluster: Cluster,
+            *flags: object) -> contextlib.AbstractContextManager[Load]:
+    """Each connection goes to its tenant's primary."""
+    return running_load(setting, cluster.addresses(), "--password", PASSWORD, "--sentinel", *flags)

@@ -1,19 +1,15 @@
 """What a rewrite costs: Neap's worker, network included, against RocksDB's local compaction.
 
-Both rewrite the same fresh data and check their output (tools/rewrite_bench). RocksDB takes part
-only if NEAP_ROCKSDB says where it is:
-
-    micromamba create -y -p /tmp/rocksdb -c conda-forge rocksdb=11.8.1
-    NEAP_ROCKSDB=/tmp/rocksdb make bench BENCH='rewrite-100b rewrite-1kb'
+Both rewrite the same fresh data and check their output (tools/rewrite_bench).
 """
 
 import json
-import os
 import subprocess
 import tempfile
 from dataclasses import dataclass
 
 from .harness import Case, Figures, Setting, progress
+from .peers import ROCKSDB, built
 
 
 @dataclass(frozen=True)
@@ -30,10 +26,8 @@ class Totals:
 
 def measure(setting: Setting, program: str, flags: list[str]) -> Totals:
     progress(program)
-    subprocess.run(["cmake", "--build", setting.build, "--target", program],
-                   check=True, stdout=subprocess.DEVNULL)
     with tempfile.TemporaryDirectory(dir=setting.folder) as folder:
-        report = subprocess.check_output([setting.build / program, folder, *flags])
+        report = subprocess.check_output([built(setting, program), folder, *flags])
     return Totals(**json.loads(report))
 
 
@@ -43,11 +37,8 @@ def case(about: str, shape: str, jobs: int = 3) -> Case:
         ours = measure(setting, "rewrite_bench", flags)
         figures = {"worker CPU for a job, ms": 1000 * ours.rewriter_cpu_s / jobs,
                    "input MB per worker CPU-second": ours.rate}
-        rocksdb = os.environ.get("NEAP_ROCKSDB")
-        if not rocksdb:
+        if not ROCKSDB:
             return figures
-        subprocess.run(["cmake", f"-DNEAP_ROCKSDB={os.path.abspath(rocksdb)}", setting.build],
-                       check=True, stdout=subprocess.DEVNULL)
         theirs = measure(setting, "rewrite_peer", flags)
         return figures | {
             "RocksDB's input MB per CPU-second": theirs.rate,

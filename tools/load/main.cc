@@ -5,7 +5,8 @@
 //
 //   {"step": "fill"}
 //   {"step": "run", "seconds": 10, "write_share": 0.5, "rate": 20000}   or "pipeline": 16
-//   {"step": "read_back"}
+//   {"step": "read_back"}   or "touch", which reads one key on each connection
+//   {"step": "disconnect"}
 #include <iostream>
 #include <thread>
 
@@ -66,6 +67,8 @@ Result<Step> ParseStep(const Json& json) {
   const std::string name = json.at("step");
   if (name == "fill") return &Driver::Fill;
   if (name == "read_back") return &Driver::ReadBack;
+  if (name == "touch") return &Driver::Touch;
+  if (name == "disconnect") return &Driver::Disconnect;
   if (name != "run") return Fail(ErrorKind::kInvalid, "there is no step '{}'", name);
   const Traffic usual;
   const Traffic traffic{Scale(1s, json.at("seconds").get<double>()),
@@ -136,6 +139,8 @@ int Main(int argc, char** argv) {
   app.add_option("--password", options.target.password, "Of tenant-0, tenant-1 and so on");
   app.add_option("--credentials", options.credentials, "A cluster's, for TLS beyond loopback");
   app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
+  app.add_option("--wait", options.target.wait, "Count a write once WAIT gives this many replicas");
+  app.add_option("--first-tenant", shape.first_tenant);
   app.add_option("--tenants", shape.tenants)->check(CLI::PositiveNumber);
   app.add_option("--families", shape.families, "For each tenant")->check(CLI::PositiveNumber);
   cli::AddSize(app, "--size", shape.bytes, "Of all the values");

@@ -1,4 +1,4 @@
-# Built only on request: see compare.py.
+# Built only on request: see tools/bench/write_amp.py.
 find_package(CLI11 REQUIRED)
 
 add_executable(write_amp EXCLUDE_FROM_ALL neap.cc ${PROJECT_SOURCE_DIR}/tests/engine/rig.cc)
