@@ -3,14 +3,13 @@
 from collections.abc import Callable
 
 from .cluster import cpu_seconds, running_cluster
-from .harness import BenchmarkError, Figures, Setting, progress
+from .harness import Figures, Setting
 from .load import PASSWORD, Load, Outcome, load_on, running_load, tenant_names
 from .peers import KVROCKS, running_kvrocks
 
 SECONDS = 3
 CLIENTS = ["--connections", 64, "--threads", 4, "--value-bytes", 200]
 SET_RATE = 5_000  # For latency: well within what Kvrocks can do.
-KVROCKS_TRIES = 4
 DATA_MIB = 256
 
 
@@ -34,17 +33,10 @@ def measure_sets(load: Load) -> Figures:
             "SETs a second, pipeline 16": pipelined["operations_per_s"]}
 
 
-def kvrocks_sets(setting: Setting, fleet: list[object], tries: int = KVROCKS_TRIES) -> Figures:
-    try:
-        with running_kvrocks(setting, 2, {"workers": 128}) as master, master.trickle(), \
-                running_load(setting, [master.address], *fleet, "--wait", 2) as load:
-            return measure_sets(load)
-    except BenchmarkError as error:
-        if tries == 1:
-            raise
-        # Under load its WAIT sometimes hangs.
-        progress(f"Kvrocks gets another run: {error}")
-        return kvrocks_sets(setting, fleet, tries - 1)
+def kvrocks_sets(setting: Setting, fleet: list[object]) -> Figures:
+    with running_kvrocks(setting, 2, {"workers": 128}) as master, master.trickle(), \
+            running_load(setting, [master.address], *fleet, "--wait", 2) as load:
+        return measure_sets(load)
 
 
 def neap_sets(setting: Setting, tenants: int, fleet: list[object]) -> Figures:
