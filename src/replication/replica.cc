@@ -46,7 +46,10 @@ void Replica::Learn(catalog::Database record) {
   }
   store_.SetRecord(std::move(record));
   if (new_epoch || !member) StopBacking();
-  if (member) erased_ = false;
+  if (member) {
+    erased_ = false;
+    rejoined_ = true;
+  }
   if (primary_) primary_->OnRecord();
   changed_.NotifyAll();
 }
@@ -327,12 +330,13 @@ void Replica::OnTakeOver(const rpc::Channel& channel) {
 Task<> Replica::Leave() {
   io::Patience patience(context_.runtime, kTick, 5s);
   seed_.reset();
+  rejoined_ = false;
   erasing_ = true;
   while (!co_await store_.Erase()) co_await patience.Pause();
   erasing_ = false;
 
   // A copy for a clone or a backup may still have some of the files.
-  while (!store_.member() && catalog::Holds(record(), context_.self)) {
+  while (!rejoined_ && catalog::Holds(record(), context_.self)) {
     if (!store_.PurgedThrough()) {
       catalog::Database next = record();
       std::erase_if(next.holders,
@@ -344,7 +348,7 @@ Task<> Replica::Leave() {
     }
     co_await patience.Pause();
   }
-  erased_ = !store_.member();
+  erased_ = !rejoined_;
   while (erased_) co_await changed_.Wait();
 }
 

@@ -70,6 +70,7 @@ class Replica final : Session::Watcher {
   bool confirmed_ = false;
   bool erased_ = false;  // Since it was last a member.
   bool erasing_ = false;
+  bool rejoined_ = false;  // Since it began to leave. It may have taken in data, and left again.
 
   std::uint64_t spent_epoch_ = 0;  // It has led this epoch or a later one, or may have.
   std::optional<std::uint64_t> excused_epoch_;  // An operator lets it lead this one as it is.

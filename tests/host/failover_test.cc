@@ -70,6 +70,23 @@ TEST_F(Failover, FilesThatNeitherLogNorCatalogKnowsOfAreRemoved) {
   EXPECT_THAT(disk.Search("left by an erasure"), testing::IsEmpty());
 }
 
+TEST_F(Failover, AHostThatRejoinsWhileLeavingIsErasedAgain) {
+  const auto want = [&](const NodeName& third) {
+    cluster_.Change([&](catalog::Database& record) { record.wanted[2] = third; });
+  };
+  // It erases its copy, but can't tell the catalog so.
+  cluster_.machine(2).consensus().conditions().lost_request_chance = 1;
+  for (const char* third : {"host-3", "host-2", "host-3"}) {
+    want(third);
+    ASSERT_TRUE(cluster_.Settle());
+    world_.RunFor(2s);
+  }
+  cluster_.machine(2).consensus().conditions().lost_request_chance = 0;
+  world_.RunFor(20s);
+  EXPECT_FALSE(catalog::Holds(cluster_.Record(), "host-2"));
+  EXPECT_THAT(cluster_.machine(2).disk().Search("first"), testing::IsEmpty());
+}
+
 TEST_F(Failover, AnyHostForwards) {
   for (std::size_t host = 0; host < 4; ++host) {
     EXPECT_EQ(cluster_.Do(host, {"INCR", "n"}), std::to_string(host + 1));
