@@ -43,7 +43,16 @@ Task<> RewriteLog::WriteSoon() {
   const Semaphore::Permit lock = co_await lock_.Acquire();
   if (const Result<> written = co_await Write(); !written) {
     spdlog::warn("some rewrites are missing from the record: {}", written.error().message);
+    if (!settling_) scope_.Spawn(SettleFolder());
   }
+}
+
+// A crash or a failure may have left a removal unsynced, and no more rows may ever come.
+Task<> RewriteLog::SettleFolder() {
+  settling_ = true;
+  while (!co_await disk_.CreateFolder(kFolder) || !co_await disk_.SyncFolder(kFolder))
+    co_await io::Sleep(runtime_, storage::kDiskRetryDelay);
+  settling_ = false;
 }
 
 Task<Result<>> RewriteLog::Write() {

@@ -21,7 +21,9 @@ class RewriteLog {
   };
 
   RewriteLog(io::Runtime& runtime, io::Disk& disk, Limits limits)
-      : runtime_(runtime), disk_(disk), limits_(limits) {}
+      : runtime_(runtime), disk_(disk), limits_(limits) {
+    scope_.Spawn(SettleFolder());
+  }
 
   // It is written within moments, and so survives kill -9. A power loss may take the last few.
   void Add(RecordedRewrite row);
@@ -31,6 +33,7 @@ class RewriteLog {
 
  private:
   Task<> WriteSoon();
+  Task<> SettleFolder();
   Task<Result<>> Write();
   Task<Result<>> Open();
   Task<Result<>> StartFile();
@@ -42,6 +45,7 @@ class RewriteLog {
   std::vector<RecordedRewrite> unwritten_;
   Semaphore lock_{1};  // For all that follows.
   bool opened_ = false;
+  bool settling_ = false;
   std::map<std::uint64_t, std::uint64_t> sizes_;  // Of the files, by number.
   std::shared_ptr<io::File> last_;                // Null until this process has started one.
   Uptime synced_{};
