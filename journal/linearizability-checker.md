@@ -29,6 +29,8 @@ risk of a missed fault lies in the model.
 - Generating and accepting 300,000 operations from 64 clients on 1,000 skewed keys, and then 100,000
   on 4 keys, with stalls in which half of the outcomes are unknown, took 1.5 s together on a busy
   machine. Finding one stale read at the end of 50,000, four times over, took 0.3 s.
+- A real history of 181,965 operations from 64 clients, with a host killed and 71 outcomes unknown,
+  was read and checked in 0.95 s.
 
 Linearizability lets pipelined requests swap places, since they overlap in time. A connection's order
 is checked apart, on counters only. Putting it in the search would have broken the cut that treats

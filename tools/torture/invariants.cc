@@ -62,8 +62,10 @@ Result<> CheckFiles(const Node& host) {
     }
   }
   if (!live.empty()) return Broken("a file is missing\n{} on {}", live.begin()->first, host.name());
-  if (disk.UsedBytes() > named_bytes)
-    return Broken("a removed file takes space\non {}", host.name());
+  if (disk.UsedBytes() > named_bytes) {
+    return Broken("a removed file takes space\non {}, among {}", host.name(),
+                  fmt::join(disk.Search(""), ", "));
+  }
   return {};
 }
 

@@ -6,7 +6,7 @@
 #include "torture/trial.h"
 
 int main(int argc, char** argv) {
-  using namespace neap;
+  namespace torture = neap::torture;
   CLI::App app("Runs a whole cluster in one thread, under faults drawn from a seed.");
   std::uint64_t seed = 0;
   std::vector<std::string> range;
@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
   if (!range.empty()) {
     return torture::Sweep(std::stoull(range[0]), std::stoull(range[1]), jobs) ? 0 : 1;
   }
-  const Result<torture::Totals> totals = torture::RunTrial(seed, torture::Trace::kOn);
+  const auto totals = torture::RunTrial(seed, torture::Trace::kOn);
   std::puts(totals ? totals->Describe().c_str() : totals.error().message.c_str());
   return totals ? 0 : 1;
 }

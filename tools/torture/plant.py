@@ -1,4 +1,4 @@
-"""Plants each bug of bugs.toml in a copy of the source, and shows that the simulation catches it."""
+"""Plants each bug of bugs.toml in a copy of the source, to show that some seed catches it."""
 
 import argparse
 import collections
