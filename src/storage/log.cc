@@ -102,10 +102,19 @@ Task<Result<>> Log::Scour(DbId db) {
 }
 
 Task<Result<>> Log::Erase(DbId db) {
-  if (const auto found = databases_.find(db); found != databases_.end()) {
-    found->second.erased = true;
+  const auto found = databases_.find(db);
+  if (found != databases_.end()) found->second.erased = true;
+  if (found == databases_.end() || has_stray_bytes_ || !Forgettable(found->second)) {
+    co_return co_await Scour(db);
   }
-  co_return co_await Scour(db);
+  Rare<"log: erased without a round">();
+  forgetting_wanted_ = true;
+  round_asked_.NotifyAll();
+  while (databases_.contains(db) && databases_.at(db).erased) {
+    co_await round_attempted_.Wait();
+    NEAP_CO_TRY(round_outcome_);
+  }
+  co_return {};
 }
 
 std::optional<Instant> Log::Database::OldestData() const {
@@ -149,8 +158,14 @@ Task<Result<>> Log::WaitForRound() {
 
 Task<> Log::RunRounds() {
   for (;;) {
-    while (!round_wanted_ && !round_) co_await round_asked_.Wait();
-    round_outcome_ = co_await AdvanceRound();
+    while (!round_wanted_ && !round_ && !forgetting_wanted_) co_await round_asked_.Wait();
+    if (round_wanted_ || round_) {
+      round_outcome_ = co_await AdvanceRound();
+    } else {
+      forgetting_wanted_ = false;
+      round_outcome_ = co_await ForgetErased();
+      if (!round_outcome_) forgetting_wanted_ = true;
+    }
     round_attempted_.NotifyAll();
     if (!round_outcome_) {
       Rare<"log: round retried">();
@@ -166,7 +181,8 @@ Task<Result<>> Log::AdvanceRound() {
   const SegmentWriter::Boundary boundary = round_.value();
   NEAP_CO_TRY(co_await WriteCheckpoints());
   NEAP_CO_TRY(co_await segments_.FreeBefore(boundary));
-  NEAP_CO_TRY(co_await ForgetErased(boundary.lsn));
+  freed_before_ = boundary.lsn;
+  NEAP_CO_TRY(co_await ForgetErased());
   for (auto& [id, database] : databases_) database.in_retired.reset();
   has_stray_bytes_ = false;
   round_.reset();
@@ -217,19 +233,20 @@ Task<Result<>> Log::WriteCheckpoint(Database& database) {
 }
 
 // An erased database's checkpoint stays for as long as there are records for it to cancel.
-Task<Result<>> Log::ForgetErased(Lsn freed_before) {
-  const auto finished = [=](const Database& database) {
-    return database.erased && !database.changed && database.last < freed_before;
-  };
+bool Log::Forgettable(const Database& database) const {
+  return database.erased && !database.changed && database.last < freed_before_;
+}
+
+Task<Result<>> Log::ForgetErased() {
   std::vector<DbId> erased;
   for (const auto& [id, database] : databases_) {
-    if (finished(database)) erased.push_back(id);
+    if (Forgettable(database)) erased.push_back(id);
   }
   if (erased.empty()) co_return {};
   for (const DbId db : erased) NEAP_CO_TRY(co_await RemoveIfThere(disk_, CheckpointPath(db)));
   NEAP_CO_TRY(co_await disk_.SyncFolder(kCheckpointFolder));
   for (const DbId db : erased) {
-    if (finished(databases_.at(db))) databases_.erase(db);
+    if (Forgettable(databases_.at(db))) databases_.erase(db);
   }
   co_return {};
 }

@@ -78,6 +78,7 @@ class Log {
   Task<Result<>> Scour(DbId db);
   // Afterwards nothing of the database is on disk or replayed, and it may be appended to again.
   // From the call on, the owner hears no more of it. A crash meanwhile leaves all or nothing.
+  // If the segments have nothing of it, no other database is checkpointed for its sake.
   Task<Result<>> Erase(DbId db);
 
   // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
@@ -123,7 +124,8 @@ class Log {
   Task<Result<>> BeginRound();
   Task<Result<>> WriteCheckpoints();
   Task<Result<>> WriteCheckpoint(Database& database);
-  Task<Result<>> ForgetErased(Lsn freed_before);
+  [[nodiscard]] bool Forgettable(const Database& database) const;
+  Task<Result<>> ForgetErased();
 
   io::Runtime& runtime_;
   io::Disk& disk_;
@@ -144,6 +146,8 @@ class Log {
   std::uint64_t rounds_begun_ = 0;
   std::uint64_t rounds_ended_ = 0;
   Result<> round_outcome_;  // Of the latest attempt.
+  Lsn freed_before_ = 0;    // No segment has an earlier record.
+  bool forgetting_wanted_ = false;
   Signal round_asked_;
   Signal round_attempted_;
 

@@ -127,6 +127,20 @@ TEST_F(LogTest, ErasingLeavesNothingAndTheDatabaseCanStartAgain) {
   EXPECT_THAT(host.lost, IsEmpty());
 }
 
+TEST_F(LogTest, ErasingADatabaseThatIsInNoSegmentCheckpointsNoOther) {
+  host.Commit(kA, "idle");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kB, "busy");
+  ASSERT_TRUE(host.world.Run(host.log->Erase(kA)));
+  EXPECT_THAT(host.disk.Search("idle"), IsEmpty());
+  EXPECT_THAT(host.disk.Paths(), Not(testing::Contains(CheckpointPath(kB))));
+
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records, (std::map<DbId, Records>{{kB, {"busy"}}}));
+  EXPECT_THAT(host.lost, IsEmpty());
+  EXPECT_FALSE(host.lost_any);
+}
+
 TEST_F(LogTest, AFullDiskOnlyDelaysCheckpoints) {
   for (int i = 0; i < 20; ++i) host.Commit(kA, std::string(10 * kKiB, 'x'));
   host.world.RunFor(1s);
