@@ -75,6 +75,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   // What could not commit is not logged, so that the client can be told that it was not done.
   while (paused_ || !serving()) co_await readiness_.Wait();
   const LogIndex before = last().index;
+  request.begun = true;
   NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
   request.executed = true;
   request.logged = intent.writes && awaited > before;

@@ -3,6 +3,12 @@
 #include "base/rare.h"
 
 namespace neap::replication {
+namespace {
+
+constexpr const char* kTooLong =
+    "it took too long to run; ask for less at once, or try when the database is less busy";
+
+}  // namespace
 
 Task<Result<Served>> Requests::Request::Run(Task<Result<>> work) {
   scope_.Spawn(Finish(std::move(work)));
@@ -53,7 +59,7 @@ void Requests::ExpireLate() {
   while (!requests_.empty() && requests_.front().deadline_ <= now) {
     Request& request = requests_.front();
     const ErrorKind kind = request.logged ? ErrorKind::kUnknown : ErrorKind::kUnavailable;
-    request.End(Fail(kind, "{}", obstacle_()));
+    request.End(Fail(kind, "{}", request.begun && !request.executed ? kTooLong : obstacle_()));
   }
   if (!requests_.empty()) timer_.Set(requests_.front().deadline_ - now, [this] { ExpireLate(); });
 }

@@ -24,6 +24,7 @@ class Requests {
     // Does `work` until it ends or the request is ended for it. It may outlive the Requests.
     Task<Result<Served>> Run(Task<Result<>> work);
 
+    bool begun = false;     // The engine has it.
     bool executed = false;  // It only waits for a commit or a lease.
     bool logged = false;
 
