@@ -66,9 +66,10 @@ def counter(client):
 
 
 @contextlib.contextmanager
-def live_writes(client):
+def live_writes(client, written_before=0):
     """Writes throughout the block. No request may fail, and none may be lost or repeated."""
     writer = Writer(client)
+    writer.acknowledged = written_before
     writer.start()
     try:
         writer.wait_for_more()

@@ -1,5 +1,7 @@
 """Moving databases; draining, removing, replacing and adding hosts."""
 
+import contextlib
+
 from harness import refusal, wait_until
 from tenants import fill, finish, holds, in_background, live_writes
 
@@ -34,6 +36,23 @@ def test_a_move_to_a_host_that_cannot_take_it_changes_nothing(start_cluster):
     for host in (spare, "nowhere", "worker-0"):
         assert host in refusal("db", "move", "acme", "--to", host, "--cluster", cluster.file)
     assert cluster.json("db", "show", "acme")["wanted"] == before
+
+
+def test_a_rolling_restart_under_writes_fails_no_request(cluster):
+    names = [f"db-{i}" for i in range(6)]
+    data = {name: fill(cluster.create(name), 500) for name in names}
+    counts = dict.fromkeys(names, 0)
+    for host, gateway in (("host-0", "host-1"), ("host-1", "host-2"), ("host-2", "host-0")):
+        clients = {name: cluster.redis(name, gateway) for name in names}
+        with contextlib.ExitStack() as writing:
+            writers = {name: writing.enter_context(live_writes(client, counts[name]))
+                       for name, client in clients.items()}
+            cluster.terminate(host, "worker-0")
+            assert all(host not in one["in_sync"] for one in cluster.json("db", "list"))
+            cluster.up()
+            wait_until(lambda: all_serving(cluster))
+        counts = {name: writer.acknowledged for name, writer in writers.items()}
+        assert all(holds(clients[name], data[name]) for name in names)
 
 
 def test_drain_undrain_and_remove_under_writes(start_cluster):
