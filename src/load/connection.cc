@@ -51,7 +51,10 @@ Task<Result<std::unique_ptr<redis::Client>>> Connection::LogIn(Address address) 
 }
 
 void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {
-  if (!open()) return NoteFailure("not connected");
+  if (!open()) {
+    NotePause(operation, due, false);
+    return NoteFailure("not connected");
+  }
   const std::uint64_t key = stripe_.first_key + index;
   const Version version = operation == Operation::kSet ? ++keys_[index].sent : 0;
   if (operation == Operation::kSet) {
@@ -77,7 +80,10 @@ Task<bool> Connection::ReceiveAll() {
            requests_.front().operation != Operation::kWait) {
       reply = co_await client_->Receive(kAnswerLimit);
     }
-    all_succeeded &= Settle(requests_.front(), reply);
+    const Request& request = requests_.front();
+    const bool succeeded = Settle(request, reply);
+    NotePause(request.operation, request.due, succeeded);
+    all_succeeded &= succeeded;
   }
   co_return all_succeeded;
 }
@@ -147,6 +153,22 @@ Result<> Connection::Check(const Request& request, const redis::Reply& reply) co
 void Connection::NoteFailure(std::string_view why) {
   if (context_.tally.failed++ > 0) return;
   context_.tally.first_failed = fmt::format("{}: {}", TenantName(stripe_.tenant), why);
+}
+
+std::optional<Operation> Connection::failing() const {
+  if (writes_failing_since_) return Operation::kSet;
+  return reads_failing_since_ ? std::optional(Operation::kGet) : std::nullopt;
+}
+
+void Connection::NotePause(Operation operation, Uptime due, bool over) {
+  if (operation == Operation::kWait) return;
+  const bool reads = operation == Operation::kGet;
+  std::optional<Uptime>& since = reads ? reads_failing_since_ : writes_failing_since_;
+  Duration& longest =
+      reads ? context_.tally.longest_read_pause : context_.tally.longest_write_pause;
+  const Uptime began = since.value_or(due);
+  longest = std::max(longest, context_.runtime.Now() - began);
+  since = over ? std::nullopt : std::optional(began);
 }
 
 std::optional<std::string> Connection::ValueOf(std::uint64_t index) const {

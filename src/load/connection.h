@@ -54,6 +54,8 @@ class Connection {
   [[nodiscard]] bool waiting() const { return !requests_.empty(); }
   // Tallies the requests that are waiting, and any sent meanwhile. False if one failed.
   Task<bool> ReceiveAll();
+  // A kind of request whose latest failed.
+  [[nodiscard]] std::optional<Operation> failing() const;
 
   // The key's last acknowledged value, if it has one.
   [[nodiscard]] std::optional<std::string> ValueOf(std::uint64_t index) const;
@@ -75,6 +77,7 @@ class Connection {
   [[nodiscard]] Result<> Check(const Request& request, const redis::Reply& reply) const;
   void TallyWrite(Uptime due);
   void NoteFailure(std::string_view why);
+  void NotePause(Operation operation, Uptime due, bool over);
 
   Context& context_;
   Stripe stripe_;
@@ -85,6 +88,9 @@ class Connection {
   std::vector<Key> keys_;
   // Writes whose outcome is unknown. Each may take effect at any time.
   std::set<std::pair<std::uint64_t, Version>> in_doubt_;
+  // When the first was due, of the reads and of the writes that have failed in a row.
+  std::optional<Uptime> reads_failing_since_;
+  std::optional<Uptime> writes_failing_since_;
 };
 
 }  // namespace neap::load

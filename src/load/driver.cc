@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kPatience = 1min;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kProbeDelay = 5ms;
 
 constexpr std::size_t kSweepBatchBytes = 32 * kKiB;
 
@@ -151,15 +152,21 @@ Task<> Driver::RunOpen(Traffic traffic) {
 Task<> Driver::Tend(Connection& connection, Signal& sent) {
   for (;;) {
     co_await connection.ReceiveAll();
-    if (connection.open()) {
-      co_await sent.Wait();
-    } else {
+    if (!connection.open()) {
       co_await Reopen(connection);
+    } else if (const std::optional<Operation> failing = connection.failing()) {
+      // A quiet tenant's next request may be seconds away, and the pause would seem as long.
+      co_await io::Sleep(context_.runtime, kProbeDelay);
+      connection.Send(*failing, 0, context_.runtime.Now());
+    } else {
+      co_await sent.Wait();
     }
   }
 }
 
 Task<> Driver::Reopen(Connection& connection) {
+  if (co_await connection.Open()) co_return;
+  // The second try goes to another address.
   if (!co_await connection.Open()) co_await io::Sleep(context_.runtime, kRetryDelay);
 }
 

@@ -21,6 +21,8 @@ void Tally::Add(const Tally& more) {
   reads.Add(more.reads);
   writes.Add(more.writes);
   quiet_writes.Add(more.quiet_writes);
+  longest_read_pause = std::max(longest_read_pause, more.longest_read_pause);
+  longest_write_pause = std::max(longest_write_pause, more.longest_write_pause);
   failed += more.failed;
   wrong += more.wrong;
   if (first_failed.empty()) first_failed = more.first_failed;

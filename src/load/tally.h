@@ -32,6 +32,11 @@ struct Tally {
   Latencies writes;
   Latencies quiet_writes;  // These are among `writes` too.
 
+  // The longest that a request was due before it, or a later one of its kind on the same
+  // connection, succeeded. So a pause counts whether requests wait through it or fail.
+  Duration longest_read_pause{};
+  Duration longest_write_pause{};
+
   std::uint64_t failed = 0;  // Refused, or never answered.
   std::uint64_t wrong = 0;   // Answered with what no correct server could say.
   std::string first_failed;

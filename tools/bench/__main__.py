@@ -10,11 +10,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .availability import AVAILABILITY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
 from .main_job import catch_up, main_job
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
+from .width_operators import OPERATOR_CASES
+from .width_tenants import TENANT_CASES
 from .write_amp import write_amp
 
 CASES: dict[str, Case] = {
@@ -26,6 +29,9 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     **REWRITE_CASES,
+    **AVAILABILITY_CASES,
+    **TENANT_CASES,
+    **OPERATOR_CASES,
 }
 
 

@@ -30,15 +30,15 @@ class Load:
     def begin(self, step: str, **fields: float) -> None:
         print(json.dumps({"step": step, **fields}), file=self.steps, flush=True)
 
-    def end(self, step: str) -> Outcome:
-        """A figure counts only if no answer was wrong, and no timed request failed."""
+    def end(self, step: str, may_fail: bool = False) -> Outcome:
+        """No answer may be wrong. Timed requests may fail only in a benchmark of faults."""
         line = self.outcomes.readline()
         if not line:
             raise BenchmarkError(f"neap-load stopped during '{step}'")
         outcome: Outcome = json.loads(line)
         if outcome["wrong"]:
             raise BenchmarkError(f"{outcome['wrong']} wrong answers: {outcome['first_wrong']}")
-        if outcome["failed"] and step == "run":
+        if outcome["failed"] and step == "run" and not may_fail:
             raise BenchmarkError(f"{outcome['failed']} requests failed: {outcome['first_failed']}")
         return outcome
 

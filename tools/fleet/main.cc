@@ -1,8 +1,10 @@
 // neap-fleet: the tenants' side of the fleet drill (docs/drill.md). Each step prints JSON lines.
 #include <iostream>
 
+#include "admin/survey.h"
 #include "cli/cluster_file.h"
 #include "cli/command.h"
+#include "cli/operating.h"
 #include "cli/output.h"
 #include "load/driver.h"
 #include "load/search.h"
@@ -18,6 +20,7 @@ using cli::Json;
 // Live traffic has keys of its own, so that the rest can be checked without remembering anything.
 constexpr std::uint64_t kFirstLiveKey = 500'000'000'000;
 constexpr Duration kWindow = 5s;
+constexpr std::size_t kFlushesAtOnce = 4096;
 
 struct Options {
   std::string cluster;
@@ -116,6 +119,17 @@ Result<> SearchFolder(const Options& options) {
   return {};
 }
 
+Task<Result<cli::Outcome>> FlushAll(admin::Cluster& cluster, const cli::OperatingOptions&) {
+  NEAP_CO_LET(const auto records, co_await cluster.catalog().List());
+  const auto flush = [&](std::size_t i) -> Task<Result<>> {
+    const catalog::Database& record = records[i];
+    NEAP_CO_TRY(co_await cluster.Call(record.config.primary, host::Scour{record.id}, 2min));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await ForEach(records.size(), kFlushesAtOnce, flush));
+  co_return cli::Outcome{};
+}
+
 cli::Declared<Options> AddStep(CLI::App& app, const char* name, const char* summary,
                                Result<> (*run)(const Options&)) {
   auto [command, options] = cli::AddCommand(app, name, summary, run);
@@ -147,6 +161,7 @@ int Main(int argc, char** argv) {
   AddClientStep(app, "delete", "Delete a marked value in each family", MakeRound<Round::kDelete>);
   AddClientStep(app, "probe", "Check a read and a write of each family", MakeRound<Round::kProbe>);
   AddClientStep(app, "verify", "Check every key", MakeRound<Round::kVerify>);
+  cli::AddOperation(app, "flush", "Have each primary move its writes into files", FlushAll);
   auto traffic =
       AddClientStep(app, "traffic", "Read and write until SIGTERM; check all", RunTraffic);
   traffic.command.add_option("--rate", traffic.options.rate, "A second, over all shares");

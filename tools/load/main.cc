@@ -111,6 +111,8 @@ Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
               {"reads", Describe(tally.reads)},
               {"writes", Describe(tally.writes)},
               {"quiet_writes", Describe(tally.quiet_writes)},
+              {"longest_read_pause_ms", ToSeconds(tally.longest_read_pause) * 1000},
+              {"longest_write_pause_ms", ToSeconds(tally.longest_write_pause) * 1000},
               {"failed", tally.failed},
               {"wrong", tally.wrong},
               {"first_failed", tally.first_failed},
