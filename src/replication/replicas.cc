@@ -21,14 +21,15 @@ Replicas::~Replicas() {
 }
 
 Task<Result<>> Replicas::Open() {
-  NEAP_CO_LET(auto files, co_await context_.files.Open());
+  NEAP_CO_LET(found_files_, co_await context_.files.Open());
   NEAP_CO_TRY(co_await log_.Open());
   if (unreadable_) co_return Failure(*unreadable_);
-  for (const auto& [id, found] : files) Ensure(id);
+  for (const auto& [id, found] : found_files_) Ensure(id);
   for (const auto& [id, replica] : replicas_) {
-    replica->store().OnOpened(std::move(files[id]));
+    replica->store().OnOpened(std::move(found_files_[id]));
     unlisted_.insert(id);
   }
+  found_files_.clear();
   context_.files.OnDamage([this](DbId db, FileId file) {
     if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
   });

@@ -76,6 +76,9 @@ class Replicas final : storage::Log::Owner {
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::optional<Error> unreadable_;
+  // Until the log says which are needed. Letting go would remove them, even if Open fails or is
+  // cancelled.
+  std::map<DbId, std::vector<storage::FileRef>> found_files_;
   Promise<Error> failure_;
   io::Timer relief_;
   Scope scope_;

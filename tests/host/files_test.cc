@@ -180,6 +180,22 @@ TEST(Files, ASlowClockAmongTwoShortensNoTimeToLive) {
   EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "0");
 }
 
+TEST(Files, AStartThatFailsRemovesNoFile) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "kept");
+  cluster.world().RunFor(kInterval / 2);
+  sim::Machine& machine = cluster.machine(1);
+  machine.Kill();
+  const std::vector<std::string> before = machine.disk().Search("kept-");
+  ASSERT_THAT(before, testing::Contains(HasSubstr("files/")));
+  machine.disk().conditions().capacity_bytes = 0;
+  Host& host = machine.Start<Host>(machine.runtime(), machine.disk(), machine.network(),
+                                   machine.consensus(), Options{.self = {.name = "host-1"}});
+  ASSERT_FALSE(cluster.world().Run(host.Run()));
+  cluster.world().RunFor(1s);
+  EXPECT_EQ(machine.disk().Search("kept-"), before);
+}
+
 TEST(Files, ADiskThatIsNearlyFullRefusesGrowthButNotDeletes) {
   Cluster cluster;
   cluster.Fill(0, 20, "kept");
