@@ -142,7 +142,9 @@ class Parser {
                     factor, kIntervalFactor.least, kIntervalFactor.most);
       }
       const auto* skew = std::get_if<ClockSkew>(&event);
-      if (skew != nullptr && std::abs(skews[skew->db] += skew->by) > kMostIntervals) {
+      if (skew == nullptr) continue;
+      skews[skew->db] += skew->by;
+      if (std::abs(skews[skew->db]) > kMostIntervals) {
         return Fail(ErrorKind::kInvalid, "clock_skew steps add up to over {}", kMostIntervals);
       }
     }

@@ -101,6 +101,7 @@ TEST(Phase, IsWellSpreadForLookAlikeNamesAndSeeds) {
 TEST(Phase, SlicesFanOutEvenly) {
   const Family family(2000);
   std::vector<double> phases;
+  phases.reserve(family.slices.size());
   for (const SliceState& slice : family.slices)
     phases.push_back(family.steering().SlicePhase(slice));
   EXPECT_LE(Peak(phases, 100), 1.1);

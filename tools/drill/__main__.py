@@ -12,9 +12,9 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from ..bench.cluster import Cluster, running_cluster
-from ..bench.harness import BenchmarkError, Setting, progress
-from ..bench.load import running_load, tenant_names
+from tools.bench.cluster import Cluster, running_cluster
+from tools.bench.harness import BenchmarkError, Setting, progress
+from tools.bench.load import running_load, tenant_names
 
 PASSWORD = "drill"
 HEADROOM = 2
@@ -52,7 +52,7 @@ def scenario_of(events: Path, restarted: float, rate: int,
             if float(row["purged_through"]) < restarted:
                 slices[row["db"], row["cf"]].append(row)
     sizes = {family: [int(row["bytes"]) for row in rows] for family, rows in slices.items()}
-    total = sum(map(sum, sizes.values()))
+    total = sum(sum(each) for each in sizes.values())
     largest = max(sizes.values(), key=sum)
     return {
         "interval_s": arguments.interval,
