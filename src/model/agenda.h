@@ -41,10 +41,12 @@ class Agenda {
     return at;
   }
 
-  // Advances to the next alarm, or to `limit` if none comes before it.
-  std::optional<Alarm> Next(Instant limit) {
+  // Advances to the next alarm, or to `limit` if none comes before it. Most alarms are shown to
+  // `soon` shortly before they ring.
+  std::optional<Alarm> Next(Instant limit, const auto& soon) {
     while (buckets_[current_].empty() && current_ < Bucket(limit)) {
       buckets_[current_++].shrink_to_fit();
+      std::ranges::for_each(buckets_[current_], soon);
       std::ranges::make_heap(buckets_[current_], std::greater{});
     }
     std::vector<Alarm>& heap = buckets_[current_];

@@ -1,7 +1,8 @@
 #include "model/fleet.h"
 
 #include <algorithm>
-#include <cmath>
+#include <functional>
+#include <numeric>
 #include <utility>
 
 namespace neap::model {
@@ -17,6 +18,11 @@ Fleet::Fleet(const Scenario& scenario, const Options& options, Agenda& agenda)
       interval_(scenario.interval),
       engines_(scenario.databases.size()),
       measures_({agenda.now(), interval_, scenario.intervals}, scenario.WorkerBytesPerSecond()) {
+  const std::size_t slices = std::transform_reduce(
+      scenario.families.begin(), scenario.families.end(), std::size_t{0}, std::plus{},
+      [&](const Family& family) { return scenario.Slices(family); });
+  slices_.reserve(slices);
+  states_.reserve(slices);
   for (const Family& family : scenario.families) {
     const auto index = static_cast<std::uint32_t>(cuts_.size());
     const auto count = static_cast<std::uint32_t>(scenario.Slices(family));
@@ -78,7 +84,7 @@ void Fleet::ForEachSlice(std::uint32_t db, Visit visit) {
 void Fleet::Stop(std::uint32_t db) {
   if (!std::exchange(engines_[db].running, false)) return;
   ForEachSlice(db, [&](std::uint32_t slice) {
-    const std::unique_ptr<Job> job = std::move(slices_[slice].job);
+    const std::optional<Job> job = std::exchange(slices_[slice].job, {});
     if (job && job->worker) pool_.Cancel(*job->worker, slice);
     slices_[slice].alarm = Instant::max();
   });
@@ -184,8 +190,8 @@ void Fleet::Begin(std::uint32_t slice, Cause cause) {
       scenario_.databases[cuts_[slices_[slice].family].db].identity;
   // A real engine retries work caused by writes within seconds. That would take billions of asks to
   // simulate a flood of them, and keep the workers no busier.
-  slices_[slice].job = std::make_unique<Job>(
-      Job{cause, schedule::Backoff::Periodic(identity, random_.Next(), interval_), agenda_.now()});
+  slices_[slice].job =
+      Job{cause, schedule::Backoff::Periodic(identity, random_.Next(), interval_), agenda_.now()};
 }
 
 void Fleet::Ask(std::uint32_t slice) {
@@ -227,7 +233,7 @@ void Fleet::OnFinished(schedule::Ticket ticket, schedule::Load load) {
   const auto slice = static_cast<std::uint32_t>(ticket);
   const std::uint32_t family = slices_[slice].family;
   const schedule::Rewrite rewrite = Describe(slice);
-  const std::unique_ptr<Job> job = std::move(slices_[slice].job);
+  const std::optional<Job> job = std::exchange(slices_[slice].job, {});
   if (job->cause == Cause::kPeriodic) {
     ++outcome_.rewrites;
     measures_.Add(rewrite);
@@ -248,8 +254,8 @@ Outcome Fleet::Finish() {
   for (std::uint32_t slice = 0; slice < slices_.size(); ++slice) {
     if (!engines_[cuts_[slices_[slice].family].db].running) continue;
     const schedule::Rewrite unfinished = Describe(slice);
-    const Job* job = slices_[slice].job.get();
-    if (job != nullptr && job->cause == Cause::kPeriodic) {
+    const std::optional<Job>& job = slices_[slice].job;
+    if (job && job->cause == Cause::kPeriodic) {
       measures_.AddDemand(unfinished.asked, unfinished.bytes);
     }
     const Duration lateness = schedule::Lateness(unfinished);

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -33,6 +32,13 @@ class Fleet final : Pool::Client {
 
   // Call for each Agenda::Kind::kSlice.
   void Wake(std::uint32_t slice);
+  // Slices wake in no order, so without this most of a run is spent waiting for memory.
+  void Prefetch(std::uint32_t slice) const {
+    __builtin_prefetch(&slices_[slice]);
+    __builtin_prefetch(&slices_[slice].job);
+    __builtin_prefetch(&slices_[slice] + 1);
+    __builtin_prefetch(&states_[slice]);
+  }
 
   [[nodiscard]] Outcome Finish();
 
@@ -72,7 +78,7 @@ class Fleet final : Pool::Client {
     Instant purged_through{};
     Instant trigger{};
     Instant alarm{};  // Any other alarm for it is stale.
-    std::unique_ptr<Job> job;
+    std::optional<Job> job;
   };
 
   void OnRefused(schedule::Ticket ticket) override;

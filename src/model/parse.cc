@@ -16,7 +16,7 @@ namespace {
 constexpr double kLongestInterval = 366 * 86400;
 constexpr double kMostIntervals = 10000;
 constexpr double kMostBytes = 1e18;
-constexpr double kMostSlices = 1e8;
+constexpr double kMostSlices = 5e7;
 constexpr double kMostFamilies = 1e7;
 constexpr double kMostBursts = 1e8;
 constexpr Fields::Range kTime{0, kMostIntervals};

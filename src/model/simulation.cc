@@ -40,7 +40,10 @@ class Director {
   [[nodiscard]] Instant At(double time) const { return StartOf(scenario_) + Span(time); }
 
   void RunUntil(Instant limit) {
-    while (const auto alarm = agenda_.Next(limit)) {
+    const auto soon = [this](const Agenda::Alarm& alarm) {
+      if (alarm.kind == Agenda::Kind::kSlice) fleet_.Prefetch(alarm.target);
+    };
+    while (const auto alarm = agenda_.Next(limit, soon)) {
       switch (alarm->kind) {
         case Agenda::Kind::kSlice:
           fleet_.Wake(alarm->target);
