@@ -117,4 +117,25 @@ fleet on time with almost the ideal pool, because refusing early work turns it i
 the rule itself is in waste, and in what happens after an outage.
 
 ## The drill
-DRILL
+`python3 -m tools.drill`: 1,000 databases, three hosts, eight workers at 2x, on a machine whose 32 cores
+and one disk were oversubscribed by other work. All three runs read every key back.
+
+| run | first interval: peak, waste, lateness | later intervals: peak | worst later lateness |
+| --- | --- | --- | --- |
+| N = 20 s, 151 MB, disk, 4 intervals | 2.27, 15.8%, 0.589 | 1.38 | 0.306 |
+| its simulation | 2.10, 15.4%, 0.574 | 1.32 | 0.006 |
+| N = 40 s, 602 MB, disk | 1.97, 15.0%, 0.572 | 1.15, and 1.42 once | 0.139 |
+| the same in memory | 1.98, 15.1%, 0.570 | 1.15 | 0.001 |
+| their simulation | 1.95, 15.1%, 0.571 | 1.12 | 0.001 |
+
+Where they differed:
+- **Lateness.** In both runs on disk, all jobs slowed from tens of milliseconds to 3 to 7 s for a few
+  seconds, with no refusals. In memory that never happened, so it was the shared disk, which the
+  simulator leaves out. Asks then came up to 4.4 s after their deadlines, which fits a large database
+  at its limit of 64 jobs, and made the 1.42. The next interval was flat again.
+- **The first interval's bytes** were 1.36 fleets against 1.43 in the first run. Time counted from the
+  start of `neap up`, before any database was back. It now counts from the first ask.
+- **Refusals:** none against 198. A real worker may catch up 50 ms of unused
+  rate, which here is about four jobs. The simulation with four more places in each queue refuses 19.
+- **The peak** is 0.03 higher. The real fleet has other phases, and fewer slices, of unequal
+  sizes: 15,600 against about 19,400.
