@@ -18,7 +18,9 @@ constexpr int kOfferPulses = 2;
 // The watchdog is what limits a job.
 constexpr Duration kForever = std::chrono::years(1);
 
-constexpr Duration kIdleLimit = 30s;
+// Lines are kept for bursts of jobs. One that has been idle longer saves next to nothing, and if it
+// has died without a word it holds up its job for kOfferPulses.
+constexpr Duration kIdleLimit = 2s;
 constexpr std::size_t kJobsOfEachKind = 32;
 constexpr std::size_t kMaxIdleLines = 2 * kJobsOfEachKind;
 // After a refusal, the next offers may well be refused too, so they go without their input.
