@@ -48,7 +48,7 @@ def main() -> int:
     bugs = tomllib.loads((HERE / "bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bug", action="append", choices=bugs, help="only these")
-    parser.add_argument("--seeds", type=int, default=1000)
+    parser.add_argument("--seeds", type=int, default=3000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     args = parser.parse_args()
 
