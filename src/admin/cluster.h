@@ -21,6 +21,8 @@ namespace neap::admin {
 inline constexpr Duration kQuickCall = 2s;
 // For one about all of a host's replicas, of which it may have tens of thousands.
 inline constexpr Duration kBulkCall = 30s;
+// A call's time runs during other calls' TLS handshakes, which all take turns on one thread.
+inline constexpr std::size_t kCallsAtOnce = 128;
 
 class Cluster {
  public:
@@ -66,15 +68,17 @@ class Cluster {
     co_return reply;
   }
 
-  // Asks them all at once. The replies are in the same order.
+  // Asks them side by side. The replies are in the same order.
   template <class Message>
-  Task<std::vector<Result<typename Message::Reply>>> CallAll(const std::vector<NodeName>& nodes,
-                                                             const Message& message,
+  Task<std::vector<Result<typename Message::Reply>>> CallAll(std::vector<NodeName> nodes,
+                                                             Message message,
                                                              Duration limit = kQuickCall) {
-    std::vector<Task<Result<typename Message::Reply>>> calls;
-    calls.reserve(nodes.size());
-    for (const NodeName& node : nodes) calls.push_back(Call(node, message, limit));
-    return WhenAll(std::move(calls));
+    std::vector<Result<typename Message::Reply>> replies(nodes.size());
+    (void)co_await ForEach(nodes.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+      replies[i] = co_await Call(nodes[i], message, limit);
+      co_return {};
+    });
+    co_return replies;
   }
 
   // Repeats `attempt` for as long as it fails with kUnavailable or kUnknown. Each failure's message

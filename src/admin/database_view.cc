@@ -7,9 +7,6 @@
 namespace neap::admin {
 namespace {
 
-// The lateness that is promised in ordinary times.
-Duration Allowance(Duration interval) { return interval / 20 + 5s; }
-
 bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
   return std::ranges::find(hosts, host) != hosts.end();
 }
@@ -71,7 +68,7 @@ Instant DatabaseView::PurgedThrough() const {
 Duration DatabaseView::Overdue() const {
   const Duration interval = record.settings.interval;
   const Duration overdue = asked - std::max(PurgedThrough(), record.created) - interval;
-  return overdue > Allowance(interval) ? overdue : Duration::zero();
+  return overdue > schedule::Allowance(interval) ? overdue : Duration::zero();
 }
 
 std::string DatabaseView::WhyNotPurged(Instant target) const {

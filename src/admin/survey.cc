@@ -11,22 +11,16 @@ using Views = std::map<DbId, DatabaseView>;
 
 constexpr std::size_t kHostsAtOnce = 32;
 
-Task<Result<>> AskWorkers(Cluster& cluster, Survey& survey) {
-  const auto nodes = cluster.nodes();
-  const std::vector<NodeName> names = cluster.Names(Role::kWorker);
-  auto stats = co_await cluster.CallAll(names, pool::GetStats{});
-  for (std::size_t i = 0; i < names.size(); ++i)
-    survey.workers.push_back({nodes.at(names[i]), std::move(stats[i])});
-  co_return {};
-}
-
-Task<Result<>> AskHosts(Cluster& cluster, Survey& survey) {
-  const auto nodes = cluster.nodes();
-  const std::vector<NodeName> names = cluster.Names(Role::kHost);
-  auto reports = co_await cluster.CallAll(names, host::DescribeHost{});
-  for (std::size_t i = 0; i < names.size(); ++i)
-    survey.hosts.push_back({nodes.at(names[i]), std::move(reports[i])});
-  co_return {};
+template <class Message, class NodeView>
+Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views) {
+  for (const NodeName& name : cluster.Names(role)) views.push_back({cluster.nodes().at(name)});
+  return ForEach(views.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    auto& [node, reply, exchange] = views[i];
+    exchange.asked = cluster.runtime().WallTime();
+    reply = co_await cluster.Call(node.name, Message{});
+    exchange.answered = cluster.runtime().WallTime();
+    co_return {};
+  });
 }
 
 // Adds a host's replicas to the views, and its records where the catalog has none.
@@ -62,8 +56,8 @@ Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
   const auto all_recalled = [&, known = unasked] {
     return std::ranges::all_of(known, [&](const NodeName& name) { return nodes.contains(name); });
   };
-  while (!unasked.empty() && !all_recalled()) {
-    const auto first = unasked.end() - std::min<std::ptrdiff_t>(kHostsAtOnce, std::ssize(unasked));
+  for (std::ptrdiff_t many = kHostsAtOnce; !unasked.empty() && !all_recalled(); many *= 2) {
+    const auto first = unasked.end() - std::min(many, std::ssize(unasked));
     const std::vector<NodeName> hosts(first, unasked.end());
     unasked.erase(first, unasked.end());
     for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeCluster{})) {
@@ -86,8 +80,8 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
   survey.taken = cluster.runtime().WallTime();
   std::vector<Task<Result<>>> asking;
-  asking.push_back(AskHosts(cluster, survey));
-  asking.push_back(AskWorkers(cluster, survey));
+  asking.push_back(AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts));
+  asking.push_back(AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers));
   (void)co_await AllSucceed(std::move(asking));
   co_return survey;
 }

@@ -13,14 +13,22 @@
 
 namespace neap::admin {
 
+// When a node was asked and when it answered, by this machine's clock.
+struct Exchange {
+  Instant asked{};
+  Instant answered{};
+};
+
 struct HostView {
   catalog::Node node;
   Result<host::HostReport> report;
+  Exchange exchange;
 };
 
 struct WorkerView {
   catalog::Node node;
   Result<pool::WorkerStats> stats;
+  Exchange exchange;
 };
 
 struct Survey {

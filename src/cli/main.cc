@@ -17,6 +17,9 @@ void AddCommands(CLI::App& neap) {
   AddHostCommands(neap);
   AddPoolCommands(neap);
   AddStatusCommand(neap);
+  AddDiagnoseCommands(neap);
+  AddForecastCommand(neap);
+  AddDashboardCommand(neap);
   AddRewritesCommand(neap);
   AddPurgesCommand(neap);
   AddClusterCommands(neap);

@@ -3,10 +3,14 @@
 
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
 #include <string>
+#include <vector>
+
+#include "base/histogram.h"
 
 namespace neap::cli {
 
@@ -23,6 +27,16 @@ class Metrics {
              const prometheus::Labels& labels = {}) {
     auto family = prometheus::BuildCounter().Name(prefix_ + name + "_total").Help(help);
     family.Register(registry_).Add(labels).Increment(value);
+  }
+
+  void Times(const std::string& name, const std::string& help, const Histogram& times,
+             const prometheus::Labels& labels = {}) {
+    std::vector<double> bounds(Histogram::kBounds.size());
+    std::ranges::transform(Histogram::kBounds, bounds.begin(), ToSeconds);
+    auto family = prometheus::BuildHistogram().Name(prefix_ + name + "_seconds").Help(help);
+    family.Register(registry_)
+        .Add(labels, bounds)
+        .ObserveMultiple({times.counts.begin(), times.counts.end()}, ToSeconds(times.sum));
   }
 
   [[nodiscard]] std::string Text() const {

@@ -25,7 +25,7 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
   Json& workers = outcome.json["workers"] = Json::array();
   Table table({"WORKER", "STATE", "RUNNING", "QUEUED", "REWRITES", "REWRITTEN", "MERGES", "MERGED",
                "REFUSED"});
-  for (const auto& [node, stats] : survey.workers) {
+  for (const auto& [node, stats, exchange] : survey.workers) {
     if (!stats) {
       workers.push_back({{"name", node.name}, {"state", "down"}});
       table.Add({node.name, "down"});

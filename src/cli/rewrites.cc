@@ -35,25 +35,12 @@ Result<Json> ByInterval(const std::vector<host::RecordedRewrite>& rows, const ad
               {"demand", measures.demand()}};
 }
 
-struct Totals {
+struct Totals : schedule::Totals {
   void Add(const schedule::Rewrite& rewrite) {
-    ++rewrites;
-    bytes += rewrite.bytes;
-    wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
-    refusals += rewrite.refusals;
-    lateness = std::max(lateness, Lateness(rewrite));
+    schedule::Totals::Add(rewrite);
     since = std::min(since.value_or(rewrite.asked), rewrite.asked);
   }
 
-  [[nodiscard]] double waste() const {
-    return wasted_bytes / std::max(static_cast<double>(bytes), 1.0);
-  }
-
-  std::uint64_t rewrites = 0;
-  std::uint64_t bytes = 0;
-  double wasted_bytes = 0;
-  std::uint64_t refusals = 0;
-  Duration lateness{};
   std::optional<Instant> since;
 };
 

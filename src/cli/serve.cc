@@ -56,7 +56,7 @@ void StartLogging(const NodeConfig& config) {
 Task<os::HttpResponse> Answer(Service& service, os::HttpRequest request) {
   if (request.path == "/metrics") {
     co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = service.ReportMetrics()};
+               .body = co_await service.ReportMetrics()};
   }
   if (request.path != "/ready") co_return {.status = 404, .body = "Try /metrics or /ready\n"};
   if (service.ready()) co_return {.body = "ready\n"};

@@ -1,6 +1,7 @@
 // cli/serve_host.cc: a host on a real disk, and its metrics.
 #include "cli/metrics.h"
 #include "cli/service.h"
+#include "host/figures.h"
 #include "host/host.h"
 #include "os/disk.h"
 #include "os/process.h"
@@ -8,8 +9,19 @@
 namespace neap::cli {
 namespace {
 
+// Anyone may scrape, and that must not turn into load on etcd.
+constexpr Duration kProbePause = 5s;
+constexpr Duration kProbeLimit = 1s;
+
 void AddState(Metrics& metrics, const host::HostReport& report) {
   metrics.Gauge("info", "The host's version.", 1, {{"version", report.version}});
+  metrics.Gauge("time_seconds", "Its clock.", ToUnixSeconds(report.wall_time));
+  metrics.Gauge("uptime_seconds", "How long it has run.", ToSeconds(report.uptime));
+  metrics.Gauge("open_file_limit", "Its limit on files and connections.",
+                report.open_file_limit.value_or(0));
+  metrics.Gauge("catalog_wound_back", "1 if the catalog is older than its replicas.",
+                report.wound_back);
+  metrics.Times("fsync_duration", "Commits of its log.", report.syncs.all);
   metrics.Gauge("replicas", "Replicas that it holds.", report.replicas);
   metrics.Gauge("primaries", "Databases that it leads.", report.primaries);
   metrics.Gauge("disk_free_bytes", "Free space on its disk.", report.disk.free_bytes);
@@ -20,10 +32,30 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
   metrics.Gauge("cache_bytes", "Blocks in its cache.", report.cache_bytes);
 }
 
+void AddCensus(Metrics& metrics, const host::Census& census) {
+  metrics.Gauge("waiting_replicas", "Replicas that neither serve nor back a primary.",
+                census.waiting_replicas);
+  metrics.Gauge("degraded_databases", "Those that it leads with a copy too few.", census.degraded);
+  metrics.Gauge("slowed_databases", "Those whose writes are held back.", census.slowed);
+  metrics.Gauge("late_databases", "Those with a rewrite that is later than promised.", census.late);
+  metrics.Gauge("led_bytes", "One copy of the databases that it leads.", census.bytes);
+  metrics.Gauge("rewrite_load_bytes_per_second", "Each one's bytes over its interval.",
+                census.load_bytes_per_s);
+  metrics.Gauge("due_bytes", "Slices whose rewrite is due and not finished.", census.due_bytes);
+  metrics.Gauge("catch_up_bytes", "Slices that are overdue since an outage.",
+                census.catch_up_bytes);
+  metrics.Gauge("purge_age_ratio", "The age of its least purged slice, in intervals.",
+                census.oldest_purge);
+}
+
 void AddTenants(Metrics& metrics, const redis::Counters& counters) {
   metrics.Gauge("connections", "Tenants' open connections.", counters.connections);
   metrics.Gauge("buffered_bytes", "Unfinished requests and unread replies.",
                 counters.buffered_bytes);
+  for (const auto& [kind, times] :
+       {std::pair("read", &counters.read_times), std::pair("write", &counters.write_times)}) {
+    metrics.Times("request_duration", "Batches of commands.", *times, {{"kind", kind}});
+  }
   metrics.Count("commands", "Tenants' commands.", counters.commands);
   metrics.Count("refused_batches", "Batches of commands that were not done.",
                 counters.refused_batches);
@@ -50,6 +82,9 @@ void AddEngines(Metrics& metrics, const engine::Counters& counters) {
     metrics.Count("job_input_bytes", "Files that went into them.", input, {{"kind", kind}});
     metrics.Count("job_output_bytes", "Files that came out of them.", output, {{"kind", kind}});
   }
+  metrics.Count("wasted_bytes",
+                "Each periodic rewrite's input, times the share of an interval that it came early.",
+                counters.wasted_bytes);
   metrics.Count("refused_jobs", "Jobs that the pool refused.", counters.jobs_refused);
   metrics.Count("failed_jobs", "Jobs that failed.", counters.jobs_failed);
 }
@@ -71,7 +106,8 @@ host::Options OptionsFor(const NodeConfig& config) {
                    .client = config.client,
                    .http = config.http},
           .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
-          .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes()))};
+          .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
+          .open_file_limit = os::OpenFileLimit()};
 }
 
 class HostService final : public Service {
@@ -91,19 +127,34 @@ class HostService final : public Service {
            !context.condition.leaving;
   }
 
-  [[nodiscard]] std::string ReportMetrics() override {
+  Task<std::string> ReportMetrics() override {
+    co_await ProbeCatalog();
+    const host::Census census = co_await host::TakeCensus(host_.replicas());
     const host::HostReport report = host_.Report();
     Metrics metrics("neap_host_");
     AddState(metrics, report);
+    metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable_);
+    AddCensus(metrics, census);
     AddTenants(metrics, report.tenants);
     AddEngines(metrics, report.engines);
     AddReplication(metrics, report.replication);
-    return metrics.Text();
+    co_return metrics.Text();
   }
 
  private:
+  Task<> ProbeCatalog() {
+    const replication::Context& context = host_.replicas().context();
+    if (context.runtime.Now() < next_probe_) co_return;
+    next_probe_ = context.runtime.Now() + kProbePause;
+    const auto probe =
+        co_await io::WithTimeout(context.runtime, kProbeLimit, context.catalog.Get(DbId{}));
+    catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
+  }
+
   std::unique_ptr<io::Disk> disk_;
   host::Host host_;
+  Uptime next_probe_{};
+  bool catalog_reachable_ = false;
 };
 
 }  // namespace

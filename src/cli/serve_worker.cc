@@ -24,6 +24,13 @@ pool::Worker::Options OptionsFor(const NodeConfig& config) {
 
 std::string FormatMetrics(const pool::WorkerStats& stats) {
   Metrics metrics("neap_worker_");
+  metrics.Gauge("info", "The worker's version.", 1, {{"version", stats.version}});
+  metrics.Gauge("time_seconds", "Its clock.", ToUnixSeconds(stats.wall_time));
+  if (stats.capacity_bytes_per_s) {
+    metrics.Gauge("capacity_bytes_per_second", "The input that it could take with every slot busy.",
+                  *stats.capacity_bytes_per_s);
+  }
+  metrics.Times("job_duration", "From taking a slot to finishing.", stats.job_times);
   metrics.Gauge("slots", "Jobs that can run at once.", stats.slots);
   metrics.Gauge("running_jobs", "Jobs that are running.", stats.running);
   metrics.Gauge("queued_jobs", "Jobs admitted and waiting for a slot.", stats.queued);
@@ -63,7 +70,7 @@ class WorkerService final : public Service {
   Task<> HandOver() override { return worker_.Drain(kDrainLimit); }
 
   [[nodiscard]] bool ready() override { return registration_ && registration_->done(); }
-  [[nodiscard]] std::string ReportMetrics() override { return FormatMetrics(worker_.stats()); }
+  Task<std::string> ReportMetrics() override { co_return FormatMetrics(worker_.stats()); }
 
  private:
   Task<> FollowRate() {

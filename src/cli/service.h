@@ -21,7 +21,7 @@ class Service {
 
   [[nodiscard]] virtual bool ready() = 0;
   // In Prometheus's text format.
-  [[nodiscard]] virtual std::string ReportMetrics() = 0;
+  virtual Task<std::string> ReportMetrics() = 0;
 };
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config);

@@ -1,150 +1,115 @@
 // cli/status.cc: `neap status`, the whole fleet on one screen.
+#include <fmt/format.h>
 #include <unistd.h>
 
-#include "admin/survey.h"
+#include <algorithm>
+#include <map>
+
 #include "cli/commands.h"
-#include "cli/operating.h"
+#include "cli/insight_output.h"
+#include "insight/doctor.h"
 
 namespace neap::cli {
 namespace {
 
-constexpr std::size_t kMostListed = 5;
+using insight::Health;
+using insight::Purge;
+using insight::Trouble;
+
+constexpr std::size_t kMostReasons = 2;
 constexpr Duration kWatchPause = 2s;
 
-struct Trouble {
-  std::string name;
-  std::string why;
-};
-
-struct Summary {
-  std::size_t databases = 0;
-  std::size_t degraded = 0;
-  std::size_t uncatalogued = 0;
-  std::uint64_t bytes = 0;
-  std::uint64_t due_bytes = 0;
-  Duration most_late{};
-  std::vector<Trouble> unavailable;
-  std::vector<Trouble> slowed;
-  std::vector<Trouble> late;
-  std::vector<Trouble> hosts_down;
-  std::size_t workers_up = 0;
-  pool::WorkerStats pool;  // Summed.
-};
-
-void Add(Summary& summary, const admin::DatabaseView& view) {
-  const std::string& name = view.record.name;
-  if (view.Overdue() > Duration::zero()) summary.late.push_back({name, view.WhyOverdue()});
-  summary.most_late = std::max(summary.most_late, view.Overdue());
-  if (view.record.dropped) return;
-  ++summary.databases;
-  summary.bytes += view.Bytes();
-  if (!view.in_catalog) ++summary.uncatalogued;
-  if (!view.serving()) {
-    summary.unavailable.push_back({name, view.WhyNotServing()});
-  } else if (view.LiveCopies() < view.record.wanted.size()) {
-    ++summary.degraded;
-  }
-  if (const engine::EngineReport* engine = view.engine()) {
-    summary.due_bytes += engine->due_bytes;
-    if (!engine->why_slowed.empty()) summary.slowed.push_back({name, engine->why_slowed});
-  }
+std::string DatabasesClause(const Health& health) {
+  if (health.databases == 0) return health.complete ? "none yet" : "unknown";
+  return fmt::format(
+      "{} of {} serving{}{}; {}", health.serving(), health.databases,
+      health.complete ? "" : ", and others may be out of sight",
+      health.degraded > 0 ? fmt::format(", {} short of a copy", health.degraded) : "",
+      FormatSize(health.bytes));
 }
 
-Summary Summarize(const admin::Survey& survey) {
-  Summary summary;
-  for (const admin::DatabaseView& view : survey.databases) Add(summary, view);
-  for (const auto& [node, report] : survey.hosts) {
-    if (!report) summary.hosts_down.push_back({node.name, report.error().message});
-  }
-  for (const auto& [node, stats] : survey.workers) {
-    if (!stats) continue;
-    ++summary.workers_up;
-    summary.pool.slots += stats->slots;
-    summary.pool.running += stats->running;
-    summary.pool.queued += stats->queued;
-  }
-  return summary;
+std::string PurgeClause(const Health& health) {
+  if (health.purge == Purge::kKept)
+    return health.databases == 0 ? "no deadlines yet" : "every deadline is being kept";
+  if (health.purge == Purge::kAtRisk) return "at risk: " + health.why_at_risk;
+  std::vector<std::string> counts;
+  if (!health.late.empty()) counts.push_back(fmt::format("{} late", health.late.size()));
+  if (health.catching_up > 0)
+    counts.push_back(fmt::format("{} catching up after an outage", health.catching_up));
+  return fmt::format("{}; up to {} past the deadline", fmt::join(counts, ", "),
+                     FormatDuration(health.most_overdue));
 }
 
-std::string CatalogState(const admin::Survey& survey, const Summary& summary) {
-  if (!survey.catalog)
-    return survey.catalog.error().message + ". Databases serve on, but cannot fail over";
-  for (const auto& [node, report] : survey.hosts) {
-    if (report && report->wound_back) {
-      return fmt::format(
-          "older than {}'s replicas. Start etcd empty, and run `neap catalog rebuild`", node.name);
-    }
-  }
-  if (summary.uncatalogued == 0) return "ok";
-  return fmt::format("lacks {}. If it was lost, run `neap catalog rebuild`",
-                     Count(summary.uncatalogued, "database"));
+std::string BacklogClause(const Health& health) {
+  const insight::Backlog& backlog = health.backlog;
+  const std::string overdue = FormatSize(backlog.bytes) + " overdue";
+  if (!backlog.ends) return fmt::format("{}; no end in sight: {}", overdue, backlog.why_endless);
+  if (*backlog.ends < health.time + 1s) return overdue + "; ending now";
+  return fmt::format("{}; ends about {}", overdue, TimeText(backlog.ends, health.time));
 }
 
-Json AsJson(const std::vector<Trouble>& troubles) {
+std::string PoolClause(const Health& health) {
+  const insight::PoolHealth& pool = health.pool;
+  const std::string need = fmt::format("rewrites need {}/s", FormatSize(health.load));
+  if (pool.up == 0) return "no worker is up; " + need;
+  const std::string paused = pool.paused ? "paused; " : "";
+  if (!health.fullness()) return paused + need + "; its speed is not yet measured";
+  return fmt::format("{}{:.0f}% full: {} of {}/s", paused, 100 * *health.fullness(), need,
+                     FormatSize(*pool.capacity));
+}
+
+Json TroublesJson(const std::vector<Trouble>& troubles) {
   Json json = Json::array();
   for (const auto& [name, why] : troubles) json.push_back({{"name", name}, {"why", why}});
   return json;
 }
 
-Json AsJson(const admin::Survey& survey, const Summary& summary) {
-  return {{"time", TimeJson(survey.taken)},
-          {"databases",
-           {{"total", summary.databases},
-            {"serving", summary.databases - summary.unavailable.size()},
-            {"degraded", summary.degraded},
-            {"bytes", summary.bytes},
-            {"unavailable", AsJson(summary.unavailable)},
-            {"slowed", AsJson(summary.slowed)}}},
-          {"purge",
-           {{"late", AsJson(summary.late)},
-            {"most_late_s", ToSeconds(summary.most_late)},
-            {"due_bytes", summary.due_bytes}}},
-          {"pool",
-           {{"workers", survey.workers.size()},
-            {"up", summary.workers_up},
-            {"slots", summary.pool.slots},
-            {"running", summary.pool.running},
-            {"queued", summary.pool.queued},
-            {"paused", survey.settings.pool_paused}}},
-          {"hosts",
-           {{"total", survey.hosts.size()},
-            {"up", survey.hosts.size() - summary.hosts_down.size()},
-            {"down", AsJson(summary.hosts_down)}}},
-          {"catalog", CatalogState(survey, summary)}};
+// Thousands of databases usually share a few reasons. The commonest come first.
+void AddTroubles(Table& table, std::string heading, const std::vector<Trouble>& troubles) {
+  std::map<std::string, std::vector<std::string>> by_reason;
+  for (const auto& [name, why] : troubles) by_reason[why].push_back(name);
+  std::vector<std::pair<std::string, std::vector<std::string>>> groups(by_reason.begin(),
+                                                                       by_reason.end());
+  std::ranges::stable_sort(groups, std::greater(),
+                           [](const auto& group) { return group.second.size(); });
+  std::vector<std::string> others;
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    const auto& [why, names] = groups[i];
+    if (i < kMostReasons) {
+      table.Add({std::exchange(heading, ""), fmt::format("{}: {}", SomeOf(names), why)});
+    } else {
+      others.insert(others.end(), names.begin(), names.end());
+    }
+  }
+  if (!others.empty()) table.Add({"", "also " + SomeOf(others)});
 }
 
-std::string AsText(std::string_view heading, const std::vector<Trouble>& troubles) {
-  if (troubles.empty()) return "";
-  Table table;
-  for (std::size_t i = 0; i < std::min(kMostListed, troubles.size()); ++i)
-    table.Add({"  " + troubles[i].name, troubles[i].why});
-  const std::string rest = troubles.size() > kMostListed
-                               ? fmt::format("  and {} more\n", troubles.size() - kMostListed)
-                               : "";
-  return fmt::format("\n{}:\n{}{}", heading, table.Text(), rest);
+// The rest of the screen already tells of the other topics.
+std::vector<std::string> DoctorsTopics(const admin::Survey& survey, const Health& health) {
+  std::vector<std::string> topics;
+  for (const insight::Finding& finding : insight::Diagnose(survey, health)) {
+    const std::string& topic = finding.topic;
+    if (topic == "catalog" || topic == "down" || topic == "paused") continue;
+    if (std::ranges::count(topics, topic) == 0) topics.push_back(topic);
+  }
+  return topics;
 }
 
-std::string AsText(const admin::Survey& survey, const Summary& summary) {
+Result<Outcome> Describe(const admin::Survey& survey) {
+  NEAP_TRY(admin::CheckAnyAnswer(survey));
+  const Health health = insight::Assess(survey);
   Table table;
-  table.Add(
-      {"Databases", fmt::format("{} of {} serving, {} short of a copy; {}",
-                                summary.databases - summary.unavailable.size(), summary.databases,
-                                summary.degraded, FormatSize(summary.bytes))});
-  table.Add({"Purge", summary.late.empty()
-                          ? "every deadline is being kept"
-                          : fmt::format("{} late, by up to {}", summary.late.size(),
-                                        FormatDuration(summary.most_late))});
-  table.Add(
-      {"Pool", fmt::format("{} of {} workers up; {} of {} slots busy, {} queued; {} due{}",
-                           summary.workers_up, survey.workers.size(), summary.pool.running,
-                           summary.pool.slots, summary.pool.queued, FormatSize(summary.due_bytes),
-                           survey.settings.pool_paused ? "; rewrites are paused" : "")});
-  table.Add({"Hosts", fmt::format("{} of {} up", survey.hosts.size() - summary.hosts_down.size(),
-                                  survey.hosts.size())});
-  table.Add({"Catalog", CatalogState(survey, summary)});
-  return table.Text() + AsText("Not serving", summary.unavailable) +
-         AsText("Writes slowed", summary.slowed) + AsText("Late", summary.late) +
-         AsText("Hosts down", summary.hosts_down);
+  for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
+  if (const auto topics = DoctorsTopics(survey, health); !topics.empty()) {
+    table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
+  }
+  Table troubles;
+  AddTroubles(troubles, "Not serving", health.unavailable);
+  AddTroubles(troubles, "Slowed", health.slowed);
+  AddTroubles(troubles, "Late", health.late);
+  AddTroubles(troubles, "Hosts down", health.hosts_down);
+  const std::string details = troubles.Text();
+  return Outcome{HealthJson(health), table.Text() + (details.empty() ? "" : "\n" + details)};
 }
 
 struct StatusOptions : OperatingOptions {
@@ -154,19 +119,17 @@ struct StatusOptions : OperatingOptions {
 Task<Result<Outcome>> Status(admin::Cluster& cluster, const StatusOptions& options) {
   while (true) {
     const admin::Survey survey = co_await admin::SurveyFleet(cluster);
-    const Summary summary = Summarize(survey);
-    Outcome outcome{AsJson(survey, summary), AsText(survey, summary),
-                    admin::CheckAnyAnswer(survey)};
-    if (!options.watch) {
-      NEAP_CO_TRY(outcome.result);
-      co_return outcome;
-    }
-    if (!outcome.result) outcome.text = outcome.result.error().message + "\n";
+    const Result<Outcome> outcome = Describe(survey);
+    if (!options.watch) co_return outcome;
     if (options.json) {
-      fmt::print("{}\n", outcome.json.dump());
+      const Json json =
+          outcome ? outcome->json
+                  : Json{{"time", TimeJson(survey.taken)}, {"error", outcome.error().message}};
+      fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
     } else {
       fmt::print("{}{}\n{}", isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n",
-                 FormatTime(survey.taken), outcome.text);
+                 FormatTime(survey.taken),
+                 outcome ? outcome->text : outcome.error().message + "\n");
     }
     (void)std::fflush(stdout);
     co_await io::Sleep(cluster.runtime(), kWatchPause);
@@ -174,6 +137,58 @@ Task<Result<Outcome>> Status(admin::Cluster& cluster, const StatusOptions& optio
 }
 
 }  // namespace
+
+std::vector<Table::Row> Headlines(const Health& health) {
+  const insight::PoolHealth& pool = health.pool;
+  std::vector<Table::Row> rows = {{"Databases", DatabasesClause(health)},
+                                  {"Purge", PurgeClause(health)}};
+  if (health.backlog.bytes > 0) rows.push_back({"Catch-up", BacklogClause(health)});
+  rows.push_back({"Pool", PoolClause(health)});
+  rows.push_back({"Workers", fmt::format("{} of {} up; {} of {} slots busy, {} queued; {} due",
+                                         pool.up, pool.workers, pool.running, pool.slots,
+                                         pool.queued, FormatSize(health.due_bytes))});
+  rows.push_back(
+      {"Hosts", fmt::format("{} of {} up", health.hosts - health.hosts_down.size(), health.hosts)});
+  rows.push_back({"Catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble});
+  return rows;
+}
+
+Json HealthJson(const Health& health) {
+  constexpr std::array kPurgeStates = {"kept", "at risk", "catching up", "late"};
+  const insight::PoolHealth& pool = health.pool;
+  return {{"time", TimeJson(health.time)},
+          {"databases",
+           {{"total", health.databases},
+            {"complete", health.complete},
+            {"serving", health.serving()},
+            {"degraded", health.degraded},
+            {"bytes", health.bytes},
+            {"unavailable", TroublesJson(health.unavailable)},
+            {"slowed", TroublesJson(health.slowed)}}},
+          {"purge",
+           {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
+            {"late", TroublesJson(health.late)},
+            {"catching_up", health.catching_up},
+            {"most_late_s", ToSeconds(health.most_overdue)},
+            {"due_bytes", health.due_bytes},
+            {"overdue_bytes", health.backlog.bytes},
+            {"catch_up_ends", TimeJson(health.backlog.ends)}}},
+          {"pool",
+           {{"workers", pool.workers},
+            {"up", pool.up},
+            {"slots", pool.slots},
+            {"running", pool.running},
+            {"queued", pool.queued},
+            {"paused", pool.paused},
+            {"load_bytes_per_s", health.load},
+            {"capacity_bytes_per_s", OrNull(pool.capacity)},
+            {"fullness", OrNull(health.fullness())}}},
+          {"hosts",
+           {{"total", health.hosts},
+            {"up", health.hosts - health.hosts_down.size()},
+            {"down", TroublesJson(health.hosts_down)}}},
+          {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
+}
 
 void AddStatusCommand(CLI::App& neap) {
   auto [command, options] =

@@ -170,9 +170,17 @@ EngineReport Engine::Report() const {
       family.runs += slice->runs.size();
       ++family.slices;
       family.purged_through = std::min(family.purged_through.value_or(purged), purged);
-      family.next_rewrite = std::min(family.next_rewrite.value_or(next), next);
-      report.lateness = std::max(
-          report.lateness, now - std::max(steering.Deadline(slice->state), context.in_service));
+      const Instant deadline = steering.Deadline(slice->state);
+      if (!family.next_rewrite || next < *family.next_rewrite) {
+        family.next_rewrite = next;
+        family.next_deadline = deadline;
+      }
+      report.lateness = std::max(report.lateness, now - std::max(deadline, context.in_service));
+      report.held_up = std::max(report.held_up, now - std::max(deadline, next));
+      if (next > deadline) {
+        report.catch_up_bytes += SizeBytes(slice->runs);
+        report.catch_up_until = std::max(report.catch_up_until.value_or(next), next);
+      }
       if (next > now) continue;
       ++report.due_slices;
       report.due_bytes += SizeBytes(slice->runs);
@@ -184,11 +192,21 @@ EngineReport Engine::Report() const {
   return report;
 }
 
-std::vector<Upcoming> Engine::Forecast() const {
+std::vector<Upcoming> Engine::Forecast(Duration ahead) const {
+  const Instant now = parts_->context.journal.Now();
   std::vector<Upcoming> upcoming;
   for (FamilyIndex family = 0; family < parts_->tree.families(); ++family) {
+    const schedule::Steering steering = SteeringOf(parts_->context, family);
     for (const SliceRef& slice : parts_->tree.slices(family)) {
-      upcoming.push_back({parts_->agenda.NextRewrite(*slice), SizeBytes(slice->runs)});
+      schedule::SliceState state = slice->state;
+      std::vector<Instant> asks = {std::max(parts_->agenda.NextRewrite(*slice), now)};
+      while (true) {
+        state = steering.Rewritten({&state, 1}, asks.back(), schedule::Cause::kPeriodic, {});
+        const Instant next = steering.Trigger(state);
+        if (next >= now + ahead) break;
+        asks.push_back(next);
+      }
+      upcoming.push_back({SizeBytes(slice->runs), steering.SlicePhase(state), std::move(asks)});
     }
   }
   return upcoming;

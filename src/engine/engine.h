@@ -68,7 +68,8 @@ class Engine {
   [[nodiscard]] std::size_t memory_bytes() const;
   // These two visit every slice.
   [[nodiscard]] EngineReport Report() const;
-  [[nodiscard]] std::vector<Upcoming> Forecast() const;
+  // Supposes that the pool refuses nothing, and that no more is written.
+  [[nodiscard]] std::vector<Upcoming> Forecast(Duration ahead) const;
 
  private:
   struct Parts;

@@ -19,6 +19,7 @@ struct FamilyReport {
   // Each is the least over its slices, so absent if it has none.
   std::optional<Instant> purged_through;
   std::optional<Instant> next_rewrite;
+  std::optional<Instant> next_deadline;  // Of the slice that goes next.
 };
 
 struct EngineReport {
@@ -34,12 +35,20 @@ struct EngineReport {
   // Sentences, empty when all is well.
   std::string why_waiting;  // What holds up a due rewrite.
   std::string why_slowed;   // Why writes are slowed or refused.
+  // Slices that were overdue on the return to service and still are, and the last one's turn.
+  std::uint64_t catch_up_bytes = 0;
+  std::optional<Instant> catch_up_until;
+  // The longest that any slice is past both its deadline and its turn in a catch-up.
+  Duration held_up{};
 };
 
-// A rewrite to come, for forecasts.
+// One slice's rewrites to come.
 struct Upcoming {
-  Instant trigger{};
   std::uint64_t bytes = 0;
+  double phase = 0;           // That it steers to.
+  std::vector<Instant> asks;  // One or more, none of them past.
+};
+std::uint64_t bytes = 0;
 };
 
 }  // namespace neap::engine

@@ -38,6 +38,8 @@ struct Counters {
 
   std::uint64_t jobs_refused = 0;
   std::uint64_t jobs_failed = 0;
+
+  double wasted_bytes = 0;  // Of periodic rewrites: see schedule::Waste.
 };
 
 // It must outlive the engines.

@@ -15,6 +15,7 @@
 #include "replication/counters.h"
 #include "replication/messages.h"
 #include "rpc/channel.h"
+#include "storage/sync_times.h"
 
 namespace neap::host {
 
@@ -35,6 +36,8 @@ struct HostReport {
   engine::Counters engines;
   replication::Counters replication;
   redis::Counters tenants;
+  storage::SyncTimes syncs;
+  std::optional<std::uint64_t> open_file_limit;
 };
 
 struct DescribeHost {
@@ -80,10 +83,41 @@ struct DescribeReplicas {
   bool with_records = false;
 };
 
+// How demand is laid out: see schedule::Measures.
+struct Window {
+  Instant start{};
+  Duration interval{};
+  std::uint64_t worker_bytes_per_s = 0;
+};
+
+// Bytes in each bin of one interval.
+struct Outlook {
+  std::vector<double> demand;
+  // Slices by where in their own interval their next rewrite lies, and by where they steer to.
+  std::vector<double> triggers;
+  std::vector<double> phases;
+};
+
 // The rewrites to come in the databases that the host leads.
 struct Forecast {
   static constexpr rpc::Type kType = 53;
-  using Reply = std::vector<engine::Upcoming>;
+  using Reply = Outlook;
+  Window window;
+};
+
+struct Review {
+  static constexpr std::size_t kIntervals = 5;
+  static constexpr std::size_t kSteps = 10;  // In each interval.
+
+  std::vector<double> demand;
+  std::vector<schedule::Totals> steps;  // By when they finished.
+};
+
+// Sums up the periodic rewrites that the host has led.
+struct ReviewRewrites {
+  static constexpr rpc::Type kType = 66;
+  using Reply = Review;
+  Window window;
 };
 
 struct RecordedRewrite {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "host/figures.h"
 #include "io/patience.h"
 #include "replication/timing.h"
 
@@ -51,6 +52,7 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       peers_(runtime, handlers_),
       tenants_(runtime, router_, options_.tenants) {
   engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {
+    engines_.counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
     rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
   };
 }
@@ -80,6 +82,8 @@ void Host::ServePeers() {
       });
   handlers_.On<ListRewrites>(
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
+  handlers_.On<ReviewRewrites>(
+      [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
   control::Controller::Serve(handlers_, disk_, [this] {
     std::vector<control::ReplicaUsage> usage;
     for (const auto& [id, replica] : replicas_.all()) {
@@ -201,7 +205,9 @@ HostReport Host::Report() {
                     .cache_bytes = cache_.size_bytes(),
                     .engines = engines_.counters,
                     .replication = context.counters,
-                    .tenants = tenants_.counters()};
+                    .tenants = tenants_.counters(),
+                    .syncs = context.log.sync_times(),
+                    .open_file_limit = options_.open_file_limit};
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() != nullptr) ++report.primaries;

@@ -22,6 +22,7 @@ struct Options {
       512 * kMiB;  // For the unflushed writes of the databases that it leads.
   std::size_t cache_bytes = 512 * kMiB;
   redis::Server::Options tenants;
+  std::optional<std::uint64_t> open_file_limit;  // The process's, for reports.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "host/figures.h"
 
 namespace neap::host {
 namespace {
@@ -87,17 +88,7 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   co_return reports;
 }
 
-Task<Result<std::vector<engine::Upcoming>>> Office::Answer(Forecast /*request*/) {
-  std::vector<engine::Upcoming> upcoming;
-  std::size_t visited = 0;
-  for (const DbId id : replicas_.ids()) {
-    Primary* const primary = replicas_.PrimaryOf(id);
-    if (primary == nullptr || primary->engine() == nullptr) continue;
-    std::ranges::copy(primary->engine()->Forecast(), std::back_inserter(upcoming));
-    if (++visited % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
-  }
-  co_return upcoming;
-}
+Task<Result<Outlook>> Office::Answer(Forecast request) { return LookAhead(replicas_, request); }
 
 Task<Result<catalog::Database>> Office::Answer(FindDatabase request) {
   const Replica* const replica = replicas_.Find(request.name);

@@ -16,7 +16,7 @@ class Office {
 
  private:
   Task<Result<std::vector<ReplicaReport>>> Answer(DescribeReplicas request);
-  Task<Result<std::vector<engine::Upcoming>>> Answer(Forecast request);
+  Task<Result<Outlook>> Answer(Forecast request);
   Task<Result<catalog::Database>> Answer(FindDatabase request);
   Task<Result<ReplicaReport>> Answer(Scour request);
   Task<Result<Verified>> Answer(Verify request);

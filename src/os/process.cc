@@ -105,6 +105,8 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+std::uint64_t OpenFileLimit() { return sysconf(_SC_OPEN_MAX); }
+
 std::uint64_t MemoryBytes() {
   const std::uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   // The last line is "0::/path" under cgroup v2.

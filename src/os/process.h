@@ -33,6 +33,7 @@ Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::p
 
 // The usual soft limit of 1,024 is there only for programs that use select().
 void RaiseOpenFileLimit();
+[[nodiscard]] std::uint64_t OpenFileLimit();
 
 // The machine's memory, or this process's cgroup's limit if that is lower.
 [[nodiscard]] std::uint64_t MemoryBytes();

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
+#include "base/histogram.h"
 #include "rpc/channel.h"
 #include "schedule/load.h"
 
@@ -26,6 +29,13 @@ struct WorkerStats {
   std::uint64_t merge_input_bytes = 0;
   std::uint64_t rewrite_input_bytes = 0;
   std::uint64_t output_bytes = 0;
+  Histogram job_times;  // From taking a slot to finishing.
+
+  // The input that it could take in a second with every slot busy, by its cap and its recent jobs.
+  // Absent if it has no cap and has done too little to tell.
+  std::optional<double> capacity_bytes_per_s;
+  std::string version;
+  Instant wall_time{};
 };
 
 // Any member may call this at a worker's peer address.

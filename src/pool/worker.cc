@@ -97,6 +97,7 @@ class Worker::Job final : public table::Outlet {
   }
 
   [[nodiscard]] schedule::Ticket ticket() const { return ticket_; }
+  [[nodiscard]] std::uint64_t input_bytes() const { return input_bytes_; }
   [[nodiscard]] State state() const { return state_; }
   void set_state(State state) {
     state_ = state;
@@ -113,6 +114,7 @@ class Worker::Job final : public table::Outlet {
     co_await worker_.pacer_.Pay(input_bytes);
     WorkerStats& stats = worker_.stats_;
     (merge_ ? stats.merge_input_bytes : stats.rewrite_input_bytes) += input_bytes;
+    input_bytes_ += input_bytes;
   }
 
   // Nothing waits for the last writes: the slot is free while the host syncs them.
@@ -134,6 +136,7 @@ class Worker::Job final : public table::Outlet {
   rpc::Channel& channel_;
   schedule::Ticket ticket_;
   bool merge_;
+  std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
   std::deque<Task<Result<rpc::Done>>> writes_;
@@ -155,6 +158,7 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
 }
 
 void Worker::SetRate(std::uint64_t bytes_per_s) {
+  if (bytes_per_s != pacer_.rate()) speed_ = {};
   pacer_.SetRate(bytes_per_s);
   const std::size_t useful = schedule::kCappedSlots + bytes_per_s / kSlotBytesPerSecond;
   const std::size_t slots = options_.limits.slots;
@@ -179,12 +183,16 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   }
 
   channel.Send(Started{});
+  const Uptime began = runtime_.Now();
   const Result<> done = co_await table::Compact(runtime_, offer.plan, Inputs(channel, offer), job);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);
     co_return Failure(done.error());
   }
+  const Duration taken = runtime_.Now() - began;
+  stats_.job_times.Add(taken);
+  speed_.Add(job.input_bytes(), taken);
   job.set_state(Job::State::kFinished);
   co_return Offer::Reply{false, admission_.load(runtime_.Now())};
 }
@@ -221,6 +229,9 @@ WorkerStats Worker::stats() const {
   stats.queued = admission_.queued();
   stats.rate_bytes_per_s = pacer_.rate();
   stats.load = admission_.load(runtime_.Now());
+  stats.capacity_bytes_per_s = speed_.Capacity(stats.slots, stats.rate_bytes_per_s);
+  stats.version = NEAP_VERSION;
+  stats.wall_time = runtime_.WallTime();
   return stats;
 }
 

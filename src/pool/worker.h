@@ -9,6 +9,7 @@
 #include "io/runtime.h"
 #include "pool/pacer.h"
 #include "pool/protocol.h"
+#include "pool/speed.h"
 #include "pool/stats.h"
 #include "rpc/server.h"
 #include "schedule/admission.h"
@@ -49,6 +50,7 @@ class Worker {
   Options options_;
   schedule::Admission admission_;
   Pacer pacer_;
+  Speed speed_;
   WorkerStats stats_;
 
   schedule::Ticket last_ticket_ = 0;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "base/histogram.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
@@ -24,6 +25,9 @@ struct Counters {
   std::uint64_t unknown_batches = 0;  // Writes whose outcome the client could not be told.
   std::uint64_t failed_logins = 0;
   std::uint64_t limit_refusals = 0;  // Requests and connections that were past a limit.
+  // Of batches, from when each is submitted until its replies are ready. Forwarding counts.
+  Histogram read_times;
+  Histogram write_times;
 };
 
 // Destroying it closes every connection and cancels their calls, so declare it after the backend.

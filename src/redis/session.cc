@@ -132,7 +132,10 @@ Task<> Session::RunBatch() {
 Task<Result<Footer>> Session::Submit(Header header) {
   header.protocol = profile.protocol;
   const bool writes = batch.access() >= Access::kShrink;
+  const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header);
+  Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
+  times.Add(commons.runtime.Now() - began);
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark));

@@ -40,6 +40,19 @@ Duration Lateness(const Rewrite& rewrite) {
   return std::max(rewrite.finished - from, Duration::zero());
 }
 
+void Totals::Add(const Rewrite& rewrite) {
+  Add({1, rewrite.bytes, static_cast<double>(rewrite.bytes) * Waste(rewrite), rewrite.refusals,
+       Lateness(rewrite)});
+}
+
+void Totals::Add(const Totals& other) {
+  rewrites += other.rewrites;
+  bytes += other.bytes;
+  wasted_bytes += other.wasted_bytes;
+  refusals += other.refusals;
+  lateness = std::max(lateness, other.lateness);
+}
+
 Measures::Measures(const Span& span, double worker_bytes_per_s)
     : span_(span),
       worker_bytes_per_bin_(worker_bytes_per_s * ToSeconds(span.interval) /

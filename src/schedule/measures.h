@@ -36,6 +36,26 @@ struct Rewrite {
 // The lateness that is promised, in intervals, unless there was an outage or the pool refuses.
 inline constexpr double kUsualLateness = 0.05;
 
+// That promise for one database, with room for what takes a few seconds at any interval.
+[[nodiscard]] inline Duration Allowance(Duration interval) {
+  return Scale(interval, kUsualLateness) + 5s;
+}
+
+// Of some finished rewrites.
+struct Totals {
+  void Add(const Rewrite& rewrite);
+  void Add(const Totals& other);
+  [[nodiscard]] double waste() const {
+    return bytes > 0 ? wasted_bytes / static_cast<double>(bytes) : 0;
+  }
+
+  std::uint64_t rewrites = 0;
+  std::uint64_t bytes = 0;
+  double wasted_bytes = 0;
+  std::uint64_t refusals = 0;
+  Duration lateness{};  // The worst.
+};
+
 // Demand is counted in bins of this share of an interval.
 inline constexpr std::size_t kBinsPerInterval = 100;
 

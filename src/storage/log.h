@@ -72,6 +72,7 @@ class Log {
   Task<> WaitDurable(Lsn lsn);
   // The age of the oldest record that is not yet durable.
   [[nodiscard]] Duration stalled_for() const { return segments_.stalled_for(); }
+  [[nodiscard]] const SyncTimes& sync_times() const { return segments_.sync_times(); }
 
   // Frees every segment with records of the database, and renews its checkpoint. Concurrent calls
   // share the work, which goes on after a failure or a cancellation.

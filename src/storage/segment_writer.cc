@@ -84,8 +84,10 @@ Task<Result<>> SegmentWriter::CommitNext() {
   const Lsn last_lsn = next.batch.last_lsn();
   committing_since_ = next.since;
   Bytes bytes = std::move(next.batch).Finish(next.segment->salt, next.offset);
+  const Uptime began = runtime_.Now();
   NEAP_CO_TRY(
       co_await next.segment->file->WriteAndSync(next.offset, std::move(bytes), io::Lane::kCommit));
+  sync_times_.Add(runtime_.Now() - began);
   committing_since_.reset();
   durable_ = last_lsn;
   co_return {};

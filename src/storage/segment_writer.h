@@ -11,6 +11,7 @@
 
 #include "base/sync.h"
 #include "storage/segment_reader.h"
+#include "storage/sync_times.h"
 
 namespace neap::storage {
 
@@ -39,6 +40,7 @@ class SegmentWriter {
   // Notified when durable() or failure() changes.
   [[nodiscard]] Signal& progress() { return progress_; }
   [[nodiscard]] Duration stalled_for() const;
+  [[nodiscard]] const SyncTimes& sync_times() const { return sync_times_; }
 
   // What has been appended, or was found, since the last Roll.
   [[nodiscard]] std::uint64_t unrolled_bytes() const { return unrolled_bytes_; }
@@ -77,6 +79,7 @@ class SegmentWriter {
   std::uint64_t unrolled_bytes_ = 0;
   std::deque<Queued> queue_;
   std::optional<Uptime> committing_since_;
+  SyncTimes sync_times_;
   Signal queued_;
   Signal progress_;
 

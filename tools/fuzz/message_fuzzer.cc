@@ -110,8 +110,9 @@ void Fuzz(std::string_view input) {
   };
   rpc::Handlers handlers;
   Take<host::DescribeHost, host::DescribeCluster, host::DescribeReplicas, host::Forecast,
-       host::FindDatabase, host::Scour, host::Verify, host::Export, host::Import,
-       storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers, into(for_host));
+       host::ReviewRewrites, host::FindDatabase, host::Scour, host::Verify, host::Export,
+       host::Import, storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers,
+                                                                                into(for_host));
   Take<pool::Offer>(handlers, into(for_worker));
   Take<r::Ping, r::Pong, r::Attach, r::Append, r::Ack, r::Detach, r::Restore, r::Stock, r::Poll,
        pool::ReadInput, pool::WriteOutput>(handlers,

@@ -1,0 +1,116 @@
+// The charts. Their time axes count intervals from now.
+import { SIZES, count, duration, fromNow, percent, size, unitFor } from "./units.js";
+
+const PAST_INTERVALS = 4;
+const color = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+
+Object.assign(Chart.defaults, { animation: false, maintainAspectRatio: false });
+Chart.defaults.font.family = "system-ui, sans-serif";
+Chart.defaults.elements.point.radius = 0;
+Object.assign(Chart.defaults.plugins.legend, { position: "bottom" });
+Object.assign(Chart.defaults.plugins.legend.labels, { boxWidth: 14, boxHeight: 6 });
+
+function draw(id, note, { type, data, options }) {
+  if (note) document.getElementById(`${id}-note`).textContent = note;
+  const chart = Chart.getChart(id) ?? new Chart(id, { type });
+  // What the reader hid in the legend stays hidden.
+  data.datasets.forEach((dataset, i) => { dataset.hidden = chart.data.datasets[i] && !chart.isDatasetVisible(i); });
+  Object.assign(chart, { data, options });
+  chart.update();
+}
+
+function overTime(interval, until, format, y) {
+  const label = (x) => (x === 0 ? "now" : `${x < 0 ? "−" : "+"}${duration(Math.abs(x) * interval)}`);
+  return {
+    interaction: { mode: "nearest", axis: "x", intersect: false },
+    scales: {
+      x: { type: "linear", min: -PAST_INTERVALS, max: until, offset: false, grid: { offset: false }, ticks: { stepSize: 1, callback: label } },
+      y: { beginAtZero: true, ...y, ticks: { maxTicksLimit: 6, callback: format, ...y?.ticks } },
+    },
+    plugins: {
+      legend: { display: until > 0 },
+      tooltip: {
+        callbacks: {
+          title: ([item]) => fromNow(item.parsed.x * interval),
+          label: (item) => `${item.dataset.label}: ${format(item.parsed.y)}`,
+        },
+      },
+    },
+  };
+}
+
+function drawDemand({ status, past, forecast }) {
+  const { interval_s: interval, bin_s: bin } = forecast;
+  const { load_bytes_per_s: load, capacity_bytes_per_s: capacity } = status.pool;
+  const peak = Math.max(...past.demand, ...forecast.demand) / bin;
+  // A pool far above the demand would leave nothing of it to see.
+  const showPool = capacity !== null && capacity < 5 * Math.max(peak, load);
+  const [, unit] = unitFor(SIZES, Math.max(peak, load));
+
+  const area = (label, { start, demand }, shade) => ({
+    label, backgroundColor: color(shade), borderWidth: 0, fill: true, stepped: true, order: 1,
+    data: demand.map((bytes, i) => ({ x: (start + i * bin - status.time) / interval, y: bytes / bin / unit })),
+  });
+  const level = (label, rate, shade, borderDash) => ({
+    label, borderColor: color(shade), backgroundColor: color(shade), borderWidth: 1.5, borderDash,
+    data: [-PAST_INTERVALS, 1].map((x) => ({ x, y: rate / unit })),
+  });
+  const datasets = [area("Past", past, "past"), area("Forecast", forecast, "future"), level("Average load", load, "ink", [3, 3])];
+  if (showPool) datasets.push(level("Pool capacity now", capacity, "problem"));
+
+  const notes = [`Rewrites as first asked for, in steps of ${duration(bin)}.`];
+  if (forecast.bytes > 0) notes.push(`The coming peak is ${forecast.peak_over_average.toFixed(2)}× the average.`);
+  if (!showPool && capacity !== null) notes.push(`The pool's ${size(capacity)}/s is off the scale.`);
+  if (past.missing_hosts.length > 0) notes.push(`Hosts left out: ${count(past.missing_hosts.length)}.`);
+  const options = overTime(interval, 1, (rate) => `${size(rate * unit)}/s`);
+  draw("demand", notes.join(" "), { type: "line", data: { datasets }, options });
+}
+
+function drawPhases({ forecast }) {
+  const SPOKES = 50;
+  const width = forecast.phases.length / SPOKES;
+  const spokes = [...Array(SPOKES).keys()];
+  const even = sum(forecast.phases) / SPOKES || 1;
+  const ring = (bins) => spokes.map((i) => sum(bins.slice(i * width, (i + 1) * width)) / even);
+  const datasets = [
+    { label: "Next rewrite", data: ring(forecast.triggers), borderColor: color("past"), backgroundColor: `${color("past")}44`, borderWidth: 1.5 },
+    { label: "Steering toward", data: ring(forecast.phases), borderColor: color("ok"), backgroundColor: color("ok"), borderWidth: 1.5, fill: false },
+  ];
+  const options = {
+    interaction: { mode: "index", intersect: false },
+    scales: {
+      r: {
+        min: 0, suggestedMax: 2, grid: { circular: true }, angleLines: { display: false },
+        ticks: { maxTicksLimit: 4, precision: 0, showLabelBackdrop: false, z: 1, callback: (times) => `${times}×` },
+        pointLabels: { callback: (label, i) => (i % 5 === 0 ? label : "") },
+      },
+    },
+    plugins: { tooltip: { callbacks: { label: (item) => `${item.dataset.label}: ${item.parsed.r.toFixed(2)}× even` } } },
+  };
+  draw("phases", null, { type: "radar", data: { labels: spokes.map((i) => String(i / SPOKES)), datasets }, options });
+}
+
+function drawSteps({ status, past, forecast }) {
+  const interval = forecast.interval_s;
+  const last = past.steps.slice(-Math.round(interval / past.step_s));
+  const lately = (text) => (last.some((step) => step.rewrites > 0) ? `${text} in the last ${duration(interval)}.` : `No rewrite finished in the last ${duration(interval)}.`);
+  const bars = (id, field, shade, format, y, note) => {
+    const data = past.steps.map((step, i) => ({ x: (past.start + (i + 0.5) * past.step_s - status.time) / interval, y: step[field] }));
+    const datasets = [{ label: id, data, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85 }];
+    draw(id, lately(note), { type: "bar", data: { datasets }, options: overTime(interval, 0, format, y) });
+  };
+  const waste = sum(last.map((step) => step.waste * step.bytes)) / (sum(last.map((step) => step.bytes)) || 1);
+  bars("waste", "waste", "past", percent, { suggestedMax: 0.02 }, `Rewrites came ${percent(waste)} of an interval early`);
+  bars("lateness", "lateness_s", "warning", duration, { suggestedMax: interval / 20 },
+       `The latest was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`);
+  bars("refusals", "refusals", "problem", count, { suggestedMax: 4, ticks: { precision: 0 } },
+       `${count(sum(last.map((step) => step.refusals)))} retries for ${count(sum(last.map((step) => step.rewrites)))} rewrites`);
+}
+
+export function drawCharts(fleet) {
+  Object.assign(Chart.defaults, { color: color("soft"), borderColor: color("line") });
+  drawDemand(fleet);
+  drawPhases(fleet);
+  drawSteps(fleet);
+}

@@ -1,0 +1,130 @@
+// Fills in the page and keeps it current. Whatever comes from the fleet becomes text, never markup.
+import { drawCharts } from "./charts.js";
+import { count, duration, fromNow, percent, size } from "./units.js";
+
+const REFRESH_MS = 2000;
+const TONES = {
+  serving: "ok", up: "ok", kept: "ok",
+  degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning",
+  unavailable: "problem", slowed: "problem", late: "problem", down: "problem",
+};
+
+const byId = (id) => document.getElementById(id);
+let chosen = null;  // The database being explained.
+
+function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+const badge = (state) => element("span", { className: `state ${TONES[state]}` }, state);
+
+function rows(heading, body) {
+  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
+  return [row("th", heading), ...body.map((cells) => row("td", cells))];
+}
+
+// Leaves alone what has not changed, so that it keeps the focus and the selection.
+function fill(parent, children) {
+  const same = children.length === parent.children.length && children.every((child, i) => child.isEqualNode(parent.children[i]));
+  if (!same) parent.replaceChildren(...children);
+}
+
+async function get(path, name = "") {
+  const response = await fetch(`${path}?${new URLSearchParams({ name })}`).catch(() => null);
+  if (!response || response.status === 403) throw new Error("`neap dashboard` has stopped; run it again for a new link");
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+function showTiles({ status, headlines }) {
+  const { databases, purge, pool, hosts } = status;
+  const said = Object.fromEntries(headlines);
+  const worst = (problem, warning) => (problem ? "problem" : warning ? "warning" : "ok");
+  const tiles = [
+    ["Serving", `${count(databases.serving)} / ${count(databases.total)}`, said.Databases,
+     worst(databases.serving < databases.total || !databases.complete, databases.degraded + databases.slowed.length > 0)],
+    ["Purge deadlines", purge.state, said.Purge, TONES[purge.state]],
+    said["Catch-up"] && ["Catch-up ends", purge.catch_up_ends ? fromNow(Math.max(purge.catch_up_ends - status.time, 1)) : "not in sight",
+                         said["Catch-up"], worst(!purge.catch_up_ends, true)],
+    ["Pool", pool.up === 0 ? "down" : pool.paused ? "paused" : pool.fullness === null ? `${count(pool.up)} up` : `${Math.round(100 * pool.fullness)}% full`,
+     `${said.Pool.replace(/^\d+% full: /, "")}; workers: ${said.Workers}`, worst(pool.up === 0 || pool.fullness >= 1, pool.paused || pool.up < pool.workers)],
+    ["Hosts up", `${count(hosts.up)} / ${count(hosts.total)}`, `catalog: ${said.Catalog}`, worst(hosts.up < hosts.total || status.catalog !== "ok")],
+  ];
+  fill(byId("tiles"), tiles.filter(Boolean).map(([title, figure, detail, tone]) =>
+    element("div", { className: `tile ${tone}` }, element("h2", {}, title), element("strong", {}, figure), element("p", {}, detail))));
+}
+
+function findingItems(findings) {
+  return findings.map(({ severity, what, remedy, names }) =>
+    element("li", { className: severity }, what, names.length > 1 ? ` Likewise ${count(names.length - 1)} more.` : "", element("small", {}, remedy)));
+}
+
+function showHosts(hosts) {
+  const used = (host) => 1 - host.disk_free_bytes / host.disk_bytes || 0;
+  const order = (a, b) => a.up - b.up || a.name.localeCompare(b.name, "en", { numeric: true });
+  const figures = (host) => [
+    count(host.primaries), count(host.replicas),
+    element("span", { title: `${size(host.disk_free_bytes)} free` }, element("meter", { value: used(host), high: 0.9 }), percent(used(host))),
+    duration(host.fsync_s), duration(host.uptime_s),
+  ];
+  byId("hosts-note").textContent = `${count(hosts.length)} in all; any that are down come first.`;
+  fill(byId("hosts"), rows(["Host", "State", "Zone", "Leads", "Holds", "Disk used", "fsync", "Up for"], hosts.sort(order).map((host) =>
+    [host.name, badge(!host.up ? "down" : host.draining ? "draining" : "up"), host.zone || "–", ...(host.up ? figures(host) : Array(5).fill("–"))])));
+}
+
+async function showWhy() {
+  const name = chosen;
+  byId("why").hidden = name === null;
+  if (name === null) return;
+  const why = await get("why", name).catch((error) => ({ findings: [{ severity: "problem", what: error.message, remedy: "", names: [] }], families: [] }));
+  if (name !== chosen) return;
+  const families = why.families.map((family) =>
+    [family.name, size(family.bytes), family.phase.toFixed(3), family.next_rewrite ? fromNow(family.next_rewrite - why.time) : "–", family.why]);
+  fill(byId("why"), [
+    element("div", { className: "heading" }, element("h3", {}, name), element("button", { onclick: () => choose(null) }, "Close")),
+    element("ul", { className: "findings" }, ...findingItems(why.findings)),
+    element("table", { hidden: families.length === 0 }, ...rows(["Family", "Size", "Phase", "Next rewrite", "Why then"], families)),
+  ]);
+}
+
+function choose(name) {
+  chosen = name;
+  showWhy();
+}
+
+async function showDatabases() {
+  const text = byId("search").value;
+  const { matches, databases } = await get("search", text.trim());
+  if (text !== byId("search").value) return;
+  byId("matches").textContent = matches === 0 ? `No database's name contains “${text}”.`
+    : `${count(databases.length)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
+  fill(byId("databases"), rows(["Database", "State", "Primary", "Size", "Purged through"], databases.map((database) => [
+    element("button", { onclick: () => choose(database.name) }, database.name),
+    badge(database.state), database.primary, size(database.bytes), fromNow(-database.purge_age_s),
+  ])));
+}
+
+// Old figures must not pass for current ones.
+function showError(error) {
+  Object.assign(byId("error"), { hidden: !error, textContent: error ? `These figures are not current: ${error.message}` : "" });
+  document.body.classList.toggle("stale", Boolean(error));
+}
+
+async function refresh() {
+  const fleet = await get("fleet");
+  showTiles(fleet);
+  drawCharts(fleet);
+  showHosts(fleet.hosts);
+  fill(byId("findings"), fleet.findings.length > 0 ? findingItems(fleet.findings) : [element("li", { className: "ok" }, "It finds nothing wrong.")]);
+  await Promise.all([showDatabases(), showWhy()]);
+  byId("updated").textContent = `As of ${new Date(1000 * fleet.status.time).toLocaleString()}`;
+}
+
+byId("search").addEventListener("input", () => showDatabases().catch(showError));
+for (;;) {
+  if (!document.hidden) await refresh().then(() => showError(null), showError);
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+}

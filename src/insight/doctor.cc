@@ -1,0 +1,304 @@
+#include "insight/doctor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "base/units.h"
+#include "replication/timing.h"
+#include "replication/wary_clock.h"
+
+namespace neap::insight {
+namespace {
+
+using admin::DatabaseView;
+using admin::HostView;
+using admin::Survey;
+using Findings = std::vector<Finding>;
+
+constexpr Duration kSlowSync = 50ms;
+constexpr double kLowDiskShare = 0.1;
+// For a host's files and its peers' and workers' connections, before any tenant has connected.
+constexpr std::uint64_t kFilesOfItsOwn = 4096;
+// A catch-up after a long outage is spread for a pool of this many times the average load.
+constexpr double kLeastHeadroom = 1.8;
+constexpr double kWantedHeadroom = 2;
+constexpr std::size_t kLeastHerd = 5;
+
+// Those that failed one check. The finding tells of the worst, and names them all.
+class Suspects {
+ public:
+  void Add(std::string name, double badness, Severity severity, std::string what) {
+    all_.push_back({std::move(name), badness, severity, std::move(what)});
+  }
+
+  void Report(Findings& findings, std::string topic, std::string remedy) {
+    if (all_.empty()) return;
+    std::ranges::stable_sort(all_, std::greater(), [](const Suspect& suspect) {
+      return std::pair(suspect.severity, suspect.badness);
+    });
+    Finding finding{all_.front().severity, std::move(topic), all_.front().what, std::move(remedy)};
+    for (const Suspect& suspect : all_) finding.names.push_back(suspect.name);
+    findings.push_back(std::move(finding));
+  }
+
+ private:
+  struct Suspect {
+    std::string name;
+    double badness;
+    Severity severity;
+    std::string what;
+  };
+
+  std::vector<Suspect> all_;
+};
+
+void CheckReach(const Survey& survey, const Health& health, Findings& findings) {
+  if (!health.catalog_trouble.empty()) {
+    findings.push_back({Severity::kProblem, "catalog",
+                        fmt::format("Catalog: {}.", health.catalog_trouble),
+                        "See NeapCatalogUnreachable in the runbook."});
+  }
+  Suspects silent;
+  for (const auto& [name, why] : health.hosts_down) {
+    silent.Add(name, 1, Severity::kProblem, fmt::format("{} was not checked: {}.", name, why));
+  }
+  for (const admin::WorkerView& worker : survey.workers) {
+    if (worker.stats) continue;
+    silent.Add(worker.node.name, 0, Severity::kWarning,
+               fmt::format("{} does not answer.", worker.node.name));
+  }
+  silent.Report(findings, "down", "Start it or, if it is gone for good, run `neap host remove`.");
+}
+
+// A clock is judged against the median, since this machine's may be the wrong one.
+void CheckClocks(const Survey& survey, Findings& findings) {
+  struct Clock {
+    std::string name;
+    Duration offset;
+    Duration doubt;  // It was read at some moment in the round trip.
+    bool host;
+  };
+  std::vector<Clock> clocks = {{"this machine", {}, {}, false}};
+  const auto add = [&](const catalog::Node& node, Instant read, admin::Exchange exchange) {
+    const Duration half = (exchange.answered - exchange.asked) / 2;
+    clocks.push_back(
+        {node.name, read - (exchange.asked + half), half, node.role == catalog::Role::kHost});
+  };
+  for (const auto& [node, report, exchange] : survey.hosts) {
+    if (report) add(node, report->wall_time, exchange);
+  }
+  for (const auto& [node, stats, exchange] : survey.workers) {
+    if (stats) add(node, stats->wall_time, exchange);
+  }
+  std::ranges::sort(clocks, {}, &Clock::offset);
+  const Clock& median = clocks[clocks.size() / 2];
+  Suspects wrong;
+  for (const Clock& clock : clocks) {
+    const Duration skew = clock.offset - median.offset;
+    const Duration sure = abs(skew) - clock.doubt - median.doubt;
+    if (sure < replication::kClockSlack / 2) continue;
+    wrong.Add(
+        clock.name, ToSeconds(abs(skew)),
+        clock.host && sure > replication::kClockSlack ? Severity::kProblem : Severity::kWarning,
+        fmt::format("The clock of {} is {} {} the others.", clock.name, FormatDuration(abs(skew)),
+                    skew > 0s ? "ahead of" : "behind"));
+  }
+  wrong.Report(findings, "clock",
+               "Fix its time service. One wrong clock harms no data, but two that agree can expire "
+               "keys early.");
+}
+
+void CheckSyncs(const Survey& survey, Findings& findings) {
+  Suspects slow;
+  for (const auto& [node, report, exchange] : survey.hosts) {
+    if (!report) continue;
+    if (const Duration stall = report->log_stalled_for; stall > replication::kLogStall) {
+      slow.Add(node.name, ToSeconds(stall), Severity::kProblem,
+               fmt::format("{} has waited {} for an fsync.", node.name, FormatDuration(stall)));
+    } else if (const Duration recent = report->syncs.recent; recent > kSlowSync) {
+      slow.Add(node.name, ToSeconds(recent), Severity::kWarning,
+               fmt::format("Recent fsyncs on {} took {} each.", node.name, FormatDuration(recent)));
+    }
+  }
+  slow.Report(
+      findings, "fsync",
+      "Every write waits for its slowest replica. Check the disk, or run `neap host drain`.");
+}
+
+void CheckRoom(const Survey& survey, Findings& findings) {
+  Suspects disks;
+  Suspects files;
+  for (const auto& [node, report, exchange] : survey.hosts) {
+    if (!report) continue;
+    const auto [free, total] = report->disk;
+    const bool full = report->condition.disk_low;
+    if (full || static_cast<double>(free) < kLowDiskShare * static_cast<double>(total)) {
+      disks.Add(node.name, -static_cast<double>(free),
+                full ? Severity::kProblem : Severity::kWarning,
+                fmt::format("{} has {} free of {}{}.", node.name, FormatSize(free),
+                            FormatSize(total), full ? ", so its databases refuse to grow" : ""));
+    }
+    const std::uint64_t connections = report->tenants.connections;
+    const std::optional<std::uint64_t> limit = report->open_file_limit;
+    if (limit && *limit < kFilesOfItsOwn + (2 * connections)) {
+      files.Add(node.name, -static_cast<double>(*limit), Severity::kWarning,
+                fmt::format("{} may open only {} files, and has {} tenant connections.", node.name,
+                            *limit, connections));
+    }
+  }
+  disks.Report(findings, "disk",
+               "Free some space, add hosts, or run `neap db move` on a large database.");
+  files.Report(
+      findings, "files",
+      "Raise its hard limit (LimitNOFILE under systemd) to 65536 or more, and restart it.");
+}
+
+void CheckPool(const Health& health, Findings& findings) {
+  const PoolHealth& pool = health.pool;
+  if (pool.up == 0) {
+    findings.push_back({Severity::kProblem, "pool",
+                        "No worker is up, so nothing is merged or rewritten.", "Start workers."});
+  } else if (pool.paused) {
+    findings.push_back({Severity::kWarning, "paused", "The pool is paused, so nothing is purged.",
+                        "Run `neap pool resume`."});
+  }
+  const double fullness = health.fullness().value_or(0);
+  if (fullness * kLeastHeadroom <= 1) return;
+  findings.push_back(
+      {fullness >= 1 ? Severity::kProblem : Severity::kWarning, "pool",
+       fmt::format(
+           "Rewrites need {}/s on average, and the pool can do {}/s: {}.", FormatSize(health.load),
+           FormatSize(*pool.capacity),
+           fullness >= 1 ? "it can't keep deadlines" : "too little to catch up after an outage"),
+       fmt::format("Run {} workers like these instead of {}, raise `--worker-rate`, or lengthen "
+                   "the interval.",
+                   std::ceil(kWantedHeadroom * fullness * static_cast<double>(pool.up)), pool.up)});
+}
+
+std::string MachineOf(const catalog::Node& node) {
+  return node.peer.substr(0, node.peer.rfind(':'));
+}
+
+// `place` names something that fails as one, or is empty if a host's is not known.
+void CheckSpread(const Survey& survey, std::string_view kind,
+                 const std::function<std::string(const catalog::Node&)>& place,
+                 Findings& findings) {
+  std::map<NodeName, std::string> places;
+  for (const HostView& host : survey.hosts) places[host.node.name] = place(host.node);
+  Suspects together;
+  for (const DatabaseView& view : survey.databases) {
+    if (view.record.dropped) continue;
+    std::map<std::string, std::size_t> copies;
+    for (const NodeName& host : view.record.wanted) ++copies[places[host]];
+    for (const auto& [where, count] : copies) {
+      if (where.empty() || count < 2) continue;
+      together.Add(view.record.name, static_cast<double>(count), Severity::kWarning,
+                   fmt::format("{} has {} of its {} copies in the {} {}.", view.record.name, count,
+                               view.record.wanted.size(), kind, where));
+      break;
+    }
+  }
+  together.Report(
+      findings, "placement",
+      fmt::format("One failure can stop it. Add hosts in another {}, and replicas will move there.",
+                  kind));
+}
+
+void CheckPlacement(const Survey& survey, Findings& findings) {
+  CheckSpread(survey, "machine", MachineOf, findings);
+  // `neap init` makes each machine a zone, and that has just been checked.
+  CheckSpread(
+      survey, "zone",
+      [](const catalog::Node& node) { return node.zone == MachineOf(node) ? "" : node.zone; },
+      findings);
+  Suspects few;
+  for (const DatabaseView& view : survey.databases) {
+    const std::size_t copies = view.record.wanted.size();
+    if (view.record.dropped || copies > 2) continue;
+    few.Add(view.record.name, -static_cast<double>(copies), Severity::kWarning,
+            fmt::format("{} has {}.", view.record.name,
+                        copies == 1 ? "one copy, so losing a disk loses its data"
+                                    : "two copies, so losing a host stops it"));
+  }
+  few.Report(findings, "copies", "Run `neap cluster set --replicas 3`.");
+}
+
+void CheckVersions(const Survey& survey, Findings& findings) {
+  std::map<std::string, std::vector<NodeName>> nodes;
+  for (const auto& [node, report, exchange] : survey.hosts) {
+    if (report) nodes[report->version].push_back(node.name);
+  }
+  for (const auto& [node, stats, exchange] : survey.workers) {
+    if (stats) nodes[stats->version].push_back(node.name);
+  }
+  if (nodes.size() < 2) return;
+  const auto usual =
+      std::ranges::max_element(nodes, {}, [](const auto& entry) { return entry.second.size(); });
+  Suspects odd;
+  for (const auto& [version, names] : nodes) {
+    if (version == usual->first) continue;
+    for (const NodeName& name : names) {
+      odd.Add(name, 0, Severity::kWarning,
+              fmt::format("{} runs version {}, and most run {}.", name, version, usual->first));
+    }
+  }
+  odd.Report(findings, "versions", "Finish the upgrade, one node at a time.");
+}
+
+// Each family's first slice steers to the same phase in every clone, and no scheduler may part
+// them.
+void CheckHerds(const Survey& survey, const Health& health, Findings& findings) {
+  std::map<std::pair<std::uint64_t, Duration>, std::vector<const DatabaseView*>> kin;
+  for (const DatabaseView& view : survey.databases) {
+    const engine::Settings& settings = view.record.settings;
+    if (view.engine() != nullptr)
+      kin[{settings.identity.phase_seed, settings.interval}].push_back(&view);
+  }
+  const double ideal_bin = static_cast<double>(health.bytes) / schedule::kBinsPerInterval;
+  Suspects herded;
+  for (const auto& [key, clones] : kin) {
+    if (clones.size() < kLeastHerd) continue;
+    std::map<std::string, std::uint64_t> first_slices;
+    std::uint64_t spike = 0;
+    for (const DatabaseView* clone : clones) {
+      for (const engine::FamilyReport& family : clone->engine()->families) {
+        if (family.slices > 0)
+          spike = std::max(spike, first_slices[family.name] += family.bytes / family.slices);
+      }
+    }
+    if (static_cast<double>(spike) <= ideal_bin) continue;
+    const std::string what = fmt::format(
+        "{} and {} clones of it rewrite {} at the same moment: {:.1f} times the fleet's even share "
+        "for a hundredth of an interval.",
+        std::ranges::min(clones, {}, [](const DatabaseView* view) { return view->record.created; })
+            ->record.name,
+        clones.size() - 1, FormatSize(spike), static_cast<double>(spike) / ideal_bin);
+    for (const DatabaseView* clone : clones)
+      herded.Add(clone->record.name, static_cast<double>(spike), Severity::kWarning, what);
+  }
+  herded.Report(findings, "herd",
+                "Clones keep their source's phases. Make such copies with `neap db create NAME "
+                "--from SOURCE`.");
+}
+
+}  // namespace
+
+std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
+  Findings findings;
+  CheckReach(survey, health, findings);
+  CheckClocks(survey, findings);
+  CheckSyncs(survey, findings);
+  CheckRoom(survey, findings);
+  CheckPool(health, findings);
+  CheckPlacement(survey, findings);
+  CheckVersions(survey, findings);
+  CheckHerds(survey, health, findings);
+  std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
+  return findings;
+}
+
+}  // namespace neap::insight

@@ -1,0 +1,175 @@
+#include "insight/health.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/units.h"
+
+namespace neap::insight {
+namespace {
+
+using admin::DatabaseView;
+
+bool HeldUp(const DatabaseView& view) {
+  return view.engine()->held_up > schedule::Allowance(view.record.settings.interval);
+}
+
+void AddPurge(Health& health, const DatabaseView& view) {
+  const Purge purge = PurgeOf(view);
+  health.purge = std::max(health.purge, purge);
+  health.most_overdue = std::max(health.most_overdue, view.Overdue());
+  if (purge == Purge::kLate) health.late.push_back({view.record.name, view.WhyOverdue()});
+  if (purge == Purge::kCatchingUp) ++health.catching_up;
+
+  const engine::EngineReport* engine = view.engine();
+  if (engine == nullptr) return;
+  health.due_bytes += engine->due_bytes;
+  health.backlog.bytes += std::max(engine->catch_up_bytes, HeldUp(view) ? engine->due_bytes : 0);
+  health.backlog.ends = std::max(health.backlog.ends, engine->catch_up_until);
+}
+
+void AddService(Health& health, const DatabaseView& view) {
+  const catalog::Database& record = view.record;
+  ++health.databases;
+  health.bytes += view.Bytes();
+  health.load += static_cast<double>(view.Bytes()) / ToSeconds(record.settings.interval);
+  if (!view.serving()) {
+    health.unavailable.push_back({record.name, view.WhyNotServing()});
+  } else if (view.LiveCopies() < record.wanted.size()) {
+    ++health.degraded;
+  }
+  if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
+    health.slowed.push_back({record.name, view.engine()->why_slowed});
+  }
+}
+
+// It ends when the last slice has had its turn and the pool has got through them all.
+void PredictEnd(Health& health) {
+  Backlog& backlog = health.backlog;
+  if (backlog.bytes == 0) return;
+  backlog.why_endless = health.pool.WhyStopped();
+  if (backlog.why_endless.empty() && health.fullness() >= 1) {
+    backlog.why_endless = "the pool is too small for the fleet";
+  }
+  if (!backlog.why_endless.empty()) return backlog.ends.reset();
+
+  Instant cleared = health.time;
+  if (const std::optional<double> capacity = health.pool.capacity) {
+    // The slices that are not in the backlog go on coming due meanwhile.
+    const auto bytes = static_cast<double>(backlog.bytes);
+    const double others = std::max(0.0, 1 - (bytes / static_cast<double>(health.bytes)));
+    cleared += Scale(1s, bytes / (*capacity - (health.load * others)));
+  }
+  backlog.ends = std::max(backlog.ends.value_or(cleared), cleared);
+}
+
+std::string WhyAtRisk(const Health& health) {
+  if (!health.complete) return "some databases may be out of sight";
+  if (health.databases == 0) return "";
+  if (!health.unavailable.empty()) return "a database that doesn't serve can't rewrite";
+  if (std::string stopped = health.pool.WhyStopped(); !stopped.empty()) return stopped;
+  if (health.fullness() >= 1) return "the pool is too small for the fleet";
+  return health.purge == Purge::kAtRisk ? "a host that is away can't purge" : "";
+}
+
+std::string CatalogTrouble(const admin::Survey& survey) {
+  if (!survey.catalog) {
+    return survey.catalog.error().message + ". Databases serve on, but cannot fail over";
+  }
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report || !host.report->wound_back) continue;
+    return fmt::format("older than {}'s replicas. Start etcd empty, and run `neap catalog rebuild`",
+                       host.node.name);
+  }
+  const auto lacking = std::ranges::count_if(survey.databases, [](const DatabaseView& view) {
+    return !view.in_catalog && !view.record.dropped;
+  });
+  if (lacking == 0) return "";
+  return fmt::format("lacks {} of the databases. If it was lost, run `neap catalog rebuild`",
+                     lacking);
+}
+
+Duration UsualInterval(const admin::Survey& survey) {
+  std::map<Duration, std::uint64_t> bytes = {{survey.settings.defaults.interval, 0}};
+  for (const DatabaseView& view : survey.databases) {
+    bytes[view.record.settings.interval] += view.Bytes() + 1;
+  }
+  return std::ranges::max_element(bytes, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+// A call's error begins with the node's name.
+Trouble Silence(const NodeName& name, std::string_view error) {
+  if (error.starts_with(name + ": ")) error.remove_prefix(name.size() + 2);
+  return {name, std::string(error)};
+}
+
+}  // namespace
+
+std::string PoolHealth::WhyStopped() const {
+  if (up == 0) return "no worker is up";
+  return paused ? "the pool is paused" : "";
+}
+
+PoolHealth AssessPool(const admin::Survey& survey) {
+  PoolHealth pool{.workers = survey.workers.size(), .paused = survey.settings.pool_paused};
+  double measured_capacity = 0;
+  std::uint64_t measured_slots = 0;
+  for (const admin::WorkerView& worker : survey.workers) {
+    if (!worker.stats || worker.stats->draining) continue;
+    ++pool.up;
+    pool.slots += worker.stats->slots;
+    pool.running += worker.stats->running;
+    pool.queued += worker.stats->queued;
+    if (!worker.stats->capacity_bytes_per_s) continue;
+    measured_capacity += *worker.stats->capacity_bytes_per_s;
+    measured_slots += worker.stats->slots;
+  }
+  if (pool.up == 0) pool.capacity = 0;
+  // A worker that has just started is taken to be like the others.
+  if (measured_slots > 0) {
+    pool.capacity =
+        measured_capacity * static_cast<double>(pool.slots) / static_cast<double>(measured_slots);
+  }
+  return pool;
+}
+
+Purge PurgeOf(const DatabaseView& view) {
+  if (view.Overdue() == Duration::zero()) {
+    return view.away.empty() && (view.serving() || view.record.dropped) ? Purge::kKept
+                                                                        : Purge::kAtRisk;
+  }
+  const bool to_plan =
+      view.engine() != nullptr && view.engine()->catch_up_bytes > 0 && !HeldUp(view);
+  return to_plan && view.away.empty() ? Purge::kCatchingUp : Purge::kLate;
+}
+
+std::optional<double> Health::fullness() const {
+  if (pool.capacity.value_or(0) <= 0) return std::nullopt;
+  return load / *pool.capacity;
+}
+
+Health Assess(const admin::Survey& survey) {
+  Health health{.time = survey.taken,
+                .catalog_trouble = CatalogTrouble(survey),
+                .interval = UsualInterval(survey),
+                .pool = AssessPool(survey),
+                .hosts = survey.hosts.size()};
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report)
+      health.hosts_down.push_back(Silence(host.node.name, host.report.error().message));
+  }
+  // A database has a copy on each of so many hosts.
+  const bool some_copy_answered =
+      health.hosts_down.size() < std::min<std::size_t>(survey.settings.replicas, health.hosts);
+  health.complete = health.catalog_trouble.empty() || some_copy_answered;
+  for (const DatabaseView& view : survey.databases) {
+    AddPurge(health, view);
+    if (!view.record.dropped) AddService(health, view);
+  }
+  PredictEnd(health);
+  health.why_at_risk = WhyAtRisk(health);
+  if (!health.why_at_risk.empty()) health.purge = std::max(health.purge, Purge::kAtRisk);
+  return health;
+}
+
+}  // namespace neap::insight

@@ -1,0 +1,88 @@
+// insight/health.h: what a survey says of the fleet as a whole.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/survey.h"
+
+namespace neap::insight {
+
+struct Trouble {
+  std::string name;
+  std::string why;
+};
+
+// Of the workers that answered.
+struct PoolHealth {
+  std::size_t workers = 0;
+  std::size_t up = 0;
+  std::uint64_t slots = 0;
+  std::uint64_t running = 0;
+  std::uint64_t queued = 0;
+  bool paused = false;
+  // Input bytes a second. Absent while no worker has a cap or has done enough to tell.
+  std::optional<double> capacity;
+
+  // Why no rewrite can run, as a clause. Empty if they can.
+  [[nodiscard]] std::string WhyStopped() const;
+};
+
+[[nodiscard]] PoolHealth AssessPool(const admin::Survey& survey);
+
+enum class Purge : std::uint8_t {
+  kKept,
+  kAtRisk,      // None is known to be late, but some can't be seen or can't be rewritten.
+  kCatchingUp,  // Past its deadline because of an outage, and keeping to the plan for that.
+  kLate,
+};
+
+[[nodiscard]] Purge PurgeOf(const admin::DatabaseView& view);
+
+// Slices that are overdue because of an outage, or because the pool fell behind.
+struct Backlog {
+  std::uint64_t bytes = 0;
+  // Absent if there is none, or if it won't end as things are.
+  std::optional<Instant> ends;
+  std::string why_endless;
+};
+
+struct Health {
+  Instant time{};
+  // False if there may be databases that neither the catalog nor any host told of.
+  bool complete = false;
+  std::string catalog_trouble;
+
+  std::size_t databases = 0;
+  std::size_t degraded = 0;
+  std::uint64_t bytes = 0;
+  std::vector<Trouble> unavailable;
+  std::vector<Trouble> slowed;
+
+  Purge purge = Purge::kKept;  // The worst.
+  std::string why_at_risk;
+  std::vector<Trouble> late;
+  std::size_t catching_up = 0;
+  Duration most_overdue{};
+  std::uint64_t due_bytes = 0;
+  Backlog backlog;
+
+  // Each database's bytes over its interval, summed: bytes a second.
+  double load = 0;
+  // The one that most of the fleet's bytes have.
+  Duration interval{};
+  PoolHealth pool;
+
+  std::size_t hosts = 0;
+  std::vector<Trouble> hosts_down;
+
+  [[nodiscard]] std::size_t serving() const { return databases - unavailable.size(); }
+  // The load as a share of the pool's capacity, if that is known and not zero.
+  [[nodiscard]] std::optional<double> fullness() const;
+};
+
+[[nodiscard]] Health Assess(const admin::Survey& survey);
+
+}  // namespace neap::insight

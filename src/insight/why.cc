@@ -1,0 +1,128 @@
+#include "insight/why.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace neap::insight {
+namespace {
+
+using admin::DatabaseView;
+using Findings = std::vector<Finding>;
+
+std::string BringBack(const DatabaseView& view) {
+  return fmt::format("Bring back {}", fmt::join(view.away, " and "));
+}
+
+std::string PoolRemedy(const PoolHealth& pool) {
+  if (pool.up == 0) return "No worker is up. Start them.";
+  return "Add workers or raise `--worker-rate`; `neap doctor` says how many are needed.";
+}
+
+void ExplainService(const DatabaseView& view, Findings& findings) {
+  const catalog::Database& record = view.record;
+  if (!view.serving()) {
+    findings.push_back(
+        {Severity::kProblem, "unavailable",
+         fmt::format("It is not serving: {}.", view.WhyNotServing()),
+         view.away.empty()
+             ? "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`."
+             : BringBack(view) + ".",
+         view.away});
+  } else if (view.LiveCopies() < record.wanted.size()) {
+    findings.push_back(
+        {Severity::kWarning, "degraded",
+         fmt::format("It serves with {} of {} copies in sync.", view.LiveCopies(),
+                     record.wanted.size()),
+         view.away.empty()
+             ? "Nothing: a replica is catching up."
+             : BringBack(view) + ", or wait for the copy to be rebuilt on another host.",
+         view.away});
+  }
+}
+
+void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& findings) {
+  if (view.engine() == nullptr) return;
+  if (const std::string& why = view.engine()->why_slowed; !why.empty()) {
+    findings.push_back({Severity::kProblem, "stalled",
+                        fmt::format("Its writes are held back: {}.", why),
+                        pool.up == 0 ? PoolRemedy(pool)
+                                     : "Run `neap doctor`, which checks the pool and the disks."});
+  }
+  const std::uint64_t quota = view.record.settings.max_bytes;
+  if (quota > 0 && view.Bytes() + view.engine()->unflushed_bytes >= quota) {
+    findings.push_back(
+        {Severity::kWarning, "quota",
+         fmt::format("It has reached its limit of {}, and refuses to grow.", FormatSize(quota)),
+         fmt::format("Delete some data, or run `neap db set {} --max-bytes`.", view.record.name)});
+  }
+}
+
+std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
+  const engine::EngineReport* engine = view.engine();
+  if (engine != nullptr && engine->due_slices > 0) {
+    return pool.paused ? "Run `neap pool resume`." : PoolRemedy(pool);
+  }
+  if (!view.away.empty()) return BringBack(view) + ", or run `neap host remove` and wipe the disk.";
+  return view.serving() ? "Old files go within moments. If this lasts, run `neap doctor`."
+                        : "It catches up once it serves.";
+}
+
+void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& findings) {
+  const engine::EngineReport* engine = view.engine();
+  if (PurgeOf(view) == Purge::kLate) {
+    findings.push_back({Severity::kProblem, "late",
+                        fmt::format("Its purge is {} late: {}.", FormatDuration(view.Overdue()),
+                                    view.WhyOverdue()),
+                        LateRemedy(view, pool)});
+  } else if (const std::string stopped = pool.WhyStopped(); !stopped.empty()) {
+    findings.push_back({Severity::kWarning, "waiting",
+                        fmt::format("It can't be rewritten: {}.", stopped),
+                        pool.up == 0 ? "Start workers." : "Run `neap pool resume`."});
+  } else if (engine != nullptr && !engine->why_waiting.empty()) {
+    findings.push_back({Severity::kNote, "waiting",
+                        fmt::format("A rewrite is waiting: {}.", engine->why_waiting)});
+  }
+  if (engine == nullptr || engine->catch_up_until <= view.asked) return;
+  findings.push_back({Severity::kWarning, "catching_up",
+                      fmt::format("It is catching up after an outage. {} is overdue, and the last "
+                                  "of it has its turn in {}.",
+                                  FormatSize(engine->catch_up_bytes),
+                                  FormatDuration(*engine->catch_up_until - view.asked)),
+                      fmt::format("Nothing: the wait keeps the fleet from flooding the pool. If it "
+                                  "can't wait, run `neap db purge {}`.",
+                                  view.record.name)});
+}
+
+std::string WhyThen(const engine::FamilyReport& family, const engine::Settings& settings) {
+  if (!family.next_rewrite || !family.next_deadline) return "it has no files yet";
+  if (*family.next_rewrite == settings.purge_before) return "an operator asked for a purge";
+  const Duration early = *family.next_deadline - *family.next_rewrite;
+  if (early < 0s) return "its turn in the catch-up";
+  if (early < settings.interval / schedule::kBinsPerInterval) return "its deadline";
+  return fmt::format("{} before its deadline, to move toward its phase", FormatDuration(early));
+}
+
+}  // namespace
+
+Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
+  Explanation explanation;
+  Findings& findings = explanation.findings;
+  ExplainService(view, findings);
+  ExplainWrites(view, pool, findings);
+  ExplainPurge(view, pool, findings);
+  if (findings.empty()) {
+    findings.push_back(
+        {Severity::kNote, "ok", "It serves with every copy in sync, and its purge is on time."});
+  }
+  std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
+  if (view.engine() == nullptr) return explanation;
+  for (const engine::FamilyReport& family : view.engine()->families) {
+    explanation.rewrites.push_back({family, WhyThen(family, view.record.settings)});
+  }
+  return explanation;
+}
+
+}  // namespace neap::insight
