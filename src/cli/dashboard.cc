@@ -172,7 +172,7 @@ class Dashboard {
   [[nodiscard]] Result<Json> Why(const std::string& name) const {
     for (const DatabaseView& view : survey_.databases) {
       if (view.record.name == name && !view.record.dropped)
-        return Explain(view, insight::AssessPool(survey_)).json;
+        return WhyOf(view, insight::AssessPool(survey_)).json;
     }
     return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
   }

@@ -27,7 +27,7 @@ struct WhyOptions : OperatingOptions {
 Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
   NEAP_CO_LET(const admin::DatabaseView view,
               co_await admin::SurveyDatabase(cluster, options.name));
-  co_return Explain(view, insight::AssessPool(co_await admin::SurveyNodes(cluster)));
+  co_return WhyOf(view, insight::AssessPool(co_await admin::SurveyNodes(cluster)));
 }
 
 Task<Result<Outcome>> Doctor(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -89,7 +89,7 @@ std::string FindingsText(const std::vector<Finding>& findings) {
   return table.Text();
 }
 
-Outcome Explain(const admin::DatabaseView& view, const insight::PoolHealth& pool) {
+Outcome WhyOf(const admin::DatabaseView& view, const insight::PoolHealth& pool) {
   const insight::Explanation explanation = insight::Explain(view, pool);
   const Duration interval = view.record.settings.interval;
   Outcome outcome{

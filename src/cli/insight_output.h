@@ -21,8 +21,9 @@ namespace neap::cli {
 [[nodiscard]] Json FindingsJson(const std::vector<insight::Finding>& findings);
 [[nodiscard]] std::string FindingsText(const std::vector<insight::Finding>& findings);
 
-// All that `why` says.
-[[nodiscard]] Outcome Explain(const admin::DatabaseView& view, const insight::PoolHealth& pool);
+// All that `status` and `why` say.
+[[nodiscard]] Result<Outcome> StatusOf(const admin::Survey& survey);
+[[nodiscard]] Outcome WhyOf(const admin::DatabaseView& view, const insight::PoolHealth& pool);
 
 // "a, b, c and 7 more"
 [[nodiscard]] std::string SomeOf(const std::vector<std::string>& names);

@@ -70,8 +70,9 @@ void AddTroubles(Table& table, std::string heading, const std::vector<Trouble>& 
   for (const auto& [name, why] : troubles) by_reason[why].push_back(name);
   std::vector<std::pair<std::string, std::vector<std::string>>> groups(by_reason.begin(),
                                                                        by_reason.end());
-  std::ranges::stable_sort(groups, std::greater(),
-                           [](const auto& group) { return group.second.size(); });
+  std::ranges::sort(groups, {}, [](const auto& group) {
+    return std::pair(-std::ssize(group.second), group.first);
+  });
   std::vector<std::string> others;
   for (std::size_t i = 0; i < groups.size(); ++i) {
     const auto& [why, names] = groups[i];
@@ -95,23 +96,6 @@ std::vector<std::string> DoctorsTopics(const admin::Survey& survey, const Health
   return topics;
 }
 
-Result<Outcome> Describe(const admin::Survey& survey) {
-  NEAP_TRY(admin::CheckAnyAnswer(survey));
-  const Health health = insight::Assess(survey);
-  Table table;
-  for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
-  if (const auto topics = DoctorsTopics(survey, health); !topics.empty()) {
-    table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
-  }
-  Table troubles;
-  AddTroubles(troubles, "Not serving", health.unavailable);
-  AddTroubles(troubles, "Slowed", health.slowed);
-  AddTroubles(troubles, "Late", health.late);
-  AddTroubles(troubles, "Hosts down", health.hosts_down);
-  const std::string details = troubles.Text();
-  return Outcome{HealthJson(health), table.Text() + (details.empty() ? "" : "\n" + details)};
-}
-
 struct StatusOptions : OperatingOptions {
   bool watch = false;
 };
@@ -119,7 +103,7 @@ struct StatusOptions : OperatingOptions {
 Task<Result<Outcome>> Status(admin::Cluster& cluster, const StatusOptions& options) {
   while (true) {
     const admin::Survey survey = co_await admin::SurveyFleet(cluster);
-    const Result<Outcome> outcome = Describe(survey);
+    const Result<Outcome> outcome = StatusOf(survey);
     if (!options.watch) co_return outcome;
     if (options.json) {
       const Json json =
@@ -188,6 +172,23 @@ Json HealthJson(const Health& health) {
             {"up", health.hosts - health.hosts_down.size()},
             {"down", TroublesJson(health.hosts_down)}}},
           {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
+}
+
+Result<Outcome> StatusOf(const admin::Survey& survey) {
+  NEAP_TRY(admin::CheckAnyAnswer(survey));
+  const Health health = insight::Assess(survey);
+  Table table;
+  for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
+  if (const auto topics = DoctorsTopics(survey, health); !topics.empty()) {
+    table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
+  }
+  Table troubles;
+  AddTroubles(troubles, "Not serving", health.unavailable);
+  AddTroubles(troubles, "Slowed", health.slowed);
+  AddTroubles(troubles, "Late", health.late);
+  AddTroubles(troubles, "Hosts down", health.hosts_down);
+  const std::string details = troubles.Text();
+  return Outcome{HealthJson(health), table.Text() + (details.empty() ? "" : "\n" + details)};
 }
 
 void AddStatusCommand(CLI::App& neap) {

@@ -48,7 +48,5 @@ struct Upcoming {
   double phase = 0;           // That it steers to.
   std::vector<Instant> asks;  // One or more, none of them past.
 };
-std::uint64_t bytes = 0;
-};
 
 }  // namespace neap::engine

@@ -1,1 +1,1 @@
-neap_part(insight USES neap_admin TESTS_USE neap_sim)
+neap_part(insight USES neap_admin)

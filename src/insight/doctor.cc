@@ -37,8 +37,8 @@ class Suspects {
 
   void Report(Findings& findings, std::string topic, std::string remedy) {
     if (all_.empty()) return;
-    std::ranges::stable_sort(all_, std::greater(), [](const Suspect& suspect) {
-      return std::pair(suspect.severity, suspect.badness);
+    std::ranges::sort(all_, [](const Suspect& a, const Suspect& b) {
+      return std::tie(b.severity, b.badness, a.name) < std::tie(a.severity, a.badness, b.name);
     });
     Finding finding{all_.front().severity, std::move(topic), all_.front().what, std::move(remedy)};
     for (const Suspect& suspect : all_) finding.names.push_back(suspect.name);
@@ -297,7 +297,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
   CheckHerds(survey, health, findings);
-  std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
+  std::ranges::sort(findings, Precedes);
   return findings;
 }
 

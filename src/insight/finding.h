@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 namespace neap::insight {
@@ -20,5 +21,10 @@ struct Finding {
   std::string remedy;
   std::vector<std::string> names;  // The nodes or databases concerned, the worst first.
 };
+
+// The most severe come first.
+[[nodiscard]] inline bool Precedes(const Finding& a, const Finding& b) {
+  return std::tie(b.severity, a.topic, a.what) < std::tie(a.severity, b.topic, b.what);
+}
 
 }  // namespace neap::insight

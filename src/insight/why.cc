@@ -117,7 +117,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
     findings.push_back(
         {Severity::kNote, "ok", "It serves with every copy in sync, and its purge is on time."});
   }
-  std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
+  std::ranges::sort(findings, Precedes);
   if (view.engine() == nullptr) return explanation;
   for (const engine::FamilyReport& family : view.engine()->families) {
     explanation.rewrites.push_back({family, WhyThen(family, view.record.settings)});

@@ -1,0 +1,103 @@
+# Alerts for one Neap cluster, scraped as the job "neap". docs/runbook.md has an entry for each.
+# Those about databases are summed over the fleet, so that a power loss sends one page and not 1,200.
+groups:
+  - name: neap
+    rules:
+      - record: neap:pool_fullness:ratio
+        # A worker that has yet to measure itself is taken to be like the others.
+        expr: >
+          sum(neap_host_rewrite_load_bytes_per_second)
+          / (avg(neap_worker_capacity_bytes_per_second) * count(neap_worker_slots))
+
+      - alert: NeapNodesDown
+        expr: count(up{job="neap"} == 0) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes do not answer."}
+
+      - alert: NeapFleetDown
+        expr: absent(neap_host_replicas) or avg(up{job="neap"}) < 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Most nodes, or all hosts, do not answer."}
+
+      - alert: NeapReplicasWaiting
+        expr: sum(neap_host_waiting_replicas) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} replicas have no serving primary."}
+
+      - alert: NeapDatabasesDegraded
+        expr: sum(neap_host_degraded_databases) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} databases are short of a copy."}
+
+      - alert: NeapWritesSlowed
+        expr: sum(neap_host_slowed_databases) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} databases have their writes held back."}
+
+      - alert: NeapPurgeLate
+        expr: sum(neap_host_late_databases) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} databases are missing their purge deadlines."}
+
+      - alert: NeapPoolDown
+        expr: absent(neap_worker_slots)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No worker answers."}
+
+      - alert: NeapPoolTooSmall
+        expr: neap:pool_fullness:ratio > 1 / 1.8
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Rewrites need {{ $value | humanizePercentage }} of the pool."}
+
+      - alert: NeapCatalogUnreachable
+        expr: avg(neap_host_catalog_reachable) < 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Most hosts cannot reach etcd, so no database can fail over."}
+
+      - alert: NeapCatalogWoundBack
+        expr: sum(neap_host_catalog_wound_back) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The catalog is older than the replicas on {{ $value }} hosts."}
+
+      - alert: NeapDiskLow
+        expr: neap_host_disk_free_bytes / neap_host_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
+
+      - alert: NeapSlowFsync
+        expr: >
+          rate(neap_host_fsync_duration_seconds_sum[5m]) / rate(neap_host_fsync_duration_seconds_count[5m]) > 0.05
+          or neap_host_log_stall_seconds > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."}
+
+      - alert: NeapClockSkew
+        # A clock is read a little after its scrape begins.
+        expr: abs(neap_host_time_seconds - timestamp(neap_host_time_seconds)) > 2
+          or abs(neap_worker_time_seconds - timestamp(neap_worker_time_seconds)) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."}
+
+      - alert: NeapFilesDamaged
+        expr: increase(neap_host_repaired_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has had to fetch damaged or missing files again."}
+
+      - alert: NeapMixedVersions
+        expr: count(count by (version) (neap_host_info or neap_worker_info)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} versions are running."}

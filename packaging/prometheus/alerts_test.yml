@@ -1,0 +1,150 @@
+# For `promtool test rules`. Each alert is shown both holding its peace and firing.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: one node dies, and later all
+    interval: 1m
+    input_series:
+      - {series: 'up{job="neap",instance="a"}', values: '1x4 0x40'}
+      - {series: 'up{job="neap",instance="b"}', values: '1x19 0x25'}
+      - {series: 'up{job="neap",instance="c"}', values: '1x19 0x25'}
+      - {series: 'neap_host_replicas{instance="b"}', values: '9x19 stale'}
+      - {series: 'neap_worker_slots{instance="c"}', values: '4x19 stale'}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: NeapNodesDown, exp_alerts: []}
+      - eval_time: 12m
+        alertname: NeapNodesDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "1 nodes do not answer."}
+      - {eval_time: 19m, alertname: NeapFleetDown, exp_alerts: []}
+      - eval_time: 22m
+        alertname: NeapFleetDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Most nodes, or all hosts, do not answer."}
+      - {eval_time: 19m, alertname: NeapPoolDown, exp_alerts: []}
+      - eval_time: 26m
+        alertname: NeapPoolDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No worker answers."}
+
+  - name: a failover passes, and a lost quorum does not
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_waiting_replicas{instance="a"}', values: '0 20 0x7 3x80'}
+      - {series: 'neap_host_waiting_replicas{instance="b"}', values: '0 20 0x7 4x80'}
+      - {series: 'neap_host_degraded_databases{instance="a"}', values: '0 5x80'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: NeapReplicasWaiting, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NeapReplicasWaiting
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "7 replicas have no serving primary."}
+      - {eval_time: 30m, alertname: NeapDatabasesDegraded, exp_alerts: []}
+      - eval_time: 62m
+        alertname: NeapDatabasesDegraded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "5 databases are short of a copy."}
+
+  - name: the pool loses half its workers and falls behind
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_rewrite_load_bytes_per_second{instance="a"}', values: '100x200'}
+      - {series: 'neap_worker_capacity_bytes_per_second{instance="c"}', values: '100x200'}
+      - {series: 'neap_worker_slots{instance="c"}', values: '4x200'}
+      - {series: 'neap_worker_slots{instance="d"}', values: '4x69 stale'}
+      - {series: 'neap_host_late_databases{instance="a"}', values: '0x79 2x100'}
+      - {series: 'neap_host_slowed_databases{instance="a"}', values: '0 1 1 0x76 3x100'}
+    alert_rule_test:
+      - {eval_time: 69m, alertname: NeapPoolTooSmall, exp_alerts: []}
+      - eval_time: 135m
+        alertname: NeapPoolTooSmall
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Rewrites need 100% of the pool."}
+      - {eval_time: 79m, alertname: NeapPurgeLate, exp_alerts: []}
+      - eval_time: 90m
+        alertname: NeapPurgeLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 databases are missing their purge deadlines."}
+      - {eval_time: 3m, alertname: NeapWritesSlowed, exp_alerts: []}
+      - eval_time: 90m
+        alertname: NeapWritesSlowed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "3 databases have their writes held back."}
+
+  - name: etcd goes, and comes back from a snapshot
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_catalog_reachable{instance="a"}', values: '1 0 1x7 0x10'}
+      - {series: 'neap_host_catalog_wound_back{instance="a"}', values: '0x19 1x10'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: NeapCatalogUnreachable, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NeapCatalogUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Most hosts cannot reach etcd, so no database can fail over."}
+      - {eval_time: 19m, alertname: NeapCatalogWoundBack, exp_alerts: []}
+      - eval_time: 22m
+        alertname: NeapCatalogWoundBack
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The catalog is older than the replicas on 1 hosts."}
+
+  - name: one host has a bad disk and a bad clock, and the other has not
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_disk_size_bytes{instance="a"}', values: '100x20'}
+      - {series: 'neap_host_disk_size_bytes{instance="b"}', values: '100x20'}
+      - {series: 'neap_host_disk_free_bytes{instance="a"}', values: '5x20'}
+      - {series: 'neap_host_disk_free_bytes{instance="b"}', values: '50x20'}
+      - {series: 'neap_host_fsync_duration_seconds_count{instance="a"}', values: '0+64x20'}
+      - {series: 'neap_host_fsync_duration_seconds_count{instance="b"}', values: '0+64x20'}
+      - {series: 'neap_host_fsync_duration_seconds_sum{instance="a"}', values: '0+16x20'}
+      - {series: 'neap_host_fsync_duration_seconds_sum{instance="b"}', values: '0+0.1x20'}
+      - {series: 'neap_host_time_seconds{instance="a"}', values: '30+60x20'}
+      - {series: 'neap_host_time_seconds{instance="b"}', values: '0.1+60x20'}
+      - {series: 'neap_host_repaired_files_total{instance="a"}', values: '0x9 2x10'}
+      - {series: 'neap_host_repaired_files_total{instance="b"}', values: '0x20'}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: NeapDiskLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has 5% of its disk free."}
+      - eval_time: 15m
+        alertname: NeapSlowFsync
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "An fsync on a takes 250ms."}
+      - eval_time: 15m
+        alertname: NeapClockSkew
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The clock of a is off by 30s."}
+      - eval_time: 15m
+        alertname: NeapFilesDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has had to fetch damaged or missing files again."}
+
+  - name: an upgrade is left unfinished
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_info{instance="a",version="1"}', values: '1x400'}
+      - {series: 'neap_worker_info{instance="c",version="2"}', values: '1x400'}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: NeapMixedVersions, exp_alerts: []}
+      - eval_time: 365m
+        alertname: NeapMixedVersions
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "2 versions are running."}

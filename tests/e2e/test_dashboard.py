@@ -1,0 +1,119 @@
+"""`neap dashboard`: who may see it, and what headless Chromium makes of it."""
+
+import contextlib
+import json
+import os
+import shutil
+import ssl
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from harness import refusal, wait_until
+from tenants import fill, in_background
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+@contextlib.contextmanager
+def dashboard(cluster, port):
+    """Yields its link."""
+    with in_background(cluster, "dashboard", "--listen", f"127.0.0.1:{port}", "--json") as process:
+        yield json.loads(process.stdout.readline())["url"]
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
+                 "disable-background-networking", "disable-component-update", "no-proxy-server",
+                 "window-size=1400,1400", *(["no-sandbox"] if os.geteuid() == 0 else [])):
+        options.add_argument(f"--{flag}")
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    with webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver"))) as driver:
+        yield driver
+
+
+def text(browser, name):
+    return browser.execute_script("return document.getElementById(arguments[0]).innerText", name)
+
+
+def plotted(browser, chart):
+    """The highest point of each of the chart's series."""
+    return browser.execute_script(
+        "return Object.fromEntries(Chart.getChart(arguments[0]).data.datasets.map("
+        "series => [series.label, Math.max(...series.data.map(point => point.y ?? point))]))", chart)
+
+
+def test_only_the_printed_link_opens_it(start_cluster, port, tmp_path):
+    cluster = start_cluster("--tls")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}),
+        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=cluster.authority)))
+
+    def status(url):
+        try:
+            return opener.open(url, timeout=30).status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    with dashboard(cluster, port) as link:
+        site = f"https://127.0.0.1:{port}/"
+        assert link.startswith(site) and status(link) == status(link + "fleet") == 200
+        assert status(site) == status(site + "fleet") == status(site + "0" * 32 + "/fleet") == 403
+        assert status(link + "why?name=%ff%00") == status(link + "../cluster.json") == 404
+        assert "in use" in refusal("dashboard", "--cluster", cluster.file, "--listen",
+                                   f"127.0.0.1:{port}")
+    with dashboard(cluster, port) as next_link:
+        assert status(next_link) == 200 and status(link) == 403
+
+    settings = json.loads(cluster.file.read_text())
+    (tmp_path / "cluster.json").write_text(json.dumps({**settings, "credentials": "missing"}))
+    assert "missing" in refusal("dashboard", "--cluster", tmp_path / "cluster.json")
+
+
+def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, browser, tmp_path):
+    cluster = start_cluster("--interval", "12s", "--slice-size", "32KiB", "--worker-rate", "192KiB")
+    config = cluster.dir / "config" / "host-2.toml"
+    lines = [line for line in config.read_text().splitlines() if not line.startswith("zone")]
+    config.write_text("\n".join([*lines, f"zone = '{MARKUP}'\n"]))
+    for rank in range(1, 21):
+        fill(cluster.create(f"tenant-{rank}"), 500 // rank, 1000)
+
+    with dashboard(cluster, port) as link:
+        browser.get(link)
+        wait_until(lambda: "20 / 20" in text(browser, "tiles"))
+        wait_until(lambda: plotted(browser, "demand")["Past"] > 0)
+
+        cluster.kill(*cluster.names())
+        wait_until(lambda: "no host answers" in text(browser, "error"))
+        time.sleep(18)  # Past every deadline, and the lateness that is allowed.
+        browser.get_log("browser")
+        cluster.up()
+        wait_until(lambda: "Catch-up ends" in text(browser, "tiles"))
+        browser.get_log("browser")
+        wait_until(lambda: plotted(browser, "lateness")["lateness"] > 1)
+        demand = plotted(browser, "demand")
+        assert demand["Forecast"] > demand["Average load"] > 0 and demand["Pool capacity now"] > 0
+        assert min(plotted(browser, "phases").values()) >= 1
+        assert plotted(browser, "waste")["waste"] > 0 and "retries" in text(browser, "refusals-note")
+        assert MARKUP in text(browser, "hosts") and not browser.find_elements(By.TAG_NAME, "img")
+        browser.save_screenshot(str(tmp_path / "dashboard.png"))
+
+        search = browser.find_element(By.ID, "search")
+        search.send_keys("NANT-17")
+        wait_until(lambda: text(browser, "matches").startswith("1 of 1:"))
+        browser.execute_script("document.querySelector('#databases button').click()")
+        wait_until(lambda: "tenant-17" in text(browser, "why") and "default" in text(browser, "why"))
+        search.send_keys(MARKUP)
+        wait_until(lambda: MARKUP in text(browser, "matches"))
+
+        loaded = browser.execute_script("return performance.getEntriesByType('resource')")
+        assert loaded and all(entry["name"].startswith(link) for entry in loaded)
+        assert browser.get_log("browser") == []
+    wait_until(lambda: "has stopped" in text(browser, "error"))

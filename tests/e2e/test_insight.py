@@ -1,0 +1,180 @@
+"""`status`, `why`, `doctor` and `forecast`, on real clusters that are well and unwell."""
+
+import json
+import os
+import resource
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import PASSWORD, neap, refusal, wait_until
+from tenants import fill, in_background
+
+
+def findings(cluster, *command):
+    """By topic, from `doctor` or from `why NAME`."""
+    output = cluster.run(*command, "--json", check=False).stdout
+    return {finding["topic"]: finding for finding in json.loads(output)["findings"]}
+
+
+def store(cluster, name, kib, *flags):
+    """Creates a database with this much in files."""
+    fill(cluster.create(name, *flags), kib, 1000)
+    cluster.run("db", "purge", name, "--wait")
+
+
+def test_status_never_reassures_without_evidence(start_cluster):
+    cluster = start_cluster("--hosts", 4)
+    assert "none yet" in cluster.run("status").stdout
+    cluster.run("db", "create", *(f"tenant-{i}" for i in range(300)), "--password", PASSWORD)
+    assert "every deadline is being kept" in cluster.run("status").stdout
+
+    cluster.kill(*cluster.names("worker"))
+    assert "at risk: no worker is up" in cluster.run("status").stdout
+
+    cluster.kill(*cluster.names("host")[1:])
+    wait_until(lambda: cluster.json("status")["databases"]["serving"] == 0)
+    screen = cluster.run("status").stdout
+    assert "0 of 300 serving" in screen and "1 of 4 up" in screen and "kept" not in screen
+    assert len(screen.splitlines()) <= 24
+    down = cluster.json("status")["hosts"]["down"]
+    assert len(down) == 3 and not any(host["name"] in host["why"] for host in down)
+    assert "host-1" in findings(cluster, "why", "tenant-7")["unavailable"]["remedy"] or \
+        "host-2" in findings(cluster, "why", "tenant-7")["unavailable"]["remedy"]
+
+    cluster.kill(*cluster.names("etcd"))
+    status = cluster.json("status")
+    assert not status["databases"]["complete"] and status["purge"]["state"] == "at risk"
+    assert "out of sight" in cluster.run("status").stdout
+
+    cluster.kill("host-0")
+    for command in ["status"], ["doctor"], ["forecast"], ["why", "tenant-7"]:
+        done = cluster.run(*command, check=False)
+        assert (done.returncode, done.stdout) == (1, "") and "no host answers" in done.stderr
+
+
+def test_watch_follows_the_fleet_down_and_up(cluster):
+    cluster.create("acme")
+    with in_background(cluster, "status", "--watch", "--json") as watch:
+        screens = map(json.loads, watch.stdout)
+
+        def serving():
+            return next(screens).get("databases", {}).get("serving")
+
+        assert serving() == 1
+        cluster.kill(*cluster.names())
+        wait_until(lambda: "no host answers" in next(screens).get("error", ""))
+        cluster.up()
+        wait_until(lambda: serving() == 1)
+
+
+def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
+    cluster = start_cluster("--interval", "20s", "--slice-size", "16KiB", "--worker-rate", "1MiB")
+    store(cluster, "acme", 1000)
+    status = cluster.json("status")
+    assert status["pool"]["capacity_bytes_per_s"] == 2 << 20
+    assert status["pool"]["fullness"] == pytest.approx(status["databases"]["bytes"] / 20 / (2 << 20))
+    assert status["purge"]["catch_up_ends"] is None
+
+    cluster.kill(*cluster.names())
+    time.sleep(27)  # Past every deadline, and the lateness that is allowed.
+    cluster.up()
+    wait_until(lambda: cluster.json("status")["purge"]["state"] == "catching up")
+    status = cluster.json("status")
+    assert "ends about" in cluster.run("status").stdout
+    why = cluster.json("why", "acme")
+    assert [finding["topic"] for finding in why["findings"]] == ["catching_up"]
+    assert why["families"][0]["why"] == "its turn in the catch-up"
+
+    wait_until(lambda: cluster.json("status")["purge"]["overdue_bytes"] == 0)
+    last_ask = max(ask for ask, before in rewrites(cluster) if before < status["time"] - 27)
+    assert last_ask == pytest.approx(status["purge"]["catch_up_ends"], abs=2)
+
+
+def rewrites(cluster):
+    """Pairs of when each was asked for, and its slice's purged_through before that."""
+    cluster.run("rewrites", "--events", cluster.dir / "events.csv")
+    rows = [line.split(",") for line in (cluster.dir / "events.csv").read_text().split()[1:]]
+    return [(float(row[5]), float(row[4])) for row in rows]
+
+
+def test_the_forecast_comes_true(start_cluster):
+    cluster = start_cluster("--interval", "15s", "--slice-size", "64KiB")
+    assert "No rewrite is known" in cluster.run("forecast").stdout
+    for number in range(4):
+        store(cluster, f"tenant-{number}", 200 << number)
+    store(cluster, "weekly", 100, "--interval", "7d")
+    forecast = cluster.json("forecast")
+    assert forecast["interval_s"] == 15 and "in the next 15s" in cluster.run("forecast").stdout
+    assert sum(forecast["phases"]) == cluster.json("status")["databases"]["bytes"]
+
+    wait_until(lambda: time.time() > forecast["start"] + 17)
+    happened = cluster.json("rewrites", "--since", forecast["start"])["demand"]
+    for quarter in range(25, 101, 25):
+        assert sum(happened[:quarter]) == pytest.approx(sum(forecast["demand"][:quarter]),
+                                                        abs=0.15 * forecast["bytes"])
+
+
+def test_why_names_the_cause_and_the_cure(start_cluster):
+    cluster = start_cluster("--interval", "2s")
+    store(cluster, "acme", 10, "--families", "used,unused")
+    store(cluster, "weekly", 10, "--interval", "7d")
+    assert "no database named 'acne'" in refusal("why", "acne", "--cluster", cluster.file)
+    assert list(findings(cluster, "why", "weekly")) == ["ok"]
+    used, unused = cluster.json("why", "acme")["families"]
+    assert used["next_rewrite"] <= used["deadline"] and unused["why"] == "it has no files yet"
+
+    cluster.run("pool", "pause")
+    late = wait_until(lambda: findings(cluster, "why", "acme").get("late"))
+    assert "paused" in late["what"] and "neap pool resume" in late["remedy"]
+    assert "no end in sight: the pool is paused" in cluster.run("status").stdout
+    cluster.run("pool", "resume")
+    wait_until(lambda: list(findings(cluster, "why", "acme")) == ["ok"])
+
+    cluster.kill("host-2")
+    late = wait_until(lambda: findings(cluster, "why", "acme").get("late"))
+    assert "host-2 is away" in late["what"] and "Bring back host-2" in late["remedy"]
+    assert "2 of 3 copies" in cluster.run("why", "weekly").stdout
+
+
+@pytest.mark.release_only  # A sanitizer's runtime must come before any preloaded library.
+def test_doctor_finds_a_sick_host(cluster, tmp_path):
+    client = cluster.create("acme")
+    library = tmp_path / "sickness.so"
+    source = Path(__file__).with_name("sickness.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library, source], check=True)
+    cluster.terminate("host-1")
+    neap("up", "--dir", cluster.dir, "--detach", env={**os.environ, "LD_PRELOAD": str(library)},
+         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    for _ in range(25):
+        client.incr("count")
+
+    found = findings(cluster, "doctor")
+    for topic in "clock", "fsync", "disk", "files":
+        assert "host-1" in found[topic]["names"], topic
+    assert found["clock"]["what"] == "The clock of host-1 is 1h ahead of the others."
+    assert found["clock"]["names"] == found["files"]["names"] == ["host-1"]
+    assert "1 problem" in refusal("doctor", "--cluster", cluster.file)
+    assert "clock" in cluster.run("status").stdout
+
+
+def test_doctor_finds_a_small_pool_unsafe_placement_and_a_herd(start_cluster):
+    cluster = start_cluster("--interval", "100s", "--worker-rate", "1MiB", "--zones", 2)
+    store(cluster, "template", 300)
+    cluster.run("db", "create", *(f"tenant-{i}" for i in range(5)), "--from", "template")
+    assert not {"pool", "herd", "clock", "versions", "down"} & set(findings(cluster, "doctor"))
+    report = cluster.run("doctor").stdout
+    assert "3 of its 3 copies in the machine 127.0.0.1" in report
+    assert "2 of its 3 copies in the zone" in report
+
+    for number in range(5):
+        cluster.run("db", "clone", "template", f"clone-{number}")
+    cluster.run("pool", "set", "--worker-rate", "8KiB")
+    pool = wait_until(lambda: findings(cluster, "doctor").get("pool"))
+    assert pool["severity"] == "problem" and "instead of 2" in pool["remedy"]
+    herd = findings(cluster, "doctor")["herd"]
+    assert herd["names"] == [f"clone-{number}" for number in range(5)] + ["template"]
+    assert "--from" in herd["remedy"]
