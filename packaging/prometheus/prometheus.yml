@@ -12,4 +12,4 @@ scrape_configs:
     # scheme: https
     # tls_config: {ca_file: /etc/prometheus/neap-ca.pem}
     static_configs:
-      - targets: ["127.0.0.1:7401"]
+      - targets: ["127.0.0.1:7401", "127.0.0.1:7404", "127.0.0.1:7407", "127.0.0.1:7409", "127.0.0.1:7411"]

@@ -197,15 +197,13 @@ void CheckSpread(const Survey& survey, std::string_view kind,
     for (const auto& [where, count] : copies) {
       if (where.empty() || count < 2) continue;
       together.Add(view.record.name, static_cast<double>(count), Severity::kWarning,
-                   fmt::format("{} has {} of its {} copies in the {} {}.", view.record.name, count,
+                   fmt::format("{} has {} of its {} copies in one {}, {}.", view.record.name, count,
                                view.record.wanted.size(), kind, where));
       break;
     }
   }
-  together.Report(
-      findings, "placement",
-      fmt::format("One failure can stop it. Add hosts in another {}, and replicas will move there.",
-                  kind));
+  together.Report(findings, "placement",
+                  "One failure can stop it. Add hosts elsewhere, and replicas will move to them.");
 }
 
 void CheckPlacement(const Survey& survey, Findings& findings) {

@@ -24,13 +24,13 @@ std::string PoolRemedy(const PoolHealth& pool) {
 void ExplainService(const DatabaseView& view, Findings& findings) {
   const catalog::Database& record = view.record;
   if (!view.serving()) {
+    const bool can_fail_over = view.LiveCopies() >= std::min<std::size_t>(2, record.wanted.size());
     findings.push_back(
         {Severity::kProblem, "unavailable",
          fmt::format("It is not serving: {}.", view.WhyNotServing()),
-         view.away.empty()
+         can_fail_over || view.away.empty()
              ? "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`."
-             : BringBack(view) + ".",
-         view.away});
+             : BringBack(view) + "."});
   } else if (view.LiveCopies() < record.wanted.size()) {
     findings.push_back(
         {Severity::kWarning, "degraded",
@@ -38,8 +38,7 @@ void ExplainService(const DatabaseView& view, Findings& findings) {
                      record.wanted.size()),
          view.away.empty()
              ? "Nothing: a replica is catching up."
-             : BringBack(view) + ", or wait for the copy to be rebuilt on another host.",
-         view.away});
+             : BringBack(view) + ", or wait for the copy to be rebuilt on another host."});
   }
 }
 

@@ -79,9 +79,6 @@ def test_only_the_printed_link_opens_it(start_cluster, port, tmp_path):
 
 def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, browser, tmp_path):
     cluster = start_cluster("--interval", "12s", "--slice-size", "32KiB", "--worker-rate", "192KiB")
-    config = cluster.dir / "config" / "host-2.toml"
-    lines = [line for line in config.read_text().splitlines() if not line.startswith("zone")]
-    config.write_text("\n".join([*lines, f"zone = '{MARKUP}'\n"]))
     for rank in range(1, 21):
         fill(cluster.create(f"tenant-{rank}"), 500 // rank, 1000)
 
@@ -93,16 +90,14 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         cluster.kill(*cluster.names())
         wait_until(lambda: "no host answers" in text(browser, "error"))
         time.sleep(18)  # Past every deadline, and the lateness that is allowed.
-        browser.get_log("browser")
         cluster.up()
         wait_until(lambda: "Catch-up ends" in text(browser, "tiles"))
-        browser.get_log("browser")
+        browser.get_log("browser")  # Forget the requests that failed meanwhile.
         wait_until(lambda: plotted(browser, "lateness")["lateness"] > 1)
         demand = plotted(browser, "demand")
         assert demand["Forecast"] > demand["Average load"] > 0 and demand["Pool capacity now"] > 0
         assert min(plotted(browser, "phases").values()) >= 1
         assert plotted(browser, "waste")["waste"] > 0 and "retries" in text(browser, "refusals-note")
-        assert MARKUP in text(browser, "hosts") and not browser.find_elements(By.TAG_NAME, "img")
         browser.save_screenshot(str(tmp_path / "dashboard.png"))
 
         search = browser.find_element(By.ID, "search")
@@ -110,6 +105,15 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         wait_until(lambda: text(browser, "matches").startswith("1 of 1:"))
         browser.execute_script("document.querySelector('#databases button').click()")
         wait_until(lambda: "tenant-17" in text(browser, "why") and "default" in text(browser, "why"))
+
+        # No name may hold markup, but the page must not depend on that.
+        browser.execute_script("""
+            const [markup, real] = [arguments[0], window.fetch];
+            window.fetch = async (url) => new Response(
+                (await (await real(url)).text()).replaceAll(/(host|tenant)-/g, markup));""", MARKUP)
+        wait_until(lambda: all(MARKUP in text(browser, part)
+                               for part in ("hosts", "databases", "findings")))
+        assert not browser.find_elements(By.TAG_NAME, "img")
         search.send_keys(MARKUP)
         wait_until(lambda: MARKUP in text(browser, "matches"))
 

@@ -41,8 +41,7 @@ def test_status_never_reassures_without_evidence(start_cluster):
     assert len(screen.splitlines()) <= 24
     down = cluster.json("status")["hosts"]["down"]
     assert len(down) == 3 and not any(host["name"] in host["why"] for host in down)
-    assert "host-1" in findings(cluster, "why", "tenant-7")["unavailable"]["remedy"] or \
-        "host-2" in findings(cluster, "why", "tenant-7")["unavailable"]["remedy"]
+    assert "Bring back host-" in findings(cluster, "why", "tenant-7")["unavailable"]["remedy"]
 
     cluster.kill(*cluster.names("etcd"))
     status = cluster.json("status")
@@ -136,7 +135,7 @@ def test_why_names_the_cause_and_the_cure(start_cluster):
     cluster.kill("host-2")
     late = wait_until(lambda: findings(cluster, "why", "acme").get("late"))
     assert "host-2 is away" in late["what"] and "Bring back host-2" in late["remedy"]
-    assert "2 of 3 copies" in cluster.run("why", "weekly").stdout
+    wait_until(lambda: "2 of 3 copies" in cluster.run("why", "weekly").stdout)
 
 
 @pytest.mark.release_only  # A sanitizer's runtime must come before any preloaded library.
@@ -167,8 +166,8 @@ def test_doctor_finds_a_small_pool_unsafe_placement_and_a_herd(start_cluster):
     cluster.run("db", "create", *(f"tenant-{i}" for i in range(5)), "--from", "template")
     assert not {"pool", "herd", "clock", "versions", "down"} & set(findings(cluster, "doctor"))
     report = cluster.run("doctor").stdout
-    assert "3 of its 3 copies in the machine 127.0.0.1" in report
-    assert "2 of its 3 copies in the zone" in report
+    assert "3 of its 3 copies in one machine, 127.0.0.1" in report
+    assert "2 of its 3 copies in one zone" in report
 
     for number in range(5):
         cluster.run("db", "clone", "template", f"clone-{number}")

@@ -8,8 +8,8 @@ const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 Object.assign(Chart.defaults, { animation: false, maintainAspectRatio: false });
 Chart.defaults.font.family = "system-ui, sans-serif";
 Chart.defaults.elements.point.radius = 0;
-Object.assign(Chart.defaults.plugins.legend, { position: "bottom" });
-Object.assign(Chart.defaults.plugins.legend.labels, { boxWidth: 14, boxHeight: 6 });
+Chart.defaults.plugins.legend.position = "bottom";
+Object.assign(Chart.defaults.plugins.legend.labels, { usePointStyle: true, boxHeight: 8, pointStyleWidth: 20 });
 
 function draw(id, note, { type, data, options }) {
   if (note) document.getElementById(`${id}-note`).textContent = note;
@@ -49,11 +49,11 @@ function drawDemand({ status, past, forecast }) {
   const [, unit] = unitFor(SIZES, Math.max(peak, load));
 
   const area = (label, { start, demand }, shade) => ({
-    label, backgroundColor: color(shade), borderWidth: 0, fill: true, stepped: true, order: 1,
+    label, backgroundColor: color(shade), borderWidth: 0, fill: true, stepped: true, order: 1, pointStyle: "rect",
     data: demand.map((bytes, i) => ({ x: (start + i * bin - status.time) / interval, y: bytes / bin / unit })),
   });
   const level = (label, rate, shade, borderDash) => ({
-    label, borderColor: color(shade), backgroundColor: color(shade), borderWidth: 1.5, borderDash,
+    label, borderColor: color(shade), borderWidth: 1.5, borderDash, pointStyle: "line",
     data: [-PAST_INTERVALS, 1].map((x) => ({ x, y: rate / unit })),
   });
   const datasets = [area("Past", past, "past"), area("Forecast", forecast, "future"), level("Average load", load, "ink", [3, 3])];
@@ -74,8 +74,8 @@ function drawPhases({ forecast }) {
   const even = sum(forecast.phases) / SPOKES || 1;
   const ring = (bins) => spokes.map((i) => sum(bins.slice(i * width, (i + 1) * width)) / even);
   const datasets = [
-    { label: "Next rewrite", data: ring(forecast.triggers), borderColor: color("past"), backgroundColor: `${color("past")}44`, borderWidth: 1.5 },
-    { label: "Steering toward", data: ring(forecast.phases), borderColor: color("ok"), backgroundColor: color("ok"), borderWidth: 1.5, fill: false },
+    { label: "Next rewrite", data: ring(forecast.triggers), borderColor: color("past"), backgroundColor: `${color("past")}44`, borderWidth: 1.5, pointStyle: "rect" },
+    { label: "Steering toward", data: ring(forecast.phases), borderColor: color("ok"), borderWidth: 1.5, fill: false, pointStyle: "line" },
   ];
   const options = {
     interaction: { mode: "index", intersect: false },
