@@ -47,7 +47,7 @@ def plotted(browser, chart):
     """The highest point of each of the chart's series."""
     return browser.execute_script(
         "return Object.fromEntries(Chart.getChart(arguments[0]).data.datasets.map("
-        "series => [series.label, Math.max(...series.data.map(point => point.y ?? point))]))", chart)
+        "line => [line.label, Math.max(...line.data.map(point => point.y ?? point))]))", chart)
 
 
 def test_only_the_printed_link_opens_it(start_cluster, port, tmp_path):
@@ -97,14 +97,16 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         demand = plotted(browser, "demand")
         assert demand["Forecast"] > demand["Average load"] > 0 and demand["Pool capacity now"] > 0
         assert min(plotted(browser, "phases").values()) >= 1
-        assert plotted(browser, "waste")["waste"] > 0 and "retries" in text(browser, "refusals-note")
+        wait_until(lambda: plotted(browser, "waste")["waste"] > 0)
+        assert "retries" in text(browser, "refusals-note")
         browser.save_screenshot(str(tmp_path / "dashboard.png"))
 
         search = browser.find_element(By.ID, "search")
         search.send_keys("NANT-17")
         wait_until(lambda: text(browser, "matches").startswith("1 of 1:"))
         browser.execute_script("document.querySelector('#databases button').click()")
-        wait_until(lambda: "tenant-17" in text(browser, "why") and "default" in text(browser, "why"))
+        wait_until(lambda: "tenant-17" in text(browser, "why"))
+        assert "Next rewrite" in text(browser, "why")
 
         # No name may hold markup, but the page must not depend on that.
         browser.execute_script("""

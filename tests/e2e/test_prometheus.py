@@ -65,11 +65,11 @@ def test_metrics_are_well_formed_documented_and_free_of_tenants(start_cluster):
 
     before = scrape()
     for number in range(6):
-        cluster.create(f"confidential-{number}", "--families", "confidential").set("confidential", 1)
+        cluster.create(f"private-{number}", "--families", "private").set("private", 1)
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     for earlier, text in zip(before, scrape()):
         promtool("check", "metrics", input=text)
-        assert "confidential" not in text and text.count("\n") == earlier.count("\n")
+        assert "private" not in text and text.count("\n") == earlier.count("\n")
         for name in re.findall(r"# TYPE neap_[a-z]+_(\w+)", text):
             assert f"`{name}`" in manual
 
