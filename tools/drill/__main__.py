@@ -2,26 +2,20 @@
 them past all deadlines, and compares the next intervals with the simulation of the same fleet."""
 
 import argparse
-import csv
 import json
 import os
 import signal
 import sys
 import time
-from collections import defaultdict
 from pathlib import Path
-from typing import Any
 
 from tools.bench.cluster import Cluster, running_cluster
 from tools.bench.harness import BenchmarkError, Setting, progress
 from tools.bench.load import running_load, tenant_names
+from tools.drill.comparison import print_comparison, scenario_of
 
 PASSWORD = "drill"
 HEADROOM = 2
-BINS = 100
-
-# What `neap simulate --json` and `neap rewrites --json` have in common.
-Measures = dict[str, Any]
 
 
 def fleet_bytes(cluster: Cluster) -> int:
@@ -41,43 +35,6 @@ def lose_power(cluster: Cluster, down_s: float) -> float:
 
 def first_ask(cluster: Cluster, since: float) -> float:
     return float(json.loads(cluster.neap("rewrites", "--since", since, "--json"))["first_ask"])
-
-
-def scenario_of(events: Path, restarted: float, rate: int,
-                arguments: argparse.Namespace) -> dict[str, Any]:
-    """The fleet as it was at the restart, which each slice's first rewrite afterwards tells."""
-    slices: dict[tuple[str, str], list[dict[str, str]]] = defaultdict(list)
-    with events.open(newline="") as file:
-        for row in csv.DictReader(file):
-            if float(row["purged_through"]) < restarted:
-                slices[row["db"], row["cf"]].append(row)
-    sizes = {family: [int(row["bytes"]) for row in rows] for family, rows in slices.items()}
-    total = sum(sum(each) for each in sizes.values())
-    largest = max(sizes.values(), key=sum)
-    return {
-        "interval_s": arguments.interval,
-        "intervals": arguments.intervals,
-        "slice_bytes": sum(largest) // len(largest),
-        "pool": {"workers": arguments.workers,
-                 "headroom": rate * arguments.workers * arguments.interval / total},
-        "families": [{"db": db, "cf": cf, "bytes": sum(sizes[db, cf]),
-                      "age": (restarted - float(rows[0]["purged_through"])) / arguments.interval}
-                     for (db, cf), rows in slices.items()],
-    }
-
-
-def print_comparison(real: Measures, simulated: Measures, intervals: int) -> None:
-    ideal = simulated["fleet_bytes"] / BINS
-    print("            peak/ideal       bytes/fleet      waste            lateness")
-    print("interval" + "    real     sim " * 4)
-    for i in range(intervals):
-        bins = [each["demand"][i * BINS:(i + 1) * BINS] for each in (real, simulated)]
-        print(f"{i:8}",
-              *(f"{max(each) / ideal:7.2f}" for each in bins), "",
-              *(f"{sum(each) / ideal / BINS:7.3f}" for each in bins), "",
-              *(f"{each['waste'][i]:7.1%}" for each in (real, simulated)), "",
-              *(f"{each['lateness'][i]:7.3f}" for each in (real, simulated)))
-    print(f"refusals: {real['refusals']} real, {simulated['refusals']} simulated")
 
 
 def drill(arguments: argparse.Namespace) -> None:
@@ -109,7 +66,8 @@ def drill(arguments: argparse.Namespace) -> None:
             progress("reading everything back")
             load.take("read_back")
 
-        scenario = scenario_of(out / "rewrites.csv", restarted, rate, arguments)
+        scenario = scenario_of(out / "rewrites.csv", restarted, rate, arguments.workers,
+                               interval_s, arguments.intervals)
         (out / "scenario.json").write_text(json.dumps(scenario))
         simulated = json.loads(cluster.neap("simulate", out / "scenario.json", "--json"))
     (out / "measures.json").write_text(json.dumps({"real": real, "simulated": simulated}))
