@@ -26,6 +26,7 @@ if(NEAP_TESTS)
   include(GoogleTest)
 endif()
 include(cmake/parts.cmake)
+include(cmake/rocksdb.cmake)
 
 file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt)
 foreach(part ${parts})
