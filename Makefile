@@ -16,6 +16,8 @@ CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 
 # An end-to-end test runs a whole cluster, which wants a few cores to itself.
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# The other parts' tests run on one thread, where there are no races to find.
+THREADED := --label-regex '^os$$'
 
 .PHONY: neap configure demo test bench lint package clean
 
@@ -32,7 +34,8 @@ demo: neap
 test: configure
 	@$(NEED) test package
 	cmake --build $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
+	  $(if $(filter tsan,$(PRESET)),$(THREADED))
 	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \
 	  $(if $(filter release,$(PRESET)),,-m 'not release_only')
 
