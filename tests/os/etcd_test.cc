@@ -138,19 +138,19 @@ TEST_F(EtcdTest, OneOfManySwapsOfAKeyWins) {
 TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   StartCluster(1);
   constexpr int kCount = 5100;
-  std::vector<Task<Result<Swapped>>> swaps;
-  swaps.reserve(kCount);
-  for (int i = 0; i < kCount; ++i) {
+  // Enough to fill every sender's batch, but no queue so long that a slow machine refuses its end.
+  constexpr int kAtOnce = 600;
+  Do(ForEach(kCount, kAtOnce, [&](std::size_t i) -> Task<Result<>> {
     std::vector<Item> changes(i % 500 == 0 ? 127 : 4);
     for (std::size_t copy = 0; copy < changes.size(); ++copy) {
       changes[copy] = {fmt::format("p/{}/{}", copy, i),
                        std::string(i % 500 == 1 ? 200'000 : 9, 'v')};
     }
-    swaps.push_back(etcd().Swap({changes[0].key, std::nullopt}, changes));
-  }
-  for (const auto& outcome : runtime().Run(WhenAll(std::move(swaps)))) {
-    ASSERT_TRUE(Must(outcome).applied);
-  }
+    NEAP_CO_LET(const Swapped swapped,
+                co_await etcd().Swap({changes[0].key, std::nullopt}, changes));
+    EXPECT_TRUE(swapped.applied);
+    co_return {};
+  }));
   Do(Add("p0", "just past the prefix"));
   const auto listing = Do(etcd().List("p/"));
   EXPECT_EQ(listing.items.size(), 4 * kCount + 11 * 123);
