@@ -4,6 +4,7 @@
 
 #include "admin/waiting.h"
 #include "control/placement.h"
+#include "replication/timing.h"
 
 namespace neap::admin {
 namespace {
@@ -131,6 +132,8 @@ Task<Result<>> RemoveNode(Cluster& cluster, NodeName name) {
     NEAP_CO_TRY(co_await Drain(cluster, name));
     NEAP_CO_LET(const auto held,
                 co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(name); }));
+    // Elections count on any primary that may have a lease being a holder.
+    if (!held.empty()) co_await io::Sleep(cluster.runtime(), replication::kGrant);
     NEAP_CO_TRY(co_await ForEach(held.size(), kUpdatesAtOnce, [&](std::size_t i) {
       return StrikeOff(cluster, held[i].id, name);
     }));

@@ -72,6 +72,15 @@ bool HasEverything(const catalog::Config& config, const Votes& votes, const Node
   });
 }
 
+// A former primary stays a holder until it has stopped serving and erased its replica. An unsound
+// voter may be a new machine under an old name, whose predecessor still runs.
+bool AllFenced(const catalog::Database& record, const Votes& votes) {
+  return std::ranges::all_of(record.holders, [&](const catalog::Holder& holder) {
+    const auto cast = votes.find(holder.host);
+    return cast != votes.end() && cast->second.standing != Standing::kUnsound;
+  });
+}
+
 bool Led(const catalog::Config& config, const Votes& votes) {
   return std::ranges::any_of(
       votes, [&](const auto& cast) { return cast.second.led && Counts(config, cast.first); });

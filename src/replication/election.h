@@ -20,6 +20,9 @@ using Votes = std::map<NodeName, Vote>;
 [[nodiscard]] bool HasEverything(const catalog::Config& config, const Votes& votes,
                                  const NodeName& candidate);
 
+// Whether the votes, cast after a fence, show that no earlier primary is still serving reads.
+[[nodiscard]] bool AllFenced(const catalog::Database& record, const Votes& votes);
+
 // Whether a voter whose word counts has a live primary.
 [[nodiscard]] bool Led(const catalog::Config& config, const Votes& votes);
 

@@ -196,7 +196,7 @@ Task<> Replica::Campaign() {
   const bool brand_new = record().config.epoch == 0;
   if (brand_new && record().wanted.front() == context_.self && OwnVote().willing) {
     (void)co_await Stand({{context_.self, OwnVote()}});
-  } else if (!Named() && !primary_fell_silent_) {
+  } else if (record().config.primary != context_.self && !primary_fell_silent_) {
     co_await io::WaitAtMost(runtime, brand_new ? kSilence : kFirstWait, changed_);
   }
 
@@ -284,6 +284,7 @@ Task<> Replica::TakeOffice() {
     Rare<"replication: a primary recovered from restarted replicas">();
     votes = co_await Canvass("");
     if (!Orphaned() || record().config != config) co_return;
+    if (AllFenced(record(), votes)) granted_until_ = {};
   }
   spent_epoch_ = config.epoch;
   if (NeedsSeed() && !seed_) co_return;

@@ -34,6 +34,19 @@ TEST(Election, TheMostWantedSurvivorStandsFirst) {
   EXPECT_THAT(Elected(kRecord, votes, "b").config.in_sync, ElementsAre("b", "c"));
 }
 
+TEST(Election, ALeaseIsKnownToBeOverOnlyIfEveryHolderHasAnsweredSoundly) {
+  catalog::Database record = kRecord;
+  record.holders = {{"a"}, {"b"}, {"c"}};
+  Votes votes = {{"a", Restarted(7)}, {"b", Restarted(7)}};
+  EXPECT_FALSE(AllFenced(record, votes));
+  votes["c"] = Unsound();
+  EXPECT_FALSE(AllFenced(record, votes));
+  votes["c"] = Restarted(7);
+  EXPECT_TRUE(AllFenced(record, votes));
+  record.holders.push_back({"former-primary"});
+  EXPECT_FALSE(AllFenced(record, votes));
+}
+
 TEST(Election, NobodyStandsWhileAnInSyncReplicaIsLed) {
   Votes votes = {{"b", Current(7)}, {"c", Current(7)}};
   votes["c"].led = true;
