@@ -111,6 +111,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
   if (replicas_.PrimaryOf(id) != nullptr) {
     NEAP_CO_LET(const Duration wait, Ration(replicas_.Find(id)->record(), batch.operations));
     if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);
+    while (!turns_.Admit(id, batch.operations, batch.commands.size())) co_await turns_.Wait(id);
   }
   if (replication::Primary* const primary = replicas_.PrimaryOf(id)) {
     if (const auto full = batch.grows ? primary->ShortOfSpace() : std::nullopt) {

@@ -9,6 +9,7 @@
 
 #include "catalog/password.h"
 #include "host/locator.h"
+#include "host/turns.h"
 #include "redis/backend.h"
 
 namespace neap::host {
@@ -19,7 +20,8 @@ class Router final : public redis::Backend {
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
-        passwords_(context_.runtime) {}
+        passwords_(context_.runtime),
+        turns_(context_.runtime) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
@@ -58,6 +60,7 @@ class Router final : public redis::Backend {
   replication::Context& context_;
   Locator locator_;
   catalog::PasswordChecker passwords_;
+  Turns turns_;
   // For databases with a limit on operations: when those admitted so far will have been earned.
   std::map<DbId, Uptime> rationed_until_;
 };
