@@ -2,6 +2,7 @@
 // idle process has none.
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/sync.h"
+#include "base/time.h"
 
 namespace neap::os {
 
@@ -21,7 +23,8 @@ class ThreadPool {
  public:
   using Callback = std::function<void()>;
 
-  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads);
+  // With `patience`, work runs one piece at a time, except for any that has waited that long.
+  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Duration patience);
   ~ThreadPool() { Stop(); }
 
   // Waits for the work that has started. The rest is dropped, as is any submitted later.
@@ -41,16 +44,21 @@ class ThreadPool {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   struct Job {
     Callback work;
     Callback done;
+    Clock::time_point overdue;
   };
 
   void Serve();
+  void AwaitJob(std::unique_lock<std::mutex>& lock);
 
   Runtime& runtime_;
   const std::string name_;
   const std::size_t max_threads_;
+  const Duration patience_;
   std::vector<std::thread> threads_;
 
   std::mutex mutex_;
