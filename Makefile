@@ -4,7 +4,7 @@
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
-#   make lint       checks formatting, and runs clang-tidy, flake8 and mypy
+#   make lint       runs `style` (clang-format, flake8 and mypy) and the much slower `tidy`
 #   make package    builds a .deb in build/
 
 PRESET ?= release
@@ -19,7 +19,7 @@ CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
 THREADED := --label-regex '^os$$'
 
-.PHONY: neap configure demo test bench lint package clean
+.PHONY: neap configure demo test bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -44,12 +44,17 @@ bench: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load
 	$(PYTHON) -m tools.bench --build $(BUILD) $(BENCH)
 
-lint: configure
+lint: style tidy
+
+style:
 	@$(NEED) test lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
-	cmake --build $(BUILD) -j $(JOBS) --target neap
+
+tidy: configure
+	@$(NEED) lint
+	cmake --preset $(PRESET)
 	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|tools)/'
 
 package: neap
