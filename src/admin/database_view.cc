@@ -38,8 +38,10 @@ std::string DatabaseView::WhyNotServing() const {
 }
 
 std::size_t DatabaseView::LiveCopies() const {
-  return std::ranges::count_if(record.config.in_sync,
-                               [&](const NodeName& host) { return replicas.contains(host); });
+  return std::ranges::count_if(record.config.in_sync, [&](const NodeName& host) {
+    const auto replica = replicas.find(host);
+    return replica != replicas.end() && replica->second.standing == replication::Standing::kCurrent;
+  });
 }
 
 std::uint64_t DatabaseView::Bytes() const {

@@ -26,7 +26,8 @@ struct DatabaseView {
   [[nodiscard]] bool serving() const { return primary() != nullptr && primary()->serving; }
   // A clause. Empty if it serves.
   [[nodiscard]] std::string WhyNotServing() const;
-  // The in-sync replicas that answered.
+  // The in-sync replicas that answered, and have caught up since they last started. One that
+  // returns with an old or empty disk before it is evicted is in the set, but is no copy yet.
   [[nodiscard]] std::size_t LiveCopies() const;
   [[nodiscard]] std::uint64_t Bytes() const;
 

@@ -27,6 +27,15 @@ TEST_F(DatabaseViewTest, TheLeastPurgedHolderCounts) {
   EXPECT_EQ(view.Overdue(), 0s);
 }
 
+TEST_F(DatabaseViewTest, AnInSyncReplicaIsNoCopyUntilItHasCaughtUp) {
+  using enum replication::Standing;
+  view.replicas["a"].standing = kCurrent;
+  for (const auto& [standing, copies] : {std::pair(kUnsound, 1), {kRestarted, 1}, {kCurrent, 2}}) {
+    view.replicas["b"].standing = standing;
+    EXPECT_EQ(view.LiveCopies(), copies);
+  }
+}
+
 TEST_F(DatabaseViewTest, AHolderWithNoDataIsPurgedThroughNow) {
   view.replicas["a"].purged_through.reset();
   view.replicas.erase("b");
