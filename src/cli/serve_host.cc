@@ -94,6 +94,8 @@ void AddReplication(Metrics& metrics, const replication::Counters& counters) {
   metrics.Count("handovers", "Databases that it handed over.", counters.handovers);
   metrics.Count("evictions", "Backups that it dropped from in-sync sets.", counters.evictions);
   metrics.Count("admissions", "Backups that it added to in-sync sets.", counters.admissions);
+  metrics.Count("malformed_messages", "Messages from replicas that broke the protocol.",
+                counters.malformed_messages);
   metrics.Count("snapshots_sent", "Backups that it caught up by files.", counters.snapshots_sent);
   metrics.Count("repaired_files", "Damaged or missing files fetched again.",
                 counters.files_repaired);

@@ -2,18 +2,17 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace neap::replication {
 
-void Backup::OnAppend(Append append) {
-  NEAP_CHECK(append.after <= store_.history().last().index);
+Result<> Backup::OnAppend(Append append) {
+  NEAP_TRY(store_.history().CheckFit(append.after, append.entries, store_.record().config.epoch));
   matched_ = true;
   store_.TruncateAfter(append.after);
   for (Entry& entry : append.entries) store_.Append(std::move(entry));
   store_.Persist();
   store_.Commit(std::min(append.committed, store_.history().last().index));
   Acknowledge();
+  return {};
 }
 
 void Backup::Acknowledge() {

@@ -14,7 +14,8 @@ class Backup {
 
   [[nodiscard]] Session& session() const { return session_; }
 
-  void OnAppend(Append append);
+  // Fails, with nothing changed, if it does not fit the log.
+  Result<> OnAppend(Append append);
   // Tells the primary, if there is anything new to tell.
   void Acknowledge();
 

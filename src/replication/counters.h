@@ -12,6 +12,7 @@ struct Counters {
   std::uint64_t admissions = 0;
   std::uint64_t snapshots_sent = 0;
   std::uint64_t files_repaired = 0;
+  std::uint64_t malformed_messages = 0;  // From a peer with a bug.
 };
 
 }  // namespace neap::replication

@@ -1,6 +1,7 @@
 #include "replication/history.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -11,6 +12,25 @@ namespace {
 std::size_t MemoryBytes(const Entry& entry) {
   constexpr std::size_t kOverheadBytes = 128;
   return entry.body.size() + kOverheadBytes;
+}
+
+// No log gets this far, and counting on from a larger number could wrap around.
+constexpr LogIndex kMaxIndex = LogIndex{1} << 62;
+
+// Whether the entries may follow one of `epoch` and `time`.
+Result<> CheckOrder(std::uint64_t epoch, Instant time, const std::vector<Entry>& entries,
+                    std::uint64_t latest_epoch) {
+  for (const Entry& entry : entries) {
+    if (entry.epoch < std::exchange(epoch, entry.epoch) ||
+        entry.time < std::exchange(time, entry.time)) {
+      return Fail(ErrorKind::kInvalid, "its entries are out of order");
+    }
+    if (entry.is_edit && !Decode<engine::Edit>(entry.body)) {
+      return Fail(ErrorKind::kInvalid, "it has an edit that does not decode");
+    }
+  }
+  if (epoch > latest_epoch) return Fail(ErrorKind::kInvalid, "it runs past its primary's epoch");
+  return {};
 }
 
 }  // namespace
@@ -41,6 +61,16 @@ std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes) const
     bytes += MemoryBytes(entries.emplace_back(at(++index)));
   }
   return entries;
+}
+
+Result<> History::CheckFit(LogIndex index, const std::vector<Entry>& entries,
+                           std::uint64_t epoch) const {
+  if (index < committed_ || index > last().index) {
+    return Fail(ErrorKind::kInvalid, "it follows entry {}, but {} are committed and {} logged",
+                index, committed_, last().index);
+  }
+  return index == base() ? CheckOrder(base_.epoch, base_time_, entries, epoch)
+                         : CheckOrder(at(index).epoch, at(index).time, entries, epoch);
 }
 
 void History::Append(Entry entry) {
@@ -99,6 +129,15 @@ std::optional<LogIndex> History::Match(const Outline& other) const {
   }
   if (match && *match >= base() && *match >= other.committed) return match;
   return std::nullopt;
+}
+
+Result<> CheckSnapshot(const Snapshot& snapshot, std::uint64_t epoch) {
+  const LogIndex base = snapshot.base.index;
+  if (base > kMaxIndex || snapshot.committed < base ||
+      snapshot.committed > base + snapshot.entries.size()) {
+    return Fail(ErrorKind::kInvalid, "it commits entry {}, which it lacks", snapshot.committed);
+  }
+  return CheckOrder(snapshot.base.epoch, snapshot.base_time, snapshot.entries, epoch);
 }
 
 engine::Edit EditOf(const Entry& entry) {

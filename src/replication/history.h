@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "engine/manifest.h"
 
 namespace neap::replication {
@@ -66,6 +67,10 @@ class History {
   // The entries after `index`: at least one if there is any, and more up to about `limit_bytes`.
   [[nodiscard]] std::vector<Entry> After(LogIndex index, std::size_t limit_bytes = SIZE_MAX) const;
 
+  // Whether `entries`, from the primary of `epoch`, may replace whatever is after `index`.
+  [[nodiscard]] Result<> CheckFit(LogIndex index, const std::vector<Entry>& entries,
+                                  std::uint64_t epoch) const;
+
   void Append(Entry entry);
   // `index` is not before committed().
   void TruncateAfter(LogIndex index);
@@ -86,7 +91,10 @@ class History {
   std::size_t memory_bytes_ = 0;
 };
 
-// The edit in an entry that has one. Entries are checksummed wherever they go, so it decodes.
+// Whether it is a log that the primary of `epoch` could have.
+[[nodiscard]] Result<> CheckSnapshot(const Snapshot& snapshot, std::uint64_t epoch);
+
+// The edit in an entry that has one. Entries are checked on their way into a log, so it decodes.
 [[nodiscard]] engine::Edit EditOf(const Entry& entry);
 
 // The time of the first entry with a tenant's writes.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/rare.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -104,7 +103,7 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
   Learn(std::move(attach.record));
   if (epoch < record().config.epoch) return Attached{.deposed_by = record()};
   NEAP_TRY(CheckTakesPart());
-  NEAP_CHECK(!primary_);
+  if (primary_) return Refuse("an Attach", "this replica leads that epoch");
 
   // The primary is starting afresh, and needs no Detach unless it comes by another way.
   if (BacksOver(session.channel())) backup_.reset();
@@ -120,9 +119,13 @@ Result<> Replica::OnRestore(Restore restore) {
   const std::uint64_t epoch = restore.record.config.epoch;
   Learn(std::move(restore.record));
   NEAP_TRY(CheckTakesPart());
+  if (const Result<> sound = CheckSnapshot(restore.snapshot, epoch); !sound) {
+    return Refuse("a Restore", sound.error().message);
+  }
   // One that was delayed must not undo entries that have been acknowledged since.
   const Position last{epoch, restore.snapshot.base.index + restore.snapshot.entries.size()};
   if (epoch < record().config.epoch || last <= store_.history().last()) return {};
+  if (primary_) return Refuse("a Restore", "this replica leads that epoch");
   StopBacking();
   store_.Restore(std::move(restore.snapshot));
   return {};
@@ -133,7 +136,18 @@ bool Replica::BacksOver(const rpc::Channel& channel) const {
 }
 
 void Replica::OnAppend(const rpc::Channel& channel, Append append) {
-  if (BacksOver(channel)) backup_->OnAppend(std::move(append));
+  if (!BacksOver(channel)) return;
+  if (const Result<> fits = backup_->OnAppend(std::move(append)); !fits) {
+    (void)Refuse("an Append", fits.error().message);
+    StopBacking();
+  }
+}
+
+// Only a faulty peer sends such a message. It must not take this host's other tenants down.
+Failure Replica::Refuse(std::string_view message, std::string_view why) {
+  ++context_.counters.malformed_messages;
+  spdlog::error("{}: refused {}: {}", record().name, message, why);
+  return Fail(ErrorKind::kInvalid, "{} refused {}: {}", context_.self, message, why);
 }
 
 void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {

@@ -60,6 +60,7 @@ class Replica final : Session::Watcher {
   Task<> TakeOffice();
   void Lead();
 
+  Failure Refuse(std::string_view message, std::string_view why);
   void StopBacking();
   void OnSessionEnded(bool silent) override;
   void OnStored();

@@ -51,6 +51,29 @@ TEST(History, KeepsWritesUntilAFlushCoversThem) {
   EXPECT_EQ(history.last(), (Position{1, 6}));
 }
 
+TEST(History, OnlyEntriesThatFollowOnFit) {
+  const History history = LogOf("1133", 2);
+  const auto fits = [&](LogIndex index, const std::vector<Entry>& entries) {
+    return history.CheckFit(index, entries, 4).has_value();
+  };
+  EXPECT_TRUE(fits(2, {{.epoch = 2}, {.epoch = 4}}));
+  EXPECT_TRUE(fits(4, {}));
+  EXPECT_FALSE(fits(1, {}));
+  EXPECT_FALSE(fits(5, {}));
+  EXPECT_FALSE(fits(3, {{.epoch = 2}}));
+  EXPECT_FALSE(fits(4, {{.epoch = 5}}));
+  EXPECT_FALSE(fits(4, {{.epoch = 4, .time = Instant(2s)}, {.epoch = 4, .time = Instant(1s)}}));
+  EXPECT_FALSE(fits(4, {{.epoch = 4, .is_edit = true, .body = Bytes("\xff")}}));
+}
+
+TEST(History, ASnapshotMustHaveWhatItCommits) {
+  Snapshot snapshot = LogOf("113", 3).ToSnapshot();
+  EXPECT_TRUE(CheckSnapshot(snapshot, 3));
+  EXPECT_FALSE(CheckSnapshot(snapshot, 2));
+  ++snapshot.committed;
+  EXPECT_FALSE(CheckSnapshot(snapshot, 3));
+}
+
 TEST(History, ASnapshotDoesNotApplyACommittedEditAgain) {
   History original = LogOf("111");
   Flush(original, 1);

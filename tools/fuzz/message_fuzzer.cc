@@ -1,7 +1,7 @@
 // A channel receives any bytes at all, and must decode or refuse them.
 //
-// Requests that decode go on to a running host or worker, which must stay up. Replication's don't:
-// a replica stops on purpose when its primary breaks the protocol.
+// Requests that decode go on to a running primary, backup or worker, which must stay up. Only a
+// catalog record in a message is put right first: members take those on trust, as if from etcd.
 #include "control/messages.h"
 #include "pool/protocol.h"
 #include "storage/fetcher.h"
@@ -84,16 +84,18 @@ pool::Offer SmallJob() {
   return {.slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
 }
 
-using Request = std::function<void(rpc::Channel&)>;
+using Request = std::function<void(rpc::Channel&, const catalog::Database&)>;
+
+void Prepare(host::Cluster& cluster) { NEAP_CHECK(cluster.Do(0, {"SET", "k", "v"}) == "OK"); }
 
 void Deliver(const std::vector<Request>& requests, const Address& node) {
   if (requests.empty()) return;
   host::Cluster cluster;
-  NEAP_CHECK(cluster.Do(0, {"SET", "k", "v"}) == "OK");
+  Prepare(cluster);
   sim::Machine& sender = cluster.world().AddMachine("sender");
   const auto channel = std::make_shared<rpc::Channel>(
       sender.runtime(), sender.network().Dial(node, io::Audience::kMembers), nullptr);
-  for (const Request& request : requests) request(*channel);
+  for (const Request& request : requests) request(*channel, cluster.Record());
   cluster.world().RunFor(1s);
   NEAP_CHECK(cluster.Do(0, {"GET", "k"}) == "v");
 }
@@ -102,10 +104,16 @@ void Deliver(const std::vector<Request>& requests, const Address& node) {
 
 void Fuzz(std::string_view input) {
   std::vector<Request> for_host;
+  std::vector<Request> for_replicas;
   std::vector<Request> for_worker;
   const auto into = [](std::vector<Request>& requests) {
     return [&requests](const auto& message) {
-      requests.emplace_back([message](rpc::Channel& channel) { Post(channel, message); });
+      CheckRoundTrip(message);
+      requests.emplace_back([message](rpc::Channel& channel, const catalog::Database& record) {
+        auto copy = message;
+        if constexpr (requires { copy.record; }) copy.record = record;
+        Post(channel, copy);
+      });
     };
   };
   rpc::Handlers handlers;
@@ -114,17 +122,26 @@ void Fuzz(std::string_view input) {
        host::Import, storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers,
                                                                                 into(for_host));
   Take<pool::Offer>(handlers, into(for_worker));
-  Take<r::Ping, r::Pong, r::Attach, r::Append, r::Ack, r::Detach, r::Restore, r::Stock, r::Poll,
-       pool::ReadInput, pool::WriteOutput>(handlers,
-                                           [](const auto& message) { CheckRoundTrip(message); });
+  Take<r::Ping, r::Attach, r::Append, r::Detach, r::Restore, r::Stock, r::Poll, r::TakeOver>(
+      handlers, into(for_replicas));
+  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput>(
+      handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
+  Deliver(for_replicas, "host-0:2");
+  Deliver(for_replicas, "host-1:2");
   Deliver(for_worker, "worker:2");
 }
 
 std::vector<std::string> Seeds() {
-  const catalog::Database record = host::Cluster().Record();
-  const r::Entry entry{record.config.epoch, record.created, false, Bytes("writes")};
+  host::Cluster cluster;
+  Prepare(cluster);
+  const catalog::Database record = cluster.Record();
+  const r::History& log = cluster.replica(1).store().history();
+  const LogIndex last = log.last().index;
+  const r::Entry entry{record.config.epoch, log.time(), false, Bytes("writes")};
+  const r::Entry edit{entry.epoch, entry.time, true,
+                      Bytes(Encode(engine::Edit{.flushed_index = last}))};
   const FileInfo file{FileId{7}, 100};
   return {
       Conversation(host::DescribeHost{}, host::DescribeCluster{}, host::Forecast{},
@@ -133,9 +150,12 @@ std::vector<std::string> Seeds() {
       Conversation(storage::ReadChunk{kDb, file.id}, storage::DoubtFile{kDb, file},
                    control::GetUsage{}),
       Conversation(SmallJob(), pool::ReadInput{}, pool::WriteOutput{}),
-      Conversation(r::Ping{}, r::Pong{}, r::Attach{record, 2}, r::Append{kDb, 2, 3, {entry}},
-                   r::Ack{kDb, 2}, r::Stock{kDb, {file}}, r::Detach{record}),
-      Conversation(r::Poll{record}, r::Restore{record, {.entries = {entry}}}),
+      Conversation(r::Ping{}, r::Pong{}, r::Attach{record, last},
+                   r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
+                   r::Stock{kDb, {file}}, r::Detach{record}),
+      Conversation(
+          r::Poll{record}, r::TakeOver{kDb},
+          r::Restore{record, {log.manifest(), log.last(), log.time(), last, {entry, edit}}}),
   };
 }
 

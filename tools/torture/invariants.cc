@@ -74,6 +74,9 @@ Result<> CheckFiles(const Node& host) {
 Result<> Agreement::Check(const Cluster& cluster) {
   for (const Node* host : cluster.hosts()) {
     if (host->host == nullptr) continue;
+    if (host->host->replicas().context().counters.malformed_messages > 0) {
+      return Broken("a replica broke the protocol\n{} refused its message", host->name());
+    }
     for (const auto& [id, replica] : host->host->replicas().all()) {
       // Until its first commit, a copy of another database may be started again from a later one.
       const replication::Store& store = replica->store();
