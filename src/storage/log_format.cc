@@ -77,9 +77,6 @@ Result<std::string_view> BodyOf(const Magic& magic, std::string_view file) {
   return body;
 }
 
-// No log gets this far. Counting on from a larger number could wrap around.
-constexpr Lsn kMaxLsn = Lsn{1} << 62;
-
 // Moves `offset` past the batch, if a sound one is there.
 std::optional<Batch> TakeBatch(const Bytes& segment, std::uint64_t salt, std::size_t& offset) {
   const std::string_view rest = segment.view().substr(offset);

@@ -17,6 +17,10 @@ namespace neap::storage {
 
 // A record's place in the host's log. The first is 1.
 using Lsn = std::uint64_t;
+// No log gets near these. A record past the first is damage, since counting on could wrap around.
+// So that no new record can pass for damage, a log that is past the second does not open.
+inline constexpr Lsn kMaxLsn = Lsn{1} << 62;
+inline constexpr Lsn kMaxLsnAtOpen = kMaxLsn / 2;
 
 inline constexpr const char* kLogFolder = "log";
 inline constexpr const char* kCheckpointFolder = "checkpoints";

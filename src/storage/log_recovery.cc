@@ -36,6 +36,10 @@ class Log::Recovery {
       found.lost = true;
       found.next_lsn = checkpointed_ + 1;
     }
+    if (found.next_lsn > kMaxLsnAtOpen) {
+      co_return Fail(ErrorKind::kDamaged, "the log ends at an impossible record, {}",
+                     found.next_lsn);
+    }
     if (found.has_stray_bytes && !found.lost) Rare<"log: torn tail">();
     log_.has_stray_bytes_ = found.has_stray_bytes;
     if (found.has_stray_bytes || found.sizes_bytes.size() >= kMostSegments) log_.WantRound();

@@ -60,10 +60,10 @@ void Fuzz(std::string_view input) {
   std::next(image.files.begin(), file)->second = input.substr(1);
 
   Host host(image);
-  // A forged record number can leave no room to count on, which centuries of use could not.
-  if (!host.Open() || host.log->durable() >= storage::Lsn{1} << 61) return;
+  if (!host.Open()) return;
   host.Commit(DbId{1}, "afterwards");
-  NEAP_CHECK(host.Open() && host.last[DbId{1}] == "afterwards");
+  const bool out_of_numbers = host.log->durable() >= storage::kMaxLsnAtOpen;
+  NEAP_CHECK(host.Open() ? host.last[DbId{1}] == "afterwards" : out_of_numbers);
 }
 
 std::vector<std::string> Seeds() {
