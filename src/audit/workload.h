@@ -27,7 +27,8 @@ class Workload {
     std::size_t keys = 1000;  // For each tenant.
     std::size_t value_bytes = 100;
     Duration think{};  // The most that a client waits between requests.
-    Duration patience = 3s;
+    // Longer than a host takes to refuse a request, or no refusal would ever be recorded.
+    Duration patience = 5s;
   };
 
   // Another database, which started as a tenant was at some moment from `from` to `to`.

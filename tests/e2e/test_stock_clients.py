@@ -114,11 +114,13 @@ def node_clients(tmp_path_factory):
 @pytest.mark.release_only
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("library", ["ioredis", "node-redis"])
-def test_node_client_follows_a_failover(cluster, node_clients, library, fault):
+@pytest.mark.parametrize("sentinel", ["first", "last"])
+def test_node_client_follows_a_failover(cluster, node_clients, library, fault, sentinel):
     create_with_three_in_sync(cluster, "acme", "--families", "a,b")
     old = primary_of(cluster, "acme")
-    # The worst case: the host that fails is also the first sentinel.
-    hosts = sorted(cluster.nodes("host"), key=lambda node: node["name"] != old)
+    # The client must either give up its sentinel too, or hear of the failover from it.
+    hosts = sorted(cluster.nodes("host"), key=lambda node: node["name"] == old,
+                   reverse=sentinel == "first")
     addresses = [node["client"] for node in hosts]
     with subprocess.Popen(
             ["timeout", "60", "node", "follow.js", library, "acme", PASSWORD, *addresses],

@@ -117,6 +117,21 @@ TEST_F(Failover, AWriteThatABackupStoredButNeverSawCommitSurvives) {
   EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "second");
 }
 
+TEST_F(Failover, ABackupThatRestartsBeforeItHearsOfACommitKeepsTheWrite) {
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
+  const LogIndex written = Held(1);
+  ASSERT_LT(cluster_.replica(1).store().history().committed(), written);
+  sim::World::Cut(cluster_.machine(0), cluster_.machine(1));
+  LosePower({1});
+  cluster_.Start(1);
+  world_.RunFor(500ms);
+  EXPECT_EQ(Held(1), written);
+
+  LosePower({0});
+  world_.RunFor(3s);
+  EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "second");
+}
+
 TEST_F(Failover, TwoReplicasRecoverEvenIfOneHasAnOldDisk) {
   const sim::Disk::Image old = cluster_.machine(0).disk().TakeImage();
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");

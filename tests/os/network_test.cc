@@ -1,5 +1,6 @@
 #include "os/network.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "os/http_client.h"
@@ -160,9 +161,6 @@ TEST_F(NetworkTest, AnswersAClientThatHasStoppedSending) {
 }
 
 TEST_F(NetworkTest, AcceptsAgainOnceDescriptorsAreFree) {
-#if __has_feature(undefined_behavior_sanitizer)
-  GTEST_SKIP() << "this sanitizer opens a pipe to check a type, and faults the type if it can't";
-#endif
   Network& network = Join("ours", false);
   Listen(network, Audience::kTenants);
   End first(network.Dial(address, Audience::kTenants));
@@ -170,6 +168,8 @@ TEST_F(NetworkTest, AcceptsAgainOnceDescriptorsAreFree) {
   End client(network.Dial(address, Audience::kTenants));
   RunReady();
 
+  // The undefined-behaviour sanitizer needs a pipe the first time that it meets a type.
+  spdlog::warn("{}", Refused("accept", "a connection").value().message);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit none{static_cast<rlim_t>(Descriptor(dup(0)).get()), limit.rlim_max};

@@ -61,6 +61,7 @@ class Cluster {
   // As SIGTERM does.
   void Terminate(Node& node);
 
+  bool clock_has_stepped = false;
   int catalog_losses = 0;
   bool catalog_lost = false;  // And not yet wholly rebuilt.
 

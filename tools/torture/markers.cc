@@ -28,14 +28,16 @@ Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
 }
 
 Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key,
-                                  Instant expiry) {
+                                  std::optional<Instant> expiry) {
   switch (way) {
     case kDel:
       return client.Call({"DEL", key}, kPatience);
     case kOverwrite:
       return client.Call({"SET", key, "new"}, kPatience);
     case kExpiry:
-      return client.Call({"PEXPIREAT", key, std::to_string(expiry.time_since_epoch() / 1ms)},
+      if (!expiry)
+        return client.Call({"PEXPIRE", key, std::to_string(kTimeToLive / 1ms)}, kPatience);
+      return client.Call({"PEXPIREAT", key, std::to_string(expiry->time_since_epoch() / 1ms)},
                          kPatience);
     case kDelRange:
       return client.Call({"DELRANGE", key, key + "~"}, kPatience);
@@ -79,10 +81,15 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
     return !host->machine.disk().Search(value).empty();
   });
   if (found) Rare<"torture: marker found before its deletion">();
-  const Instant expiry = cluster_.world().WallTime() + (way == kExpiry ? kTimeToLive : 0s);
+  // A time to live may end late if it starts while clocks disagree. A stated time may not.
+  const Duration lives = way == kExpiry ? kTimeToLive : 0s;
+  std::optional<Instant> expiry;
+  if (cluster_.clock_has_stepped) expiry = cluster_.world().WallTime() + lives;
   NEAP_CO_TRY(co_await Expect(Delete(client, way, key, expiry)));
+  if (way == kExpiry && !expiry && cluster_.clock_has_stepped) co_return {};
 
-  const Instant when = std::max(cluster_.world().WallTime(), expiry) + kTimeError;
+  const Instant now = cluster_.world().WallTime();
+  const Instant when = std::max(now, expiry.value_or(now + lives)) + kTimeError;
   deleted_.push_back({tenant.id, value, fmt::format("a value deleted by {}", kWays[way]), when});
   if (way != kOverwrite) {
     deleted_.push_back({tenant.id, key.substr(kSharedKeyBytes),

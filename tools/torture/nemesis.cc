@@ -49,9 +49,9 @@ void Nemesis::Strike() {
   std::invoke(repertoire_[random_.Below(repertoire_.size())], this, host);
 }
 
-void Nemesis::Relent() {
+Duration Nemesis::Relent() {
   for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
-  world_.RunFor(std::max(stalls_end_ - world_.elapsed(), 0us));
+  return std::max(stalls_end_ - world_.elapsed(), 0us);
 }
 
 // A primary more often than not.
@@ -316,6 +316,7 @@ void Nemesis::StepClock(Node& host) {
   wrong_clock_ = random_.Chance(0.2) ? &AnyWorker() : &host;
   constexpr std::array<Duration, 4> kSteps = {2s, 1min, 24h * 365, 24h * 365};
   const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.7) ? 1 : -1);
+  cluster_.clock_has_stepped = true;
   wrong_clock_->machine.runtime().SetClockError(step);
   Inflict(fmt::format("{} has its clock step {} s", wrong_clock_->name(), ToSeconds(step)),
           [this] { std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s); });

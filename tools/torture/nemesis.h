@@ -20,8 +20,8 @@ class Nemesis {
 
   // Runs the world up to a telling moment, and inflicts one fault.
   void Strike();
-  // Undoes all that can be undone, and waits for the disk operations that a stall has caught.
-  void Relent();
+  // Undoes all that can be undone, and returns how long a stall may yet hold a disk operation.
+  [[nodiscard]] Duration Relent();
 
   [[nodiscard]] std::uint64_t faults() const { return faults_; }
   // The host that has lost data and may not have caught up.

@@ -103,6 +103,9 @@ Task<Result<>> Operator::RebuildCatalog() {
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
   // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
+    if (kept_.contains(frozen.name)) co_return admin::NotYet("frozen: {}", frozen.why);
+  }
+  for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
     if (losses != cluster_.catalog_losses) break;
     doomed_.insert(frozen.name);
     NEAP_CO_TRY(co_await Run("catalog rebuild --accept-loss", [](Session& session) {
@@ -230,8 +233,10 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
 
 Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,
                                  Uptime to) {
+  kept_.insert(copy.name);
   NEAP_CO_TRY(co_await workload_.ReadCopy(source, {copy.name, from, to}, kPatience));
   if (random_.Chance(0.5)) co_return {};
+  kept_.erase(copy.name);
   NEAP_CO_TRY(co_await Run("db drop " + copy.name, [&](Session& session) {
     return admin::DropDatabase(session, copy.id);
   }));

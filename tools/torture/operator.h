@@ -60,6 +60,7 @@ class Operator {
   Random& random_;
   std::vector<Chore> repertoire_;
   int copies_ = 0;
+  std::set<std::string> kept_;    // Copies that were finished, and not dropped.
   std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;
   Scope scope_;

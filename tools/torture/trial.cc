@@ -31,8 +31,7 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
           .chasers = setup.chasers,
           .keys = setup.keys,
           .value_bytes = setup.value_bytes,
-          .think = setup.think,
-          .patience = 5s};
+          .think = setup.think};
 }
 
 class Trial {
@@ -74,8 +73,7 @@ class Trial {
       nemesis_.Strike();
     }
     NEAP_TRY(Watch(world_.random().Between(0s, 2s)));
-    nemesis_.Relent();
-    return {};
+    return Watch(nemesis_.Relent());
   }
 
   Result<> Recover() {
