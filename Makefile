@@ -3,6 +3,7 @@
 #   make            builds build/neap
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
+#   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
 #   make lint       runs `style` (clang-format, flake8 and mypy) and the much slower `tidy`
 #   make package    builds a .deb in build/
@@ -19,7 +20,7 @@ CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
 THREADED := --label-regex '^os$$'
 
-.PHONY: neap configure demo test bench lint style tidy package clean
+.PHONY: neap configure demo test faults bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -38,6 +39,11 @@ test: configure
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
 	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \
 	  $(if $(filter release,$(PRESET)),,-m 'not release_only')
+
+faults: configure
+	@$(NEED) test
+	cmake --build $(BUILD) -j $(JOBS) --target neap audit
+	$(PYTHON) -m tools.faults --build $(BUILD) $(FAULTS)
 
 bench: configure
 	@$(NEED) test

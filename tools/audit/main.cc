@@ -1,5 +1,6 @@
 // Records what clients of a real cluster send and get back, and checks the record.
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "audit/checker.h"
 #include "audit/workload.h"
@@ -19,6 +20,7 @@ struct RecordOptions {
   Workload::Options workload;
   Duration length = 1min;
   Duration read_back_limit = 1min;
+  std::string copies;
   std::string file;
 };
 
@@ -26,13 +28,39 @@ struct CheckOptions {
   std::string file;
 };
 
+struct CopyOf {
+  std::string source;
+  Workload::Copy copy;
+};
+
+Result<std::vector<CopyOf>> ReadCopies(io::Runtime& runtime, const std::string& path) try {
+  const auto uptime = [&](double unix_seconds) {
+    return runtime.Now() - (runtime.WallTime() - (Instant{} + Scale(1s, unix_seconds)));
+  };
+  std::vector<CopyOf> copies;
+  for (const auto& one : nlohmann::json::parse(std::ifstream(path))) {
+    copies.push_back(
+        {one.at("source"), {one.at("name"), uptime(one.at("from")), uptime(one.at("to"))}});
+  }
+  return copies;
+} catch (const nlohmann::json::exception& error) {
+  return Fail(ErrorKind::kInvalid, "{}: {}", path, error.what());
+}
+
 Task<Result<>> Drive(os::Runtime& runtime, Workload& workload, const RecordOptions& options) {
   const os::StopSignals stop(runtime);
   const Uptime end = runtime.Now() + options.length;
   workload.Start();
   while (runtime.Now() < end && !stop.received()) co_await io::Sleep(runtime, 50ms);
   workload.Stop();
-  co_return co_await workload.ReadBack(options.read_back_limit);
+  NEAP_CO_TRY(co_await workload.ReadBack(options.read_back_limit));
+  if (options.copies.empty()) co_return {};
+  NEAP_CO_LET(const std::vector<CopyOf> copies, ReadCopies(runtime, options.copies));
+  for (const CopyOf& one : copies) {
+    const Tenant source{one.source, options.password, options.families};
+    NEAP_CO_TRY(co_await workload.ReadCopy(source, one.copy, options.read_back_limit));
+  }
+  co_return {};
 }
 
 Result<> Record(const RecordOptions& options) {
@@ -77,6 +105,9 @@ void AddRecordCommand(CLI::App& app) {
   command.add_option("--families", options.families)->check(CLI::PositiveNumber);
   command.add_option("--clients", load.clients);
   command.add_option("--keys", load.keys, "In each database")->check(CLI::PositiveNumber);
+  command.add_option("--copies", options.copies,
+                     "Read at the end: a JSON list of {source, name, from, to}, each a copy that "
+                     "was made between two Unix times. They are read too");
   cli::AddSize(command, "--value-size", load.value_bytes, "Of the values that SET writes");
   cli::AddDuration(command, "--think", load.think, "The most a client waits between requests");
   cli::AddDuration(command, "--for", options.length, "How long to run");

@@ -1,0 +1,106 @@
+"""A cluster set up as on real machines, by `neap init`, whose processes this run owns."""
+
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from .network import Loopback
+from .record import Broken
+
+HOSTS = [f"host-{i}" for i in range(5)]
+WORKERS = [f"worker-{i}" for i in range(2)]
+ETCD = [f"etcd-{i}" for i in range(3)]
+NODES = HOSTS + WORKERS + ETCD
+
+PASSWORD = "fault-run"
+CRASH = re.compile(r".*(Sanitizer|runtime error:|neap: bug at|terminate called).*")
+# Nothing outlives the thread that started it, even if the run is killed.
+MORTAL = ["setpriv", "--pdeathsig", "KILL"]
+
+
+class CommandFailed(Exception):
+    """Under faults, any command may."""
+
+
+class Cluster:
+    def __init__(self, build: Path, folder: Path, network: Loopback, port: int) -> None:
+        self.program = str(build / "neap")
+        self.folder = folder
+        self.network = network
+        self.file = folder / "setup" / "cluster.json"
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.machines = {node: network.add(node) for node in NODES}
+        (folder / "logs").mkdir()
+        # So little memory that flushes pile up runs, and the pool has merges to do.
+        subprocess.run([self.program, "init", "--dir", str(self.file.parent), "--port", str(port),
+                        "--hosts", ",".join(f"{self.machines[host]}@{host}" for host in HOSTS),
+                        "--workers", ",".join(self.machines[node] for node in WORKERS),
+                        "--etcd", ",".join(self.machines[node] for node in ETCD),
+                        "--data", str(folder / "data"), "--memory", "2MiB", "--cache", "1MiB",
+                        "--no-client-tls"], stdout=subprocess.DEVNULL, check=True)
+        nodes = json.loads(self.file.read_text())["nodes"]
+        self.clients: list[str] = [node["client"] for node in nodes if node["role"] == "host"]
+
+    def data(self, node: str) -> Path:
+        return self.folder / "data" / node
+
+    def log(self, node: str) -> Path:
+        return self.folder / "logs" / f"{node}.log"
+
+    def start(self, node: str) -> None:
+        self.reap(node)
+        config = self.file.parent / "machines" / self.machines[node] / f"{node}.toml"
+        with self.log(node).open("ab") as log:
+            self.processes[node] = subprocess.Popen(
+                [*self.network.prefix(node), *MORTAL, self.program, "serve", node.split("-")[0],
+                 "--config", str(config)], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                start_new_session=True)  # Or a paused node gets SIGHUP when its shell exits.
+
+    def send(self, node: str, number: signal.Signals) -> None:
+        self.processes[node].send_signal(number)
+
+    def reap(self, node: str) -> None:
+        """Kills the node, if it still runs, and waits until it has gone."""
+        if process := self.processes.pop(node, None):
+            process.kill()
+            process.wait()
+
+    def check_alive(self, nodes: list[str]) -> None:
+        for node in nodes:
+            if (code := self.processes[node].poll()) is not None:
+                raise Broken(f"{node} ended by itself, with code {code}: see {self.log(node)}")
+
+    def check_logs(self) -> None:
+        for node in NODES:
+            if crash := CRASH.search(self.log(node).read_text(errors="replace")):
+                raise Broken(f"{node} crashed: {crash[0]}")
+
+    def neap(self, *words: object, kill_after: float = 150) -> Any:
+        """Runs an operator's command, and returns its JSON."""
+        command = [self.program, *map(str, words), "--json", "--cluster", str(self.file)]
+        try:
+            done = subprocess.run([*MORTAL, *command], stdin=subprocess.DEVNULL,
+                                  capture_output=True, text=True, timeout=kill_after)
+        except subprocess.TimeoutExpired:
+            raise CommandFailed(f"killed after {kill_after:.3f} s") from None
+        if done.returncode not in (0, 1) or CRASH.search(done.stderr):
+            raise Broken(f"`{' '.join(command)}` ended with {done.returncode}: {done.stderr}")
+        if done.returncode != 0:
+            raise CommandFailed(done.stderr.strip().rpartition("\n")[2])
+        return json.loads(done.stdout)
+
+    def unsettled(self) -> list[str]:
+        """The databases that lack a primary or a copy, or are on the move."""
+        return [f"{one['name']} is {one['state']}" for one in self.neap("db", "list")
+                if one["state"] != "serving"]
+
+    def unlinked_files(self, node: str) -> list[Path]:
+        """The links to files that the node has removed, but still has open."""
+        try:
+            links = Path(f"/proc/{self.processes[node].pid}/fd").iterdir()
+            return [link for link in links if link.resolve().name.endswith(" (deleted)")]
+        except (KeyError, OSError):
+            return []
