@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .chores import TENANTS, Operator
 from .cluster import HOSTS, MORTAL, NODES, PASSWORD, Cluster, CommandFailed
-from .markers import Markers, session, word
+from .markers import Marker, Markers, session, word
 from .nemesis import Nemesis
 from .record import Broken, Record
 
@@ -78,7 +78,7 @@ class Trial:
             self.record.attempt(partial(self.read_back, recorder))
             self.record.attempt(partial(self.cluster.check_alive, NODES))
             for check in (self.check_history, self.check_phases, self.check_files,
-                          self.check_coverage, self.cluster.check_logs):
+                          self.check_password, self.check_coverage, self.cluster.check_logs):
                 self.record.attempt(check)
 
     def create(self) -> None:
@@ -222,6 +222,10 @@ class Trial:
             found += [f"{path} remains" for path in [*folder.rglob("*.part"),
                                                      *self.cluster.unlinked_files(host)]]
         return found
+
+    def check_password(self) -> None:
+        if sightings := self.markers.search([Marker(PASSWORD, "the password", "", 0, 0)]):
+            raise Broken(f"the tenants' password is in {sightings[0].path}")
 
     def check_coverage(self) -> None:
         """A run in which these never happened would prove nothing about them."""
