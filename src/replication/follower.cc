@@ -67,6 +67,10 @@ Task<Result<>> Follower::Attach() {
     co_return Fail(ErrorKind::kUnavailable, "deposed");
   }
   const std::optional<LogIndex> match = history.Match(reply.outline);
+  // Files travel in the background, but a long log would hold up every tenant of both hosts.
+  if (match.value_or(0) <= history.base() && !leader_.Lighten()) {
+    co_return Fail(ErrorKind::kUnavailable, "flushing");
+  }
   if (!match) co_return co_await SendSnapshot();
   sent_ = *match;
   Update(true, {});

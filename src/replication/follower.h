@@ -18,6 +18,8 @@ class Follower final : Link::Watcher {
     // It attached or detached, or its soundness or its host's condition changed.
     virtual void OnFollowerChanged() = 0;
     virtual void OnRecordHeard(catalog::Database record) = 0;
+    // Flushes, if the log would take long to send or replay. False while that is worth waiting for.
+    virtual bool Lighten() = 0;
 
    protected:
     ~Leader() = default;

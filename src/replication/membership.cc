@@ -66,7 +66,8 @@ Task<> Membership::Step() {
   } else if (record.accept_loss_on && !Blocked()) {
     co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
   } else if (Heir()) {
-    co_await HandOver();
+    co_await (leader_.Lighten() ? HandOver()
+                                : io::WaitAtMost(context_.runtime, kTick / 10, changed_));
   } else if (Steady()) {
     co_await changed_.Wait();
   } else {

@@ -17,6 +17,11 @@ constexpr Duration kLeasePause = 10ms;
 constexpr Duration kChoreLimit = 1min;
 constexpr Duration kDrainLimit = 150ms;
 
+// Before a handover or a catch-up, a memtable is flushed if it is this much of a full one.
+constexpr std::size_t kLightShare = 16;
+constexpr Duration kLightenLimit = 1s;
+constexpr Duration kLightenAgain = 10s;
+
 }  // namespace
 
 Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
@@ -185,6 +190,18 @@ void Primary::OnFollowerChanged() {
 void Primary::OnRequiredChanged() {
   Advance();
   OnFollowerChanged();
+}
+
+bool Primary::Lighten() {
+  const std::size_t light_bytes = context_.engines.memory.limits().flush_bytes / kLightShare;
+  if (!serving() || engine_.memory_bytes() < light_bytes) return true;
+  const Uptime now = context_.runtime.Now();
+  if (!lightened_ || now - *lightened_ > kLightenAgain) {
+    Rare<"replication: a primary flushed to lighten its log">();
+    lightened_ = now;
+    FlushSoon();
+  }
+  return scope_.empty() || now - *lightened_ >= kLightenLimit;
 }
 
 Task<bool> Primary::Pause() {

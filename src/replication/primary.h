@@ -67,6 +67,7 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnFollowerChanged() override;
   void OnRecordHeard(catalog::Database record) override { heard_(std::move(record)); }
   void OnRequiredChanged() override;
+  bool Lighten() override;
   Task<bool> Pause() override;
   void Resume() override;
 
@@ -87,7 +88,8 @@ class Primary final : engine::Journal, Membership::Leader {
   Instant time_;
   bool started_ = false;
   bool paused_ = false;
-  Uptime abandoned_;  // When the last in-sync backup stopped following, if all have.
+  Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
+  std::optional<Uptime> lightened_;  // When Lighten last began a flush.
 
   Signal committed_;
   Signal readiness_;
