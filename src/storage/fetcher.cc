@@ -13,7 +13,7 @@ constexpr std::size_t kLargeTransfers = 4;
 constexpr std::size_t kChunksInFlight = 4;
 
 // A silent peer is soon left for the next. If none does better it gets longer, in case it is the
-// network that is slow.
+// network that is slow; but only by steps, in case it is the connection that has died.
 constexpr Duration kFirstPatience = 1s;
 constexpr Duration kLastPatience = 15s;
 
@@ -68,7 +68,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
       const ErrorKind kind = pulled.error().kind;
       const bool silent = kind == ErrorKind::kUnknown || kind == ErrorKind::kUnavailable;
       if (silent && source.patience < kLastPatience) {
-        sources.push_back({source.address, kLastPatience});
+        sources.push_back({source.address, std::min(2 * source.patience, kLastPatience)});
       }
     } else if (transfer.writer->info() == transfer.info) {
       NEAP_CO_TRY(co_await transfer.writer->Finish());
