@@ -46,6 +46,7 @@ some 100,000 others: it needed a database with one replica, since peers otherwis
 | 3882, 7995 | A running host was left out of a rebuilt catalog | Only hosts that had restarted were asked, and a host could be unaware of itself | Ask until all are named |
 | 4191 | Files of a dropped database stayed | A crash in mid-erasure, and then the tombstone was lost with the catalog | Remove files that have no log and no record |
 | 5728 | A rewrite was 4 s late, 10 s after the last fault | It was offered to each of two workers over a connection that had died while idle | Keep idle connections for 2 s, not 30 |
+| 21407 | No flush for 15 s after the last fault | A fetch that had timed out after 1 s got 15 s for its second try, on a connection that then died | Double the time instead |
 | 114525 | A removal was never synced | The record of rewrites synced its folder only when it next wrote | Sync at start and after a failure |
 
 Our fix for the second bug first doubted only steps forward. Seed 4350 then showed that a slow clock
@@ -60,6 +61,8 @@ loses keys as well, and the first design could not say "the time may be later th
 - A stalled disk operation could outlast "the faults have stopped" by 8 s. That moment now waits for it.
 - A rebuild of the catalog counted as done even if the catalog was lost again meanwhile, or a host was
   out of reach. It is now run again, and overridden for a dropped copy that only an absent host remembers.
+  If a rebuild spanned a second loss and put back an old record (seed 26361), the hosts rightly freeze, and
+  the operator now does as the error says and empties etcd again.
 
 ## Planted bugs
 

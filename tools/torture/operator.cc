@@ -97,9 +97,14 @@ Task<> Operator::WatchCatalog() {
 Task<Result<>> Operator::RebuildCatalog() {
   if (!cluster_.catalog_lost) co_return {};
   const int losses = cluster_.catalog_losses;
-  NEAP_CO_LET(const admin::Rebuilt rebuilt, co_await Run("catalog rebuild", [](Session& session) {
-                return admin::RebuildCatalog(session, false);
-              }));
+  auto first = co_await Run("catalog rebuild",
+                            [](Session& session) { return admin::RebuildCatalog(session, false); });
+  // A rebuild that spans a second loss can put back an old record. Then this says what to do.
+  if (!first && losses > 1 && first.error().message.find("Start etcd empty") != std::string::npos) {
+    Rare<"torture: a stale catalog was emptied again">();
+    cluster_.world().consensus().Wipe();
+  }
+  NEAP_CO_LET(const admin::Rebuilt rebuilt, std::move(first));
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
   // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
