@@ -1,19 +1,17 @@
 """A real cluster for tests: `neap up` on free ports, and ways to use it and to hurt it."""
 
 import contextlib
-import json
 import os
 import random
 import re
 import signal
 import socket
-import ssl
 import subprocess
-import time
-import urllib.request
 from pathlib import Path
 
 import redis
+
+from tools.local_cluster import LocalCluster
 
 ROOT = Path(__file__).resolve().parents[2]
 NEAP = str(Path(os.environ.get("NEAP", ROOT / "build" / "neap")).resolve())
@@ -43,24 +41,6 @@ def refusal(*args, **options):
     return done.stderr
 
 
-def wait_until(condition, timeout=60, every=0.05):
-    """Returns the condition's first true value."""
-    deadline = time.monotonic() + timeout
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"still false after {timeout} s"
-        time.sleep(every)
-    return value
-
-
-def is_running(pid):
-    """True until every thread has gone, and with them the process's ports and locks."""
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    except (FileNotFoundError, ProcessLookupError):
-        return False
-    return (fields[0], fields[17]) != ("Z", "1")
-
-
 def split_address(address):
     host, _, port = address.rpartition(":")
     return host, int(port)
@@ -82,49 +62,16 @@ def free_ports():
     raise RuntimeError("no free ports")
 
 
-class Cluster:
-    def __init__(self, folder):
-        self.dir = Path(folder)
-
-    @property
-    def file(self):
-        return self.dir / "cluster.json"
-
-    def up(self, *flags):
-        """Starts whichever nodes aren't running, and returns once they serve."""
-        return neap("up", "--dir", self.dir, "--detach", *flags)
-
-    def down(self):
-        return neap("down", "--dir", self.dir)
-
+class Cluster(LocalCluster):
     def run(self, *args, **options):
         """Runs an operator's command, such as run("db", "drop", "acme", "--yes")."""
-        return neap(*args, env={**os.environ, "NEAP_CLUSTER": str(self.file)}, **options)
+        return neap(*args, env=self.environment, **options)
 
-    def json(self, *args):
-        return json.loads(self.run(*args, "--json").stdout)
-
-    def nodes(self, role=None):
-        nodes = json.loads(self.file.read_text())["nodes"]
-        return [node for node in nodes if role in (None, node["role"])]
-
-    def names(self, role=None):
-        return [node["name"] for node in self.nodes(role)]
-
-    def node(self, name):
-        return next(node for node in self.nodes() if node["name"] == name)
+    def neap(self, *args):
+        return self.run(*args).stdout
 
     def log(self, name):
         return (self.dir / "logs" / f"{name}.log").read_text(errors="replace")
-
-    def send_signal(self, number, *names):
-        for name in names:
-            os.kill(self.node(name)["pid"], number)
-
-    def kill(self, *names, number=signal.SIGKILL):
-        """Returns once they are gone."""
-        self.send_signal(number, *names)
-        wait_until(lambda: not any(is_running(self.node(name)["pid"]) for name in names))
 
     def terminate(self, *names):
         self.kill(*names, number=signal.SIGTERM)
@@ -140,14 +87,6 @@ class Cluster:
         self.kill(*names)
         self.up()
 
-    @property
-    def tls(self):
-        return json.loads(self.file.read_text()).get("client_tls", False)
-
-    @property
-    def authority(self):
-        return str(self.dir / "credentials" / "ca.pem")
-
     def create(self, name, *flags):
         """Creates a database, and returns a client of it."""
         self.run("db", "create", name, "--password", PASSWORD, *flags)
@@ -158,14 +97,6 @@ class Cluster:
         machine, port = split_address(self.node(host)["client"])
         return redis.Redis(machine, port, db=family, username=database, password=password,
                            socket_timeout=60, ssl=self.tls, ssl_ca_certs=self.authority)
-
-    def get(self, name, path="/metrics"):
-        url = f"{'https' if self.tls else 'http'}://{self.node(name)['http']}{path}"
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.authority)))
-        with opener.open(url, timeout=30) as response:
-            return response.read().decode()
 
     def check_logs(self):
         """Fails if a node broke an invariant, or a sanitizer found fault with it."""

@@ -7,7 +7,8 @@ import threading
 
 import redis
 
-from harness import NEAP, wait_until
+from harness import NEAP
+from tools.local_cluster import wait_until
 
 
 def fill(client, count, size=100, prefix="key"):

@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
-from harness import PASSWORD, refusal, wait_until
+from harness import PASSWORD, refusal
 from tenants import counter, fill, finish, holds, in_background, live_writes
+from tools.local_cluster import wait_until
 
 
 def phases(cluster, name):

@@ -14,8 +14,9 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
-from harness import refusal, wait_until
+from harness import refusal
 from tenants import fill, in_background
+from tools.local_cluster import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
 

@@ -9,8 +9,9 @@ import time
 import pytest
 import redis
 
-from harness import PASSWORD, neap, refusal, wait_until
+from harness import PASSWORD, neap, refusal
 from tenants import fill, holds, live_writes
+from tools.local_cluster import wait_until
 
 
 def refused(cluster, *args):

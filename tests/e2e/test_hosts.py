@@ -2,8 +2,9 @@
 
 import contextlib
 
-from harness import refusal, wait_until
+from harness import refusal
 from tenants import fill, finish, holds, in_background, live_writes
+from tools.local_cluster import wait_until
 
 
 def hosts(cluster):

@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import PASSWORD, neap, refusal, wait_until
+from harness import PASSWORD, neap, refusal
 from tenants import fill, in_background
+from tools.local_cluster import wait_until
 
 
 def findings(cluster, *command):

@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from harness import wait_until
 from resp import OK, Connection, log_in
+from tools.local_cluster import wait_until
 
 FAMILIES = 3
 INT_MAX = 2**63 - 1

@@ -8,8 +8,9 @@ import urllib.error
 import urllib.parse
 import urllib.request
 
-from harness import ROOT, wait_until
+from harness import ROOT
 from tenants import fill
+from tools.local_cluster import wait_until
 
 SHIPPED = ROOT / "packaging" / "prometheus"
 RULES = (SHIPPED / "alerts.yml").read_text()

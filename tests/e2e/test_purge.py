@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import is_running, wait_until
 from tenants import fill, holds, live_writes
+from tools.local_cluster import is_running, wait_until
 
 
 def marker():

@@ -2,8 +2,9 @@
 
 import shutil
 
-from harness import refusal, wait_until
+from harness import refusal
 from tenants import fill, holds, live_writes, serves
+from tools.local_cluster import wait_until
 
 
 def lose_catalog(cluster):

@@ -5,7 +5,7 @@ import math
 import os
 import time
 
-from harness import wait_until
+from tools.local_cluster import wait_until
 
 
 def rows_of(cluster, *flags):

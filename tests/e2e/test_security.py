@@ -7,7 +7,8 @@ import ssl
 
 import pytest
 
-from harness import Cluster, running_cluster, split_address, wait_until
+from harness import Cluster, running_cluster, split_address
+from tools.local_cluster import wait_until
 
 
 @pytest.fixture(scope="module")

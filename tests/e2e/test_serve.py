@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from harness import NEAP, ROOT, Cluster, neap, refusal, wait_until
+from harness import NEAP, ROOT, Cluster, neap, refusal
+from tools.local_cluster import wait_until
 
 MACHINES = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 

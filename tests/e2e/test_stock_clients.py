@@ -10,8 +10,9 @@ import pytest
 import redis
 from redis.sentinel import Sentinel
 
-from harness import PASSWORD, split_address, wait_until
+from harness import PASSWORD, split_address
 from resp import encode, log_in
+from tools.local_cluster import wait_until
 
 
 def tool(program, cluster, database, *args, **options):

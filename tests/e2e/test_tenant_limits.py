@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import PASSWORD, wait_until
+from harness import PASSWORD
 from resp import OK, Connection, encode, is_error, log_in
+from tools.local_cluster import wait_until
 
 KIB = 1024
 MIB = 1024 * KIB

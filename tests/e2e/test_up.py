@@ -10,7 +10,8 @@ import subprocess
 
 import pytest
 
-from harness import NEAP, Cluster, is_running, neap, refusal, split_address, wait_until
+from harness import NEAP, Cluster, neap, refusal, split_address
+from tools.local_cluster import is_running, wait_until
 
 
 def pids(cluster):

@@ -94,7 +94,7 @@ def rolling_restart(tenants: int) -> Case:
                 for host in cluster.nodes("host"):
                     progress(f"restarting {host['name']}")
                     cluster.kill(host["name"], number=signal.SIGTERM)
-                    cluster.restart()
+                    cluster.up()
                     cluster.wait_until_settled()
 
             return pauses_during(load, restart_each)

@@ -66,7 +66,7 @@ def idle(setting: Setting) -> Figures:
             load.take("disconnect")
             cluster.kill("host")
             started = time.monotonic()
-            cluster.restart()
+            cluster.up()
             load.take("touch")
             serving_s = time.monotonic() - started
             load.take("read_back")

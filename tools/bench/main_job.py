@@ -90,7 +90,7 @@ def catch_up(setting: Setting) -> Figures:
         progress("catching up")
         cluster.kill("host", "worker")
         cluster.neap("pool", "resume")
-        cluster.restart()
+        cluster.up()
         load.take("touch")
         busy = load.take("run", seconds=INTERVAL_S / 2, rate=RATE)
         rewritten_mb = cluster.rewritten_bytes() / 1e6

@@ -11,17 +11,17 @@ import socket
 import subprocess
 import tempfile
 import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .harness import BenchmarkError, Setting
+from ..local_cluster import wait_until
+from .harness import Setting
 
 KVROCKS = os.environ.get("NEAP_KVROCKS")
 ROCKSDB = os.environ.get("NEAP_ROCKSDB")
 
-PATIENCE_S = 120
+COMPACTION_S = 120
 TRICKLE_GAP_S = 0.002
 
 # Neap's durability and compression.
@@ -40,14 +40,6 @@ def built(setting: Setting, program: str) -> Path:
     return setting.build / program
 
 
-def wait_until(condition: Callable[[], bool], what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise BenchmarkError(f"gave up waiting until {what}")
-        time.sleep(0.05)
-
-
 @dataclass(frozen=True)
 class Kvrocks:
     port: int
@@ -63,7 +55,7 @@ class Kvrocks:
 
     def compact(self) -> None:
         self.call("COMPACT")
-        wait_until(lambda: "is_compacting:no" in self.call("INFO", "rocksdb"), "Kvrocks compacts")
+        wait_until(lambda: "is_compacting:no" in self.call("INFO", "rocksdb"), COMPACTION_S)
 
     @contextlib.contextmanager
     def trickle(self) -> Iterator[None]:
@@ -93,7 +85,7 @@ def kvrocks_process(setting: Setting, port: int, flags: dict[str, object]) -> It
                               stdout=subprocess.DEVNULL) as process:
             try:
                 server = Kvrocks(port, process.pid)
-                wait_until(lambda: "PONG" in server.call("PING"), "Kvrocks starts")
+                wait_until(lambda: "PONG" in server.call("PING"))
                 yield server
             finally:
                 process.kill()
@@ -107,6 +99,5 @@ def running_kvrocks(setting: Setting, replicas: int, flags: dict[str, object]) -
         for number in range(1, replicas + 1):
             servers.enter_context(kvrocks_process(setting, setting.port + number,
                                                   {"slaveof": f"127.0.0.1 {master.port}"}))
-        wait_until(lambda: f"connected_slaves:{replicas}" in master.call("INFO", "replication"),
-                   "Kvrocks's replicas connect")
+        wait_until(lambda: f"connected_slaves:{replicas}" in master.call("INFO", "replication"))
         yield master

@@ -54,20 +54,20 @@ def copies(setting: Setting, meter: Meter, size_mib: int) -> None:
         cluster.kill(backup)
         load.take("fill")
         cluster.neap("db", "purge", "tenant-0")
-        cluster.restart()
+        cluster.up()
         with meter.measuring("catch-up", cluster):
             cluster.wait_until_settled()
 
         with meter.measuring("clone", cluster):
             cluster.neap("db", "clone", "tenant-0", "copy")
-        folder = cluster.folder.parent / "backup"
+        folder = cluster.dir.parent / "backup"
         with meter.measuring("backup", cluster):
             cluster.neap("db", "backup", "copy", "--to", folder)
         cluster.neap("db", "drop", "tenant-0", "--yes")
         with meter.measuring("restore", cluster):
             cluster.neap("db", "restore", "tenant-0", "--from", folder)
         cluster.kill("host")  # So that the tenant logs in again.
-        cluster.restart()
+        cluster.up()
         load.take("read_back")  # From the restored backup of the clone.
 
 

@@ -36,7 +36,7 @@ def store(setting: Setting, cluster: Cluster, client: Any, count: int) -> dict[b
 
 def flush(cluster: Cluster) -> None:
     """A backup flushes, and leaves the tombstones that a purge would remove."""
-    cluster.neap("db", "backup", "tenant-0", "--to", cluster.folder.parent / "backup")
+    cluster.neap("db", "backup", "tenant-0", "--to", cluster.dir.parent / "backup")
 
 
 def tombstones(setting: Setting, meter: Meter, count: int) -> None:

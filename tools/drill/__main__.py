@@ -3,8 +3,6 @@ them past all deadlines, and compares the next intervals with the simulation of 
 
 import argparse
 import json
-import os
-import signal
 import sys
 import time
 from pathlib import Path
@@ -24,12 +22,10 @@ def fleet_bytes(cluster: Cluster) -> int:
 
 def lose_power(cluster: Cluster, down_s: float) -> float:
     """Returns when the restart began."""
-    for role in ("host", "worker", "etcd"):
-        for node in cluster.nodes(role):
-            os.kill(node["pid"], signal.SIGKILL)
+    cluster.kill(*cluster.names())
     time.sleep(down_s)
     restarted = time.time()
-    cluster.neap("up", "--dir", cluster.folder, "--detach")
+    cluster.up()
     return restarted
 
 

@@ -30,7 +30,7 @@ class Tenants:
 
     def __init__(self, setting: Setting, cluster: Cluster, count: int) -> None:
         self.program = setting.build / "neap-fleet"
-        self.cluster = ["--cluster", str(cluster.folder / "cluster.json")]
+        self.cluster = ["--cluster", str(cluster.file)]
         self.shape = ["--password", PASSWORD, "--tenants", str(count), "--size", f"{4 * count}KiB"]
 
     def visit(self, step: str) -> None:
@@ -76,9 +76,9 @@ def climb(setting: Setting, count: int, hosts: int) -> Figures:
         tenants.visit("delete")  # These writes stay unflushed.
 
         progress("kill -9, and back")
-        cluster.kill()
+        cluster.kill(*cluster.names())
         started = time.monotonic()
-        cluster.restart()
+        cluster.up()
         tenants.visit("probe")
         meter.figures |= {"kill -9 to all answering: time (s)": time.monotonic() - started,
                           "kill -9 to all answering: CPU (s)": cluster.cpu_seconds()}
