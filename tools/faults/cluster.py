@@ -1,7 +1,9 @@
 """A cluster set up as on real machines, by `neap init`, whose processes this run owns."""
 
 import json
+import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -67,6 +69,13 @@ class Cluster:
         if process := self.processes.pop(node, None):
             process.kill()
             process.wait()
+
+    def copy_disk(self, node: str, image: Path) -> None:
+        """Of one moment. The node is paused so briefly that it usually keeps its primaries."""
+        self.send(node, signal.SIGSTOP)
+        os.waitid(os.P_PID, self.processes[node].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        shutil.copytree(self.data(node), image)
+        self.send(node, signal.SIGCONT)
 
     def check_alive(self, nodes: list[str]) -> None:
         for node in nodes:

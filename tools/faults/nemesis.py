@@ -30,9 +30,10 @@ class Nemesis:
         self.flipped: Path | None = None
         # When each host last got an old disk, which may hold what it had already purged.
         self.rolled_back: dict[str, float] = {}
-        self.faults = [self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host,
-                       self.harm_worker, self.harm_etcd, self.kill_etcd_majority, self.kill_all,
-                       self.empty_disk, self.roll_back_disk, self.flip_bit]
+        self.faults: list[Callable[[], None]] = [
+            self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host, self.harm_worker,
+            self.harm_etcd, self.kill_etcd_majority, self.kill_all, self.empty_disk,
+            self.roll_back_disk, self.roll_back_in_outage, self.flip_bit]
         if isinstance(cluster.network, Namespaces):
             self.faults += [self.isolate_host, self.cut_from_hosts, self.cut_one_way,
                             self.cut_from_etcd, self.split_cluster, self.isolate_other]
@@ -176,18 +177,24 @@ class Nemesis:
             self.cluster.reap(host)
             shutil.rmtree(self.cluster.data(host))
 
-    def roll_back_disk(self) -> None:
+    def roll_back_in_outage(self) -> None:
+        """Nobody is left to evict the host, so it returns in sync and with an old log."""
+        self.roll_back_disk(outage=True)
+
+    def roll_back_disk(self, outage: bool = False) -> None:
         if host := self.next_victim():
             image = self.cluster.folder / "image"
-            self.cluster.reap(host)
-            shutil.copytree(self.cluster.data(host), image)
-            self.cluster.start(host)
+            self.cluster.copy_disk(host, image)
             self.wait(self.random.uniform(1, 4))
-            self.strike("disk rolled back", signal.SIGKILL, [host])
+            if outage:
+                self.strike("every host killed, and a disk rolled back", signal.SIGKILL, HOSTS)
+            else:
+                self.strike("disk rolled back", signal.SIGKILL, [host])
             self.cluster.reap(host)
             shutil.rmtree(self.cluster.data(host))
             self.rolled_back[host] = time.time()
             image.rename(self.cluster.data(host))
+            self.record.say(f"FAULT {host} now has its old disk")
 
     def flip_bit(self) -> None:
         if host := self.next_victim():

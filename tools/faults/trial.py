@@ -137,12 +137,14 @@ class Trial:
         self.record.say(f"every copy is in sync, {self.settled - began:.1f} s later")
 
     def not_serving(self) -> list[str]:
-        for name in TENANTS:
+        for one in self.cluster.neap("db", "list"):
+            if one["state"] == "unavailable":
+                self.accept_loss_if_due(one["name"])
+        for name in TENANTS + [copy.name for copy in self.operator.copies if copy.finished]:
             try:
                 with session(self.cluster.clients[0], name) as call:
                     call("INCR probe")
             except OSError as error:
-                self.accept_loss_if_due(name)
                 return [f"{name}: {error}"]
         return []
 
@@ -154,6 +156,7 @@ class Trial:
         if (len(shown["in_sync"]), len(others)) == (2, 1) and "accept-loss" in str(
                 shown["why_unavailable"]):
             self.cluster.neap("db", "accept-loss", name, "--on", *others, "--yes")
+            self.record.say(f"OPERATOR db accept-loss {name}: done")
             self.record.count("operator: overrides")
 
     def rest(self) -> None:
