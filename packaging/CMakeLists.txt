@@ -5,6 +5,8 @@ install(TARGETS neap)
 install(FILES neap.bash RENAME neap DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES ../README.md ../LICENSE ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(DIRECTORY ../docs/ examples prometheus TYPE DOC)
+# The dashboard has Chart.js in it.
+install(FILES /usr/share/doc/libjs-chart.js/copyright RENAME LICENSE.chart.js TYPE DOC OPTIONAL)
 
 # The manual page comes from the program's own help, so the two can't differ.
 install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/neap.1

@@ -1,11 +1,12 @@
 // cli/main.cc: the `neap` program.
+#include "base/version.h"
 #include "cli/commands.h"
 
 namespace neap::cli {
 namespace {
 
 void AddCommands(CLI::App& neap) {
-  neap.set_version_flag("--version", "neap " NEAP_VERSION);
+  neap.set_version_flag("--version", fmt::format("neap {}", Version()));
 
   // A cluster.
   AddUpCommands(neap);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "host/figures.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -193,7 +194,7 @@ ClusterReport Host::RecallCluster() const {
 HostReport Host::Report() {
   const replication::Context& context = replicas_.context();
   HostReport report{.name = options_.self.name,
-                    .version = NEAP_VERSION,
+                    .version = Version(),
                     .wall_time = runtime_.WallTime(),
                     .uptime = runtime_.Now() - context.started,
                     .listed = replicas_.listed(),

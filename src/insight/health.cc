@@ -74,7 +74,7 @@ std::string WhyAtRisk(const Health& health) {
 
 std::string CatalogTrouble(const admin::Survey& survey) {
   if (!survey.catalog) {
-    return survey.catalog.error().message + ". Databases serve on, but cannot fail over";
+    return survey.catalog.error().message + ". No database can fail over";
   }
   for (const admin::HostView& host : survey.hosts) {
     if (!host.report || !host.report->wound_back) continue;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "base/version.h"
 #include "pool/watchdog.h"
 
 namespace neap::pool {
@@ -230,7 +231,7 @@ WorkerStats Worker::stats() const {
   stats.rate_bytes_per_s = pacer_.rate();
   stats.load = admission_.load(runtime_.Now());
   stats.capacity_bytes_per_s = speed_.Capacity(stats.slots, stats.rate_bytes_per_s);
-  stats.version = NEAP_VERSION;
+  stats.version = Version();
   stats.wall_time = runtime_.WallTime();
   return stats;
 }

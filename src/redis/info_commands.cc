@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/version.h"
 #include "redis/data_commands.h"
 #include "redis/glob.h"
 #include "redis/session_commands.h"
@@ -21,7 +22,7 @@ void Info(Session& session, Args args) {
       {"Server",
        {{"redis_version", std::string(kRedisVersion)},
         {"redis_mode", "standalone"},
-        {"neap_version", NEAP_VERSION},
+        {"neap_version", Version()},
         {"neap_database", session.tenant->name()}}},
       {"Clients", {{"connected_clients", std::to_string(session.seat.account().connections)}}},
       {"Persistence", {{"loading", "0"}}},

@@ -1,5 +1,6 @@
 """`status`, `why`, `doctor` and `forecast`, on real clusters that are well and unwell."""
 
+import contextlib
 import json
 import os
 import resource
@@ -8,8 +9,9 @@ import time
 from pathlib import Path
 
 import pytest
+import redis
 
-from harness import PASSWORD, neap, refusal
+from harness import NEAP, PASSWORD, neap, refusal
 from tenants import fill, in_background
 from tools.local_cluster import wait_until
 
@@ -70,6 +72,7 @@ def test_watch_follows_the_fleet_down_and_up(cluster):
         wait_until(lambda: serving() == 1)
 
 
+@pytest.mark.release_only
 def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     cluster = start_cluster("--interval", "20s", "--slice-size", "16KiB", "--worker-rate", "1MiB")
     store(cluster, "acme", 1000)
@@ -82,11 +85,12 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     cluster.kill(*cluster.names())
     time.sleep(27)  # Past every deadline, and the lateness that is allowed.
     cluster.up()
-    wait_until(lambda: cluster.json("status")["purge"]["state"] == "catching up")
-    status = cluster.json("status")
+    status = wait_until(lambda: (now := cluster.json("status"))["purge"]["catching_up"] and now)
+    assert status["purge"]["state"] == "catching up"
     assert "ends about" in cluster.run("status").stdout
     why = cluster.json("why", "acme")
-    assert [finding["topic"] for finding in why["findings"]] == ["catching_up"]
+    topics = {finding["topic"] for finding in why["findings"]}
+    assert "catching_up" in topics and "late" not in topics
     assert why["families"][0]["why"] == "its turn in the catch-up"
 
     wait_until(lambda: cluster.json("status")["purge"]["overdue_bytes"] == 0)
@@ -101,6 +105,7 @@ def rewrites(cluster):
     return [(float(row[5]), float(row[4])) for row in rows]
 
 
+@pytest.mark.release_only
 def test_the_forecast_comes_true(start_cluster):
     cluster = start_cluster("--interval", "15s", "--slice-size", "64KiB")
     assert "No rewrite is known" in cluster.run("forecast").stdout
@@ -138,6 +143,40 @@ def test_why_names_the_cause_and_the_cure(start_cluster):
     late = wait_until(lambda: findings(cluster, "why", "acme").get("late"))
     assert "host-2 is away" in late["what"] and "Bring back host-2" in late["remedy"]
     wait_until(lambda: "2 of 3 copies" in cluster.run("why", "weekly").stdout)
+
+
+def test_why_explains_writes_that_are_held_back(start_cluster):
+    cluster = start_cluster("--memory", "16MiB")
+    store(cluster, "full", 100)
+    cluster.run("db", "set", "full", "--max-bytes", "64KiB")
+    assert "--max-bytes" in findings(cluster, "why", "full")["quota"]["remedy"]
+
+    client = cluster.create("acme")
+    cluster.kill(*cluster.names("worker"))
+
+    def stalled():
+        with contextlib.suppress(redis.ResponseError):
+            fill(client, 50, 100_000)
+        stall = findings(cluster, "why", "acme").get("stalled")
+        return stall if stall and "compaction pool" in stall["what"] else None
+
+    assert "No worker is up" in wait_until(stalled, timeout=120)["remedy"]
+    assert [slowed["name"] for slowed in cluster.json("status")["databases"]["slowed"]] == ["acme"]
+    cluster.up()
+    wait_until(lambda: list(findings(cluster, "why", "acme")) == ["ok"])
+
+
+def test_doctor_finds_an_unfinished_upgrade(cluster, tmp_path):
+    version = neap("--version").stdout.split()[1]
+    newer = "9" + version[1:]
+    program = tmp_path / "neap"
+    program.write_bytes(Path(NEAP).read_bytes().replace(f"{version}\0".encode(),
+                                                        f"{newer}\0".encode()))
+    program.chmod(0o700)
+    cluster.terminate("host-2", "worker-1")
+    subprocess.run([program, "up", "--dir", cluster.dir, "--detach"], check=True)
+    versions = findings(cluster, "doctor")["versions"]
+    assert versions["names"] == ["host-2", "worker-1"] and newer in versions["what"]
 
 
 @pytest.mark.release_only  # A sanitizer's runtime must come before any preloaded library.

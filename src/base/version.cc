@@ -1,0 +1,7 @@
+#include "base/version.h"
+
+namespace neap {
+
+const char* Version() { return NEAP_VERSION; }
+
+}  // namespace neap
