@@ -222,7 +222,8 @@ void CheckPlacement(const Survey& survey, Findings& findings) {
                         copies == 1 ? "one copy, so losing a disk loses its data"
                                     : "two copies, so losing a host stops it"));
   }
-  few.Report(findings, "copies", "Run `neap cluster set --replicas 3`.");
+  few.Report(findings, "copies",
+             "Run `neap cluster set --replicas 3`, which applies to new databases.");
 }
 
 void CheckVersions(const Survey& survey, Findings& findings) {

@@ -97,6 +97,15 @@ Duration UsualInterval(const admin::Survey& survey) {
   return std::ranges::max_element(bytes, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
+// With fewer hosts than this silent, every database has a copy that answered.
+std::size_t FewestCopies(const admin::Survey& survey) {
+  std::size_t fewest = std::min<std::size_t>(survey.settings.replicas, survey.hosts.size());
+  for (const DatabaseView& view : survey.databases) {
+    if (!view.record.dropped) fewest = std::min(fewest, view.record.wanted.size());
+  }
+  return fewest;
+}
+
 // A call's error begins with the node's name.
 Trouble Silence(const NodeName& name, std::string_view error) {
   if (error.starts_with(name + ": ")) error.remove_prefix(name.size() + 2);
@@ -158,10 +167,8 @@ Health Assess(const admin::Survey& survey) {
     if (!host.report)
       health.hosts_down.push_back(Silence(host.node.name, host.report.error().message));
   }
-  // A database has a copy on each of so many hosts.
-  const bool some_copy_answered =
-      health.hosts_down.size() < std::min<std::size_t>(survey.settings.replicas, health.hosts);
-  health.complete = health.catalog_trouble.empty() || some_copy_answered;
+  health.complete =
+      health.catalog_trouble.empty() || health.hosts_down.size() < FewestCopies(survey);
   for (const DatabaseView& view : survey.databases) {
     AddPurge(health, view);
     if (!view.record.dropped) AddService(health, view);

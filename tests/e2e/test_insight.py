@@ -123,6 +123,13 @@ def test_the_forecast_comes_true(start_cluster):
                                                         abs=0.15 * forecast["bytes"])
 
 
+def test_a_pool_with_no_cap_measures_itself(cluster):
+    assert cluster.json("status")["pool"]["capacity_bytes_per_s"] is None
+    assert "size was not checked" in cluster.run("doctor", check=False).stdout
+    store(cluster, "acme", 6000)
+    assert 0 < cluster.json("status")["pool"]["fullness"] < 0.01
+
+
 def test_why_names_the_cause_and_the_cure(start_cluster):
     cluster = start_cluster("--interval", "2s")
     store(cluster, "acme", 10, "--families", "used,unused")
