@@ -9,7 +9,7 @@
 
 int clock_gettime(clockid_t clock, struct timespec* now) {
   const int result = REAL(clock_gettime)(clock, now);
-  if (clock == CLOCK_REALTIME) now->tv_sec += 3600;
+  if (clock == CLOCK_REALTIME) now->tv_sec += 90 * 60;
   return result;
 }
 

@@ -202,7 +202,7 @@ def test_doctor_finds_a_sick_host(cluster, tmp_path):
     found = findings(cluster, "doctor")
     for topic in "clock", "fsync", "disk", "files":
         assert "host-1" in found[topic]["names"], topic
-    assert found["clock"]["what"] == "The clock of host-1 is 1h ahead of the others."
+    assert found["clock"]["what"] == "The clock of host-1 is 1.5h ahead of the others."
     assert found["clock"]["names"] == found["files"]["names"] == ["host-1"]
     assert "1 problem" in refusal("doctor", "--cluster", cluster.file)
     assert "clock" in cluster.run("status").stdout
