@@ -47,6 +47,7 @@ some 100,000 others: it needed a database with one replica, since peers otherwis
 | 4191 | Files of a dropped database stayed | A crash in mid-erasure, and then the tombstone was lost with the catalog | Remove files that have no log and no record |
 | 5728 | A rewrite was 4 s late, 10 s after the last fault | It was offered to each of two workers over a connection that had died while idle | Keep idle connections for 2 s, not 30 |
 | 21407 | No flush for 15 s after the last fault | A fetch that had timed out after 1 s got 15 s for its second try, on a connection that then died | Double the time instead |
+| 61479 | A host had data after it had left a database | It fetched a file on a late request from the primary | Only a member fetches |
 | 114525 | A removal was never synced | The record of rewrites synced its folder only when it next wrote | Sync at start and after a failure |
 
 Our fix for the second bug first doubted only steps forward. Seed 4350 then showed that a slow clock

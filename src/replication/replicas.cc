@@ -173,6 +173,10 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   });
   handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
+    // It may have told the catalog already that it has nothing.
+    if (!replica->store().member()) {
+      co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
+    }
     NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock.files), stock.floor));
     co_return Stocked{replica->store().PurgedThrough()};
   });
