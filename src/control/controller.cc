@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kTurn = 1s;
 constexpr Duration kLongestWait = 60s;
 constexpr std::size_t kWitnesses = 4;
+constexpr int kChecksIfFarBack = 3;
 constexpr double kLeastFreeShare = 0.05;
 
 Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& replicas) {
@@ -75,12 +76,16 @@ Task<> Controller::HoldOffice() {
 
 Task<> Controller::StandBy() {
   const NodeName holder = directory_.controller();
-  const Uptime due = runtime_.Now() + std::min<Duration>(kLongestWait, PlaceInLine() * kTurn);
-  while (runtime_.Now() < due) {
-    co_await io::WaitAtMost(runtime_, due - runtime_.Now(), directory_.changed());
-    if (directory_.controller() != holder) co_return;
+  const std::size_t place = PlaceInLine();
+  // Among a thousand hosts some ping always goes unanswered, and a new controller has much to read.
+  for (int checks = place <= kWitnesses ? 1 : kChecksIfFarBack; checks > 0; --checks) {
+    const Uptime due = runtime_.Now() + std::min<Duration>(kLongestWait, place * kTurn);
+    while (runtime_.Now() < due) {
+      co_await io::WaitAtMost(runtime_, due - runtime_.Now(), directory_.changed());
+      if (directory_.controller() != holder) co_return;
+    }
+    if (co_await Answers(holder) || co_await Answers(holder)) co_return;
   }
-  if (co_await Answers(holder) || co_await Answers(holder)) co_return;
   // A host that is itself cut off must not take the office from one that is not.
   if (!co_await WellConnected()) co_return;
   if (!holder.empty()) Rare<"control: controller replaced">();

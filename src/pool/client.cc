@@ -23,6 +23,11 @@ constexpr Duration kForever = std::chrono::years(1);
 constexpr Duration kIdleLimit = 2s;
 constexpr std::size_t kJobsOfEachKind = 32;
 constexpr std::size_t kMaxIdleLines = 2 * kJobsOfEachKind;
+// A TLS handshake costs more than a small job does. Were each ask to make one, the retries of a
+// catch-up could take all of the CPU that it needs.
+constexpr Duration kHandshakeEvery = 1s;
+constexpr int kHandshakeBurst = 8;
+constexpr std::size_t kUnearnedDials = 2;  // At once, for jobs that have no line at all.
 // After a refusal, the next offers may well be refused too, so they go without their input.
 constexpr Duration kCrowdedFor = 1s;
 
@@ -66,8 +71,9 @@ Task<Result<T>> Ready(Result<T> result) {
 
 // A connection to one worker, which serves one attempt at a time.
 struct Client::Line {
-  Line(io::Runtime& runtime, std::unique_ptr<io::Stream> stream);
+  Line(io::Runtime& runtime, io::Network& network, Address address);
 
+  Address worker;
   Attempt* attempt = nullptr;
   Uptime idle_since;
   rpc::Handlers handlers;
@@ -156,8 +162,10 @@ class Client::Attempt {
   Scope scope_;
 };
 
-Client::Line::Line(io::Runtime& runtime, std::unique_ptr<io::Stream> stream)
-    : channel(std::make_shared<rpc::Channel>(runtime, std::move(stream), &handlers)) {
+Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
+    : worker(std::move(address)),
+      channel(std::make_shared<rpc::Channel>(runtime, network.Dial(worker, io::Audience::kMembers),
+                                             &handlers)) {
   const auto tell = [this](rpc::Channel&, auto message) {
     if (attempt != nullptr) attempt->On(message);
   };
@@ -190,20 +198,22 @@ Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
       co_await (job.claim.share == schedule::Share::kMerge ? merges_ : rewrites_).Acquire();
   NEAP_CO_LET(Offer offer, co_await MakeOffer(job, runtime_.Now() >= crowded_until_));
   const std::vector<Address> workers = PickWorkers();
-  for (const Address& worker : workers) {
-    offer.claim.may_wait = &worker == &workers.back();
-    Result<std::unique_ptr<Line>> taken = co_await TakeLine(worker);
+  Address worker;
+  for (const Address& picked : workers) {
+    offer.claim.may_wait = &picked == &workers.back();
+    Result<std::unique_ptr<Line>> taken = co_await TakeLine(picked, worker);
     if (!taken) {
       if (!best) best = Failure(std::move(taken.error()));
       continue;
     }
     std::unique_ptr<Line> line = std::move(*taken);
+    worker = line->worker;
     auto attempt = std::make_unique<Attempt>(*this, *line, job, on_start);
     Result<Outcome> outcome = co_await attempt->Run(worker, offer);
     const bool started = attempt->started();
     attempt.reset();
     if (outcome) {
-      KeepLine(worker, std::move(line));
+      KeepLine(std::move(line));
     } else {
       idle_lines_.erase(worker);  // They may all have died without a word.
     }
@@ -223,30 +233,68 @@ std::vector<Address> Client::PickWorkers() {
   return {all[first], all[second]};
 }
 
-Task<Result<std::unique_ptr<Client::Line>>> Client::TakeLine(const Address& address) {
+// A host with few jobs always gets the worker that it picked. One with many has too few handshakes
+// for that, and makes do with the workers that it is connected to.
+Task<Result<std::unique_ptr<Client::Line>>> Client::TakeLine(Address wanted, Address avoided) {
   const Uptime deadline = runtime_.Now() + kOfferPulses * kPulse;
-  while (true) {
-    while (auto idle = idle_lines_.extract(address)) {
-      if (!idle.mapped()->channel->closed()) co_return std::move(idle.mapped());
+  std::shared_ptr<Result<>> dial;
+  for (Uptime now = runtime_.Now(); now < deadline; now = runtime_.Now()) {
+    if (std::unique_ptr<Line> line = TakeIdle(wanted)) co_return line;
+    if (dial && !*dial) {
+      co_return Fail(ErrorKind::kUnavailable, "worker {}: {}", wanted, dial->error().message);
     }
-    std::unique_ptr<Line>& line = new_lines_[address];
-    if (!line || line->channel->closed() ||
-        runtime_.Now() - line->idle_since >= rpc::kDialPatience) {
-      line = std::make_unique<Line>(runtime_, network_.Dial(address, io::Audience::kMembers));
-      line->idle_since = runtime_.Now();
+    if (!dials_.contains(wanted)) {
+      const std::optional<Address> other = AnyIdle(avoided);
+      if (SpendHandshake() || (!other && dials_.size() < kUnearnedDials)) {
+        scope_.Spawn(Dial(wanted, dials_[wanted] = std::make_shared<Result<>>()));
+      } else if (other) {
+        Rare<"pool: a job took a line to another worker">();
+        co_return TakeIdle(*other);
+      }
     }
-    const std::shared_ptr<rpc::Channel> channel = line->channel;
-    if (const Result<> greeted = co_await channel->Greeted(deadline - runtime_.Now()); !greeted) {
-      co_return Fail(ErrorKind::kUnavailable, "worker {}: {}", address, greeted.error().message);
-    }
-    if (line && line->channel == channel) co_return std::move(line);
+    if (dials_.contains(wanted)) dial = dials_[wanted];
+    co_await io::WaitAtMost(runtime_, std::min(deadline - now, kHandshakeEvery), lines_changed_);
   }
+  co_return Fail(ErrorKind::kUnavailable, "worker {}: no connection in time", wanted);
 }
 
-void Client::KeepLine(const Address& address, std::unique_ptr<Line> line) {
+std::unique_ptr<Client::Line> Client::TakeIdle(const Address& address) {
+  std::erase_if(idle_lines_, [](const auto& idle) { return idle.second->channel->closed(); });
+  auto idle = idle_lines_.extract(address);
+  return idle ? std::move(idle.mapped()) : nullptr;
+}
+
+std::optional<Address> Client::AnyIdle(const Address& avoided) {
+  std::vector<const Address*> others;
+  for (const auto& [address, line] : idle_lines_) {
+    if (address != avoided) others.push_back(&address);
+  }
+  if (others.empty()) return std::nullopt;
+  return *others[runtime_.random().Below(others.size())];
+}
+
+bool Client::SpendHandshake() {
+  const Uptime now = runtime_.Now();
+  handshakes_earned_ = std::max(handshakes_earned_, now);
+  if (handshakes_earned_ - now >= kHandshakeBurst * kHandshakeEvery) return false;
+  handshakes_earned_ += kHandshakeEvery;
+  return true;
+}
+
+Task<> Client::Dial(Address address, std::shared_ptr<Result<>> outcome) {
+  auto line = std::make_unique<Line>(runtime_, network_, address);
+  *outcome = co_await line->channel->Greeted(rpc::kDialPatience);
+  dials_.erase(address);
+  if (*outcome) KeepLine(std::move(line));
+  lines_changed_.NotifyAll();
+}
+
+void Client::KeepLine(std::unique_ptr<Line> line) {
   if (idle_lines_.size() == kMaxIdleLines) return;
   line->idle_since = runtime_.Now();
-  idle_lines_.emplace(address, std::move(line));
+  const Address worker = line->worker;
+  idle_lines_.emplace(worker, std::move(line));
+  lines_changed_.NotifyAll();
   if (!sweep_.pending()) sweep_.Set(kIdleLimit, [this] { DropIdleLines(); });
 }
 

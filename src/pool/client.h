@@ -40,8 +40,12 @@ class Client {
   struct Line;
 
   [[nodiscard]] std::vector<Address> PickWorkers();
-  Task<Result<std::unique_ptr<Line>>> TakeLine(const Address& address);
-  void KeepLine(const Address& address, std::unique_ptr<Line> line);
+  Task<Result<std::unique_ptr<Line>>> TakeLine(Address wanted, Address avoided);
+  [[nodiscard]] std::unique_ptr<Line> TakeIdle(const Address& address);
+  [[nodiscard]] std::optional<Address> AnyIdle(const Address& avoided);
+  [[nodiscard]] bool SpendHandshake();
+  Task<> Dial(Address address, std::shared_ptr<Result<>> outcome);
+  void KeepLine(std::unique_ptr<Line> line);
   void DropIdleLines();
 
   io::Runtime& runtime_;
@@ -49,13 +53,16 @@ class Client {
   storage::FileStore& store_;
   Workers workers_;
   std::multimap<Address, std::unique_ptr<Line>> idle_lines_;
-  // One for each worker at most. More handshakes would only slow a worker that is slow to answer.
-  std::map<Address, std::unique_ptr<Line>> new_lines_;
+  // One dial to a worker at a time. More would only slow a worker that is slow to answer.
+  std::map<Address, std::shared_ptr<Result<>>> dials_;
+  Uptime handshakes_earned_{};  // When those made so far will have been earned.
+  Signal lines_changed_;
   // However many jobs are due, these bound the connections and the offers in memory.
   Semaphore merges_;
   Semaphore rewrites_;
   Uptime crowded_until_{};
   io::Timer sweep_;
+  Scope scope_;
 };
 
 }  // namespace neap::pool

@@ -116,6 +116,31 @@ class PoolTest : public testing::Test {
   std::vector<FileId> damaged_;
 };
 
+struct CountingNetwork final : io::Network {
+  explicit CountingNetwork(io::Network& wrapped) : inner(wrapped) {}
+  Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
+                                               Accept accept) override {
+    return inner.Listen(address, audience, std::move(accept));
+  }
+  std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override {
+    ++dials;
+    return inner.Dial(address, audience);
+  }
+
+  io::Network& inner;
+  int dials = 0;
+};
+
+TEST_F(PoolTest, AStreamOfJobsInALargePoolMakesFewConnections) {
+  for (int i = 0; i < 100; ++i) StartWorker(AddMachine());
+  CountingNetwork network(host_.network());
+  Client client(host_.runtime(), network, store_, [this]() -> const auto& { return addresses_; });
+  const Slice slice = MakeSlice(10);
+  const Duration start = world_.elapsed();
+  for (int i = 0; i < 300; ++i) ASSERT_FALSE(world_.Run(client.Run(slice.job, {})).value().refused);
+  EXPECT_LE(network.dials, 10 + (world_.elapsed() - start) / 1s);
+}
+
 TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
   StartWorker(AddMachine());
   WorkerStats expected;
