@@ -80,3 +80,16 @@ time that a primary is deposed, every busy client is stuck in a write to it, so 
 (In two of those runs an unrelated bug failed one seed, which is not counted.) These two are still the
 hardest to catch. The windows are short, and a deposed primary has three other ways to find out: its
 links, its watch and its timers.
+
+## The longest sweep
+
+Seeds 1 to 80,000 at commit ec23a62 covered 49 simulated days, 1.4 million faults, 259 million operations
+and 5.7 million purged markers. 85 of the 93 rare paths ran. No history failed the checker. Seven seeds
+failed in other ways. Three pass with the fixes above (21407, 61479, 68841), and 26361 with the operator
+doing as the error says. Seed 39718 ends in the same error after two losses of the catalog; we did not
+trace how the old record came back. Two are open:
+
+- **71966.** The primary's disk was emptied. After the override, the survivor's log ends in an edit whose
+  file no replica has, so the database never serves. Our guess is that the survivor let go of the file
+  between fetching it and receiving the edit.
+- **74330.** After five losses of the catalog, `catalog rebuild` never puts one database back.
