@@ -16,14 +16,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kChorePatience = 10ms;
-
 struct Threads {
   explicit Threads(Runtime& runtime)
       : commit(runtime.AddPool("commit", 4)),
         read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
         bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16))),
-        chores(runtime.AddPool("chores", 16, kChorePatience)),
         names(runtime.AddPool("names", 4)) {}
 
   [[nodiscard]] ThreadPool& For(io::Lane lane) const {
@@ -34,10 +31,7 @@ struct Threads {
   ThreadPool& commit;
   ThreadPool& read;
   ThreadPool& bulk;
-  // Whatever keeps the device busy, other than commits: syncs and removals. They go one at a time
-  // unless they fall behind, so a commit seldom finds more than one ahead of it.
-  ThreadPool& chores;
-  // Creating and renaming. Commits need these too, so they don't share `bulk`.
+  // Creating, renaming and syncing folders. Commits need these too, so they don't share `bulk`.
   ThreadPool& names;
 };
 
@@ -51,7 +45,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
     auto last = std::make_shared<Descriptor>(std::move(descriptor_));
-    threads_.chores.Submit([last] { *last = {}; }, [] {});
+    threads_.names.Submit([last] { *last = {}; }, [] {});
   }
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
@@ -75,8 +69,8 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return (lane == io::Lane::kCommit ? threads_.commit : threads_.chores)
-        .Await([self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
+    return threads_.For(lane).Await(
+        [self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
           NEAP_TRY(WriteAt(self->descriptor_, offset, bytes.view(), self->path_));
           if (fdatasync(self->descriptor_.get()) != 0) return Refused("sync", self->path_);
           return {};
@@ -145,7 +139,7 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.chores.Await([path = Full(path)]() -> Result<> {
+    return threads_.bulk.Await([path = Full(path)]() -> Result<> {
       if (unlink(path.c_str()) != 0) return Refused("remove", path);
       return {};
     });
@@ -197,7 +191,7 @@ class Disk final : public io::Disk {
     while (!waiting_[path].empty()) {
       const auto callers = std::exchange(waiting_[path], {});
       const Result<> synced =
-          co_await threads_.chores.Await([folder = Full(path)] { return os::SyncFolder(folder); });
+          co_await threads_.names.Await([folder = Full(path)] { return os::SyncFolder(folder); });
       for (const auto& caller : callers) caller.Set(synced);
     }
     waiting_.erase(path);

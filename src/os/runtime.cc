@@ -68,8 +68,8 @@ void Runtime::Compute(Callback work, Callback done) {
   compute_.Submit(std::move(work), std::move(done));
 }
 
-ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads, Duration patience) {
-  return pools_.emplace_back(*this, std::move(name), max_threads, patience);
+ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads) {
+  return pools_.emplace_back(*this, std::move(name), max_threads);
 }
 
 void Runtime::Post(Callback callback) {

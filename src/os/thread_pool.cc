@@ -8,9 +8,8 @@
 
 namespace neap::os {
 
-ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads,
-                       Duration patience)
-    : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads), patience_(patience) {}
+ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads)
+    : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads) {}
 
 void ThreadPool::Stop() {
   std::deque<Job> dropped;
@@ -26,23 +25,11 @@ void ThreadPool::Stop() {
 void ThreadPool::Submit(Callback work, Callback done) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
-  jobs_.push_back({std::move(work), std::move(done), Clock::now() + patience_});
+  jobs_.push_back({std::move(work), std::move(done)});
   const std::size_t wanted = std::min(busy_ + jobs_.size(), max_threads_);
   lock.unlock();
   if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
   changed_.notify_one();
-}
-
-void ThreadPool::AwaitJob(std::unique_lock<std::mutex>& lock) {
-  while (!stopping_) {
-    if (jobs_.empty()) {
-      changed_.wait(lock);
-      continue;
-    }
-    const Clock::time_point overdue = jobs_.front().overdue;
-    if (busy_ == 0 || Clock::now() >= overdue) return;
-    changed_.wait_until(lock, overdue);
-  }
 }
 
 void ThreadPool::Serve() {
@@ -53,12 +40,11 @@ void ThreadPool::Serve() {
 
   while (true) {
     std::unique_lock lock(mutex_);
-    AwaitJob(lock);
+    changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
     if (stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     ++busy_;
-    if (!jobs_.empty()) changed_.notify_one();  // Some thread must keep time for the next.
     lock.unlock();
 
     job.work();

@@ -2,7 +2,6 @@
 // idle process has none.
 #pragma once
 
-#include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
@@ -13,7 +12,6 @@
 #include <vector>
 
 #include "base/sync.h"
-#include "base/time.h"
 
 namespace neap::os {
 
@@ -23,8 +21,7 @@ class ThreadPool {
  public:
   using Callback = std::function<void()>;
 
-  // With `patience`, work runs one piece at a time, except for any that has waited that long.
-  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Duration patience);
+  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads);
   ~ThreadPool() { Stop(); }
 
   // Waits for the work that has started. The rest is dropped, as is any submitted later.
@@ -44,21 +41,16 @@ class ThreadPool {
   }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Job {
     Callback work;
     Callback done;
-    Clock::time_point overdue;
   };
 
   void Serve();
-  void AwaitJob(std::unique_lock<std::mutex>& lock);
 
   Runtime& runtime_;
   const std::string name_;
   const std::size_t max_threads_;
-  const Duration patience_;
   std::vector<std::thread> threads_;
 
   std::mutex mutex_;

@@ -2,9 +2,7 @@
 
 #include <sys/eventfd.h>
 
-#include <atomic>
 #include <csignal>
-#include <latch>
 #include <map>
 #include <set>
 
@@ -102,37 +100,6 @@ TEST(ThreadPool, WorkInSequenceNeedsOneThreadAndIsDestroyedOnTheLoop) {
   EXPECT_EQ(workers.size(), 1);
   EXPECT_FALSE(workers.contains(std::this_thread::get_id()));
   EXPECT_THAT(destroyers, ElementsAre(std::this_thread::get_id()));
-}
-
-TEST(ThreadPool, PatientWorkGoesOnePieceAtATime) {
-  Runtime runtime;
-  ThreadPool& pool = runtime.AddPool("test", 8, 1h);
-  std::atomic<int> running = 0;
-  std::vector<Task<int>> pieces;
-  pieces.reserve(50);
-  for (int i = 0; i < 50; ++i) {
-    pieces.push_back(pool.Await([&] {
-      ++running;
-      std::this_thread::sleep_for(100us);
-      return running--;
-    }));
-  }
-  EXPECT_THAT(runtime.Run(WhenAll(std::move(pieces))), testing::Each(1));
-}
-
-TEST(ThreadPool, OverdueWorkPassesWorkThatIsStuck) {
-  Runtime runtime;
-  ThreadPool& pool = runtime.AddPool("test", 8, 1ms);
-  std::latch all_started(8);
-  std::vector<Task<bool>> pieces;
-  pieces.reserve(8);
-  for (int i = 0; i < 8; ++i) {
-    pieces.push_back(pool.Await([&] {
-      all_started.arrive_and_wait();
-      return true;
-    }));
-  }
-  EXPECT_THAT(runtime.Run(WhenAll(std::move(pieces))), testing::Each(true));
 }
 
 TEST(StopSignals, ReportTheSignal) {
