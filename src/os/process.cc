@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "os/files.h"
@@ -103,6 +104,12 @@ void RaiseOpenFileLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+
+  // Once a process has threads, each doubling of its table of descriptors holds up every open and
+  // accept for about 30 ms. So grow it now.
+  constexpr rlim_t kTableSize = 65'536;
+  const int last = static_cast<int>(std::min(limit.rlim_max, kTableSize)) - 1;
+  const Descriptor placeholder(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last));
 }
 
 std::uint64_t OpenFileLimit() { return sysconf(_SC_OPEN_MAX); }
