@@ -39,7 +39,7 @@ class PasswordChecker {
 
   io::Runtime& runtime_;
   // A flood of logins takes no more of the background threads than this.
-  Semaphore stretching_{2};
+  Semaphore stretching_{4};
   // From a stretched digest to the one-round digest of the password that matched it.
   std::map<std::string, std::string> known_;
 };
