@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kTurnOperations = 64;
 constexpr std::size_t kBytesPerOperation = kKiB;
 
-// This leaves the others two thirds of the time.
-constexpr int kRestPerWork = 2;
+// This leaves the others three quarters of the time.
+constexpr int kRestPerWork = 3;
 // The process may have been held up by something else.
 constexpr Duration kLongestRest = 5ms;
 
