@@ -102,6 +102,7 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
   if (Primary* const primary = replica->primary()) {
     NEAP_CO_TRY(co_await primary->Use([](engine::Engine& engine) { return engine.Flush(); }));
   }
+  replica->store().holdings().DropSpares();
   if (replica->store().member()) NEAP_CO_TRY(co_await context_.log.Scour(request.id));
   co_await context_.files.WaitRemoved(request.id);
   co_return Describe(*replica, context_.files, false);

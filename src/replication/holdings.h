@@ -37,6 +37,8 @@ class Holdings {
 
   // Fetches files that an edit may soon need, and keeps them for a while.
   Task<Result<>> Stock(std::vector<FileInfo> files, Instant floor);
+  // For an erasure request, which must not wait for the output of a job that was overtaken.
+  void DropSpares() { spares_ = {}; }
   // Files found on disk. They may belong to entries that this replica lost and will get back.
   void KeepUntilSound(std::vector<storage::FileRef> files) { found_ = std::move(files); }
   void OnSound() { found_ = {}; }
