@@ -153,9 +153,11 @@ Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& 
 // How long the operations must wait, to keep the database within its limit.
 Result<Duration> Router::Ration(const catalog::Database& record, std::uint32_t operations) {
   const std::uint64_t per_s = record.settings.max_operations_per_s;
-  if (per_s == 0) return Duration::zero();
+  if (per_s == 0 || operations == 0) return Duration::zero();
   const Uptime now = context_.runtime.Now();
-  Uptime& until = rationed_until_[record.id];
+  auto& [limit, until] = rations_[record.id];
+  // A new limit forgives what was owed under the old one.
+  if (std::exchange(limit, per_s) != per_s) until = now - kRationWindow;
   until = std::max(until, now - kRationWindow);
   const Duration wait = until - now;
   if (wait > kRationWindow) {

@@ -61,8 +61,11 @@ class Router final : public redis::Backend {
   Locator locator_;
   catalog::PasswordChecker passwords_;
   Turns turns_;
-  // For databases with a limit on operations: when those admitted so far will have been earned.
-  std::map<DbId, Uptime> rationed_until_;
+  struct Spent {
+    std::uint64_t per_s = 0;
+    Uptime until;  // When the operations admitted so far will have been earned.
+  };
+  std::map<DbId, Spent> rations_;  // Of the databases that have a limit on operations.
 };
 
 }  // namespace neap::host

@@ -17,9 +17,9 @@ namespace neap::redis {
 // Data commands that run as one transaction: a stretch of a pipeline, or a MULTI block.
 struct Batch {
   Bytes commands;  // In a form private to this folder. It crosses the wire when forwarded.
-  std::uint32_t operations = 0;
-  bool writes = false;  // If not, running it twice is harmless.
-  bool grows = false;   // It may store more, so quotas and full disks refuse it. Deletes don't.
+  std::uint32_t operations = 0;  // None for a batch that has been counted already.
+  bool writes = false;           // If not, running it twice is harmless.
+  bool grows = false;  // It may store more, so quotas and full disks refuse it. Deletes don't.
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of

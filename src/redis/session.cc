@@ -43,6 +43,13 @@ Task<> Run(Session& session, const SessionCommand& command, Args args) {
   }
 }
 
+// If a repeat counted against the tenant's rate, a batch could be refused for its own first try.
+Batch Seal(Session& session, const Header& header, bool repeat) {
+  Batch batch = session.batch.Seal(header);
+  if (repeat) batch.operations = 0;
+  return batch;
+}
+
 // Nobody knows a reply's size beforehand, and thousands of batches may be in flight. So each sets
 // aside room for what it expects, and asks again with more if that was too little.
 Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
@@ -66,7 +73,7 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
     // The guaranteed part is not counted, or many small reads would crowd out a large one.
     seat.Hold(held + header.room_bytes - kGuaranteedBytes);
     ++session.commons.counters.batches;
-    const Result<> ran = co_await session.tenant->Run(session.batch.Seal(header), out);
+    const Result<> ran = co_await session.tenant->Run(Seal(session, header, too_little > 0), out);
     Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
     if (!footer) out.resize(start);
     session.expected_reply_bytes =

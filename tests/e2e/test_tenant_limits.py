@@ -1,13 +1,18 @@
 """Tenants can't reach each other's data, and one that breaks a limit harms nobody else."""
 
+import itertools
+import os
 import re
 import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness import PASSWORD
 from resp import OK, Connection, encode, is_error, log_in
+from tenants import fill, holds, serves
 from tools.local_cluster import wait_until
 
 KIB = 1024
@@ -156,3 +161,46 @@ def test_the_costliest_commands_do_not_get_the_host_deposed(cluster):
         client.pipeline([["MULTI"], *[costly] * times, ["EXEC"]])
     assert client("SET", "k", "v") == OK
     assert cluster.json("db", "show", "heavy")["epoch"] == 1
+
+
+def test_a_limit_on_bytes_refuses_only_growth_and_only_its_tenant(shared_cluster):
+    shared_cluster.create("full", "--max-bytes", "256KiB")
+    neighbour = shared_cluster.create("roomy")
+    client = log_in(shared_cluster, "full", forwarding_host(shared_cluster, "full"))
+    keys = (f"key-{i}" for i in itertools.count())
+    wait_until(lambda: client("SET", next(keys), os.urandom(16 * KIB)) != OK)
+    assert "its limit is 262144" in repr(client("SET", "refused", "value"))
+    assert client("EXISTS", "refused", "key-0") == (":", 1)
+    assert client("DEL", "key-0") == (":", 1)
+    assert holds(neighbour, fill(neighbour, 100, size=16 * KIB))
+
+    assert client("FLUSHDB") == OK
+    shared_cluster.run("db", "purge", "full", "--wait")
+    assert client("SET", "accepted", "value") == OK
+
+
+def test_a_limit_on_operations_holds_across_hosts_until_it_is_raised(shared_cluster):
+    rate = 20
+    shared_cluster.create("rationed", "--max-ops", rate)
+    clients = [log_in(shared_cluster, "rationed", host) for host in shared_cluster.names("host")]
+    began = time.monotonic()
+    with ThreadPoolExecutor() as threads:
+        replies = sum(threads.map(lambda client: [client("INCR", "n") for _ in range(30)], clients),
+                      [])
+    done = sum(not is_error(reply, "TRYAGAIN") for reply in replies)
+    # A slow machine only makes this easier. A tenant may save up a second, and borrow one command.
+    assert 0 < done <= rate * (time.monotonic() - began + 1) + 1
+
+    # One large transaction is done, but runs up a debt, and what follows is refused at once.
+    client = shared_cluster.redis("rationed")
+    transaction = client.pipeline()
+    for _ in range(1000 * rate):
+        transaction.get("n")
+    assert set(transaction.execute()) == {b"%d" % done}
+    assert is_error(clients[0]("INCR", "n"), "TRYAGAIN")
+    assert "limit of 20 operations" in repr(clients[1]("INCR", "n"))
+    assert shared_cluster.create("unrationed").incr("n") == 1
+
+    shared_cluster.run("db", "set", "rationed", "--max-ops", 1_000_000)
+    wait_until(lambda: serves(client))
+    assert client.incr("n") == done + 1
