@@ -1,5 +1,8 @@
 // cli/main.cc: the `neap` program.
+#include <algorithm>
+#include <span>
 #include "base/version.h"
+
 #include "cli/commands.h"
 
 namespace neap::cli {
@@ -47,6 +50,17 @@ std::string DescribeMistake(const CLI::App* neap, const CLI::Error& error) {
   return fmt::format("neap: {}\nRun '{} --help' for usage.\n", mistake, path);
 }
 
+// An alias such as `neap --cluster FILE` puts flags ahead of the command that they belong to.
+void MoveLeadingFlagsLast(std::span<char*> words) {
+  std::size_t flags = 0;
+  while (flags < words.size()) {
+    const std::string_view word = words[flags];
+    if (word != "--json" && !word.starts_with("--cluster")) break;
+    flags += word == "--cluster" ? 2 : 1;
+  }
+  if (flags < words.size()) std::ranges::rotate(words, words.subspan(flags).begin());
+}
+
 int Main(int argc, char** argv) {
   CLI::App neap("Replicated databases that purge deleted data on time, through one shared pool.",
                 "neap");
@@ -54,6 +68,7 @@ int Main(int argc, char** argv) {
   AddCommands(neap);
   try {
     if (argc == 1) throw CLI::CallForHelp();
+    MoveLeadingFlagsLast({argv + 1, argv + argc});
     neap.parse(argc, argv);
   } catch (const CLI::RuntimeError& failure) {
     return failure.get_exit_code();

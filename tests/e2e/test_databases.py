@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import os
 import pty
 import time
@@ -193,3 +194,8 @@ def test_commands_say_how_to_find_the_cluster(tmp_path):
     assert "NEAP_CLUSTER" in refusal("status", env={})
     assert "nowhere.json" in refusal("db", "list", "--cluster", tmp_path / "nowhere.json")
     assert "accept-loss" in neap("db", "--help").stdout
+
+
+def test_the_common_flags_may_come_before_the_command(shared_cluster):
+    for flags in (["--cluster", shared_cluster.file], [f"--cluster={shared_cluster.file}"]):
+        assert len(json.loads(neap(*flags, "--json", "host", "list").stdout)) == 3
