@@ -102,7 +102,8 @@ Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options
                         options.yes));
   }
   NEAP_CO_TRY(co_await admin::RemoveNode(cluster, options.name));
-  co_return Now(options.name, "removed", "Stop its process: if it starts again, it rejoins.");
+  co_return Now(options.name, "removed",
+                "Stop its process: if `neap serve` runs it again, it rejoins.");
 }
 
 void AddForHost(CLI::App& group, const std::string& name, const std::string& summary,

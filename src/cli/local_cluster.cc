@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "catalog/catalog.h"
+#include "catalog/directory.h"
 #include "cli/layout.h"
 #include "cli/local_layout.h"
 #include "cli/output.h"
@@ -94,12 +95,27 @@ class Launch {
       NEAP_CO_TRY(co_await catalog.UpdateSettings(
           [this](auto& settings) { return ApplySettings(options_, settings); }));
     }
+    (void)co_await io::WithTimeout(runtime_, kSilenceLimit, LeaveOutRemovedHosts());
     co_return co_await StartAll([](const Node& node) { return node.role != kEtcd; });
   }
 
   [[nodiscard]] const std::vector<Node>& started() const { return started_; }
 
  private:
+  // A host that starts rejoins. One with an empty folder is taken for a replacement.
+  Task<Result<>> LeaveOutRemovedHosts() {
+    catalog::Directory directory(runtime_, environment_.consensus());
+    co_await directory.WaitReady();
+    for (const Node& node : cluster_.nodes) {
+      if (!directory.Removed(node.name) || IsRunning(node) || fs::is_empty(node.dir)) continue;
+      progress_.Clear();
+      fmt::print(stderr, "{} was removed, so it stays down. To add it again, delete {}\n",
+                 node.name, node.dir);
+      settled_.insert(node.name);
+    }
+    co_return {};
+  }
+
   Task<Result<>> StartAll(bool (*chosen)(const Node&)) {
     std::vector<Node*> waiting;
     for (Node& node : cluster_.nodes) {

@@ -26,7 +26,7 @@ struct DownOptions {
 void PrintNodes(const ClusterFile& cluster) {
   Table table({"NODE", "PID", "CLIENT", "HTTP"});
   for (const ClusterFile::Node& node : cluster.nodes) {
-    table.Add({node.name, std::to_string(node.pid), node.client, node.http});
+    if (IsRunning(node)) table.Add({node.name, std::to_string(node.pid), node.client, node.http});
   }
   table.Print();
   fmt::print("\nThe cluster is up. To use it:\n  export NEAP_CLUSTER={}\n",

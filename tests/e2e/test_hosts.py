@@ -1,6 +1,7 @@
 """Moving databases; draining, removing, replacing and adding hosts."""
 
 import contextlib
+import shutil
 
 from harness import refusal
 from tenants import fill, finish, holds, in_background, live_writes
@@ -77,6 +78,18 @@ def test_drain_undrain_and_remove_under_writes(start_cluster):
             cluster.run("host", "remove", "host-3", "--yes")
     assert list(hosts(cluster)) == ["host-0", "host-1", "host-2"]
     assert holds(client, data)
+
+
+def test_up_brings_a_removed_host_back_only_once_it_is_wiped(start_cluster):
+    cluster = start_cluster("--hosts", 4)
+    cluster.run("host", "remove", "host-3", "--yes")
+    cluster.down()
+    assert "host-3 was removed" in cluster.run("up", "--dir", cluster.dir, "--detach").stderr
+    assert list(hosts(cluster)) == ["host-0", "host-1", "host-2"]
+
+    shutil.rmtree(cluster.node("host-3")["dir"])
+    cluster.up()
+    assert hosts(cluster)["host-3"]["state"] == "up"
 
 
 def test_a_drain_outlives_the_controller_and_the_catalog(start_cluster):
