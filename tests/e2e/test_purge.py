@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tenants import fill, holds, live_writes
+from resp import OK, is_error, log_in
+from tenants import fill, holds, live_writes, serves
 from tools.local_cluster import is_running, wait_until
 
 
@@ -83,32 +84,104 @@ def test_an_erasure_request_clears_files_and_logs(shared_cluster, compression):
     assert holds(client, kept)
 
 
+def move(cluster):
+    spare, = set(cluster.names("host")) - set(cluster.json("db", "show", "acme")["wanted"])
+    cluster.run("db", "move", "acme", "--to", spare)
+
+
+def fail_over(cluster):
+    cluster.kill("host-3")
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "degraded")
+    cluster.up()
+
+
+def evict(cluster):
+    """A host stays away until it has been replaced, and returns to a database that has left it."""
+    cluster.pause("host-3")
+    cluster.run("cluster", "set", "--replace-after", "1s")
+    wait_until(lambda: "host-3" not in cluster.json("db", "show", "acme")["replicas"])
+    assert [row["away"] for row in cluster.json("purges")] == [["host-3"]]
+    cluster.run("cluster", "set", "--replace-after", "1h")
+    cluster.restart("host-3")
+
+
+EVENTS = {"idle": None, "hot": None, "move": move, "failover": fail_over, "eviction": evict}
+
+
 @pytest.mark.parametrize("compression", ["none", "lz4"])
-@pytest.mark.parametrize("event", ["idle", "hot", "move", "failover"])
+@pytest.mark.parametrize("event", EVENTS)
 def test_deletions_have_gone_once_purged_through_passes_them(start_cluster, compression, event):
     cluster = start_cluster("--hosts", 4, "--interval", "3s", "--compression", compression)
     client = cluster.create("acme", "--families", "a,b")
     cluster.run("db", "move", "acme", "--to", "host-3")
     kept = fill(client, 50, size=4000)
-    deletions = Deletions(cluster, "acme")
-    wait_until(lambda: found(cluster, deletions.markers) == set(deletions.markers))
+    in_files = Deletions(cluster, "acme")
+    cluster.run("db", "purge", "acme", "--wait")
+    in_logs = Deletions(cluster, "acme")
+    for deletions in (in_files, in_logs):
+        wait_until(lambda: found(cluster, deletions.markers) == set(deletions.markers))
 
     with live_writes(cluster.redis("acme")) if event == "hot" else contextlib.nullcontext():
-        deleted = deletions.carry_out()
-        if event == "move":
-            spare, = set(cluster.names("host")) - set(cluster.json("db", "show", "acme")["wanted"])
-            cluster.run("db", "move", "acme", "--to", spare)
-        elif event == "failover":
-            cluster.kill("host-3")
-            wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "degraded")
-            cluster.up()
+        in_files.carry_out()
+        deleted = in_logs.carry_out()
+        if EVENTS[event]:
+            EVENTS[event](cluster)
         wait_until(lambda: cluster.json("db", "show", "acme")["purged_through"] >= deleted)
-        assert found(cluster, deletions.markers) == set()
+        assert found(cluster, in_files.markers) == found(cluster, in_logs.markers) == set()
     assert holds(client, kept)
 
 
-def test_a_dropped_database_leaves_an_absent_host_when_it_returns(cluster):
-    cluster.create("acme", "--families", "a,b")
+@pytest.mark.release_only
+def test_an_idle_database_is_clean_30_s_into_a_20_s_interval(start_cluster):
+    """Nothing so much as asks after the database meanwhile."""
+    cluster = start_cluster("--interval", "20s")
+    client = cluster.create("acme", "--families", "a,b")
+    kept = fill(client, 500)
+    deletions = Deletions(cluster, "acme")
+    assert found(cluster, deletions.markers) == set(deletions.markers)
+    deletions.carry_out()
+    wait_until(lambda: not found(cluster, deletions.markers), timeout=30, every=1)
+    assert holds(client, kept)
+
+
+def test_what_a_refused_command_said_is_in_no_log(start_cluster):
+    """These markers are text, which a diagnostic log would not disguise by escaping it."""
+    cluster = start_cluster("--compression", "none")
+    cluster.create("acme")
+    markers = {name: os.urandom(24).hex().encode() for name in ("key", "value", "password")}
+    key, value, password = markers.values()
+    for host in cluster.names("host"):
+        client = log_in(cluster, "acme", host)
+        assert client("SET", key, value) == OK
+        for command in (["INCR", key], ["SET", key, value, value], [key, value],
+                        ["HSET", key, key, value], ["SET", key * 2000, value],
+                        ["AUTH", key, password], ["AUTH", "acme", password]):
+            assert is_error(client(*command), "")
+        client.socket.sendall(b"*2\r\n$%s\r\n%s\r\n" % (key, value))
+        assert is_error(client.read(), "ERR Protocol error")
+    assert found(cluster, markers) == {"key", "value"}
+
+    cluster.restart(cluster.json("db", "show", "acme")["primary"])
+    client = cluster.redis("acme")
+    wait_until(lambda: serves(client))
+    client.delete(key)
+    cluster.run("db", "purge", "acme", "--wait")
+    assert found(cluster, markers) == set()
+
+
+def test_the_search_sees_a_file_that_is_unlinked_but_open(cluster):
+    markers = {"planted": marker()}
+    log = cluster.dir / "logs" / "worker-0.log"
+    with log.open("ab") as planted:
+        planted.write(markers["planted"])
+    log.unlink()
+    log.touch()
+    assert found(cluster, markers) == {"planted"}
+
+
+@pytest.mark.parametrize("compression", ["none", "lz4"])
+def test_a_dropped_database_leaves_an_absent_host_when_it_returns(cluster, compression):
+    cluster.create("acme", "--families", "a,b", "--compression", compression)
     markers = Deletions(cluster, "acme").markers
     cluster.run("db", "purge", "acme", "--wait")
     cluster.kill("host-2")
