@@ -1,0 +1,115 @@
+"""Samples of everything that a release stores: a host's folder, the catalog and a backup.
+
+When a format gets a new version, add a sample beside the old ones, which must never change:
+
+    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/2
+"""
+
+import base64
+import http.client
+import json
+import shutil
+import ssl
+import sys
+import tempfile
+from hashlib import sha256
+from pathlib import Path
+
+from harness import running_cluster, split_address
+from tools.local_cluster import wait_until
+
+ONE_HOST = ("--hosts", 1, "--replicas", 1)
+FAMILIES = ("a", "b")
+YEAR_2200 = 7_258_118_400
+
+# Where each stage's writes are in a sample. Its backup has the first three.
+STAGES = ("rewritten, zstd", "flushed, lz4", "flushed, none", "a checkpoint", "the log")
+
+
+def commands(stage, family):
+    """Every kind of write, over the keys of the stages before."""
+    for i in range(0, 120, stage + 1):
+        label = f"{family} of stage {stage}, number {i}: "
+        yield "SET", f"key-{i:03}", (label + sha256(label.encode()).hexdigest()) * (i % 3)
+    yield "SET", f"expiring-{stage}", family, "EXAT", YEAR_2200
+    yield "DEL", f"key-{stage:03}"
+    yield "DELRANGE", f"key-0{stage + 1}0", f"key-0{stage + 1}5"
+
+
+def expected(stages, family):
+    data = {}
+    for stage in range(stages):
+        for verb, key, *rest in commands(stage, family):
+            if verb == "SET":
+                data[key] = rest[0]
+            elif verb == "DEL":
+                data.pop(key, None)
+            else:
+                data = {name: value for name, value in data.items() if not key <= name < rest[0]}
+    return {key.encode(): value.encode() for key, value in data.items()}
+
+
+def etcd(cluster, call, **fields):
+    """A call to etcd's JSON gateway, with fields that are bytes."""
+    context = ssl.create_default_context(cafile=cluster.authority)
+    credentials = cluster.dir / "credentials"
+    context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    connection = http.client.HTTPSConnection(*split_address(cluster.node("etcd-0")["client"]),
+                                             context=context, timeout=60)
+    body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+    connection.request("POST", f"/v3/kv/{call}", json.dumps(body))
+    with connection.getresponse() as response:
+        assert response.status == 200, response.read()
+        return json.load(response)
+
+
+def install(sample, cluster):
+    """Restarts an empty cluster of one host on the sample's folder and catalog."""
+    cluster.kill("host-0")
+    shutil.rmtree(cluster.dir / "host-0")
+    shutil.copytree(sample / "host", cluster.dir / "host-0")
+    for key, value in json.loads((sample / "catalog.json").read_text()).items():
+        etcd(cluster, "put", key=key.encode(), value=bytes.fromhex(value))
+    cluster.up()
+
+
+def write_stages(cluster, backup):
+    def write(stage):
+        for index, family in enumerate(FAMILIES):
+            client = cluster.redis("acme", family=index)
+            for command in commands(stage, family):
+                client.execute_command(*command)
+
+    cluster.create("acme", "--families", ",".join(FAMILIES), "--slice-size", "4KiB",
+                   "--compression", "zstd", "--interval", "1s")
+    write(0)
+    wait_until(lambda: cluster.json("rewrites")["rewrites"] >= 4)
+    cluster.run("db", "set", "acme", "--interval", "3000d", "--max-ops", 1_000_000)
+    cluster.run("db", "purge", "acme", "--wait")
+    # With no worker, nothing merges the flushes that follow.
+    cluster.kill("worker-0")
+    cluster.run("host", "remove", "worker-0", "--yes")
+    for stage, compression in ((1, "lz4"), (2, "none")):
+        cluster.run("db", "set", "acme", "--compression", compression)
+        write(stage)
+        cluster.run("db", "backup", "acme", "--to", backup)  # It flushes.
+    write(3)
+    cluster.create("dropped").set("key", "value")
+    cluster.run("db", "drop", "dropped", "--yes")  # It has every database checkpointed.
+    write(4)
+
+
+def make(sample):
+    sample.mkdir(parents=True)
+    with tempfile.TemporaryDirectory() as folder, \
+            running_cluster(Path(folder), *ONE_HOST, "--workers", 1) as cluster:
+        write_stages(cluster, sample / "backup")
+        cluster.kill("host-0")
+        shutil.copytree(cluster.dir / "host-0", sample / "host")
+        catalog = {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex()
+                   for item in etcd(cluster, "range", key=b"neap/", range_end=b"neap0")["kvs"]}
+        (sample / "catalog.json").write_text(json.dumps(catalog, indent=2) + "\n")
+
+
+if __name__ == "__main__":
+    make(Path(sys.argv[1]))

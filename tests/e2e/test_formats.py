@@ -1,0 +1,48 @@
+"""What each version of the formats stored can still be read. stored.py describes the samples."""
+
+import csv
+from pathlib import Path
+
+import pytest
+
+import stored
+
+SAMPLES = sorted(Path(__file__).with_name("stored").iterdir())
+each_sample = pytest.mark.parametrize("sample", SAMPLES, ids=lambda sample: sample.name)
+
+
+def check_values(cluster, database, stages):
+    for index, family in enumerate(stored.FAMILIES):
+        client = cluster.redis(database, family=index)
+        flat = client.execute_command("RANGE", "", "z")
+        expected = stored.expected(stages, family)
+        assert dict(zip(flat[::2], flat[1::2])) == expected
+        assert client.mget(list(expected)) == list(expected.values())
+        for stage in range(stages):
+            assert client.execute_command("EXPIRETIME", f"expiring-{stage}") == stored.YEAR_2200
+
+
+@each_sample
+def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
+    cluster = start_cluster(*stored.ONE_HOST, "--workers", 0)
+    stored.install(sample, cluster)
+    check_values(cluster, "acme", len(stored.STAGES))
+    cluster.run("db", "verify", "acme")
+    assert [(one["name"], one["interval_s"]) for one in cluster.json("db", "list")] == [
+        ("acme", 3000 * 86400)]
+    assert cluster.json("db", "show", "acme")["max_ops"] == 1_000_000
+
+    cluster.run("rewrites", "--events", tmp_path / "rewrites.csv")
+    rows = csv.DictReader((tmp_path / "rewrites.csv").read_text().splitlines())
+    assert {(row["db"], row["cf"]) for row in rows} == {("acme", cf) for cf in stored.FAMILIES}
+
+    cluster.up("--workers", 1)
+    cluster.run("db", "purge", "acme", "--wait")
+    cluster.restart("host-0")
+    check_values(cluster, "acme", len(stored.STAGES))
+
+
+@each_sample
+def test_a_backup_restores(shared_cluster, sample):
+    shared_cluster.run("db", "restore", f"from-{sample.name}", "--from", sample / "backup")
+    check_values(shared_cluster, f"from-{sample.name}", 3)
