@@ -1,8 +1,8 @@
 // cli/main.cc: the `neap` program.
 #include <algorithm>
 #include <span>
-#include "base/version.h"
 
+#include "base/version.h"
 #include "cli/commands.h"
 
 namespace neap::cli {
