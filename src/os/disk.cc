@@ -21,7 +21,8 @@ struct Threads {
       : commit(runtime.AddPool("commit", 4)),
         read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
         bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16))),
-        names(runtime.AddPool("names", 4)) {}
+        names(runtime.AddPool("names", 4)),
+        removals(runtime.AddPool("removals", 4)) {}
 
   [[nodiscard]] ThreadPool& For(io::Lane lane) const {
     if (lane == io::Lane::kCommit) return commit;
@@ -33,6 +34,9 @@ struct Threads {
   ThreadPool& bulk;
   // Creating, renaming and syncing folders. Commits need these too, so they don't share `bulk`.
   ThreadPool& names;
+  // Callers remove few files at a time. Behind a backlog in `bulk`, old files would go far more
+  // slowly than new ones come, and the deleted data in them would outstay its deadline.
+  ThreadPool& removals;
 };
 
 class File final : public io::File, public std::enable_shared_from_this<File> {
@@ -45,7 +49,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
     auto last = std::make_shared<Descriptor>(std::move(descriptor_));
-    threads_.names.Submit([last] { *last = {}; }, [] {});
+    threads_.removals.Submit([last] { *last = {}; }, [] {});
   }
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
@@ -139,7 +143,7 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.bulk.Await([path = Full(path)]() -> Result<> {
+    return threads_.removals.Await([path = Full(path)]() -> Result<> {
       if (unlink(path.c_str()) != 0) return Refused("remove", path);
       return {};
     });
