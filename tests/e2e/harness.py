@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -116,4 +117,7 @@ def running_cluster(folder, *flags):
             yield cluster
         finally:
             cluster.down()
+            # The logs stay. A run's data would come to gigabytes.
+            for node in cluster.nodes():
+                shutil.rmtree(node["dir"], ignore_errors=True)
     cluster.check_logs()
