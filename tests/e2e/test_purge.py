@@ -221,4 +221,5 @@ def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path
     for name in ("acme", "clone", "restored"):
         wait_until(lambda: schedule(name) == before and next_rewrite(name))
         # The scheduler steers by the part of the cycle that was left when the database resumed.
-        assert next_rewrite(name) == pytest.approx(due, abs=time.time() - before[0])
+        # That can only bring it nearer the deadline, and by less than the part that had gone.
+        assert due <= next_rewrite(name) <= due + (time.time() - before[0])
