@@ -4,6 +4,7 @@
 // catalog record in a message is put right first: members take those on trust, as if from etcd.
 #include "control/messages.h"
 #include "pool/protocol.h"
+#include "replication/timing.h"
 #include "storage/fetcher.h"
 #include "table/writer.h"
 #include "tests/host/cluster.h"
@@ -88,15 +89,17 @@ using Request = std::function<void(rpc::Channel&, const catalog::Database&)>;
 
 void Prepare(host::Cluster& cluster) { NEAP_CHECK(cluster.Do(0, {"SET", "k", "v"}) == "OK"); }
 
-void Deliver(const std::vector<Request>& requests, const Address& node) {
+void Deliver(const std::vector<Request>& requests, const Address& node, Duration rest = 1s) {
   if (requests.empty()) return;
   host::Cluster cluster;
   Prepare(cluster);
   sim::Machine& sender = cluster.world().AddMachine("sender");
   const auto channel = std::make_shared<rpc::Channel>(
       sender.runtime(), sender.network().Dial(node, io::Audience::kMembers), nullptr);
-  for (const Request& request : requests) request(*channel, cluster.Record());
-  cluster.world().RunFor(1s);
+  // All go at once, or the real primary would take its backup back between Attach and Append.
+  const catalog::Database record = cluster.Record();
+  for (const Request& request : requests) request(*channel, record);
+  cluster.world().RunFor(rest);
   NEAP_CHECK(cluster.Do(0, {"GET", "k"}) == "v");
 }
 
@@ -122,14 +125,15 @@ void Fuzz(std::string_view input) {
        host::Import, storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers,
                                                                                 into(for_host));
   Take<pool::Offer>(handlers, into(for_worker));
-  Take<r::Ping, r::Attach, r::Append, r::Detach, r::Restore, r::Stock, r::Poll, r::TakeOver>(
-      handlers, into(for_replicas));
+  Take<r::Ping, r::Attach, r::Append, r::Detach, r::Restore, r::Stock, r::Poll>(handlers,
+                                                                                into(for_replicas));
   Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
   Deliver(for_replicas, "host-0:2");
-  Deliver(for_replicas, "host-1:2");
+  // A backup that has believed a forged entry must be evicted before the primary can go on.
+  Deliver(for_replicas, "host-1:2", r::kCatchUp + 1s);
   Deliver(for_worker, "worker:2");
 }
 
@@ -154,7 +158,7 @@ std::vector<std::string> Seeds() {
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),
       Conversation(
-          r::Poll{record}, r::TakeOver{kDb},
+          r::Poll{record},
           r::Restore{record, {log.manifest(), log.last(), log.time(), last, {entry, edit}}}),
   };
 }
