@@ -59,6 +59,8 @@ struct Context : Services {
   Links links;
   rpc::Dialer dialer;
 
+  // After a power loss every replica wants an election. All at once, their polls would time out.
+  Semaphore elections{512};
   // A handover holds up its database while the catalog changes, so few queue for that at once.
   Semaphore handovers{32};
   // Databases whose record in the catalog is older than the one here. While there are any, the

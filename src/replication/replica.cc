@@ -220,22 +220,33 @@ Task<> Replica::Campaign() {
       co_await TakeOffice();
       continue;
     }
-    // Asking a primary that has just been silent for a second would only delay the answer.
-    const bool skip = primary_fell_silent_ && runtime.Now() - *primary_fell_silent_ < kSilence;
-    const catalog::Config asked = record().config;
-    Votes votes = co_await Canvass(skip ? asked.primary : "");
-    if (!Orphaned() || Named()) continue;
-    if (record().config != asked || Led(asked, votes)) unled_since = runtime.Now();
-
-    if (record().config == asked) {
-      Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
-      if (stood) stood = CheckTakesPart();
-      if (stood) stood = co_await Stand(std::move(votes));
-      if (!stood) obstacle_ = std::move(stood.error().message);
-    }
+    co_await Contest(unled_since);
     if (Orphaned() && !Named()) co_await io::WaitAtMost(runtime, patience.Next(), changed_);
   }
   primary_fell_silent_.reset();
+}
+
+// Polls the other members, and stands if their votes allow.
+Task<> Replica::Contest(Uptime& unled_since) {
+  io::Runtime& runtime = context_.runtime;
+  const Uptime queued = runtime.Now();
+  Semaphore::Permit turn = co_await context_.elections.Acquire();
+  unled_since += runtime.Now() - queued;  // A better candidate has probably been queueing too.
+  if (!Orphaned() || Named()) co_return;
+
+  // Asking a primary that has just been silent for a second would only delay the answer.
+  const bool skip = primary_fell_silent_ && queued - *primary_fell_silent_ < kSilence;
+  const catalog::Config asked = record().config;
+  Votes votes = co_await Canvass(skip ? asked.primary : "");
+  if (!Orphaned() || Named()) co_return;
+  if (record().config != asked || Led(asked, votes)) unled_since = runtime.Now();
+  if (record().config != asked) co_return;
+
+  Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
+  if (stood) stood = CheckTakesPart();
+  if (NeedsSeed()) turn.reset();  // Copying it may take long.
+  if (stood) stood = co_await Stand(std::move(votes));
+  if (!stood) obstacle_ = std::move(stood.error().message);
 }
 
 Task<Votes> Replica::Canvass(const NodeName& skipped) {

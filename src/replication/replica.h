@@ -54,6 +54,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] Vote OwnVote() const;
 
   Task<> Campaign();
+  Task<> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
   Task<Result<>> CopySeed();
