@@ -2,6 +2,8 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include <cstdlib>
+
 #include "cli/layout.h"
 #include "cli/service.h"
 #include "os/credentials.h"
@@ -95,6 +97,8 @@ Result<> RunEtcd(const NodeConfig& config) {
   NEAP_TRY(os::CheckCanListen(config.peer));
   NEAP_LET(const bool joins, JoinsOthers(config));
   NEAP_TRY(os::CreatePrivateFolder(config.dir));
+  // A failover is a burst of JSON, and by default collecting its garbage is a quarter of the work.
+  setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
   return os::Execute(Command(program, config, joins));
 }
 

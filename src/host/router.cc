@@ -103,7 +103,11 @@ Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string&
     const Duration waited = context_.runtime.Now() - started;
     if (waited >= kRequestLimit) co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
     if (++misses % 2 == 0) co_await patience.Pause();
-    if (waited >= replication::kTick) co_await locator_.Refresh(route);
+    // A member is told of changes, and in a failover the catalog has enough to do.
+    const bool member = replicas_.Find(route.record.name) != nullptr;
+    if (waited >= (member ? 2 * replication::kSilence : replication::kTick)) {
+      co_await locator_.Refresh(route);
+    }
   }
 }
 

@@ -27,7 +27,7 @@ def loaded_fleet(setting: Setting, tenants: int, hosts: int,
         cluster.neap("db", "create", *tenant_names(tenants), "--password", PASSWORD)
         targets = [*cluster.addresses(), "--sentinel"] if direct else cluster.addresses()[1:]
         with running_load(setting, targets, "--password", PASSWORD, "--tenants", tenants,
-                          "--size", "128MiB", "--connections", tenants + 64,
+                          "--size", "256MiB", "--connections", tenants + 64,
                           "--threads", 4) as load:
             progress("filling")
             load.take("fill")
