@@ -61,9 +61,15 @@ Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
   }
   if (const auto known = routes_.find(name); known != routes_.end())
     co_return known->second->record;
-  if (catalog_answered) co_return Fail(ErrorKind::kNotFound, "there is no such database");
-  co_return Fail(ErrorKind::kUnavailable,
-                 "the catalog is out of reach, and no host knows the name");
+  if (!catalog_answered) {
+    co_return Fail(ErrorKind::kUnavailable,
+                   "the catalog is out of reach, and no host knows the name");
+  }
+  // A client that is told that its password is wrong does not try again.
+  if (replicas_.CatalogLacksAny()) {
+    co_return Fail(ErrorKind::kUnavailable, "the catalog was lost, and has yet to be rebuilt");
+  }
+  co_return Fail(ErrorKind::kNotFound, "there is no such database");
 }
 
 Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
