@@ -31,6 +31,7 @@ constexpr Duration kEtcdStartLimit = 45s;
 constexpr Duration kStartLimit = 10min;  // A host may have a long log to replay.
 // A node that was there already but doesn't answer is either paused, or about to be gone.
 constexpr Duration kSilenceLimit = 3s;
+constexpr Duration kTurnLimit = 1min;
 constexpr Duration kStopLimit = 5s;
 // A leader would spend longer trying to pass its place to members that are stopping too.
 constexpr Duration kEtcdStopLimit = 500ms;
@@ -52,6 +53,21 @@ std::size_t Stop(std::vector<Node> nodes) {
     std::this_thread::sleep_for(kPollInterval);
   }
   return nodes.size();
+}
+
+// Waits for another `up` or `down` of the same cluster to finish.
+Result<os::Descriptor> TakeTurn(const fs::path& dir) {
+  for (Duration waited{};; waited += kPollInterval) {
+    Result<os::Descriptor> lock = os::LockFolder(dir);
+    if (lock || lock.error().kind != ErrorKind::kUnavailable || waited >= kTurnLimit) return lock;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+bool HasLostCatalog(const ClusterFile& cluster) {
+  return std::ranges::all_of(cluster.nodes, [](const Node& node) {
+    return node.role != kEtcd || (node.pid != 0 && !IsRunning(node) && !HasEtcdData(node.dir));
+  });
 }
 
 Result<> CheckCanStart(const ClusterFile& cluster) {
@@ -211,10 +227,13 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
     NEAP_TRY(PlanLocalCluster(options).and_then(CheckCanStart));
     NEAP_TRY(os::CreatePrivateFolder(options.dir));
   }
-  NEAP_LET(const os::Descriptor lock, os::LockFolder(options.dir));
+  NEAP_LET(const os::Descriptor lock, TakeTurn(options.dir));
   NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
   NEAP_TRY(CheckCanStart(cluster));
   NEAP_TRY(WriteLocalFiles(cluster, options));
+  if (HasLostCatalog(cluster)) {
+    fmt::print(stderr, "etcd's data is gone. Once the cluster is up, run `neap catalog rebuild`\n");
+  }
 
   if (is_new && CountNodes(cluster, kHost) == 2) options.replicas = options.replicas.value_or(2);
   const bool change_settings = is_new || options.defaults != admin::SettingsChange{} ||
@@ -232,7 +251,7 @@ Result<std::size_t> StopLocalCluster(const fs::path& dir) {
   if (!fs::exists(ClusterFilePath(dir))) {
     return Fail(ErrorKind::kNotFound, "there is no cluster in {}", dir.native());
   }
-  NEAP_LET(const os::Descriptor lock, os::LockFolder(dir));
+  NEAP_LET(const os::Descriptor lock, TakeTurn(dir));
   NEAP_LET(const ClusterFile cluster, ReadClusterFile(ClusterFilePath(dir)));
   return Stop(cluster.nodes);
 }

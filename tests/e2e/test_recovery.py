@@ -2,7 +2,8 @@
 
 import shutil
 
-from harness import refusal
+from harness import PASSWORD, refusal
+from resp import Connection, is_error
 from tenants import fill, holds, live_writes, serves
 from tools.local_cluster import wait_until
 
@@ -45,6 +46,20 @@ def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
     primary, backup, _ = cluster.json("db", "show", "acme")["replicas"]
     cluster.kill(primary)
     assert holds(cluster.redis("acme", backup), data)
+
+
+def test_after_a_power_loss_that_took_the_catalog_everyone_is_told_the_truth(cluster):
+    cluster.create("acme").set("k", "v")
+    cluster.kill("host")
+    lose_catalog(cluster)
+    assert "catalog rebuild" in cluster.run("up", "--dir", cluster.dir, "--detach").stderr
+    client = Connection(cluster.node("host-0")["client"])
+    assert is_error(client("AUTH", "acme", PASSWORD), "TRYAGAIN")
+
+    cluster.run("catalog", "rebuild")
+    wait_until(lambda: serves(cluster.redis("acme")))
+    assert cluster.redis("acme").get("k") == b"v"
+    wait_until(lambda: is_error(client("AUTH", "nobody", PASSWORD), "WRONGPASS"))
 
 
 def test_a_stale_replica_cannot_be_rebuilt_into_power(cluster):

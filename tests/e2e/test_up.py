@@ -7,6 +7,7 @@ import signal
 import socket
 import stat
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -48,6 +49,14 @@ def test_up_starts_only_what_is_down_even_without_its_folder(cluster):
     assert {name for name in after if after[name] != before[name]} == {
         "host-1", "worker-0", "etcd-0"}
     assert cluster.redis("acme", "host-1").get("key") == b"value"
+
+
+def test_two_ups_at_once_take_turns(cluster):
+    cluster.kill(*cluster.names())
+    with ThreadPoolExecutor() as threads:
+        for up in [threads.submit(cluster.up) for _ in range(2)]:
+            up.result()
+    assert all(map(is_running, pids(cluster).values()))
 
 
 def test_data_and_settings_survive_down_and_a_move(start_cluster, tmp_path):
