@@ -1,0 +1,111 @@
+# The audit
+
+An independent check, made apart from writing the system: list what the brief, the README and `docs/` promise, record
+what clients send and get back while real processes fail under load, and hold the record against the list. The promises and
+their limits are in [docs/promises.md](../docs/promises.md). `make faults` repeats the run.
+
+## What checks each promise
+
+| promise | fault run | elsewhere |
+| --- | --- | --- |
+| acknowledged writes are saved; reads are the latest; no write applies twice; a refusal is final | the history | simulation, with unsynced writes lost |
+| a job that is cut off loses, duplicates and leaves nothing | the history, `db verify`, a count of files | `PoolFaultTest`, `Files.*` |
+| damage is found and mended | bit flips | `Files.DamageIsFound…` |
+| recovery within 20 s, with no operator | yes | simulation |
+| failover within 2 s; a move fails no request | no | `Failover.*`, `tools/bench/availability.py`, `test_hosts.py` |
+| etcd or the pool may be down | as faults, but service meanwhile is not checked | `Failover.WithTheCatalogDown…`, `PressureTest.*` |
+| a lost catalog is rebuilt | no | simulation, `test_recovery.py` |
+| one wrong clock does no harm; a full or failing disk loses nothing | no | simulation, `Files.*` |
+| purge deadlines; `purged_through` never claims too much; drops | markers | simulation, `test_purge.py` |
+| lateness; a refused rewrite is never dropped | through the markers only | `Schedule.*`, `tests/model` |
+| peak and waste | no: eight databases are too few | `tests/model`, `tools/targets`. Not measured again here |
+| phases survive | as `db show` gives them | `Schedule.*`, from when rewrites run |
+| copies are one moment; long commands can be repeated | the history, and commands killed | `InterruptionTest.*` |
+| no keys, values or passwords in logs | markers, and the password | nothing else checked the password |
+| tenants' limits; credentials | no | `test_tenant_limits.py`, `test_security.py` |
+
+## Runs
+
+All on one machine of 32 cores, with a load average of 60 to 200 from other work. The system and the run both changed between
+rows. Every seed in the table passed, and none needed an override. "Serves" and "in sync" are the worst times after the last fault.
+
+| seeds | faults for | gap | interval | faults | operations ok | serves | in sync |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, 2, 3 | 40 s | 2 s | 10 s | 50 | 289,753 | 0.3 s | 3.8 s |
+| 4, 5, 6 | 150 s | 2 s | 10 s | 151 | 1,230,830 | 0.3 s | 5.8 s |
+| 7, not as root | 40 s | 1 s | 10 s | 18 | 153,014 | 1.0 s | 3.3 s |
+| 8, 9 | 180 s | 0.5 s | 3 s | 188 | 509,435 | 1.1 s | 4.9 s |
+| 10 | 180 s | 1 s | 20 s | 77 | 342,608 | 0.6 s | 5.4 s |
+| 11 | 200 s | 3 s | 60 s | 53 | 681,099 | 0.1 s | 10.5 s |
+| 1, 12, 13 | 150 s | 1 s | 10 s | 184 | 903,275 | 1.3 s | 4.3 s |
+| 14, 15, 16 | 120 s | 1.5 s | 10 s | 130 | 856,034 | 1.5 s | 5.1 s |
+
+The very first try failed through a mistake in the run: a paused host got SIGHUP when the shell that had started it ended.
+
+**The run can fail.** Seven bugs from `tools/torture/bugs.toml` were planted, with one run of 60 s each.
+
+| bug | result |
+| --- | --- |
+| drop a tombstone in a merge | caught: a deleted key came back |
+| refuse a logged write | caught |
+| forget the log in `purged_through`; never free the log | both caught by markers |
+| trust a restarted disk | missed twice, since the old disk's host was evicted first. Caught on 2 of 2 seeds once the run copied the disk during a brief pause, and restored it while every host was down |
+| skip the lease check; resend a logged write | missed. Only the simulation guards these |
+
+## Findings
+
+Fixed:
+
+- **`status` counted an empty replica as a copy**, if it came back before it was evicted. The upgrade steps tell an operator to go
+  on at that sign. Found by reading, when the run needed to know that a disk had recovered.
+- **The real-process recorder could never see a refusal.** It gave up after 3 s, and hosts refuse after 4 s: the first three
+  seeds show 0 refused. It now waits 5 s.
+- **A faulty primary could stop its backups' hosts**, with an `Append` or `Restore` that did not fit. They are refused and counted.
+- **A log with a huge record number** would have opened, and then taken its own new records for damage. It no longer opens.
+
+Promises that were overstated, or limits that were not written down:
+
+- `purged_through` was said never to go back. With etcd down and a host then killed, it fell by 8 s. It stays a safe claim.
+- On a real file system that fills altogether, purges stall on all three copies, and the host may exit and be unable to start.
+  Nothing was lost. The reserve that should prevent this was outrun on a disk of 100 MB, and can't stop another program's writes.
+- A dropped database's name stays in etcd and in the record of rewrites.
+
+Known, and left:
+
+- **A primary that is cut off from both backups may evict one**, because the two links fall silent at different moments. In one run
+  the other then lost its disk and the primary was killed, so two databases waited for `db accept-loss`. That is within the
+  stated limit, but without the needless eviction they would have recovered alone. That run had a planted bug, unrelated to this.
+  It failed, because the run gave the override only to tenants and not to their copies. It now gives it to both, and requires both to serve.
+- A backup does not look inside a write or a manifest, and believes any catalog record. If forged entries have made it differ,
+  its primary tries to attach again without a pause.
+
+## The twelve scenarios
+
+| scenario | test |
+| --- | --- |
+| idle database | `tests/engine/transcripts/idle.txt`, `test_an_idle_database_follows_a_changed_interval` |
+| restart herd | `Schedule.ARestartHerdIsSpreadOut…`, `Simulation.ARestartHerdFitsThePool…` |
+| slow purge | `Files.ADeletedKeyLeavesAllThreeCopies…` |
+| half-removed inputs | `Files.PowerMayFailAtEveryStepOfARewrite` |
+| cleanup races a job | `Files.OutputThatExpiresOnABackup…` |
+| leaked output | `Files.JobsThatAreKilledOverAndOver…` |
+| clock jump | `Files.AClockAYearAhead…`; `tests/insight` for the report |
+| stall | `PressureTest.MergesDoNotWaitBehind…`, `PressureTest.WithThePoolGone…` |
+| eager truncation | `Failover.ABackupThatRestartsBeforeItHearsOfACommit…`, added: the one before it stopped all three at once |
+| last copy standing | `Failover.ACopyThatMayLackWrites…`, `Failover.TwoReplicasRecover…` |
+| isolated primary | `Failover.AnIsolatedPrimary…` |
+| false refusal | `Failover.AWriteInFlight…` |
+
+## Fault tests that their authors had changed
+
+| change | as strict? | now |
+| --- | --- | --- |
+| The Node.js failover test fails the first sentinel, with two more client settings | It gained the worst case, but lost the one where the sentinel survives | runs both |
+| The message fuzzer only decoded replication's messages | no | sends them to a primary and a backup. It puts their catalog records right, leaves out `TakeOver`, and gives the primary its 5 s to evict a backup that believed them. It finds a planted crash within about 2,000 inputs |
+| The log fuzzer skipped record numbers from 2^61 | no: that hid a silent loss | no skip |
+| The out-of-descriptors test skipped under UBSan | The sanitizer did fail on its own account, but the skip lost ASan too | no skip |
+| Simulation: `PEXPIRE` became `PEXPIREAT` | no: nothing checked that a time to live ends | `PEXPIRE` until a clock first steps |
+| Simulation: it waits out a disk's stall before it times recovery | The wait is fair, but nothing was checked during it | checks go on |
+| Simulation: a frozen rebuild is overridden, and the database dropped | no: that could hide a lost copy | never for a finished copy that was not dropped |
+| Simulation: 60 s to serve after a destroyed host or a lost catalog; up to 10 s more to settle after operators' commands; rolled-back disks and other copies' files excused; no clock steps or damage with one replica | yes: each applies only to what was added with it | |
+| Simulation: lateness from 0.6 N to 0.05 N; the lease check, chasers and orphaned connections; hosts read in turn | stricter, or the same | |
