@@ -43,7 +43,7 @@ production with 8,000 slices, and the figure was 3.84, or 0.56 of RocksDB's. Fol
 
 ## Against RocksDB 11.8.1
 
-`tools/write_amp/compare.py`, four million keys, one run. Each cell is Neap / RocksDB = the ratio.
+`make bench BENCH=write-amp`, four million keys, one run. Each cell is Neap / RocksDB = the ratio.
 
 | case | written, overwriting | written, loading | stored over live | runs for a lookup |
 | --- | --- | --- | --- | --- |

@@ -30,11 +30,6 @@ Task<> AwaitHeard(Cluster& cluster, catalog::Database record);
 namespace internal {
 
 template <class T>
-Task<> Fulfil(Task<Result<T>> task, Promise<Result<T>> promise) {
-  promise.Set(co_await task);
-}
-
-template <class T>
 Task<Result<T>> FailOnceSilent(Cluster& cluster, NodeName host) {
   do {
     co_await io::Sleep(cluster.runtime(), kQuickCall);
@@ -50,11 +45,7 @@ inline constexpr Duration kLongCall = std::chrono::days(7);
 // Gives `task` as long as it needs, unless `host` stops answering.
 template <class T>
 Task<Result<T>> WhileAlive(Cluster& cluster, NodeName host, Task<Result<T>> task) {
-  const Promise<Result<T>> outcome;
-  Scope scope;
-  scope.Spawn(internal::Fulfil(std::move(task), outcome));
-  scope.Spawn(internal::Fulfil(internal::FailOnceSilent<T>(cluster, std::move(host)), outcome));
-  co_return co_await outcome.Get();
+  return WhenEither(std::move(task), internal::FailOnceSilent<T>(cluster, std::move(host)));
 }
 
 }  // namespace neap::admin

@@ -42,6 +42,21 @@ class Promise {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
+template <class T>
+Task<> Fulfil(Task<T> task, Promise<T> promise) {
+  promise.Set(co_await task);
+}
+
+// Returns the result of whichever finishes first, and cancels the other.
+template <class T>
+Task<T> WhenEither(Task<T> one, Task<T> other) {
+  const Promise<T> outcome;
+  Scope scope;
+  scope.Spawn(Fulfil(std::move(one), outcome));
+  scope.Spawn(Fulfil(std::move(other), outcome));
+  co_return co_await outcome.Get();
+}
+
 // Lets a number of tasks in at once, first come first served. It must outlive its permits.
 class Semaphore {
   struct Release {
@@ -75,8 +90,7 @@ Task<std::vector<T>> WhenAll(std::vector<Task<T>> tasks) {
   std::vector<Promise<T>> promises(tasks.size());
   Scope scope;
   for (std::size_t i = 0; i < tasks.size(); ++i) {
-    scope.Spawn([](Task<T> task, Promise<T> promise) -> Task<> { promise.Set(co_await task); }(
-                                                         std::move(tasks[i]), promises[i]));
+    scope.Spawn(Fulfil(std::move(tasks[i]), promises[i]));
   }
   std::vector<T> results;
   results.reserve(promises.size());

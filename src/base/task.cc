@@ -36,10 +36,6 @@ void Signal::Waiter::await_suspend(std::coroutine_handle<> suspended) {
   signal.waiters_.push_back(*this);
 }
 
-void Signal::NotifyOne() {
-  if (!waiters_.empty()) ready.waiters_.splice(ready.waiters_.end(), waiters_, waiters_.begin());
-}
-
 void Signal::NotifyAll() { ready.waiters_.splice(ready.waiters_.end(), waiters_); }
 
 void Scope::Spawn(Task<> task) {

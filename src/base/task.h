@@ -94,9 +94,7 @@ class Signal {
   };
 
   [[nodiscard]] Waiter Wait() { return Waiter(*this); }
-  void NotifyOne();
   void NotifyAll();
-  [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
 
  private:
   friend void RunReady();

@@ -199,17 +199,9 @@ class Demo {
   std::vector<load::Marker> deleted_;
 };
 
-Task<Result<>> UntilStopped(Task<Result<>> work, os::StopSignals& signals) {
-  const Promise<Result<>> outcome;
-  Scope scope;
-  scope.Spawn([](Task<Result<>> task, Promise<Result<>> promise) -> Task<> {
-    promise.Set(co_await task);
-  }(std::move(work), outcome));
-  scope.Spawn([](os::StopSignals& stop, Promise<Result<>> promise) -> Task<> {
-    co_await stop.Wait();
-    promise.Set(Fail(ErrorKind::kUnavailable, "interrupted"));
-  }(signals, outcome));
-  co_return co_await outcome.Get();
+Task<Result<>> FailOnceStopped(os::StopSignals& signals) {
+  co_await signals.Wait();
+  co_return Fail(ErrorKind::kUnavailable, "interrupted");
 }
 
 Result<> RunDemo(const DemoOptions& options) {
@@ -220,7 +212,8 @@ Result<> RunDemo(const DemoOptions& options) {
   os::Runtime runtime;
   os::StopSignals signals(runtime);
   DemoCluster cluster(runtime, scratch.path());
-  const Result<> shown = runtime.Run(UntilStopped(Demo(runtime, cluster, options).Run(), signals));
+  const Result<> shown =
+      runtime.Run(WhenEither(Demo(runtime, cluster, options).Run(), FailOnceStopped(signals)));
   const Result<> stopped = runtime.Run(cluster.Down());
   return shown ? stopped : shown;
 }

@@ -63,20 +63,15 @@ Task<os::HttpResponse> Answer(Service& service, os::HttpRequest request) {
   co_return {.status = 503, .body = "not ready\n"};
 }
 
-Task<> RunUntilFatal(Service& service, Promise<Result<>> outcome) {
-  outcome.Set(co_await service.Run());
-}
-
 // Stopping at once is as safe as a crash, and is what a cluster that is stopping whole wants.
-Task<> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Service& service,
-                    Promise<Result<>> outcome) {
+Task<Result<>> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Service& service) {
   if (co_await signals.Wait() == SIGTERM) {
     spdlog::info("handing over");
     co_await service.HandOver();
     co_await io::Sleep(runtime, kLastWords);
   }
   spdlog::info("stopped");
-  outcome.Set({});
+  co_return {};
 }
 
 Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
@@ -98,11 +93,7 @@ Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);
 
-  const Promise<Result<>> outcome;
-  Scope scope;
-  scope.Spawn(RunUntilFatal(*service, outcome));
-  scope.Spawn(StopOnSignal(runtime, signals, *service, outcome));
-  return runtime.Run(outcome.Get());
+  return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
 }
 
 Result<> Serve(const ServeOptions& options) {

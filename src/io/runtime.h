@@ -75,9 +75,7 @@ Task<Result<T>> WithTimeout(Runtime& runtime, Duration limit, Task<Result<T>> ta
     outcome.Set(Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(limit)));
   });
   Scope scope;
-  scope.Spawn([](Task<Result<T>> inner, Promise<Result<T>> promise) -> Task<> {
-    promise.Set(co_await inner);
-  }(std::move(task), outcome));
+  scope.Spawn(Fulfil(std::move(task), outcome));
   co_return co_await outcome.Get();
 }
 

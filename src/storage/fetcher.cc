@@ -17,8 +17,6 @@ constexpr std::size_t kChunksInFlight = 4;
 constexpr Duration kFirstPatience = 1s;
 constexpr Duration kLastPatience = 15s;
 
-Task<> Deliver(Task<Result<Bytes>> call, Promise<Result<Bytes>> chunk) { chunk.Set(co_await call); }
-
 }  // namespace
 
 // Marks a file as being transferred, until the transfer ends or is cancelled.
@@ -98,10 +96,10 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
     for (; asked < size_bytes && chunks.size() < kChunksInFlight; asked += kChunkBytes) {
       const ReadChunk request{transfer.supply.db, transfer.info.id, asked};
       rpc::Channel* const channel = transfer.supply.channel;
-      calls.Spawn(Deliver(
-          channel != nullptr ? channel->Call(request, source.patience)
+      calls.Spawn(Fulfil(channel != nullptr
+                             ? channel->Call(request, source.patience)
                              : transfer.route.dialer.Call(source.address, request, source.patience),
-          chunks.emplace_back()));
+                         chunks.emplace_back()));
     }
     Result<Bytes> chunk = co_await chunks.front().Get();
     if (chunk && chunk->size() != std::min(kChunkBytes, size_bytes - received)) {
