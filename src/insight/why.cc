@@ -61,10 +61,12 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
 
 std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
   const engine::EngineReport* engine = view.engine();
-  if (engine != nullptr && engine->due_slices > 0) {
-    return pool.paused ? "Run `neap pool resume`." : PoolRemedy(pool);
-  }
+  const bool due = engine != nullptr && engine->due_slices > 0;
+  if (due && pool.paused) return "Run `neap pool resume`.";
+  if (due && pool.up == 0) return PoolRemedy(pool);
+  // Before blaming a pool that runs: some slice is often due, and no rewrite reaches such a host.
   if (!view.away.empty()) return BringBack(view) + ", or run `neap host remove` and wipe the disk.";
+  if (due) return PoolRemedy(pool);
   return view.serving() ? "Old files go within moments. If this lasts, run `neap doctor`."
                         : "It catches up once it serves.";
 }
