@@ -189,13 +189,21 @@ bool Replica::Named() const {
 
 bool Replica::NeedsSeed() const { return record().origin && record().config.in_sync.empty(); }
 
+// A log may end in an edit whose files never came, and which only the old primary had. A replica
+// that stayed up knows that it never acknowledged that edit, and drops it. Another must get the
+// files.
+bool Replica::CanCommitItsLog() const {
+  return store_.standing() == Standing::kCurrent || record().config.in_sync.empty() ||
+         store_.furnished() == store_.history().last().index;
+}
+
 Vote Replica::OwnVote() const {
   const bool has_data = !NeedsSeed() || seed_ || record().origin->source;
   return {.record = record(),
           .standing = store_.standing(),
           .last = store_.history().last(),
           .led = primary_ ? primary_->Accompanied() : backup_ || Named(),
-          .willing = !primary_ && has_data && !context_.condition.leaving};
+          .willing = !primary_ && has_data && CanCommitItsLog() && !context_.condition.leaving};
 }
 
 Result<Vote> Replica::OnPoll(Poll poll) {
@@ -313,6 +321,7 @@ Task<> Replica::TakeOffice() {
   }
   spent_epoch_ = config.epoch;
   if (NeedsSeed() && !seed_) co_return;
+  if (!CanCommitItsLog() && excused_epoch_ != config.epoch) co_return;
   if (excused) {
     Rare<"replication: an operator accepted loss">();
     spdlog::warn("{}: leading by an operator's override; writes may have been lost", record().name);
@@ -331,6 +340,7 @@ void Replica::Lead() {
     ++context_.counters.elections;
     spdlog::debug("{}: leading epoch {}", record().name, config.epoch);
   }
+  store_.TruncateAfter(store_.furnished());
   store_.MarkCurrent();
   // Nobody has served a database that has no in-sync set.
   if (config.in_sync.empty()) granted_until_ = {};

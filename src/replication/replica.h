@@ -50,6 +50,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
   [[nodiscard]] bool Named() const;
   [[nodiscard]] bool NeedsSeed() const;
+  [[nodiscard]] bool CanCommitItsLog() const;
   [[nodiscard]] bool BacksOver(const rpc::Channel& channel) const;
   [[nodiscard]] Vote OwnVote() const;
 

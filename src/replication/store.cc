@@ -75,16 +75,17 @@ void Store::OnDurable() {
   progressed_();
 }
 
-LogIndex Store::held() const {
-  if (holdings_.complete()) return durable_;
-  for (LogIndex index = history_.committed() + 1; index <= durable_; ++index) {
+LogIndex Store::furnished() const {
+  const LogIndex last = history_.last().index;
+  if (holdings_.complete()) return last;
+  for (LogIndex index = history_.committed() + 1; index <= last; ++index) {
     const Entry& entry = history_.at(index);
     if (!entry.is_edit) continue;
     for (const FileInfo& file : engine::NewFiles(EditOf(entry))) {
       if (holdings_.absent(file.id)) return index - 1;
     }
   }
-  return durable_;
+  return last;
 }
 
 bool Store::sound() const {

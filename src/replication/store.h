@@ -3,6 +3,7 @@
 // A change shows in memory at once, and is written to the host's shared log.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -36,8 +37,10 @@ class Store {
   [[nodiscard]] Standing standing() const { return standing_; }
   [[nodiscard]] bool member() const { return member_; }
 
+  // No uncommitted edit up to here adds a file that is absent.
+  [[nodiscard]] LogIndex furnished() const;
   // The entries up to here are durable, and so are the files that they add.
-  [[nodiscard]] LogIndex held() const;
+  [[nodiscard]] LogIndex held() const { return std::min(durable_, furnished()); }
   // It is current, has all of its files, and would come back from a crash as a witness.
   [[nodiscard]] bool sound() const;
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it

@@ -109,6 +109,33 @@ TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
+// The backups let go of a rewrite's output, get its edit after all, and the primary dies at once.
+TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 20, "kept");
+  world.RunFor(kInterval / 3);
+  cluster.machine(2).Kill();
+  world.RunFor(3s);
+
+  cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
+  const auto stocked = [&] { return !cluster.StrayAndMissingFiles(1).empty(); };
+  replication::Store& backup = cluster.replica(1).store();
+  const replication::History& log = cluster.replica(0).store().history();
+  ASSERT_TRUE(world.RunUntil([&] {
+    return stocked() && log.committed() < log.last().index && log.at(log.last().index).is_edit;
+  }));
+  // As after a long delay: all that it has stocked is let go.
+  backup.holdings().Clear();
+  backup.holdings().Need(engine::Files(backup.history().manifest()));
+  ASSERT_TRUE(world.RunUntil([&] { return !backup.holdings().complete(); }));
+  cluster.machine(0).LosePower();
+
+  cluster.Start(2);
+  world.RunFor(15s);
+  cluster.ExpectFilled(1, 20, "kept");
+}
+
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
   Cluster cluster;
   sim::World& world = cluster.world();
