@@ -109,7 +109,8 @@ TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The backups let go of a rewrite's output, get its edit after all, and the primary dies at once.
+// The only backup lets go of a rewrite's output, gets its edit after all, and the primary dies at
+// once.
 TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
   Cluster cluster;
   sim::World& world = cluster.world();
@@ -118,17 +119,19 @@ TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
   cluster.machine(2).Kill();
   world.RunFor(3s);
 
-  cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
-  const auto stocked = [&] { return !cluster.StrayAndMissingFiles(1).empty(); };
-  replication::Store& backup = cluster.replica(1).store();
+  cluster.Change([](auto& record) { record.settings.interval = 2s; });
   const replication::History& log = cluster.replica(0).store().history();
   ASSERT_TRUE(world.RunUntil([&] {
-    return stocked() && log.committed() < log.last().index && log.at(log.last().index).is_edit;
+    if (log.committed() == log.last().index) return false;
+    const replication::Entry& last = log.at(log.last().index);
+    return last.is_edit && !engine::NewFiles(replication::EditOf(last)).empty();
   }));
-  // As after a long delay: all that it has stocked is let go.
-  backup.holdings().Clear();
-  backup.holdings().Need(engine::Files(backup.history().manifest()));
-  ASSERT_TRUE(world.RunUntil([&] { return !backup.holdings().complete(); }));
+  cluster.machine(0).network().Cut(cluster.machine(1).network());
+  world.RunFor(600ms);
+  world.Heal();
+  const replication::Store& backup = cluster.replica(1).store();
+  ASSERT_TRUE(
+      world.RunUntil([&] { return backup.furnished() < backup.history().last().index; }, 1s));
   cluster.machine(0).LosePower();
 
   cluster.Start(2);
