@@ -76,6 +76,7 @@ Known, and left:
   the other then lost its disk and the primary was killed, so two databases waited for `db accept-loss`. That is within the
   stated limit, but without the needless eviction they would have recovered alone. That run had a planted bug, unrelated to this.
   It failed, because the run gave the override only to tenants and not to their copies. It now gives it to both, and requires both to serve.
+  Since mended: a primary evicts only while it holds a lease from a backup that stays.
 - A backup does not look inside a write or a manifest, and believes any catalog record. If forged entries have made it differ,
   its primary tries to attach again without a pause.
 

@@ -112,19 +112,22 @@ bool Membership::Steady() const {
 std::vector<NodeName> Membership::NextInSync() const {
   const catalog::Database& record = store_.record();
   std::vector<NodeName> next = {context_.self};
+  std::size_t heard = 1;
   bool undecided = false;
   for (const Follower& follower : followers_) {
     const auto joiner = joining_.find(follower.name());
     const bool joined = joiner != joining_.end() && follower.held() >= joiner->second;
     if (InSync(follower.name()) ? !follower.failing() : joined) {
       next.push_back(follower.name());
+      if (follower.link().lease_until() > context_.runtime.Now()) ++heard;
     } else if (!follower.failing()) {
       undecided = true;
     }
   }
   // A new database waits for all of its replicas, to be set up in one change.
   if (record.config.in_sync.empty() && undecided) return {};
-  if (next.size() < Quorum(record)) return record.config.in_sync;
+  // A primary that hears nobody is the one cut off, and evicting would only cost a witness.
+  if (heard < Quorum(record)) return record.config.in_sync;
 
   const bool all_wanted = std::ranges::all_of(
       record.wanted, [&](const NodeName& host) { return std::ranges::count(next, host) > 0; });

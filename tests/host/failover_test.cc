@@ -241,6 +241,17 @@ TEST_F(Failover, ABackupCutOffAloneIsEvictedAndDoesNotDeposeThePrimary) {
   EXPECT_THAT(cluster_.InSync(), ElementsAre("host-0", "host-2"));
 }
 
+TEST(Eviction, APrimaryThatLosesOneBackupJustBeforeTheOtherEvictsNeither) {
+  for (Duration gap = 50ms; gap <= 200ms; gap += 50ms) {
+    Cluster cluster;
+    cluster.machine(1).Kill();
+    cluster.world().RunFor(gap);
+    cluster.machine(2).Kill();
+    cluster.world().RunFor(10s);
+    EXPECT_THAT(cluster.InSync(), ElementsAre("host-0", "host-1", "host-2"));
+  }
+}
+
 TEST_F(Failover, APrimaryWithAStalledDiskIsReplaced) {
   cluster_.machine(0).disk().Stall(1min);
   EXPECT_EQ(cluster_.Do(1, {"SET", "k", "second"}), "(unknown)");
