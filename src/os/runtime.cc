@@ -111,9 +111,10 @@ void Runtime::ArmAlarm() {
   const Uptime deadline = timers_.next_deadline().value_or(Uptime::max());
   if (deadline >= alarm_at_) return;
   alarm_at_ = deadline;
-  const Duration at = deadline.time_since_epoch();
-  const itimerspec setting{.it_value = {.tv_sec = at / 1s, .tv_nsec = (at % 1s) / 1ns}};
-  NEAP_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  // Relative, because libfaketime shifts absolute alarms with the wall clock. Zero would disarm it.
+  const Duration wait = std::max(deadline - Now(), Duration(1));
+  const itimerspec setting{.it_value = {.tv_sec = wait / 1s, .tv_nsec = (wait % 1s) / 1ns}};
+  NEAP_CHECK(timerfd_settime(alarm_.get(), 0, &setting, nullptr) == 0);
 }
 
 void Runtime::RunPosted() {
