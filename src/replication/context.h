@@ -61,8 +61,9 @@ struct Context : Services {
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};
-  // A handover holds up its database while the catalog changes, so few queue for that at once.
-  Semaphore handovers{32};
+  // A handover holds up its database while the catalog changes, so the changes that can wait queue
+  // here and not there.
+  Semaphore changes{32};
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;

@@ -49,6 +49,7 @@ Task<> Membership::Run() {
 }
 
 Task<> Membership::Step() {
+  Semaphore::Permit turn = std::move(turn_);
   std::erase_if(joining_, [this](const auto& joiner) {
     Follower* const follower = followers_.Find(joiner.first);
     if (follower == nullptr || InSync(joiner.first)) return true;
@@ -60,18 +61,20 @@ Task<> Membership::Step() {
   const catalog::Database& record = store_.record();
   if (std::vector<NodeName> next = NextInSync();
       !std::ranges::is_permutation(next, record.config.in_sync)) {
-    co_await ChangeInSync(std::move(next));
+    co_await (turn || Urgent() ? ChangeInSync(std::move(next)) : AwaitTurn());
   } else if (std::ranges::any_of(followers_, [this](auto& each) { return Admissible(each); })) {
     co_await Enlist();
   } else if (record.accept_loss_on && !Blocked()) {
     co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
-  } else if (Heir()) {
-    co_await (leader_.Lighten() ? HandOver()
-                                : io::WaitAtMost(context_.runtime, kTick / 10, changed_));
-  } else if (Steady()) {
-    co_await changed_.Wait();
+  } else if (Heir() && leader_.Lighten()) {
+    co_await (turn ? HandOver() : AwaitTurn());
   } else {
-    co_await io::WaitAtMost(context_.runtime, kTick, changed_);
+    turn.reset();
+    if (Steady() && !Heir()) {
+      co_await changed_.Wait();
+    } else {
+      co_await io::WaitAtMost(context_.runtime, kTick, changed_);
+    }
   }
 }
 
@@ -89,6 +92,13 @@ bool Membership::Blocked() const {
   });
   return static_cast<std::size_t>(staying) + (InSync(context_.self) ? 1 : 0) <
          Quorum(store_.record());
+}
+
+// Whether writes are waiting for a change.
+bool Membership::Urgent() const {
+  return !followers_.Present() || std::ranges::any_of(followers_, [](const Follower& follower) {
+    return follower.required && !follower.sound();
+  });
 }
 
 bool Membership::Admissible(const Follower& follower) const {
@@ -153,6 +163,16 @@ std::optional<NodeName> Membership::Heir() const {
   return std::nullopt;
 }
 
+// Not for long at a time, since meanwhile a change may have become urgent.
+Task<> Membership::AwaitTurn() {
+  const auto acquire = [](Semaphore& changes) -> Task<Result<Semaphore::Permit>> {
+    co_return co_await changes.Acquire();
+  };
+  Result<Semaphore::Permit> permit =
+      co_await io::WithTimeout(context_.runtime, kCatalogPause, acquire(context_.changes));
+  if (permit) turn_ = std::move(*permit);
+}
+
 Task<> Membership::Enlist() {
   // With the catalog down an addition would stay in doubt, and writes would depend on one more
   // host.
@@ -196,7 +216,6 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
 }
 
 Task<> Membership::HandOver() {
-  const Semaphore::Permit turn = co_await context_.handovers.Acquire();
   if (!co_await CatalogAnswers()) co_return;
   const bool quiet = co_await leader_.Pause();
   if (const std::optional<NodeName> heir = Heir(); quiet && heir) {

@@ -47,11 +47,13 @@ class Membership {
   [[nodiscard]] bool InSync(const NodeName& host) const;
   [[nodiscard]] bool Wanted(const NodeName& host) const;
   [[nodiscard]] bool Blocked() const;
+  [[nodiscard]] bool Urgent() const;
   [[nodiscard]] bool Admissible(const Follower& follower) const;
   [[nodiscard]] bool Steady() const;
   [[nodiscard]] std::vector<NodeName> NextInSync() const;
   [[nodiscard]] std::optional<NodeName> Heir() const;
 
+  Task<> AwaitTurn();
   Task<> Enlist();
   Task<> ChangeInSync(std::vector<NodeName> in_sync);
   Task<> HandOver();
@@ -74,6 +76,7 @@ class Membership {
   };
   std::map<NodeName, Probation> probation_;
   std::string obstacle_;
+  Semaphore::Permit turn_;  // For the next step.
 
   Signal changed_;
   Scope scope_;

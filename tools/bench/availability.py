@@ -104,10 +104,8 @@ def rolling_restart(tenants: int) -> Case:
 
 
 AVAILABILITY_CASES = {
-    "kill-300": failover(300, signal.SIGKILL),
-    "kill-3000": failover(3000, signal.SIGKILL),
-    "freeze-300": failover(300, signal.SIGSTOP),
-    "freeze-3000": failover(3000, signal.SIGSTOP),
+    **{f"{name}-{tenants}": failover(tenants, fault) for tenants in (300, 1000, 3000)
+       for name, fault in (("kill", signal.SIGKILL), ("freeze", signal.SIGSTOP))},
     "move": move,
     "restart-300": rolling_restart(300),
     "restart-3000": rolling_restart(3000),
