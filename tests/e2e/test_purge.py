@@ -144,6 +144,21 @@ def test_an_idle_database_is_clean_30_s_into_a_20_s_interval(start_cluster):
     assert holds(client, kept)
 
 
+@pytest.mark.release_only
+def test_a_long_erasure_lets_other_tenants_rewrite(start_cluster):
+    cluster = start_cluster("--workers", 1, "--slots", 2, "--slice-size", "128KiB")
+    fill(cluster.create("large"), 2000, size=10_000)
+    cluster.run("db", "purge", "large", "--wait")
+    fill(cluster.create("small", "--interval", "2s"), 10)
+
+    # At this rate the erasure would fill the pool for five minutes.
+    cluster.run("pool", "set", "--worker-rate", "64KiB")
+    asked = time.time()
+    cluster.run("db", "purge", "large")
+    wait_until(lambda: cluster.json("db", "show", "small")["purged_through"] > asked + 4)
+    assert cluster.json("db", "show", "large")["purged_through"] < asked
+
+
 def test_what_a_refused_command_said_is_in_no_log(start_cluster):
     """These markers are text, which a diagnostic log would not disguise by escaping it."""
     cluster = start_cluster("--compression", "none")
