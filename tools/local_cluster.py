@@ -94,10 +94,14 @@ class LocalCluster(abc.ABC):
         pids = self.send_signal(number, *which)
         wait_until(lambda: not any(map(is_running, pids)), every=0.01)
 
-    def get(self, name: str, path: str = "/metrics") -> str:
-        url = f"{'https' if self.tls else 'http'}://{self.node(name)['http']}{path}"
-        opener = urllib.request.build_opener(
+    @property
+    def opener(self) -> urllib.request.OpenerDirector:
+        """It trusts the cluster's authority, and goes through no proxy."""
+        return urllib.request.build_opener(
             urllib.request.ProxyHandler({}),
             urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.authority)))
-        with opener.open(url, timeout=30) as response:
+
+    def get(self, name: str, path: str = "/metrics") -> str:
+        url = f"{'https' if self.tls else 'http'}://{self.node(name)['http']}{path}"
+        with self.opener.open(url, timeout=30) as response:
             return str(response.read().decode())

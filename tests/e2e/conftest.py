@@ -1,6 +1,7 @@
 """Fixtures that start real clusters. The program under test is $NEAP, or else build/neap."""
 
 import contextlib
+import subprocess
 
 import pytest
 
@@ -35,3 +36,16 @@ def port():
     """The first of 49 free ports."""
     with harness.free_ports() as first:
         yield first
+
+
+@pytest.fixture
+def redis_server(port, tmp_path):
+    """The address of a real Redis, with three databases and Neap's limit on values."""
+    command = ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
+               "--databases", "3", "--proto-max-bulk-len", "16mb"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            assert any("Ready to accept connections" in line for line in server.stdout)
+            yield f"127.0.0.1:{port}"
+        finally:
+            server.kill()

@@ -4,10 +4,8 @@ import contextlib
 import json
 import os
 import shutil
-import ssl
 import time
 import urllib.error
-import urllib.request
 
 import pytest
 from selenium import webdriver
@@ -53,13 +51,10 @@ def plotted(browser, chart):
 
 def test_only_the_printed_link_opens_it(start_cluster, port, tmp_path):
     cluster = start_cluster("--tls")
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}),
-        urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=cluster.authority)))
 
     def status(url):
         try:
-            return opener.open(url, timeout=30).status
+            return cluster.opener.open(url, timeout=30).status
         except urllib.error.HTTPError as error:
             return error.code
 

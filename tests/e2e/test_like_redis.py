@@ -1,7 +1,6 @@
 """Seeded random commands get the same replies from Neap as from redis-server."""
 
 import random
-import subprocess
 import time
 
 import pytest
@@ -17,23 +16,6 @@ FLOATS = ["0.1", "-2.5", "1e3", "1e-20", "-1e-20", "5.", ".5", "0x10", "1e4000",
           "-inf", "nan", "1e", "3.0e+2", "1\0"]
 WORDS = ["NX", "xx", "GET", "KEEPTTL", "PERSIST", "GT", "lt", "EX", "LIMIT", "junk"]
 TIMED = {"TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"}
-
-
-@pytest.fixture
-def redis_server(port, tmp_path):
-    server = subprocess.Popen(
-        ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", "--databases",
-         str(FAMILIES), "--proto-max-bulk-len", "16mb"], cwd=tmp_path, stdout=subprocess.DEVNULL)
-
-    def connect():
-        try:
-            return Connection(f"127.0.0.1:{port}")
-        except ConnectionRefusedError:
-            return None
-
-    yield lambda: wait_until(connect)
-    server.kill()
-    server.wait()
 
 
 class Commands:
@@ -196,7 +178,7 @@ def play(pairs, commands, rounds):
 def test_replies_match_through_every_host(shared_cluster, redis_server, seed, protocol):
     name = f"like-redis-{seed}"
     shared_cluster.create(name, "--families", "a,b,c")
-    pairs = [Pair(log_in(shared_cluster, name, host), redis_server(), protocol)
+    pairs = [Pair(log_in(shared_cluster, name, host), Connection(redis_server), protocol)
              for host in shared_cluster.names("host")]
     play(pairs, Commands(seed, keys=6, value_bytes=12), rounds=1500)
     pairs[0].check_everything()
@@ -209,7 +191,7 @@ def test_replies_match_across_flushes_rewrites_splits_and_restarts(start_cluster
     hosts = cluster.names("host")
     most_slices = 0
     for victims in (hosts, hosts[:1], cluster.names(), []):
-        pairs = [Pair(log_in(cluster, "acme", host), redis_server(), 2) for host in hosts]
+        pairs = [Pair(log_in(cluster, "acme", host), Connection(redis_server), 2) for host in hosts]
         for pair in pairs:
             wait_until(lambda: pair.ours("DBSIZE")[0] == ":")
         pairs[0].check_everything()

@@ -11,17 +11,14 @@ import harness
 
 
 @pytest.fixture
-def server(port, tmp_path):
-    with subprocess.Popen(["redis-server", "--port", str(port), "--bind", "127.0.0.1"],
-                          cwd=tmp_path, stdout=subprocess.DEVNULL) as process:
-        yield redis.Redis(port=port)
-        process.kill()
+def server(redis_server):
+    return redis.from_url(f"redis://{redis_server}")
 
 
 @pytest.fixture
-def take(server, port):
+def take(redis_server):
     program = Path(harness.NEAP).with_name("neap-load")
-    with subprocess.Popen([program, f"127.0.0.1:{port}", "--tenants", "10", "--families", "2",
+    with subprocess.Popen([program, redis_server, "--tenants", "10", "--families", "2",
                            "--size", "1MiB", "--connections", "30", "--threads", "2"],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         def take_step(step, **fields):

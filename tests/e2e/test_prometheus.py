@@ -6,7 +6,6 @@ import re
 import subprocess
 import urllib.error
 import urllib.parse
-import urllib.request
 
 from harness import ROOT
 from tenants import fill
@@ -14,7 +13,6 @@ from tools.local_cluster import wait_until
 
 SHIPPED = ROOT / "packaging" / "prometheus"
 RULES = (SHIPPED / "alerts.yml").read_text()
-DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def promtool(*args, **options):
@@ -35,7 +33,7 @@ def prometheus(cluster, folder, port):
     def query(expression):
         url = f"http://127.0.0.1:{port}/api/v1/query?query={urllib.parse.quote(expression)}"
         try:
-            with DIRECT.open(url, timeout=30) as response:
+            with cluster.opener.open(url, timeout=30) as response:
                 return [float(row["value"][1]) for row in json.load(response)["data"]["result"]]
         except urllib.error.URLError:
             return []
