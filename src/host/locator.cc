@@ -52,6 +52,8 @@ Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
     if (record) co_return record;
     catalog_answered = record.error().kind == ErrorKind::kNotFound;
     if (!catalog_answered) catalog_down_until_ = runtime.Now() + kCatalogRest;
+    // A client that is told that its password is wrong does not try again.
+    if (catalog_answered) catalog_answered = co_await CatalogIsWhole();
   }
 
   // Even a catalog that answers may have been lost.
@@ -63,13 +65,20 @@ Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
     co_return known->second->record;
   if (!catalog_answered) {
     co_return Fail(ErrorKind::kUnavailable,
-                   "the catalog is out of reach, and no host knows the name");
-  }
-  // A client that is told that its password is wrong does not try again.
-  if (replicas_.CatalogLacksAny()) {
-    co_return Fail(ErrorKind::kUnavailable, "the catalog was lost, and has yet to be rebuilt");
+                   "the catalog is out of reach or was lost, and no host knows the name");
   }
   co_return Fail(ErrorKind::kNotFound, "there is no such database");
+}
+
+// A record is never removed, so a catalog that lacks one of this host's databases has been lost.
+Task<bool> Locator::CatalogIsWhole() {
+  const replication::Replicas::Map& all = replicas_.all();
+  const auto held =
+      std::ranges::find_if(all, [](auto& each) { return each.second->store().member(); });
+  if (held == all.end()) co_return true;
+  co_return (
+      co_await io::WithTimeout(context_.runtime, kLookupLimit, context_.catalog.Get(held->first)))
+      .has_value();
 }
 
 Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {

@@ -33,6 +33,7 @@ class Locator {
 
  private:
   Task<Result<catalog::Database>> Look(std::string name, bool fresh);
+  Task<bool> CatalogIsWhole();
   Task<Result<catalog::Database>> AskHosts(std::string name);
 
   replication::Replicas& replicas_;

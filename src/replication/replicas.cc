@@ -68,13 +68,6 @@ std::vector<DbId> Replicas::ids() const {
   return ids;
 }
 
-bool Replicas::CatalogLacksAny() const {
-  return listed_ && std::ranges::any_of(unlisted_, [this](DbId id) {
-           Replica& replica = *replicas_.at(id);
-           return replica.store().member() && !replica.confirmed();
-         });
-}
-
 Replica& Replicas::Ensure(DbId id) {
   std::shared_ptr<Replica>& replica = replicas_[id];
   if (!replica) replica = std::make_shared<Replica>(context_, id);

@@ -44,8 +44,6 @@ class Replicas final : storage::Log::Owner {
   [[nodiscard]] Replica* Find(const std::string& name) const;
   // Whether it has read its part of the catalog.
   [[nodiscard]] bool listed() const { return listed_; }
-  // Whether it started with a database that the catalog has no record of, as after its loss.
-  [[nodiscard]] bool CatalogLacksAny() const;
   [[nodiscard]] Context& context() { return context_; }
 
   void SetCondition(Condition condition);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "redis/client.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -280,6 +281,17 @@ TEST_F(Failover, AMoveUnderLoadFailsNoRequest) {
   world_.RunFor(2s);
   EXPECT_FALSE(catalog::Holds(cluster_.Record(), "host-0"));
   EXPECT_THAT(cluster_.machine(0).disk().Search("first"), ElementsAre());
+}
+
+TEST_F(Failover, ALostCatalogDoesNotMakeAPasswordWrong) {
+  sim::Machine& tenant = world_.AddMachine("tenant");
+  const auto log_in = [&] {
+    redis::Client client(tenant.runtime(), tenant.network(), "host-1:1");
+    return world_.Run(client.LogIn("elsewhere", "secret", 10s)).error().kind;
+  };
+  EXPECT_EQ(log_in(), ErrorKind::kInvalid);
+  world_.consensus().Wipe();
+  EXPECT_EQ(log_in(), ErrorKind::kUnavailable);
 }
 
 TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {
