@@ -26,7 +26,10 @@ Task<Result<DatabaseView>> CheckLeads(Cluster& cluster, DbId id, Uptime serve_by
 
 // Only an in-sync replica can have changed the configuration, and it stored the change before
 // acting on it. So if none of them knows of a later record, none was ever used.
-std::vector<NodeName> MissingWitnesses(const DatabaseView& view) {
+//
+// One that was no longer wanted may have read the next record first, and erased itself, record and
+// all. If every host has answered, nobody else has used that record.
+std::vector<NodeName> MissingWitnesses(const DatabaseView& view, bool all_answered) {
   const Database& record = view.record;
   if (record.dropped) return {};
   if (record.config.in_sync.empty()) return view.away;
@@ -35,6 +38,11 @@ std::vector<NodeName> MissingWitnesses(const DatabaseView& view) {
     const auto replica = view.replicas.find(host);
     return replica != view.replicas.end() && replica->second.record;
   });
+  if (all_answered && view.away.empty() && missing.size() < record.config.in_sync.size()) {
+    std::erase_if(missing, [&](const NodeName& host) {
+      return std::ranges::count(record.wanted, host) == 0;
+    });
+  }
   return missing;
 }
 
@@ -76,12 +84,13 @@ Task<Result<>> PutBackDirectory(Cluster& cluster, host::ClusterReport recalled, 
   co_return {};
 }
 
-Task<Result<>> PutBack(Cluster& cluster, const DatabaseView& view, bool accept_loss,
-                       Rebuilt& rebuilt) {
+Task<Result<>> PutBack(Cluster& cluster, const DatabaseView& view, bool all_answered,
+                       bool accept_loss, Rebuilt& rebuilt) {
   Database record = view.record;
   record.version += kLeap;
   record.accept_loss_on.reset();
-  if (const std::vector<NodeName> missing = MissingWitnesses(view); !missing.empty()) {
+  if (const std::vector<NodeName> missing = MissingWitnesses(view, all_answered);
+      !missing.empty()) {
     if (!accept_loss) {
       rebuilt.frozen.push_back(
           {record.name, fmt::format("no record of it from {}", fmt::join(missing, ", "))});
@@ -138,8 +147,9 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   NEAP_CO_TRY(co_await ForEach(survey.hosts.size(), kAtOnce, [&](std::size_t i) {
     return CheckNotOlderThan(cluster, survey.hosts[i]);
   }));
-  if (std::ranges::none_of(survey.hosts,
-                           [](const HostView& host) { return host.report.has_value(); })) {
+  const auto answered = [](const HostView& host) { return host.report.has_value(); };
+  const bool all_answered = std::ranges::all_of(survey.hosts, answered);
+  if (std::ranges::none_of(survey.hosts, answered)) {
     co_return Fail(ErrorKind::kUnavailable, "no host answers, so there is nothing to rebuild from");
   }
   Rebuilt rebuilt;
@@ -163,7 +173,7 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
     }
   }
   NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {
-    return PutBack(cluster, *lost[i], accept_loss, rebuilt);
+    return PutBack(cluster, *lost[i], all_answered, accept_loss, rebuilt);
   }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().MarkRebuilt(); }));
   co_return rebuilt;

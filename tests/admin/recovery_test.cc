@@ -1,0 +1,61 @@
+#include "admin/recovery.h"
+
+#include "catalog/layout.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+// A move ends in the catalog. Only the replica that leaves hears of it, and erases itself.
+class RebuildAfterAMoveTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig.Fill(0, 20, "kept");
+    rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
+    ASSERT_TRUE(world.RunUntil([&] { return Moved(); }));
+    for (const std::size_t host : {0, 1, 3}) rig.machine(host).LosePower();
+    world.RunFor(5s);
+    ASSERT_TRUE(rig.machine(2).disk().Search("acme").empty());
+
+    world.consensus().Wipe();
+    for (const std::size_t host : {0, 1, 3}) rig.Start(host);
+    world.RunFor(5s);
+  }
+
+  // The seeds are what a cluster file lists.
+  Rebuilt Rebuild(const std::map<NodeName, catalog::Node>& seeds) {
+    rig.Reconnect();
+    for (const auto& [name, node] : seeds) rig.admin().Learn(node);
+    return rig.Must(RebuildCatalog(rig.admin(), false));
+  }
+
+  bool Moved() {
+    const std::string key = catalog::layout::DatabaseKey(Rig::kDb);
+    return Settled(
+        *catalog::layout::FromValue<catalog::Database>(key, *world.consensus().Get(key)));
+  }
+
+  Rig rig;
+  sim::World& world = rig.world();
+  const std::map<NodeName, catalog::Node> nodes = rig.admin().nodes();
+};
+
+TEST_F(RebuildAfterAMoveTest, TheReplicaThatLeftIsNotWaitedFor) {
+  ASSERT_EQ(Rebuild(nodes).databases, 1);
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, 20, "kept");
+}
+
+TEST_F(RebuildAfterAMoveTest, ItIsWaitedForWhileAnyHostIsAway) {
+  rig.machine(4).Kill();
+  const Rebuilt rebuilt = Rebuild(nodes);
+  ASSERT_EQ(rebuilt.frozen.size(), 1);
+  EXPECT_EQ(rebuilt.frozen[0].why, "no record of it from host-2");
+}
+
+TEST_F(RebuildAfterAMoveTest, ItIsWaitedForIfItWasNotAsked) {
+  EXPECT_EQ(Rebuild({}).frozen.size(), 1);
+}
+
+}  // namespace
+}  // namespace neap::admin
