@@ -43,6 +43,7 @@ void ConsensusStore::Compact() { history_.clear(); }
 
 void ConsensusStore::Wipe() {
   values_.clear();
+  ++wipes_;
   ++revision_;
   Compact();
   changed_.NotifyAll();
@@ -79,7 +80,9 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
 }
 
 Task<Result<io::Consensus::Swapped>> Consensus::Swap(Item guard, std::vector<Item> changes) {
-  auto swap = [this, guard = std::move(guard), changes = std::move(changes)] {
+  auto swap = [this, guard = std::move(guard), changes = std::move(changes),
+               wipes = store_.wipes()] {
+    if (store_.wipes() != wipes) return Swapped{false, store_.Get(guard.key)};
     return store_.Swap(guard, changes);
   };
   if (!Connected() || !random_.Chance(conditions_.late_swap_chance)) {

@@ -21,12 +21,13 @@ class ConsensusStore {
   [[nodiscard]] io::Consensus::Listing List(const std::string& prefix) const;
   io::Consensus::Swapped Swap(const Item& guard, const std::vector<Item>& changes);
   [[nodiscard]] Revision revision() const { return revision_; }
+  [[nodiscard]] std::uint64_t wipes() const { return wipes_; }
 
   // While it is down no machine reaches it.
   void SetDown(bool down) { down_ = down; }
   // Forgets past changes, which ends the watches that are behind.
   void Compact();
-  // Forgets everything, and ends all watches.
+  // Forgets everything, even the swaps that are on their way, and ends all watches.
   void Wipe();
 
  private:
@@ -34,6 +35,7 @@ class ConsensusStore {
 
   std::map<std::string, std::string> values_;
   Revision revision_ = 1;
+  std::uint64_t wipes_ = 0;
   std::deque<std::vector<Item>> history_;  // The changes of the last revisions.
   Signal changed_;
   bool down_ = false;

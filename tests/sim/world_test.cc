@@ -40,7 +40,8 @@ TEST_F(WorldTest, APauseHoldsTimersButNotClocks) {
   world.RunFor(1min);
   runtime.Resume();
   world.RunFor(1s);
-  EXPECT_EQ(std::chrono::floor<std::chrono::milliseconds>(fired - before), 1min);
+  EXPECT_GE(fired - before, 1min);
+  EXPECT_LE(fired - before, 1min + 100us);  // Held events wake in a random order, within this.
 }
 
 TEST_F(WorldTest, ACrashDestroysTheProcessAndItsEvents) {
@@ -73,6 +74,14 @@ TEST_F(WorldTest, ASwapThatFailedMayApplyLater) {
   machine.LosePower();
   world.RunFor(10s);
   EXPECT_EQ(world.consensus().Get("k"), "1");
+}
+
+TEST_F(WorldTest, ASwapOnItsWayIsLostWithTheStore) {
+  consensus.conditions().late_swap_chance = 1;
+  for (int i = 0; i < 10; ++i) ASSERT_FALSE(Put(std::to_string(i), "1"));
+  world.consensus().Wipe();
+  world.RunFor(10s);
+  EXPECT_TRUE(world.consensus().List("").items.empty());
 }
 
 TEST_F(WorldTest, AWatchRidesOutACutButNotACompaction) {

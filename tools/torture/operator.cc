@@ -28,6 +28,33 @@ std::optional<Standing> StandingOf(const Node& node, DbId id) {
   return replica->store().standing();
 }
 
+// One command's way to etcd. Like the real client, it writes nothing to an etcd that was replaced
+// under it, until that has been rebuilt. Nodes go without this guard, which is harsher.
+class WaryConsensus final : public io::Consensus {
+ public:
+  WaryConsensus(io::Consensus& inner, const sim::ConsensusStore& store)
+      : inner_(inner), store_(store), wipes_(store.wipes()) {}
+
+  Task<Result<Value>> Get(std::string key) override { return inner_.Get(std::move(key)); }
+  Task<Result<Listing>> List(std::string prefix) override { return inner_.List(std::move(prefix)); }
+  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override {
+    if (store_.wipes() != wipes_ && !store_.Get(io::kRebuiltKey)) {
+      Rare<"torture: a command outlived its etcd">();
+      co_return Fail(ErrorKind::kUnavailable, "etcd was replaced");
+    }
+    co_return co_await inner_.Swap(std::move(guard), std::move(changes));
+  }
+  Task<Error> Watch(std::string prefix, Revision after,
+                    std::function<void(const Item&)> changed) override {
+    return inner_.Watch(std::move(prefix), after, std::move(changed));
+  }
+
+ private:
+  io::Consensus& inner_;
+  const sim::ConsensusStore& store_;
+  std::uint64_t wipes_;
+};
+
 }  // namespace
 
 Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers)
@@ -56,7 +83,8 @@ std::invoke_result_t<Command&, Operator::Session&> Operator::Run(std::string wha
   for (const Node* host : cluster_.hosts()) {
     if (!host->destroyed) options.seeds.push_back(host->record);
   }
-  Session session(machine_.runtime(), machine_.network(), machine_.consensus(), std::move(options));
+  WaryConsensus consensus(machine_.consensus(), cluster_.world().consensus());
+  Session session(machine_.runtime(), machine_.network(), consensus, std::move(options));
   NEAP_CO_TRY(co_await session.Connect());
   auto result = co_await command(session);
   spdlog::info("OPERATOR {}: {}", what, result ? "done" : result.error().message);
@@ -97,14 +125,9 @@ Task<> Operator::WatchCatalog() {
 Task<Result<>> Operator::RebuildCatalog() {
   if (!cluster_.catalog_lost) co_return {};
   const int losses = cluster_.catalog_losses;
-  auto first = co_await Run("catalog rebuild",
-                            [](Session& session) { return admin::RebuildCatalog(session, false); });
-  // A rebuild that spans a second loss can put back an old record. Then this says what to do.
-  if (!first && losses > 1 && first.error().message.find("Start etcd empty") != std::string::npos) {
-    Rare<"torture: a stale catalog was emptied again">();
-    cluster_.world().consensus().Wipe();
-  }
-  NEAP_CO_LET(const admin::Rebuilt rebuilt, std::move(first));
+  NEAP_CO_LET(const admin::Rebuilt rebuilt, co_await Run("catalog rebuild", [](Session& session) {
+                return admin::RebuildCatalog(session, false);
+              }));
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
   // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
