@@ -1,4 +1,4 @@
-# Three storms of handshakes
+# Four storms of handshakes
 
 The simulation has no CPU, and a cluster on loopback has no TLS. So all of this appeared only on separate
 one-core machines, each running five hosts and a worker. A mutual TLS handshake costs about 3.9 ms of CPU
@@ -49,6 +49,15 @@ in two minutes, and the overdue bytes hardly moved.
 
 Only the last was built. With 1 GiB slices a host asks once in several minutes, so it always gets the
 workers that it picked, as the simulator assumes. [The drill](../docs/drill.md) has the result.
+
+## 4. A controller that was always new (250 machines)
+
+Every `status` found exactly one host that did not answer, each time a different one, in order of name. It
+was the controller. A new one shook hands with 1,200 hosts in a few seconds, missed two pings, and was
+replaced by the next in line; the logs show 72 takeovers. Nothing was hurt but that host's own tenants, until
+three machines were destroyed: a controller's count of how long a host has been away starts when it takes
+office, so none lasted long enough to replace them. It now pings four times more slowly and asks 16 hosts at a
+time, and the patience with it grows with the fleet, to 37 s at this size.
 
 ## What they share
 

@@ -13,9 +13,10 @@ namespace {
 // The n-th host in line checks on the controller every n turns, so the whole fleet sends it few
 // pings, and the first live host in line is the one that takes over.
 constexpr Duration kTurn = 1s;
-constexpr Duration kLongestWait = 60s;
+// A new controller is busy for a time that grows with the fleet. If that got it replaced, so would
+// the next be, and none would last long enough to replace a lost host.
+constexpr Duration kPatiencePerNode = 25ms;
 constexpr std::size_t kWitnesses = 4;
-constexpr int kChecksIfFarBack = 3;
 constexpr double kLeastFreeShare = 0.05;
 
 Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& replicas) {
@@ -76,15 +77,15 @@ Task<> Controller::HoldOffice() {
 
 Task<> Controller::StandBy() {
   const NodeName holder = directory_.controller();
-  const std::size_t place = PlaceInLine();
-  // Among a thousand hosts some ping always goes unanswered, and a new controller has much to read.
-  for (int checks = place <= kWitnesses ? 1 : kChecksIfFarBack; checks > 0; --checks) {
-    const Uptime due = runtime_.Now() + std::min<Duration>(kLongestWait, place * kTurn);
-    while (runtime_.Now() < due) {
-      co_await io::WaitAtMost(runtime_, due - runtime_.Now(), directory_.changed());
-      if (directory_.controller() != holder) co_return;
-    }
-    if (co_await Answers(holder) || co_await Answers(holder)) co_return;
+  const Uptime due = runtime_.Now() + PlaceInLine() * kTurn;
+  while (runtime_.Now() < due) {
+    co_await io::WaitAtMost(runtime_, due - runtime_.Now(), directory_.changed());
+    if (directory_.controller() != holder) co_return;
+  }
+  const Uptime given_up = runtime_.Now() + std::ssize(directory_.nodes()) * kPatiencePerNode;
+  for (int pings = 0; pings < 2 || (!holder.empty() && runtime_.Now() < given_up); ++pings) {
+    if (pings >= 2) co_await io::Sleep(runtime_, kTurn);
+    if (directory_.controller() != holder || co_await Answers(holder)) co_return;
   }
   // A host that is itself cut off must not take the office from one that is not.
   if (!co_await WellConnected()) co_return;

@@ -13,7 +13,9 @@ namespace {
 
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kBusyPause = 50ms;
-constexpr Duration kPausePerPing = 5ms;
+constexpr Duration kPausePerPing = 20ms;
+// A new controller has every host to shake hands with, and tenants of its own to serve.
+constexpr std::size_t kUsagesAtOnce = 16;
 // Usage is gathered as often as it can be at a negligible cost.
 constexpr Duration kPausePerDatabase = 10ms;
 constexpr Duration kShortestUsagePause = 5s;
@@ -103,18 +105,19 @@ Task<> Steward::GatherUsage() {
   usage_due_ =
       runtime_.Now() + std::clamp<Duration>(std::ssize(map_.databases()) * kPausePerDatabase,
                                             kShortestUsagePause, kBalanceEvery);
-  std::vector<NodeName> hosts;
-  std::vector<Task<Result<Usage>>> calls;
+  std::vector<catalog::Node> hosts;
   for (const auto& [name, node] : directory_.nodes()) {
-    if (node.role != catalog::Role::kHost || away_since_.contains(name)) continue;
-    hosts.push_back(name);
-    calls.push_back(dialer_.Call(node.peer, GetUsage{}, kUsageLimit));
+    if (node.role == catalog::Role::kHost && !away_since_.contains(name)) hosts.push_back(node);
   }
-  const std::vector<Result<Usage>> usages = co_await WhenAll(std::move(calls));
+  std::vector<Result<Usage>> usages(hosts.size());
+  (void)co_await ForEach(hosts.size(), kUsagesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    usages[i] = co_await dialer_.Call(hosts[i].peer, GetUsage{}, kUsageLimit);
+    co_return {};
+  });
   map_.BeginRound();
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (usages[i]) {
-      map_.SetUsage(hosts[i], *usages[i]);
+      map_.SetUsage(hosts[i].name, *usages[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
     }

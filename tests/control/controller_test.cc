@@ -104,6 +104,17 @@ TEST_F(ControllerTest, ALostHostIsReplacedAfterTheDelayEvenIfItWasTheController)
   EXPECT_EQ(WantedOn("h3"), 20);
 }
 
+TEST_F(ControllerTest, InALargeFleetABusyControllerKeepsItsOfficeAndADeadOneDoesNot) {
+  AddHosts(400);
+  const NodeName first = directory.controller();
+  sim::Machine& holder = **std::ranges::find(hosts, first, &sim::Machine::name);
+  holder.runtime().Pause();
+  world.RunFor(8s);
+  EXPECT_EQ(directory.controller(), first);
+  world.RunFor(10s);
+  EXPECT_NE(directory.controller(), first);
+}
+
 TEST_F(ControllerTest, BlockedWritesGetOneReplacementAtOnce) {
   AddDatabases(1, {"h0", "h1", "h2"});
   AddHosts(5);
