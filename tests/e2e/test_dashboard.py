@@ -83,17 +83,18 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         wait_until(lambda: "20 / 20" in text(browser, "tiles"))
         wait_until(lambda: plotted(browser, "demand")["Past"] > 0)
 
-        cluster.run("pool", "pause")  # So that the catch-up waits to be seen.
+        cluster.run("pool", "set", "--worker-rate", "96KiB")  # A catch-up long enough to be seen.
         cluster.kill(*cluster.names())
         wait_until(lambda: "no host answers" in text(browser, "error"))
         time.sleep(18)  # Past every deadline, and the lateness that is allowed.
         cluster.up()
-        wait_until(lambda: "Catch-up ends" in text(browser, "tiles"))
-        cluster.run("pool", "resume")
+        wait_until(lambda: "ends about" in text(browser, "tiles"))
+        assert "Catch-up ends" in text(browser, "tiles")
         browser.get_log("browser")  # Forget the requests that failed meanwhile.
         wait_until(lambda: plotted(browser, "lateness")["lateness"] > 1)
         demand = plotted(browser, "demand")
-        assert demand["Forecast"] > 0 and demand["Pool capacity now"] > demand["Average load"] > 0
+        assert demand["Pool capacity now"] > demand["Average load"] > 0
+        assert demand["Forecast"] > demand["Average load"]
         assert min(plotted(browser, "phases").values()) >= 1
         wait_until(lambda: plotted(browser, "waste")["waste"] > 0)
         assert "retries" in text(browser, "refusals-note")

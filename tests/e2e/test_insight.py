@@ -90,7 +90,8 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     assert "ends about" in cluster.run("status").stdout
     why = cluster.json("why", "acme")
     topics = {finding["topic"] for finding in why["findings"]}
-    assert "catching_up" in topics and "late" not in topics
+    # A replica or a worker may still be starting.
+    assert topics - {"degraded", "waiting"} == {"catching_up"}
     assert why["families"][0]["why"] == "its turn in the catch-up"
 
     wait_until(lambda: cluster.json("status")["purge"]["overdue_bytes"] == 0)
@@ -149,7 +150,8 @@ def test_why_names_the_cause_and_the_cure(start_cluster):
     cluster.kill("host-2")
     late = wait_until(lambda: findings(cluster, "why", "acme").get("late"))
     assert "host-2 is away" in late["what"] and "Bring back host-2" in late["remedy"]
-    wait_until(lambda: "2 of 3 copies" in cluster.run("why", "weekly").stdout)
+    wait_until(lambda: "unavailable" not in findings(cluster, "why", "weekly"))  # A failover.
+    assert "2 of 3 copies" in cluster.run("why", "weekly").stdout
 
 
 def test_why_explains_writes_that_are_held_back(start_cluster):
