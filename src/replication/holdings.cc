@@ -127,11 +127,17 @@ Task<Result<>> Holdings::Fetch(FileInfo info) {
   co_return {};
 }
 
+// Only from the primary, which holds up its flushes and jobs meanwhile. If it can't read a new file
+// it had better make another, than wait while a dead member is asked for it again and again.
 Task<Result<>> Holdings::Stock(std::vector<FileInfo> files, Instant floor) {
+  const catalog::Node* const primary = context_.directory.Find(record_.config.primary);
+  if (primary == nullptr) {
+    co_return Fail(ErrorKind::kUnavailable, "{} has no address for its primary", context_.self);
+  }
   std::vector<Task<Result<storage::FileRef>>> fetches;
   fetches.reserve(files.size());
   for (const FileInfo& info : files) {
-    fetches.push_back(context_.files.Fetch(record_.id, info, Peers(), floor));
+    fetches.push_back(context_.files.Fetch(record_.id, info, {primary->peer}, floor));
   }
   Spares spares;
   for (Result<storage::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
