@@ -81,9 +81,10 @@ class Trial {
     calm_ = true;
     NEAP_TRY(Watch(1s));
     workload_.Stop();
-    // Only what takes an operator may wait for one.
+    // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
-        !cluster_.catalog_lost && std::ranges::none_of(cluster_.hosts(), &Node::destroyed);
+        !cluster_.catalog_lost &&
+        (setup_.cluster.replicas >= 3 || std::ranges::none_of(cluster_.hosts(), &Node::destroyed));
     std::vector<Task<Result<>>> tasks;
     tasks.push_back(operator_.TidyUp());
     tasks.push_back(workload_.ReadBack(unaided ? kServeWithin : kSettleWithin));
