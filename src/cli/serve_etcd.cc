@@ -97,7 +97,7 @@ Result<> RunEtcd(const NodeConfig& config) {
   NEAP_TRY(os::CheckCanListen(config.peer));
   NEAP_LET(const bool joins, JoinsOthers(config));
   NEAP_TRY(os::CreatePrivateFolder(config.dir));
-  // A failover is a burst of JSON, and by default collecting its garbage is a quarter of the work.
+  // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
   setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
   return os::Execute(Command(program, config, joins));
 }
