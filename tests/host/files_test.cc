@@ -139,22 +139,16 @@ TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotRead) {
+// The primary can neither flush nor rewrite until it has the answer.
+TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotGive) {
   Cluster cluster;
   sim::World& world = cluster.world();
   cluster.machine(2).LosePower();
   world.RunFor(3s);
-  cluster.Fill(0, 20, "kept");
-  ASSERT_TRUE(world.RunUntil([&] { return !cluster.StrayAndMissingFiles(0).empty(); }));
-  double& read_error_chance = cluster.machine(0).disk().conditions().read_error_chance;
-  read_error_chance = 1;
-  world.RunFor(100ms);
-  read_error_chance = 0;
-
-  const engine::Manifest& manifest = cluster.replica(0).store().history().manifest();
-  ASSERT_TRUE(engine::Files(manifest).empty());
-  world.RunFor(3s);
-  EXPECT_FALSE(engine::Files(manifest).empty());
+  const Duration asked = world.elapsed();
+  const FileInfo unreadable{FileId{7}, 100};
+  EXPECT_FALSE(world.Run(cluster.replica(1).store().holdings().Stock({unreadable}, Instant{})));
+  EXPECT_LT(world.elapsed() - asked, 1s);
 }
 
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
