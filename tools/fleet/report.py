@@ -1,7 +1,7 @@
 """The last steps of the fleet drill: the cluster's own record, beside the simulator's.
 
     python3 -m tools.fleet.report measure OUT --returned UNIX_SECONDS --within 120 --intervals 7
-    python3 -m tools.fleet.report show OUT/measures.json TRAFFIC.jsonl... --chart drill.svg
+    python3 -m tools.fleet.report show OUT/measures.json TRAFFIC.jsonl... --cut UNIX_SECONDS
 
 `measure` needs the cluster, through NEAP_CLUSTER. `show` needs only the files.
 """
@@ -38,15 +38,17 @@ def measure(given: argparse.Namespace) -> None:
          "simulated": neap("simulate", scenario_file)}))
 
 
-def write_p99s(files: list[Path], measures: dict[str, Any]) -> dict[float, float]:
-    """By intervals since the return: the median, over the clients' windows, of their write p99."""
+def write_p99s(files: list[Path], cut: float, returned: float,
+               interval_s: float) -> dict[float, float]:
+    """The median, over the clients' windows, of their write p99. It is keyed by intervals since the
+    return or, if negative, until the cut."""
     bins: dict[int, list[float]] = {}
     for file in files:
         for window in map(json.loads, file.read_text().splitlines()):
-            if window["writes"]:
-                since_s = window["time"] - measures["returned"]
+            if window["writes"] and not cut <= window["time"] < returned:
+                since_s = window["time"] - (cut if window["time"] < cut else returned)
                 bins.setdefault(int(since_s // BIN_S), []).append(window["write_p99_ms"])
-    return {number * BIN_S / measures["real"]["interval_s"]: statistics.median(each)
+    return {number * BIN_S / interval_s: statistics.median(each)
             for number, each in sorted(bins.items())}
 
 
@@ -67,14 +69,16 @@ def draw(file: Path, measures: dict[str, Any], p99s: dict[float, float]) -> None
     demand.set(ylabel="demand / ideal load", ylim=0)
     demand.legend(frameon=False, ncols=3)
     latency.plot(*zip(*p99s.items()), ".", color=BLUE, markersize=3)
-    latency.set(ylabel="write p99, ms", yscale="log", xlabel="intervals since power returned")
+    latency.set(ylabel="write p99, ms", yscale="log", xlim=(min(p99s), measures["intervals"]),
+                xlabel="intervals since the power returned (the outage is left out)")
     figure.savefig(file, metadata={"Date": None, "Creator": None})
 
 
 def show(given: argparse.Namespace) -> None:
     measures = json.loads(given.measures.read_text())
     print_comparison(measures["real"], measures["simulated"], measures["intervals"])
-    p99s = write_p99s(given.traffic, measures)
+    p99s = write_p99s(given.traffic, given.cut, measures["returned"],
+                      measures["real"]["interval_s"])
     for interval in range(-1, measures["intervals"]):
         within = [p99 for at, p99 in p99s.items() if max(at // 1, -1) == interval]
         print(f"write p99 {'before' if interval < 0 else f'in interval {interval}'}: "
@@ -98,7 +102,8 @@ def main() -> None:
     showing.set_defaults(run=show)
     showing.add_argument("measures", type=Path)
     showing.add_argument("traffic", type=Path, nargs="+")
-    showing.add_argument("--chart", type=Path)
+    showing.add_argument("--cut", type=float, required=True, help="when the power went")
+    showing.add_argument("--chart", type=Path, help="an SVG to draw, with python3-matplotlib")
     given = parser.parse_args()
     given.run(given)
 
