@@ -57,6 +57,7 @@ def copies(setting: Setting, meter: Meter, size_mib: int) -> None:
         cluster.up()
         with meter.measuring("catch-up", cluster):
             cluster.wait_until_settled()
+        cluster.neap("db", "purge", "tenant-0", "--wait")  # Or its rewrite would be counted next.
 
         with meter.measuring("clone", cluster):
             cluster.neap("db", "clone", "tenant-0", "copy")
