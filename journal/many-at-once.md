@@ -49,3 +49,7 @@ while the elections need several more round trips. etcd spent 1.3 s of CPU on th
   Go runtime, which I took for the collector. Kept; its effect was not measured alone.
 
 What would help most is one change in etcd for a host, in place of one for each database.
+
+## Clones only seemed to grow faster than their data
+Ten times the data cost 40 to 55 times the CPU. A clone by itself did not. The benchmark had asked for a purge two steps earlier and
+not waited for it, so the rewrite was counted. Once it waited, the factor was 9.
