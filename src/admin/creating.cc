@@ -41,8 +41,10 @@ Task<Result<>> CheckCatalogNotLost(Cluster& cluster) {
   for (const auto& usage :
        co_await cluster.CallAll(cluster.Names(catalog::Role::kHost), control::GetUsage{})) {
     if (!usage || usage->replicas.empty()) continue;
-    const Result<Database> record = co_await cluster.catalog().Get(usage->replicas.front().id);
-    if (record || record.error().kind != ErrorKind::kNotFound) break;
+    const Result<Database> record = co_await cluster.Persevere(
+        [&] { return cluster.catalog().Get(usage->replicas.front().id); });
+    if (record) break;
+    if (record.error().kind != ErrorKind::kNotFound) co_return Failure(record.error());
     co_return Fail(
         ErrorKind::kInvalid,
         "the hosts have databases that the catalog lacks. Run `neap catalog rebuild` first");

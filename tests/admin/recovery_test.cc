@@ -57,5 +57,31 @@ TEST_F(RebuildAfterAMoveTest, ItIsWaitedForIfItWasNotAsked) {
   EXPECT_EQ(Rebuild({}).frozen.size(), 1);
 }
 
+TEST(LostCatalog, ANameIsNotGivenAwayBecauseEtcdMissedACall) {
+  for (std::uint64_t missed = 1; missed <= 3; ++missed) {
+    Rig rig;
+    rig.world().consensus().Wipe();
+    rig.RestartEverything();
+    rig.world().RunFor(5s);
+    rig.Reconnect();
+
+    sim::Consensus& etcd = rig.desk().consensus();
+    const std::uint64_t call = etcd.calls() + missed;
+    std::optional<Result<>> outcome;
+    rig.desk().Spawn([](admin::Cluster& cluster, std::optional<Result<>>& out) -> Task<> {
+      std::vector<Created> created;
+      const CreateRequest request{.names = {"acme"}};
+      out = co_await CreateDatabases(cluster, request, created);
+    }(rig.admin(), outcome));
+    ASSERT_TRUE(rig.world().RunUntil([&] { return outcome || etcd.calls() == call; }));
+    etcd.conditions().reachable = false;
+    rig.world().RunFor(100ms);
+    etcd.conditions().reachable = true;
+    ASSERT_TRUE(rig.world().RunUntil([&] { return outcome.has_value(); }));
+    ASSERT_FALSE(*outcome);
+    EXPECT_TRUE(outcome->error().message.ends_with("Run `neap catalog rebuild` first"));
+  }
+}
+
 }  // namespace
 }  // namespace neap::admin
