@@ -23,24 +23,30 @@ answer, or a failed request while measuring, fails the run.
 
 ## The figures
 
-A 32-vCPU AMD EPYC VM with ext4. Two sets of three runs; the median, then the range.
+The baseline and 6196aa0, alternately, on a 32-vCPU AMD EPYC VM that ran nothing else. Every run is shown,
+in order. The VM's host had other tenants, which show most in the third pair.
 
-**The machine was overloaded by other work throughout, with a load average of 38 to 105.** So the
-latencies and rates show its queue more than Neap's, and the effect of rewrites on p99 can't be read from
-them. To claim a gain, run this commit and the new one alternately on an idle machine.
-
-| | first set | second set |
+| | baseline | 6196aa0 |
 | --- | --- | --- |
-| operations a second, rewrites running | 39,477 (37,651 to 57,512) | 38,072 (32,562 to 42,246) |
-| operations a second, paused | 69,371 (63,177 to 84,522) | 51,718 (38,181 to 56,784) |
-| write p50, running (ms) | 7.1 (1.5 to 27) | 13.8 (9.2 to 19.7) |
-| write p50, paused (ms) | 5.6 (3.0 to 7.2) | 8.0 (7.1 to 22.4) |
-| write p99, running (ms) | 60 (24 to 95) | 48 (43 to 171) |
-| write p99, paused (ms) | 21 (17 to 23) | 71 (38 to 247) |
-| quiet tenants' write p99, running (ms) | 49 (21 to 82) | 44 (37 to 157) |
-| quiet tenants' write p99, paused (ms) | 18 (15 to 20) | 59 (35 to 246) |
-| write p99, running over paused | 2.92 (1.05 to 5.75) | 0.69 (0.69 to 1.13) |
-| rewritten in an interval (MB) | 321 (258 to 334) | 342 (318 to 347) |
-| rewritten per worker CPU-second (MB) | 221 (220 to 261) | 225 (208 to 234) |
+| rewritten per worker CPU-second (MB) | 140, 133, 135 | 228, 235, 142 |
+| rewritten in an interval (MB) | 338, 330, 328 | 339, 340, 326 |
+| operations a second, rewrites running | 72,356, 47,574, 56,461 | 67,212, 63,955, 47,408 |
+| operations a second, paused | 75,399, 77,071, 34,675 | 70,218, 62,234, 50,423 |
+| write p50, running (ms) | 1.37, 1.90, 1.58 | 1.41, 1.46, 4.79 |
+| write p50, paused (ms) | 1.16, 1.50, 2.84 | 1.31, 1.29, 2.25 |
+| write p99, running (ms) | 6.6, 35, 31 | 6.0, 5.9, 105 |
+| write p99, paused (ms) | 11, 23, 79 | 15, 10, 101 |
+| write p99, running over paused | 0.57, 1.53, 0.39 | 0.41, 0.59, 1.03 |
+| the same for quiet tenants | 0.63, 1.50, 0.50 | 0.51, 0.62, 1.10 |
 
-No answer was wrong and no measured request failed in any of the six runs.
+The workers do about 1.7 times as much for their CPU. Nothing else differs by more than the noise. No
+answer was wrong and no measured request failed.
+
+The ratios under 1 are not a gain from rewriting. The paused interval comes 5 s after a flat-out phase,
+and may inherit its backlog. So the `steady` case measures that ratio, with no such phase.
+
+One earlier run of 1aa7c41, on a calmer VM, gave 87,407 and 98,696 operations a second, and a write p99 of
+3.77 ms running and 2.92 ms paused: a ratio of 1.29, and 1.23 for quiet tenants.
+
+The baseline's first figures were taken under a load average of 38 to 105, and are superseded. Among them
+was 221 MB per worker CPU-second, so even CPU time does not compare between machines.

@@ -83,6 +83,19 @@ def main_job(setting: Setting) -> Figures:
     }
 
 
+def steady(setting: Setting) -> Figures:
+    """The same fleet's p99, with no flat-out phase to leave a backlog in what follows."""
+    with warm_fleet(setting) as (cluster, load):
+        busy = load.take("run", seconds=INTERVAL_S, rate=RATE)
+        calm = measure_paused(cluster, load)
+
+    return {
+        **latencies(busy, "rewrites running"),
+        **latencies(calm, "rewrites paused"),
+        **p99_ratios(busy, calm, "running"),
+    }
+
+
 def catch_up(setting: Setting) -> Figures:
     """The same fleet, killed and restarted with every slice overdue."""
     with warm_fleet(setting) as (cluster, load):

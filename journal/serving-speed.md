@@ -1,0 +1,77 @@
+# Serving: the bottlenecks in turn
+
+Figures are from otherwise idle 32-vCPU VMs, a fresh one for each comparison. The same code ran up to a
+third slower on some than on others, so only large differences count. Profiles are from a busy machine.
+
+## 1. A flood raised its neighbour's p99 tenfold
+
+Turns were by connection, so 64 deep pipelines put 4,096 commands into each turn of the loop, and a
+neighbour's write needs several turns.
+
+A cap on a tenant's commands in flight was not built: it would cut throughput in proportion to the disk's
+latency, and queue reads behind stalled writes. Instead (`host/turns.h`), a tenant that runs 64 commands
+in one turn rests for a multiple of the time that the turn took, but only while another is active.
+
+| rest | write p99, x alone | read p99, x alone | the flood, of its rate alone |
+| --- | --- | --- | --- |
+| none; one run | 10.7 | 18.8 | 93% |
+| twice the turn; one run, with the two changes of section 3 | 2.39 | 2.30 | 44% |
+| three times; three runs | 1.78 to 2.85 | 1.62 to 2.15 | 30% |
+
+The cost is in the last column, and it is paid even if the neighbour sends one request a second.
+
+## 2. A restart spent most of its time waiting
+
+A restarted primary waited 300 ms for a primary to attach, though the record named itself. Then it waited
+until 900 ms after its start, in case an earlier primary had a lease.
+
+The first idea was to skip the second wait once every in-sync replica had answered the fence. That is
+unsafe: an election can drop a frozen primary from the in-sync set while its lease runs, and the winner
+can then restart. It has to be every *holder*, with its disk intact, since an empty one may be a new
+machine under an old name. `neap host remove` now waits out a lease before it strikes a holder off.
+
+| 1,000 replicas on each of three hosts | until all serve |
+| --- | --- |
+| before; one run, on a busy machine | 0.97 s |
+| neither wait; one run | 0.79 s |
+| and descriptors grown early (section 4), and four password checks at once, not two | 0.49 to 0.83 s |
+
+RocksDB took 2.1 to 2.8 s, so the target of six times faster is missed. What remains was not profiled.
+
+## 3. Rewrites and write p99
+
+The first run gave 1.29 times the p99 with none. A profile of the loop's long busy stretches had no part
+of a rewrite at its top, so the guess was the disk: one queue, shared by three hosts' logs. Two designs were
+tried, in the `catch-up` fleet, one run each. Write p99 in ms:
+
+| | paused, two windows | catching up, from 5 to 10 s | the next 7 s |
+| --- | --- | --- | --- |
+| as it was | 3.5, 8.8 | 6.0 | 5.5 |
+| one background sync or removal at a time, unless 10 ms behind | 5.3, 4.1 | 6.1 | 8.9 |
+| that, and syncs and pieces of 256 KiB, not 1 MiB | 5.3, 3.9 | 5.3 | 5.2 |
+
+Neither showed above the noise, so neither was kept.
+
+## 4. Stalls just after a restart
+
+In all three of those runs, the first 5 s after the restart had a p99 of about 50 ms, for reads too.
+Once a process has threads, Linux makes each doubling of its table of descriptors wait for an RCU grace
+period: 26, 32 and 40 ms at 256, 512 and 1,024, measured with `dup2`. A restarted host opens that many
+connections and files. So nodes now grow the table before they start a thread.
+
+I took that for the cause, and the commit says so. It was at most one of them: afterwards the first 10 s
+still had a p99 of 78, 38 and 23 ms.
+
+## 5. SET and GET without a pipeline
+
+Both miss their targets, and no second design was tried. Shares of the primary's CPU:
+
+| | kernel | LZ4 | expanding a block's keys | the rest |
+| --- | --- | --- | --- | --- |
+| SET | 59% | | | 41% |
+| GET, a cache of a tenth | 57% | 9% | 4% | 30% |
+| the same, pipeline 16 | 30% | 21% | 9% | 40% |
+
+A server that only answers `+OK` costs 7 to 8 us a request ([event-loop.md](event-loop.md)), against 16
+for a cached GET. With a small cache and scattered hot keys, most of a cached block is cold,
+so a cache of rows is the next thing to try.
