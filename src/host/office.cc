@@ -134,10 +134,14 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
 
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
-  NEAP_CO_LET(std::vector<storage::FileRef> files,
-              co_await CopyFiles(context_.files, channel, request.image.manifest, request.stored_as,
-                                 request.id));
-  replica->Plant({std::move(request.image.manifest), request.image.time, std::move(files)});
+  const auto copy = [&]() -> Task<Result<replication::Seed>> {
+    Image& image = request.image;
+    NEAP_CO_LET(
+        std::vector<storage::FileRef> files,
+        co_await CopyFiles(context_.files, channel, image.manifest, request.stored_as, request.id));
+    co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
+  };
+  NEAP_CO_TRY(co_await replica->Plant(copy()));
   co_return rpc::Done{};
 }
 

@@ -53,11 +53,6 @@ void Replica::Learn(catalog::Database record) {
   changed_.NotifyAll();
 }
 
-void Replica::Plant(Seed seed) {
-  if (store_.member() && NeedsSeed() && !primary_) seed_ = std::move(seed);
-  changed_.NotifyAll();
-}
-
 void Replica::OnHostChanged() {
   if (primary_) primary_->OnRecord();
 }
@@ -281,7 +276,7 @@ Task<Votes> Replica::Canvass(const NodeName& skipped) {
 // If the outcome is unknown, the watch on the catalog or the next try tells.
 Task<Result<>> Replica::Stand(Votes votes) {
   const catalog::Database current = record();
-  if (NeedsSeed() && !seed_) NEAP_CO_TRY(co_await CopySeed());
+  if (NeedsSeed() && !seed_) NEAP_CO_TRY(co_await Plant(context_.copy_source(record())));
   catalog::Database next = Elected(current, votes, context_.self);
   if (current.accept_loss_on == context_.self) excused_epoch_ = next.config.epoch;
   NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
@@ -291,19 +286,21 @@ Task<Result<>> Replica::Stand(Votes votes) {
 
 // A copy may take long, or hang. Meanwhile another member may finish first and hand over to this
 // one, or the database may be dropped.
-Task<Result<>> Replica::CopySeed() {
+Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
   std::optional<Result<Seed>> copied;
   Scope copying;
-  copying.Spawn([](Replica& self, std::optional<Result<Seed>>& out) -> Task<> {
-    out = co_await self.context_.copy_source(self.record());
-    self.changed_.NotifyAll();
-  }(*this, copied));
+  copying.Spawn([](auto task, std::optional<Result<Seed>>& out, Signal& changed) -> Task<> {
+    out = co_await task;
+    changed.NotifyAll();
+  }(std::move(copy), copied, changed_));
   while (!copied && store_.member() && NeedsSeed()) co_await changed_.Wait();
   if (!copied) {
     Rare<"replication: a copy of the source was abandoned">();
     co_return Fail(ErrorKind::kUnavailable, "it is choosing a primary");
   }
-  NEAP_CO_LET(seed_, std::move(*copied));
+  NEAP_CO_LET(Seed seed, std::move(*copied));
+  if (store_.member() && NeedsSeed() && !primary_) seed_ = std::move(seed);
+  changed_.NotifyAll();
   co_return {};
 }
 

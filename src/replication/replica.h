@@ -33,8 +33,8 @@ class Replica final : Session::Watcher {
   void Confirm(const catalog::Database& record);
   // A record from anywhere. Only a newer one counts.
   void Learn(catalog::Database record);
-  // Gives a new database its first data.
-  void Plant(Seed seed);
+  // Gives a new database its first data. The copy is abandoned once that is no longer needed.
+  Task<Result<>> Plant(Task<Result<Seed>> copy);
   void OnHostChanged();
 
   Result<Attached> OnAttach(Session& session, Attach attach);
@@ -58,7 +58,6 @@ class Replica final : Session::Watcher {
   Task<> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
-  Task<Result<>> CopySeed();
   Task<> TakeOffice();
   void Lead();
 

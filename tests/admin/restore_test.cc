@@ -1,0 +1,27 @@
+#include "catalog/layout.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+TEST(Restore, AnUploadThatHangsDoesNotHoldUpADrop) {
+  Rig rig;
+  sim::World& world = rig.world();
+  rig.Fill(0, Rig::kKeys, "first");
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.desk().Spawn([](auto restore) -> Task<> {
+    (void)co_await restore;
+  }(Restore(rig.admin(), "back", rig.desk().disk(), std::nullopt)));
+  const std::string key = catalog::layout::NameKey("back");
+  ASSERT_TRUE(world.RunUntil([&] { return world.consensus().Get(key).has_value(); }));
+  rig.desk().disk().Stall(1min);
+  world.RunFor(1s);
+
+  const Duration asked = world.elapsed();
+  const DbId id = rig.Must(rig.admin().Find("back")).id;
+  EXPECT_TRUE(rig.Must(DropDatabase(rig.admin(), id)).record.holders.empty());
+  EXPECT_LT(world.elapsed() - asked, 2s);
+}
+
+}  // namespace
+}  // namespace neap::admin
