@@ -110,3 +110,10 @@ Known, and left:
 | Simulation: a frozen rebuild is overridden, and the database dropped | no: that could hide a lost copy | never for a finished copy that was not dropped |
 | Simulation: 60 s to serve after a destroyed host or a lost catalog; up to 10 s more to settle after operators' commands; rolled-back disks and other copies' files excused; no clock steps or damage with one replica | yes: each applies only to what was added with it | |
 | Simulation: lateness from 0.6 N to 0.05 N; the lease check, chasers and orphaned connections; hosts read in turn | stricter, or the same | |
+| Simulation, on a second look: 60 s to serve after a destroyed host | no: three replicas need no operator | 20 s for them |
+| Simulation: the operator empties etcd again when a rebuild finds an old record | no: it excused any old record after two losses | no excuse; commands have the real client's guard |
+| A paused machine's timer is compared to the millisecond | no: waking takes at most 100 µs | that bound |
+| `why`'s test waits for "2 of 3 copies" | no: it could say "ok" meanwhile | waits only for the failover |
+| The sick host's clock is 90 minutes ahead, not 60 | yes | |
+| The dashboard's test pauses the pool, and wants any forecast above zero | no: it never saw a catch-up's end foretold | a slower pool instead, and a peak above the average |
+| The catch-up test allows any finding but "late" | no | only those of a replica or a worker that is starting |

@@ -49,6 +49,11 @@ some 100,000 others: it needed a database with one replica, since peers otherwis
 | 21407 | No flush for 15 s after the last fault | A fetch that had timed out after 1 s got 15 s for its second try, on a connection that then died | Double the time instead |
 | 61479 | A host had data after it had left a database | It fetched a file on a late request from the primary | Only a member fetches |
 | 114525 | A removal was never synced | The record of rewrites synced its folder only when it next wrote | Sync at start and after a failure |
+| 71966 | A database never served after an override | The survivor's log ended in an edit whose files only the lost primary had | A replica that stayed up never acknowledged that edit, and drops it |
+| 74330 | `catalog rebuild` never put a database back | A move had just ended when all hosts lost power. The leaving replica read that from etcd and erased itself before the others knew, and then etcd was lost | Excuse an unwanted replica's record if every host answers |
+| 28950, 82096 | No flush or rewrite for 30 s, so a purge was late | The primary could not read a new file, so its backup asked a destroyed host, five times | Fetch a new file from the primary alone |
+| 73575, 90394 | Two databases had one name | The check for a lost catalog passed if etcd did not answer it | Ask again |
+| 80919, 96499 | A drop waited 30 s | A restore's upload hung on a dead connection, and kept its files | Abandon it, as a clone's copy is |
 
 Our fix for the second bug first doubted only steps forward. Seed 4350 then showed that a slow clock
 loses keys as well, and the first design could not say "the time may be later than this".
@@ -62,8 +67,12 @@ loses keys as well, and the first design could not say "the time may be later th
 - A stalled disk operation could outlast "the faults have stopped" by 8 s. That moment now waits for it.
 - A rebuild of the catalog counted as done even if the catalog was lost again meanwhile, or a host was
   out of reach. It is now run again, and overridden for a dropped copy that only an absent host remembers.
-  If a rebuild spanned a second loss and put back an old record (seed 26361), the hosts rightly freeze, and
-  the operator now does as the error says and empties etcd again.
+- A command that outlived a loss of etcd could write an old record into the new one: a rebuild in seed
+  26361, a clone's retry in 39718, a restore in 45047. At first the operator just emptied etcd again, as the
+  error says, which would have hidden a real bug. But the real client refuses such writes, and a request
+  can't pass from one etcd to the next. The simulation now has both rules, and a stale record fails the trial.
+- Recovery got 60 s after any host was destroyed, which could hide a stall of 30 s like that of seed 28950.
+  Three replicas need no operator, so they get the usual 20 s.
 
 ## Planted bugs
 
@@ -81,15 +90,26 @@ time that a primary is deposed, every busy client is stuck in a write to it, so 
 hardest to catch. The windows are short, and a deposed primary has three other ways to find out: its
 links, its watch and its timers.
 
-## The longest sweep
+## The long sweeps
 
-Seeds 1 to 80,000 at commit ec23a62 covered 49 simulated days, 1.4 million faults, 259 million operations
-and 5.7 million purged markers. 85 of the 93 rare paths ran. No history failed the checker. Seven seeds
-failed in other ways. Three pass with the fixes above (21407, 61479, 68841), and 26361 with the operator
-doing as the error says. Seed 39718 ends in the same error after two losses of the catalog; we did not
-trace how the old record came back. Two are open:
+| Commit | Seeds | Simulated days | Faults | Operations | Rare paths run | Seeds that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| ec23a62 | 1 to 80,000 | 49 | 1.4 million | 259 million | 85 of 93 | 21407, 26361, 39718, 61479, 68841, 71966, 74330 |
+| 686aca7 | 1 to 100,000 | 61 | 1.7 million | 333 million | 89 of 96 | 28950, 45047, 73575, 80919, 82096, 90394, 96499 |
+| a0a6d3d | 100,001 to 115,000 | 9 | 0.26 million | 49 million | all but 11 | none |
 
-- **71966.** The primary's disk was emptied. After the override, the survivor's log ends in an edit whose
-  file no replica has, so the database never serves. Our guess is that the survivor let go of the file
-  between fetching it and receiving the edit.
-- **74330.** After five losses of the catalog, `catalog rebuild` never puts one database back.
+No history failed the checker, which also judges a trial that fails in another way, up to that point.
+The totals count only the seeds that passed. [The manual](../docs/simulation.md#what-has-been-run) lists
+the paths that never ran.
+
+Every failure is in the sections above but 68841, which passes with the same fixes. From 26361, 39718 and
+74330 on, we ran each failing seed again at its own commit with its fix applied, and it passed. That alone
+proves little, since a fix can give a seed another meaning. So each cause was first seen in a trace, and each
+fix to the system has a test of its own.
+
+The first sweep's fixes did not lower the rate of failures, about one seed in 13,000. The second sweep
+found three bugs that were there all along. So expect more of that kind: each needed two or three
+rare faults together, and cost time rather than data.
+
+Left as it is: a backup that restarted can't know whether it acknowledged an edit whose files it lacks. If
+the primary is gone for good and that backup has the longest log, the database needs `db accept-loss`.
