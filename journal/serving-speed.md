@@ -50,7 +50,8 @@ tried, in the `catch-up` fleet, one run each. Write p99 in ms:
 | one background sync or removal at a time, unless 10 ms behind | 5.3, 4.1 | 6.1 | 8.9 |
 | that, and syncs and pieces of 256 KiB, not 1 MiB | 5.3, 3.9 | 5.3 | 5.2 |
 
-Neither showed above the noise, so neither was kept.
+Neither showed above the noise, so neither was kept. Three runs of `steady` then gave ratios of 0.77,
+2.42 and 1.46. Telling 1.25 from 1.5 needs a calmer machine, and a disk for each host.
 
 ## 4. Stalls just after a restart
 
