@@ -125,15 +125,26 @@ void Fuzz(std::string_view input) {
        host::Import, storage::ReadChunk, storage::DoubtFile, control::GetUsage>(handlers,
                                                                                 into(for_host));
   Take<pool::Offer>(handlers, into(for_worker));
-  Take<r::Ping, r::Attach, r::Append, r::Detach, r::Restore, r::Stock, r::Poll>(handlers,
-                                                                                into(for_replicas));
+  Take<r::Ping, r::Attach, r::Detach, r::Stock, r::Poll, r::FlushSoon>(handlers,
+                                                                       into(for_replicas));
+  bool forged_entries = false;
+  Take<r::Append, r::Restore>(handlers, [&](const auto& message) {
+    forged_entries = true;
+    into(for_replicas)(message);
+  });
+  // A backup that leads with forged entries can stop its host: see docs/promises.md.
+  Take<r::TakeOver>(handlers, [&](const r::TakeOver& message) {
+    for_replicas.emplace_back([&, message](rpc::Channel& channel, const catalog::Database&) {
+      if (!forged_entries) Post(channel, message);
+    });
+  });
   Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
   Deliver(for_replicas, "host-0:2");
   // A backup that has believed a forged entry must be evicted before the primary can go on.
-  Deliver(for_replicas, "host-1:2", r::kCatchUp + 1s);
+  Deliver(for_replicas, "host-1:2", forged_entries ? r::kCatchUp + 1s : 1s);
   Deliver(for_worker, "worker:2");
 }
 
@@ -157,6 +168,7 @@ std::vector<std::string> Seeds() {
       Conversation(r::Ping{}, r::Pong{}, r::Attach{record, last},
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),
+      Conversation(r::Ping{}, r::Attach{record, last}, r::TakeOver{kDb}, r::FlushSoon{kDb}),
       Conversation(
           r::Poll{record},
           r::Restore{record, {log.manifest(), log.last(), log.time(), last, {entry, edit}}}),
