@@ -20,6 +20,8 @@ from .record import Broken, Record
 # Once the faults stop, as in docs/promises.md.
 SERVE_WITHIN_S = 20
 SETTLE_WITHIN_S = 60
+# An earlier override could hide whether a database would have recovered alone.
+OVERRIDE_AFTER_S = 10
 LATENESS_S = 5
 LATENESS = 0.05  # In intervals.
 CATCH_UP = 0.6
@@ -128,7 +130,8 @@ class Trial:
         self.record.say("the faults have stopped")
         self.record.stopping.set()
         began = time.time()
-        eventually(SERVE_WITHIN_S, "every database should take writes", self.not_serving)
+        eventually(SERVE_WITHIN_S, "every database should take writes",
+                   partial(self.not_serving, began + OVERRIDE_AFTER_S))
         self.record.say(f"every database takes writes, {time.time() - began:.1f} s later")
         self.record.stop()
         self.operator.tidy_up()
@@ -136,9 +139,9 @@ class Trial:
         self.settled = time.time()
         self.record.say(f"every copy is in sync, {self.settled - began:.1f} s later")
 
-    def not_serving(self) -> list[str]:
+    def not_serving(self, override_from: float) -> list[str]:
         for one in self.cluster.neap("db", "list"):
-            if one["state"] == "unavailable":
+            if one["state"] == "unavailable" and time.time() > override_from:
                 self.accept_loss_if_due(one["name"])
         for name in TENANTS + [copy.name for copy in self.operator.copies if copy.finished]:
             try:
