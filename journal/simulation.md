@@ -97,6 +97,7 @@ links, its watch and its timers.
 | ec23a62 | 1 to 80,000 | 49 | 1.4 million | 259 million | 85 of 93 | 21407, 26361, 39718, 61479, 68841, 71966, 74330 |
 | 686aca7 | 1 to 100,000 | 61 | 1.7 million | 333 million | 89 of 96 | 28950, 45047, 73575, 80919, 82096, 90394, 96499 |
 | a0a6d3d | 100,001 to 115,000 | 9 | 0.26 million | 49 million | all but 11 | none |
+| c37cb0d | 115,001 to 160,000 | 27 | 0.78 million | 150 million | all but 8 | none |
 
 No history failed the checker, which also judges a trial that fails in another way, up to that point.
 The totals count only the seeds that passed. [The manual](../docs/simulation.md#what-has-been-run) lists
@@ -107,9 +108,9 @@ Every failure is in the sections above but 68841, which passes with the same fix
 proves little, since a fix can give a seed another meaning. So each cause was first seen in a trace, and each
 fix to the system has a test of its own.
 
-The first sweep's fixes did not lower the rate of failures, about one seed in 13,000. The second sweep
-found three bugs that were there all along. So expect more of that kind: each needed two or three
-rare faults together, and cost time rather than data.
+The first sweep's fixes hardly lowered the rate of failures, about one seed in 13,000: the second found
+three bugs that the first had missed, each in only two seeds. So a clean run of 45,000 does not show that
+there are no more of that kind.
 
 Left as it is: a backup that restarted can't know whether it acknowledged an edit whose files it lacks. If
 the primary is gone for good and that backup has the longest log, the database needs `db accept-loss`.
