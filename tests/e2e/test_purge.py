@@ -234,7 +234,7 @@ def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path
     assert schedule("acme") == before
     cluster.restart(*(name for name in cluster.names() if name != "host-3"))
     for name in ("acme", "clone", "restored"):
-        wait_until(lambda: schedule(name) == before and next_rewrite(name))
+        now_due = wait_until(lambda: schedule(name) == before and next_rewrite(name))
         # The scheduler steers by the part of the cycle that was left when the database resumed.
         # That can only bring it nearer the deadline, and by less than the part that had gone.
-        assert due <= next_rewrite(name) <= due + (time.time() - before[0])
+        assert due <= now_due <= due + (time.time() - before[0])
