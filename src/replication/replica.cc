@@ -45,6 +45,7 @@ void Replica::Learn(catalog::Database record) {
   }
   store_.SetRecord(std::move(record));
   if (new_epoch || !member) StopBacking();
+  if (new_epoch) expected_until_ = context_.runtime.Now() + kFirstWait;
   if (member) {
     erased_ = false;
     rejoined_ = true;
@@ -244,6 +245,8 @@ Task<> Replica::Contest(Uptime& unled_since) {
   if (!Orphaned() || Named()) co_return;
   if (record().config != asked || Led(asked, votes)) unled_since = runtime.Now();
   if (record().config != asked) co_return;
+  // A host that has just restarted and won is alive, though the link to it may not be up yet.
+  if (!votes.contains(asked.primary) && runtime.Now() < expected_until_) co_return;
 
   Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
   if (stood) stood = CheckTakesPart();

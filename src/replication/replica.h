@@ -83,6 +83,7 @@ class Replica final : Session::Watcher {
   Uptime granted_until_;
   std::uint64_t granted_epoch_ = 0;
   std::optional<Uptime> primary_fell_silent_;
+  Uptime expected_until_{};  // The winner of the latest epoch has until then to attach.
 
   Signal changed_;
   std::optional<Backup> backup_;

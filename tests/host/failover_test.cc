@@ -47,6 +47,25 @@ TEST_F(Failover, ASnapshotDoesNotWaitLongOnAConnectionThatDiedWhileIdle) {
   }
 }
 
+TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
+  int won = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Cluster cluster(3, seed);
+    ASSERT_EQ(cluster.Do(0, {"SET", "k", "v"}), "OK");
+    const std::uint64_t epoch = cluster.Record().config.epoch;
+    cluster.machine(0).Kill();
+    cluster.world().RunFor(seed * 5ms);
+    cluster.Start(0);
+    while (cluster.Record().config.epoch == epoch) cluster.world().RunFor(1ms);
+    const catalog::Config next = cluster.Record().config;
+    if (next.primary != "host-0") continue;
+    ++won;
+    cluster.world().RunFor(5s);
+    EXPECT_EQ(cluster.Record().config, next) << seed;
+  }
+  EXPECT_GT(won, 10);
+}
+
 TEST_F(Failover, ABackupIsReadmittedHoweverOftenThePrimaryFlushes) {
   cluster_.machine(2).Kill();
   world_.RunFor(3s);
