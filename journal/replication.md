@@ -40,6 +40,15 @@ as "restarted", which is exactly how an in-sync replica that restarts is treated
 - *Unlink a rewrite's inputs when its edit commits.* After a crash the replica has forgotten the
   commit, and its manifest names files that are gone. They now stay until the commit is on disk.
 
+## A winner gets time to attach
+
+A test under ThreadSanitizer once got an unknown outcome just after a restarted primary had served a
+read. Logging epochs showed that in 100 of 400 quick restarts the primary won again, and a backup
+deposed it within milliseconds. The first guess, that the backup skipped a primary it had found
+silent, changed nothing (105 of 400). The poll failed because the backup had yet to redial. With
+300 ms of grace after each new epoch the same count was 4 of 200, and the two that were traced were ordinary
+handovers.
+
 ## Backups fetch files themselves
 
 The first design had the primary ship files and attach a joiner while holding the manifest's lock,

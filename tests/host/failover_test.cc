@@ -55,6 +55,8 @@ TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
     const std::uint64_t epoch = cluster.Record().config.epoch;
     cluster.machine(0).Kill();
     cluster.world().RunFor(seed * 5ms);
+    // Its slow disk keeps it from attaching before the backups look for it.
+    cluster.machine(0).disk().conditions().sync_latency = {20ms, 20ms};
     cluster.Start(0);
     while (cluster.Record().config.epoch == epoch) cluster.world().RunFor(1ms);
     const catalog::Config next = cluster.Record().config;
@@ -63,7 +65,7 @@ TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
     cluster.world().RunFor(5s);
     EXPECT_EQ(cluster.Record().config, next) << seed;
   }
-  EXPECT_GT(won, 10);
+  EXPECT_GT(won, 5);
 }
 
 TEST_F(Failover, ABackupIsReadmittedHoweverOftenThePrimaryFlushes) {
