@@ -49,6 +49,7 @@ std::vector<storage::FileRef> Holdings::Release(const std::vector<FileId>& ids, 
     needed.mapped().file->set_floor(floor);
     released.push_back(std::move(needed.mapped().file));
   }
+  released_.NotifyAll();
   return released;
 }
 
@@ -104,12 +105,20 @@ Task<> Holdings::Mend() {
       std::vector<Task<Result<>>> fetches;
       for (; id != ids.end() && fetches.size() < kFetchesAtOnce; ++id) {
         const auto needed = needed_.find(*id);
-        if (needed != needed_.end()) fetches.push_back(Fetch(needed->second.info));
+        if (needed == needed_.end()) continue;
+        fetches.push_back(WhenEither(Fetch(needed->second.info), AwaitRelease(*id)));
       }
       if (!co_await AllSucceed(std::move(fetches))) all_came = false;
     }
     if (!all_came) co_await patience.Pause();
   }
+}
+
+// A fetch keeps a damaged copy on disk, and may wait long for a dead member. That must not put off
+// a purge.
+Task<Result<>> Holdings::AwaitRelease(FileId id) {
+  while (needs(id)) co_await released_.Wait();
+  co_return {};
 }
 
 Task<Result<>> Holdings::Fetch(FileInfo info) {

@@ -59,6 +59,7 @@ class Holdings {
   void Adopt(Needed& needed, storage::FileRef file);
   void StartMending();
   Task<> Mend();
+  Task<Result<>> AwaitRelease(FileId id);
   Task<Result<>> Fetch(FileInfo info);
   void ExpireSpares();
 
@@ -69,6 +70,7 @@ class Holdings {
   std::map<FileId, Needed> needed_;
   std::set<FileId> absent_;
   std::set<FileId> damaged_;
+  Signal released_;
 
   std::vector<storage::FileRef> found_;
   std::vector<Spares> spares_;

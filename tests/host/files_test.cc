@@ -151,6 +151,19 @@ TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotGive) {
   EXPECT_LT(world.elapsed() - asked, 1s);
 }
 
+TEST(Files, AFetchThatHangsEndsWhenItsFileIsNoLongerNeeded) {
+  Cluster cluster;
+  cluster.machine(2).LosePower();
+  cluster.world().RunFor(3s);
+  replication::Store& backup = cluster.replica(1).store();
+  backup.holdings().Need({{FileId{7}, 100}});
+  cluster.world().RunFor(1s);
+  ASSERT_EQ(backup.PurgedThrough(), Instant{});
+  (void)backup.holdings().Release({FileId{7}}, Instant{});
+  cluster.world().RunFor(1s);
+  EXPECT_NE(backup.PurgedThrough(), Instant{});
+}
+
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
   Cluster cluster;
   sim::World& world = cluster.world();
