@@ -54,6 +54,7 @@ some 100,000 others: it needed a database with one replica, since peers otherwis
 | 28950, 82096 | No flush or rewrite for 30 s, so a purge was late | The primary could not read a new file, so its backup asked a destroyed host, five times | Fetch a new file from the primary alone |
 | 73575, 90394 | Two databases had one name | The check for a lost catalog passed if etcd did not answer it | Ask again |
 | 80919, 96499 | A drop waited 30 s | A restore's upload hung on a dead connection, and kept its files | Abandon it, as a clone's copy is |
+| 164796 | A purge was late on a backup | A repair that waited for a destroyed host kept a damaged file that had since been rewritten | End the fetch when the file leaves the manifest |
 
 Our fix for the second bug first doubted only steps forward. Seed 4350 then showed that a slow clock
 loses keys as well, and the first design could not say "the time may be later than this".
@@ -98,19 +99,26 @@ links, its watch and its timers.
 | 686aca7 | 1 to 100,000 | 61 | 1.7 million | 333 million | 89 of 96 | 28950, 45047, 73575, 80919, 82096, 90394, 96499 |
 | a0a6d3d | 100,001 to 115,000 | 9 | 0.26 million | 49 million | all but 11 | none |
 | c37cb0d | 115,001 to 160,000 | 27 | 0.78 million | 150 million | all but 8 | none |
+| 95ff653 | 160,001 to 190,000 | 18 | 0.52 million | 100 million | all but 9 | 164796, 171561 |
+| 379f3cb | 190,001 to 200,000 | 6 | 0.18 million | 33 million | all but 9 | none |
 
 No history failed the checker, which also judges a trial that fails in another way, up to that point.
 The totals count only the seeds that passed. [The manual](../docs/simulation.md#what-has-been-run) lists
 the paths that never ran.
 
-Every failure is in the sections above but 68841, which passes with the same fixes. From 26361, 39718 and
-74330 on, we ran each failing seed again at its own commit with its fix applied, and it passed. That alone
-proves little, since a fix can give a seed another meaning. So each cause was first seen in a trace, and each
-fix to the system has a test of its own.
+Every failure is in the sections above but 68841, which passes with the same fixes, and 171561. Seeds 26361,
+39718, 74330 and the fixed ones of the later sweeps each pass at their own commit with the fix applied. That
+alone proves little, since a fix can give a seed another meaning. So each cause was first read from a trace,
+and each fix to the system has a test of its own.
 
 The first sweep's fixes hardly lowered the rate of failures, about one seed in 13,000: the second found
-three bugs that the first had missed, each in only two seeds. So a clean run of 45,000 does not show that
-there are no more of that kind.
+three bugs that the first had missed, each in only two seeds. Then 60,000 seeds passed, and the
+next 30,000 found two more. Expect others of that kind. All five delays in the later sweeps had one source: a
+fetch from a silent peer takes 30 s to give up.
+
+**Open: seed 171561.** A rebuild ran while a host was down, and did not put back a half-restored database. The
+restore was run again and took the same name, because only an empty catalog is checked for loss. A frozen
+tenant's name can be taken in the same way. The cure is to refuse a name that a host holds and the catalog lacks.
 
 Left as it is: a backup that restarted can't know whether it acknowledged an edit whose files it lacks. If
 the primary is gone for good and that backup has the longest log, the database needs `db accept-loss`.
