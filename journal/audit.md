@@ -117,3 +117,67 @@ Known, and left:
 | The sick host's clock is 90 minutes ahead, not 60 | yes | |
 | The dashboard's test pauses the pool, and wants any forecast above zero | no: it never saw a catch-up's end foretold | a slower pool instead, and a peak above the average |
 | The catch-up test allows any finding but "late" | no | only those of a replica or a worker that is starting |
+
+## The second audit
+
+Repeated after the last fixes to `src/`, by someone who had written neither the system nor the first audit. The load average was
+40 to 60. The interval was 10 s. Each seed ran once, all passed, and none needed an override.
+
+| commit | seeds | faults for | gap | faults | operations ok | serves | in sync |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5a6300f | 101, 102 | 100 s | 2 s | 71 | 549,556 | 1.1 s | 3.8 s |
+| 95ff653 | 103, 104 | 200 s | 0.7 s | 173 | 1,544,804 | 2.0 s | 3.1 s |
+| **203bbaf** | 111, 112, 113 | 150 s | 2 s | 141 | 1,787,613 | 2.2 s | 4.4 s |
+
+The simulation passed seeds 500001 to 500300 at 95ff653. At 203bbaf it passed 1,499 of 600001 to 601500, with 24,164 faults
+and 4.9 million operations, and **failed one**. Promise by promise, at 203bbaf:
+
+| promise | three fault runs | 1,500 simulations |
+| --- | --- | --- |
+| writes are saved, apply once, and are read back; a refusal is final | held: linearizable, with 30 refused and 1,843 unknown | held |
+| a job that is cut off loses, duplicates and leaves nothing | held, over 16,838 rewrites and at least 1,828 merges | held in the 1,499 that got that far |
+| damage is not served | held | held |
+| every database serves within 20 s, with no operator | held: 2.2 s | **broken by seed 600136** |
+| purge deadlines, and so lateness | held: 7,341 markers | held in the 1,499: 104,973 markers |
+| `purged_through`, `db purge --wait` and `db drop` claim no more than is so | held: 309 claims | held |
+| a copy is one moment; long commands can be repeated | held: 54 clones and 52 restores | held |
+| phases survive | held | not checked |
+| no keys, values or passwords in logs | held | not checked |
+| peak, waste, failover within 2 s, tenants' limits | not checked | not checked |
+
+### The seed that failed
+
+`build/torture --seed 600136` fails in the same way at all three commits. An operator had shortened the interval to 2.7 s, so
+backups kept a new file for 0.67 s while they waited for its edit.
+
+| at, s | what |
+| --- | --- |
+| 4.60, 4.65 | both backups fetch a new file. One of them is sending slowly |
+| 4.84 | a bit flips in the primary's copy |
+| 5.26, 5.32 | both backups let go of theirs |
+| 5.56 | the slow one has been evicted. The primary logs the edit, believing that the other still has the file |
+
+No good copy is left, so the edit never commits, nor does anything after it. No acknowledged write is lost, since the edit's
+inputs are still live. At the default interval it takes a delay of 30 s, and damage to that very file meanwhile.
+
+It is open. Asking the backups once more would only narrow the gap. They should keep a file until the primary says that its
+edit was abandoned, which changes the protocol and the bound on leftover output. That was too much for an untested last change.
+
+### Promises
+
+Added: tenants' isolation and limits, a lost catalog, the replacement of a host, retries that form no herd, and the two open bugs.
+[The drill](../docs/drill.md) showed three to be overstated: serving within 20 s needs spare CPU, and a catch-up's peak of 2 times
+and lateness of 0.6 N need a fleet that returns quickly.
+
+### Changed tests
+
+| change | as strict? | now |
+| --- | --- | --- |
+| The fault run overrides copies too, and requires them to serve | Stricter for copies. But it overrode at its first look, which could hide whether a database would recover alone | it waits 10 s first, and the limit is still 20 s. No run has needed an override since, so that path has not run |
+| The fuzzer left out `TakeOver` | no: that hid a crash. A backup that has believed a malformed write stops its host when it comes to lead | sent, except beside forged entries. The crash takes a member that lies; it is left, and the promises say so |
+| The fuzzer waited 6 s after every input to a backup | no: 1 s was enough for most | 6 s only after `Append` or `Restore` |
+| The fuzzer puts catalog records right | It tests no forged record, but neither did its first version, and none is promised to be survived | |
+| The fault run's nodes have sessions of their own | yes. None of them outlived a run that was killed with SIGKILL | |
+| The test of a primary that loses both backups has no spare host | yes: with the fix taken out, three of its four cases fail | |
+| Simulation: commands refuse a replaced etcd, and a swap in flight is lost with it | yes: the real client does the same, and the excuse for a stale record has gone | |
+| Simulation: three replicas get 20 s, not 60, after a host is destroyed | stricter | |
