@@ -116,9 +116,10 @@ three bugs that the first had missed, each in only two seeds. Then 60,000 seeds 
 next 30,000 found two more. Expect others of that kind. All five delays in the later sweeps had one source: a
 fetch from a silent peer takes 30 s to give up.
 
-**Open: seed 171561.** A rebuild ran while a host was down, and did not put back a half-restored database. The
+**Seed 171561.** A rebuild ran while a host was down, and did not put back a half-restored database. The
 restore was run again and took the same name, because only an empty catalog is checked for loss. A frozen
-tenant's name can be taken in the same way. The cure is to refuse a name that a host holds and the catalog lacks.
+tenant's name can be taken in the same way. A name that a host holds and the catalog lacks is now refused.
+That has a test of its own; the seed was not replayed with it.
 
 Left as it is: a backup that restarted can't know whether it acknowledged an edit whose files it lacks. If
 the primary is gone for good and that backup has the longest log, the database needs `db accept-loss`.

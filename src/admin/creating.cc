@@ -52,6 +52,29 @@ Task<Result<>> CheckCatalogNotLost(Cluster& cluster) {
   co_return {};
 }
 
+// The names of databases that hosts hold and the catalog lacks: a rebuild has left them frozen.
+Task<std::set<std::string>> FrozenNames(Cluster& cluster, const std::vector<Database>& records) {
+  std::set<DbId> known;
+  for (const Database& record : records) known.insert(record.id);
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  const auto usages = co_await cluster.CallAll(hosts, control::GetUsage{});
+  std::set<std::string> names;
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (!usages[i]) continue;
+    host::DescribeReplicas unknown{.with_records = true};
+    for (const control::ReplicaUsage& replica : usages[i]->replicas) {
+      if (!known.contains(replica.id)) unknown.ids.push_back(replica.id);
+    }
+    if (unknown.ids.empty()) continue;
+    const auto reports = co_await cluster.Call(hosts[i], std::move(unknown), kBulkCall);
+    if (!reports) continue;
+    for (const host::ReplicaReport& report : *reports) {
+      if (report.record && !report.record->dropped) names.insert(report.record->name);
+    }
+  }
+  co_return names;
+}
+
 // Adds drafts to the catalog, each on the hosts that are best after those before it.
 class Admitter {
  public:
@@ -61,6 +84,7 @@ class Admitter {
     NEAP_CO_LET(auto records,
                 co_await cluster_.Persevere([&] { return cluster_.catalog().List(); }));
     if (records.empty()) NEAP_CO_TRY(co_await CheckCatalogNotLost(cluster_));
+    frozen_ = co_await FrozenNames(cluster_, records);
     map_ = co_await MapFleet(cluster_, records);
     for (Database& record : records) {
       if (!record.dropped) existing_[record.name] = std::move(record);
@@ -74,6 +98,12 @@ class Admitter {
   }
 
   Task<Result<Database>> Admit(Database draft) {
+    if (frozen_.contains(draft.name)) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "the hosts have a database named '{}' that the catalog lacks. Run `neap "
+                     "catalog rebuild` first",
+                     draft.name);
+    }
     Random& random = cluster_.runtime().random();
     NEAP_CO_LET(const control::HostList hosts,
                 control::PlaceNew(map_, cluster_.directory().settings().replicas, random));
@@ -91,6 +121,7 @@ class Admitter {
   Cluster& cluster_;
   control::FleetMap map_;
   std::map<std::string, Database> existing_;
+  std::set<std::string> frozen_;
 };
 
 // One run of CreateDatabases.

@@ -57,6 +57,20 @@ TEST_F(RebuildAfterAMoveTest, ItIsWaitedForIfItWasNotAsked) {
   EXPECT_EQ(Rebuild({}).frozen.size(), 1);
 }
 
+TEST_F(RebuildAfterAMoveTest, AFrozenDatabaseKeepsItsName) {
+  rig.machine(4).Kill();
+  ASSERT_EQ(Rebuild(nodes).frozen.size(), 1);
+  catalog::Catalog& catalog = rig.admin().catalog();
+  ASSERT_TRUE(rig.world().Run(catalog.Create({.id = DbId{2}, .name = "other", .dropped = true})));
+
+  std::vector<Created> created;
+  const CreateRequest request{.names = {"acme"}};
+  const Result<> outcome = rig.world().Run(CreateDatabases(rig.admin(), request, created));
+  ASSERT_FALSE(outcome);
+  EXPECT_TRUE(outcome.error().message.starts_with("the hosts have a database named 'acme'"))
+      << outcome.error().message;
+}
+
 TEST(LostCatalog, ANameIsNotGivenAwayBecauseEtcdMissedACall) {
   for (std::uint64_t missed = 1; missed <= 3; ++missed) {
     Rig rig;
