@@ -160,8 +160,10 @@ backups kept a new file for 0.67 s while they waited for its edit.
 No good copy is left, so the edit never commits, nor does anything after it. No acknowledged write is lost, since the edit's
 inputs are still live. At the default interval it takes a delay of 30 s, and damage to that very file meanwhile.
 
-It is open. Asking the backups once more would only narrow the gap. They should keep a file until the primary says that its
-edit was abandoned, which changes the protocol and the bound on leftover output. That was too much for an untested last change.
+Asking the backups once more would only narrow the gap. They should keep a file until the primary says that its
+edit was abandoned, which changes the protocol and the bound on leftover output. That was too much for a last change.
+Instead such a primary now asks a backup to take over, and the backup drops the edit, which it never acknowledged. The seed
+passes with that change, and a test fails without it.
 
 ### Promises
 

@@ -57,6 +57,7 @@ Task<> Membership::Step() {
     return !follower->required;
   });
   leader_.OnRequiredChanged();
+  EscapeLostEdit();
 
   const catalog::Database& record = store_.record();
   if (std::vector<NodeName> next = NextInSync();
@@ -260,6 +261,18 @@ Task<> Membership::Propose(catalog::Database next) {
     // Once the record has moved on, the swap has applied or never will.
     if (!in_doubt || store_.record().version != current.version) co_return;
     Rare<"replication: a change of configuration was in doubt">();
+  }
+}
+
+// If the only copy of an edit's new file is damaged, the edit can never commit, and a primary can't
+// take an entry back. A backup that has not acknowledged it can drop it, as the next primary.
+void Membership::EscapeLostEdit() {
+  if (store_.holdings().missing_files() == 0 || !Blocked()) return;
+  for (const Follower& follower : followers_) {
+    if (InSync(follower.name()) && follower.channel() != nullptr && follower.failing() &&
+        follower.held() < store_.history().last().index) {
+      return follower.channel()->Send(TakeOver{store_.id()});
+    }
   }
 }
 

@@ -59,6 +59,7 @@ class Membership {
   Task<> HandOver();
   Task<bool> CatalogAnswers();
   Task<> Propose(catalog::Database next);
+  void EscapeLostEdit();
   void AskForTakeOver();
 
   Context& context_;

@@ -119,7 +119,7 @@ struct Poll {
   catalog::Database record;
 };
 
-// From a primary that needs a new configuration and cannot reach the catalog.
+// From a primary that is blocked in a way that only another can undo.
 struct TakeOver {
   static constexpr rpc::Type kType = 10;
   DbId db{};

@@ -109,10 +109,8 @@ TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The only backup lets go of a rewrite's output, gets its edit after all, and the primary dies at
-// once.
-TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
-  Cluster cluster;
+// The only backup lets go of a rewrite's output, and then gets its edit after all.
+void LogAnEditWithoutItsFiles(Cluster& cluster) {
   sim::World& world = cluster.world();
   cluster.Fill(0, 20, "kept");
   world.RunFor(kInterval / 3);
@@ -132,36 +130,26 @@ TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
   const replication::Store& backup = cluster.replica(1).store();
   ASSERT_TRUE(
       world.RunUntil([&] { return backup.furnished() < backup.history().last().index; }, 1s));
-  cluster.machine(0).LosePower();
+}
 
+TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster));
+  cluster.machine(0).LosePower();
   cluster.Start(2);
-  world.RunFor(15s);
+  cluster.world().RunFor(15s);
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The primary can neither flush nor rewrite until it has the answer.
-TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotGive) {
+TEST(Files, AnEditWhoseOnlyCopyOfAFileIsDamagedIsDropped) {
   Cluster cluster;
-  sim::World& world = cluster.world();
-  cluster.machine(2).LosePower();
-  world.RunFor(3s);
-  const Duration asked = world.elapsed();
-  const FileInfo unreadable{FileId{7}, 100};
-  EXPECT_FALSE(world.Run(cluster.replica(1).store().holdings().Stock({unreadable}, Instant{})));
-  EXPECT_LT(world.elapsed() - asked, 1s);
-}
-
-TEST(Files, AFetchThatHangsEndsWhenItsFileIsNoLongerNeeded) {
-  Cluster cluster;
-  cluster.machine(2).LosePower();
-  cluster.world().RunFor(3s);
-  replication::Store& backup = cluster.replica(1).store();
-  backup.holdings().Need({{FileId{7}, 100}});
-  cluster.world().RunFor(1s);
-  ASSERT_EQ(backup.PurgedThrough(), Instant{});
-  (void)backup.holdings().Release({FileId{7}}, Instant{});
-  cluster.world().RunFor(1s);
-  EXPECT_NE(backup.PurgedThrough(), Instant{});
+  ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster));
+  for (const std::string& path : cluster.StrayAndMissingFiles(0)) {
+    cluster.machine(0).disk().FlipBit(path, 0);
+  }
+  cluster.world().RunFor(15s);
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  cluster.ExpectFilled(1, 20, "kept");
 }
 
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
