@@ -165,6 +165,10 @@ edit was abandoned, which changes the protocol and the bound on leftover output.
 Instead such a primary now asks a backup to take over, and the backup drops the edit, which it never acknowledged. The seed
 passes with that change, and a test fails without it.
 
+The fault run was repeated after that fix, at **3fc77a3**, by someone who had written none of it. Seeds 121 and 122 ran once each,
+with faults for 100 s, and both passed with no override: 61 faults, 910,859 operations ok and linearizable, and 3,083 markers
+purged in time. At worst, every database served 1.2 s after the last fault, and every copy was in sync after 4.0 s.
+
 ### Promises
 
 Added: tenants' isolation and limits, a lost catalog, the replacement of a host, retries that form no herd, and the two open bugs.
