@@ -12,16 +12,17 @@ namespace {
 // Far more than a database may have. It keeps a malformed edit from allocating without bound.
 constexpr FamilyIndex kFamilyLimit = 1 << 16;
 
+bool AllHaveRuns(const std::vector<Slice>& slices) {
+  return std::ranges::none_of(slices, [](const Slice& slice) { return slice.runs.empty(); });
+}
+
 bool Fits(const Manifest& manifest, const Splice& splice) {
   std::span<const Slice> slices;
   if (splice.family < manifest.families.size()) slices = manifest.families[splice.family].slices;
   if (splice.family >= kFamilyLimit) return false;
   if (splice.position + splice.before.size() > slices.size()) return false;
   if (splice.before.empty() && !slices.empty()) return false;
-  if (std::any_of(splice.after.begin(), splice.after.end(),
-                  [](const Slice& slice) { return slice.runs.empty(); })) {
-    return false;
-  }
+  if (!AllHaveRuns(splice.after)) return false;
   return std::equal(
       splice.before.begin(), splice.before.end(), slices.begin() + splice.position,
       [](const std::vector<FileId>& ids, const Slice& slice) { return ids == Ids(slice.runs); });
@@ -63,6 +64,22 @@ void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) 
 }
 
 }  // namespace
+
+Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex last) {
+  if (manifest.families.size() > families || manifest.flushed_index > last ||
+      !std::ranges::all_of(manifest.families, AllHaveRuns, &Family::slices)) {
+    return Fail(ErrorKind::kInvalid, "it has a manifest that no engine could make");
+  }
+  return {};
+}
+
+Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last) {
+  const auto known = [families](const Splice& splice) { return splice.family < families; };
+  if (edit.flushed_index > last || !std::ranges::all_of(edit.splices, known)) {
+    return Fail(ErrorKind::kInvalid, "it has an edit that no engine could make");
+  }
+  return {};
+}
 
 std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
   std::vector<FileId> left;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/time.h"
 #include "schedule/steering.h"
 #include "table/summary.h"
@@ -66,6 +67,11 @@ struct Edit {
 
   bool operator==(const Edit&) const = default;
 };
+
+// Whether an engine with that many families could run on it, in a log whose last entry is `last`.
+[[nodiscard]] Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex last);
+// Whether it leaves such a manifest as sound as it was, if it is the entry after `last`.
+[[nodiscard]] Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last);
 
 // Returns the files that left. An edit that does not fit the manifest, because it is late, repeated
 // or malformed, changes nothing.

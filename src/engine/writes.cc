@@ -22,6 +22,28 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
   return encoder;
 }
 
+// Inlined, because every lookup in a memtable comes through here.
+[[gnu::always_inline]] inline bool Parse(std::string_view& rest, Write& write) {
+  const Bytes input(nullptr, rest);
+  Decoder decoder(input);
+  const auto kind = decoder.Take<Kind>();
+  decoder.Get(write.family);
+  decoder.Get(write.entry.key);
+  if (kind == Kind::kPutExpiring) write.entry.expiry = decoder.Take<table::Expiry>();
+  write.entry.tombstone = kind >= Kind::kDelete;
+  if (!write.entry.tombstone) decoder.Get(write.entry.value);
+  write.deletes_range = kind == Kind::kDeleteRange;
+  if (write.deletes_range) decoder.Get(write.end);
+  rest = decoder.rest();
+  return kind <= Kind::kDeleteRange && !decoder.failed();
+}
+
+bool WithinLimits(const Write& write) {
+  if (write.deletes_range) return !write.end || write.entry.key < *write.end;
+  return write.entry.key.size() <= table::kMaxKeyBytes &&
+         write.entry.value.size() <= table::kMaxValueBytes;
+}
+
 }  // namespace
 
 void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry) {
@@ -39,20 +61,20 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& de
   Begin(out, Kind::kDeleteRange, family, deleted.start).Put(deleted.end);
 }
 
+Result<> CheckWrites(std::string_view writes, std::size_t families) {
+  while (!writes.empty()) {
+    Write write;
+    if (!Parse(writes, write)) return Fail(ErrorKind::kInvalid, "it has a malformed write");
+    if (write.family >= families || !WithinLimits(write)) {
+      return Fail(ErrorKind::kInvalid, "it has a write that no transaction could make");
+    }
+  }
+  return {};
+}
+
 Write TakeWrite(std::string_view& rest) {
-  const Bytes input(nullptr, rest);
-  Decoder decoder(input);
   Write write;
-  const auto kind = decoder.Take<Kind>();
-  decoder.Get(write.family);
-  decoder.Get(write.entry.key);
-  if (kind == Kind::kPutExpiring) write.entry.expiry = decoder.Take<table::Expiry>();
-  write.entry.tombstone = kind >= Kind::kDelete;
-  if (!write.entry.tombstone) decoder.Get(write.entry.value);
-  write.deletes_range = kind == Kind::kDeleteRange;
-  if (write.deletes_range) decoder.Get(write.end);
-  NEAP_CHECK(kind <= Kind::kDeleteRange && !decoder.failed());
-  rest = decoder.rest();
+  NEAP_CHECK(Parse(rest, write));
   return write;
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "table/entry.h"
 #include "table/range_set.h"
 
@@ -24,7 +25,10 @@ struct Write {
 void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry);
 void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted);
 
-// Removes the first write from `rest`, which AppendWrite must have made.
+// Whether a transaction on a database with that many families could have made these writes.
+[[nodiscard]] Result<> CheckWrites(std::string_view writes, std::size_t families);
+
+// Removes the first write from `rest`, which AppendWrite made or CheckWrites passed.
 [[nodiscard]] Write TakeWrite(std::string_view& rest);
 
 [[nodiscard]] inline table::Entry EntryOf(std::string_view write) { return TakeWrite(write).entry; }

@@ -5,7 +5,7 @@
 namespace neap::replication {
 
 Result<> Backup::OnAppend(Append append) {
-  NEAP_TRY(store_.history().CheckFit(append.after, append.entries, store_.record().config.epoch));
+  NEAP_TRY(store_.history().CheckFit(append.after, append.entries, store_.record()));
   matched_ = true;
   store_.TruncateAfter(append.after);
   for (Entry& entry : append.entries) store_.Append(std::move(entry));

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "engine/writes.h"
 
 namespace neap::replication {
 namespace {
@@ -14,22 +15,27 @@ std::size_t MemoryBytes(const Entry& entry) {
   return entry.body.size() + kOverheadBytes;
 }
 
-// No log gets this far, and counting on from a larger number could wrap around.
-constexpr LogIndex kMaxIndex = LogIndex{1} << 62;
+// Whether the engine could take it in, as the entry after `last`.
+Result<> CheckBody(const Entry& entry, LogIndex last, std::size_t families) {
+  if (!entry.is_edit) return engine::CheckWrites(entry.body.view(), families);
+  const Result<engine::Edit> edit = Decode<engine::Edit>(entry.body);
+  if (!edit) return Fail(ErrorKind::kInvalid, "it has an edit that does not decode");
+  return engine::CheckEdit(*edit, families, last);
+}
 
-// Whether the entries may follow one of `epoch` and `time`.
-Result<> CheckOrder(std::uint64_t epoch, Instant time, const std::vector<Entry>& entries,
-                    std::uint64_t latest_epoch) {
+// Whether the entries may follow one at `last`, logged at `time`.
+Result<> CheckEntries(Position last, Instant time, const std::vector<Entry>& entries,
+                      const catalog::Database& record) {
   for (const Entry& entry : entries) {
-    if (entry.epoch < std::exchange(epoch, entry.epoch) ||
-        entry.time < std::exchange(time, entry.time)) {
+    if (entry.epoch < last.epoch || entry.time < std::exchange(time, entry.time)) {
       return Fail(ErrorKind::kInvalid, "its entries are out of order");
     }
-    if (entry.is_edit && !Decode<engine::Edit>(entry.body)) {
-      return Fail(ErrorKind::kInvalid, "it has an edit that does not decode");
-    }
+    NEAP_TRY(CheckBody(entry, last.index, record.settings.families.size()));
+    last = {entry.epoch, last.index + 1};
   }
-  if (epoch > latest_epoch) return Fail(ErrorKind::kInvalid, "it runs past its primary's epoch");
+  if (last.epoch > record.config.epoch) {
+    return Fail(ErrorKind::kInvalid, "it runs past its primary's epoch");
+  }
   return {};
 }
 
@@ -64,13 +70,13 @@ std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes) const
 }
 
 Result<> History::CheckFit(LogIndex index, const std::vector<Entry>& entries,
-                           std::uint64_t epoch) const {
+                           const catalog::Database& record) const {
   if (index < committed_ || index > last().index) {
     return Fail(ErrorKind::kInvalid, "it follows entry {}, but {} are committed and {} logged",
                 index, committed_, last().index);
   }
-  return index == base() ? CheckOrder(base_.epoch, base_time_, entries, epoch)
-                         : CheckOrder(at(index).epoch, at(index).time, entries, epoch);
+  return index == base() ? CheckEntries(base_, base_time_, entries, record)
+                         : CheckEntries({at(index).epoch, index}, at(index).time, entries, record);
 }
 
 void History::Append(Entry entry) {
@@ -131,13 +137,15 @@ std::optional<LogIndex> History::Match(const Outline& other) const {
   return std::nullopt;
 }
 
-Result<> CheckSnapshot(const Snapshot& snapshot, std::uint64_t epoch) {
+Result<> CheckSnapshot(const Snapshot& snapshot, const catalog::Database& record) {
   const LogIndex base = snapshot.base.index;
   if (base > kMaxIndex || snapshot.committed < base ||
       snapshot.committed > base + snapshot.entries.size()) {
     return Fail(ErrorKind::kInvalid, "it commits entry {}, which it lacks", snapshot.committed);
   }
-  return CheckOrder(snapshot.base.epoch, snapshot.base_time, snapshot.entries, epoch);
+  NEAP_TRY(engine::CheckManifest(snapshot.manifest, record.settings.families.size(),
+                                 snapshot.committed));
+  return CheckEntries(snapshot.base, snapshot.base_time, snapshot.entries, record);
 }
 
 engine::Edit EditOf(const Entry& entry) {

@@ -13,9 +13,13 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "catalog/records.h"
 #include "engine/manifest.h"
 
 namespace neap::replication {
+
+// No log gets this far, and counting on from a larger number could wrap around.
+inline constexpr LogIndex kMaxIndex = LogIndex{1} << 62;
 
 struct Position {
   std::uint64_t epoch = 0;
@@ -67,9 +71,9 @@ class History {
   // The entries after `index`: at least one if there is any, and more up to about `limit_bytes`.
   [[nodiscard]] std::vector<Entry> After(LogIndex index, std::size_t limit_bytes = SIZE_MAX) const;
 
-  // Whether `entries`, from the primary of `epoch`, may replace whatever is after `index`.
+  // Whether `entries`, from the primary in `record`, may replace whatever is after `index`.
   [[nodiscard]] Result<> CheckFit(LogIndex index, const std::vector<Entry>& entries,
-                                  std::uint64_t epoch) const;
+                                  const catalog::Database& record) const;
 
   void Append(Entry entry);
   // `index` is not before committed().
@@ -91,8 +95,8 @@ class History {
   std::size_t memory_bytes_ = 0;
 };
 
-// Whether it is a log that the primary of `epoch` could have.
-[[nodiscard]] Result<> CheckSnapshot(const Snapshot& snapshot, std::uint64_t epoch);
+// Whether it is a log that the primary in `record` could have.
+[[nodiscard]] Result<> CheckSnapshot(const Snapshot& snapshot, const catalog::Database& record);
 
 // The edit in an entry that has one. Entries are checked on their way into a log, so it decodes.
 [[nodiscard]] engine::Edit EditOf(const Entry& entry);

@@ -113,9 +113,9 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
 
 Result<> Replica::OnRestore(Restore restore) {
   const std::uint64_t epoch = restore.record.config.epoch;
-  Learn(std::move(restore.record));
+  Learn(restore.record);
   NEAP_TRY(CheckTakesPart());
-  if (const Result<> sound = CheckSnapshot(restore.snapshot, epoch); !sound) {
+  if (const Result<> sound = CheckSnapshot(restore.snapshot, restore.record); !sound) {
     return Refuse("a Restore", sound.error().message);
   }
   // One that was delayed must not undo entries that have been acknowledged since.
@@ -302,6 +302,7 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
     co_return Fail(ErrorKind::kUnavailable, "it is choosing a primary");
   }
   NEAP_CO_LET(Seed seed, std::move(*copied));
+  NEAP_CO_TRY(engine::CheckManifest(seed.manifest, record().settings.families.size(), kMaxIndex));
   if (store_.member() && NeedsSeed() && !primary_) seed_ = std::move(seed);
   changed_.NotifyAll();
   co_return {};

@@ -3,15 +3,28 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "engine/writes.h"
 
 namespace neap::replication {
 namespace {
+
+Bytes Logged(FamilyIndex family, const auto& write) {
+  std::string writes;
+  engine::AppendWrite(writes, family, write);
+  return Bytes(std::move(writes));
+}
+
+const Bytes kWrite = Logged(0, table::Entry{"k", "v"});
+
+catalog::Database RecordOf(std::uint64_t epoch) {
+  return {.settings = {.families = {"only"}}, .config = {.epoch = epoch}};
+}
 
 // One write for each digit, in that epoch.
 History LogOf(std::string_view epochs, LogIndex committed = 0) {
   History history;
   for (const char epoch : epochs) {
-    history.Append({static_cast<std::uint64_t>(epoch - '0'), {}, false, Bytes("write")});
+    history.Append({static_cast<std::uint64_t>(epoch - '0'), {}, false, kWrite});
   }
   history.Commit(committed);
   return history;
@@ -54,7 +67,7 @@ TEST(History, KeepsWritesUntilAFlushCoversThem) {
 TEST(History, OnlyEntriesThatFollowOnFit) {
   const History history = LogOf("1133", 2);
   const auto fits = [&](LogIndex index, const std::vector<Entry>& entries) {
-    return history.CheckFit(index, entries, 4).has_value();
+    return history.CheckFit(index, entries, RecordOf(4)).has_value();
   };
   EXPECT_TRUE(fits(2, {{.epoch = 2}, {.epoch = 4}}));
   EXPECT_TRUE(fits(4, {}));
@@ -66,12 +79,49 @@ TEST(History, OnlyEntriesThatFollowOnFit) {
   EXPECT_FALSE(fits(4, {{.epoch = 4, .is_edit = true, .body = Bytes("\xff")}}));
 }
 
+TEST(History, OnlyWritesThatATransactionCouldMakeFit) {
+  const auto fits = [](Bytes writes) {
+    return LogOf("1").CheckFit(1, {{.epoch = 1, .body = std::move(writes)}}, RecordOf(1));
+  };
+  const std::string whole(kWrite.view());
+  const std::string huge(table::kMaxValueBytes + 1, 'x');
+  EXPECT_TRUE(fits(Bytes(whole + whole)));
+  EXPECT_TRUE(fits(Logged(0, table::KeyRange{"a", "b"})));
+  EXPECT_FALSE(fits(Bytes("no such kind")));
+  EXPECT_FALSE(fits(Bytes(whole + whole.substr(0, whole.size() - 1))));
+  EXPECT_FALSE(fits(Logged(1, table::Entry{"k", "v"})));
+  EXPECT_FALSE(fits(Logged(0, table::Entry{huge, "v"})));
+  EXPECT_FALSE(fits(Logged(0, table::Entry{"k", huge})));
+  EXPECT_FALSE(fits(Logged(0, table::KeyRange{"b", "a"})));
+}
+
+TEST(History, OnlyEditsThatAnEngineCouldMakeFit) {
+  const auto fits = [](const engine::Edit& edit) {
+    return LogOf("1").CheckFit(1, {{1, {}, true, Bytes(Encode(edit))}}, RecordOf(1));
+  };
+  EXPECT_TRUE(fits({.splices = {{.family = 0}}, .flushed_index = 1}));
+  EXPECT_FALSE(fits({.splices = {{.family = 1}}}));
+  EXPECT_FALSE(fits({.flushed_index = 2}));
+}
+
+TEST(History, ASnapshotMustHaveAManifestThatAnEngineCouldMake) {
+  const auto fits = [](engine::Manifest manifest) {
+    Snapshot snapshot = LogOf("11", 2).ToSnapshot();
+    snapshot.manifest = std::move(manifest);
+    return CheckSnapshot(snapshot, RecordOf(1));
+  };
+  EXPECT_TRUE(fits({.families = {{}}, .flushed_index = 1}));
+  EXPECT_FALSE(fits({.families = {{}, {}}}));
+  EXPECT_FALSE(fits({.families = {{.slices = {{}}}}}));
+  EXPECT_FALSE(fits({.flushed_index = 3}));
+}
+
 TEST(History, ASnapshotMustHaveWhatItCommits) {
   Snapshot snapshot = LogOf("113", 3).ToSnapshot();
-  EXPECT_TRUE(CheckSnapshot(snapshot, 3));
-  EXPECT_FALSE(CheckSnapshot(snapshot, 2));
+  EXPECT_TRUE(CheckSnapshot(snapshot, RecordOf(3)));
+  EXPECT_FALSE(CheckSnapshot(snapshot, RecordOf(2)));
   ++snapshot.committed;
-  EXPECT_FALSE(CheckSnapshot(snapshot, 3));
+  EXPECT_FALSE(CheckSnapshot(snapshot, RecordOf(3)));
 }
 
 TEST(History, ASnapshotDoesNotApplyACommittedEditAgain) {

@@ -89,7 +89,8 @@ using Request = std::function<void(rpc::Channel&, const catalog::Database&)>;
 
 void Prepare(host::Cluster& cluster) { NEAP_CHECK(cluster.Do(0, {"SET", "k", "v"}) == "OK"); }
 
-void Deliver(const std::vector<Request>& requests, const Address& node, Duration rest = 1s) {
+void Deliver(const std::vector<Request>& requests, const Address& node, Duration rest = 1s,
+             bool lies_may_win = false) {
   if (requests.empty()) return;
   host::Cluster cluster;
   Prepare(cluster);
@@ -100,7 +101,8 @@ void Deliver(const std::vector<Request>& requests, const Address& node, Duration
   const catalog::Database record = cluster.Record();
   for (const Request& request : requests) request(*channel, record);
   cluster.world().RunFor(rest);
-  NEAP_CHECK(cluster.Do(0, {"GET", "k"}) == "v");
+  const std::string value = cluster.Do(0, {"GET", "k"});
+  NEAP_CHECK(value == "v" || lies_may_win);
 }
 
 }  // namespace
@@ -132,19 +134,20 @@ void Fuzz(std::string_view input) {
     forged_entries = true;
     into(for_replicas)(message);
   });
-  // A backup that leads with forged entries can stop its host: see docs/promises.md.
+  bool take_over = false;
   Take<r::TakeOver>(handlers, [&](const r::TakeOver& message) {
-    for_replicas.emplace_back([&, message](rpc::Channel& channel, const catalog::Database&) {
-      if (!forged_entries) Post(channel, message);
-    });
+    take_over = true;
+    into(for_replicas)(message);
   });
   Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
   Deliver(for_replicas, "host-0:2");
-  // A backup that has believed a forged entry must be evicted before the primary can go on.
-  Deliver(for_replicas, "host-1:2", forged_entries ? r::kCatchUp + 1s : 1s);
+  // A backup that has believed a forged entry must be evicted before the primary can go on. If it
+  // leads instead, it may answer anything, but must stay up.
+  Deliver(for_replicas, "host-1:2", forged_entries ? r::kCatchUp + 1s : 1s,
+          forged_entries && take_over);
   Deliver(for_worker, "worker:2");
 }
 
@@ -154,7 +157,7 @@ std::vector<std::string> Seeds() {
   const catalog::Database record = cluster.Record();
   const r::History& log = cluster.replica(1).store().history();
   const LogIndex last = log.last().index;
-  const r::Entry entry{record.config.epoch, log.time(), false, Bytes("writes")};
+  const r::Entry entry = log.at(last);
   const r::Entry edit{entry.epoch, entry.time, true,
                       Bytes(Encode(engine::Edit{.flushed_index = last}))};
   const FileInfo file{FileId{7}, 100};
@@ -169,6 +172,8 @@ std::vector<std::string> Seeds() {
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),
       Conversation(r::Ping{}, r::Attach{record, last}, r::TakeOver{kDb}, r::FlushSoon{kDb}),
+      Conversation(r::Ping{}, r::Attach{record, last}, r::Append{kDb, last, last, {entry, edit}},
+                   r::TakeOver{kDb}),
       Conversation(
           r::Poll{record},
           r::Restore{record, {log.manifest(), log.last(), log.time(), last, {entry, edit}}}),
