@@ -139,9 +139,8 @@ Task<> Host::Scrub() {
     }
     last = next->first;
     rested_since = runtime_.Now();
-    for (const std::string& problem : (co_await VerifyFiles(files_, next->second)).problems) {
-      spdlog::warn("scrub: {}", problem);
-    }
+    const Verified verified = co_await VerifyFiles(files_, next->second, Awaited::kSkip);
+    for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
   }
 }
 

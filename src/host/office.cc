@@ -46,11 +46,13 @@ std::uint64_t FileBytes(const Replica& replica) {
   return bytes;
 }
 
-Task<Verified> VerifyFiles(storage::FileStore& files, std::shared_ptr<Replica> replica) {
+Task<Verified> VerifyFiles(storage::FileStore& files, std::shared_ptr<Replica> replica,
+                           Awaited awaited) {
   const replication::Store& store = replica->store();
   Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
   for (const FileInfo& file : engine::Files(store.history().manifest())) {
     if (!store.holdings().needs(file.id)) continue;  // It has been rewritten meanwhile.
+    if (awaited == Awaited::kSkip && store.holdings().missing(file.id)) continue;
     ++verified.files;
     verified.bytes += file.size_bytes;
     if (Result<> sound = co_await files.Verify(store.id(), file); !sound) {
@@ -110,7 +112,7 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
 
 Task<Result<Verified>> Office::Answer(Verify request) {
   NEAP_CO_LET(std::shared_ptr<Replica> replica, replicas_.Require(request.id));
-  co_return co_await VerifyFiles(context_.files, std::move(replica));
+  co_return co_await VerifyFiles(context_.files, std::move(replica), Awaited::kReport);
 }
 
 Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {

@@ -33,8 +33,11 @@ class Office {
 
 [[nodiscard]] std::uint64_t FileBytes(const replication::Replica& replica);
 
+// Whether a file that the replica knows it lacks, and is fetching, counts as a problem.
+enum class Awaited : std::uint8_t { kReport, kSkip };
+
 // Reads all of the replica's files, and has those that are damaged fetched from a peer.
-Task<Verified> VerifyFiles(storage::FileStore& files,
-                           std::shared_ptr<replication::Replica> replica);
+Task<Verified> VerifyFiles(storage::FileStore& files, std::shared_ptr<replication::Replica> replica,
+                           Awaited awaited);
 
 }  // namespace neap::host

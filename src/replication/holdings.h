@@ -32,6 +32,8 @@ class Holdings {
   [[nodiscard]] bool complete() const { return absent_.empty(); }
   [[nodiscard]] bool needs(FileId id) const { return needed_.contains(id); }
   [[nodiscard]] bool absent(FileId id) const { return absent_.contains(id); }
+  // Absent or damaged, and so being fetched.
+  [[nodiscard]] bool missing(FileId id) const { return absent(id) || damaged_.contains(id); }
   [[nodiscard]] std::size_t missing_files() const { return absent_.size() + damaged_.size(); }
   void OnDamage(FileId id);
 

@@ -57,9 +57,14 @@ Task<> Membership::Step() {
     return !follower->required;
   });
   leader_.OnRequiredChanged();
-  EscapeLostEdit();
 
   const catalog::Database& record = store_.record();
+  // An entry can be taken back only in a later epoch, by a replica that knows it to be uncommitted.
+  // A primary knows that of its own entries, and a backup that stayed up of those it never held.
+  if (const std::optional<LogIndex> lost = LostEdit()) {
+    if (store_.history().at(*lost).epoch == record.config.epoch) co_return co_await BeginAnew();
+    AskForTakeOver();
+  }
   if (std::vector<NodeName> next = NextInSync();
       !std::ranges::is_permutation(next, record.config.in_sync)) {
     co_await (turn || Urgent() ? ChangeInSync(std::move(next)) : AwaitTurn());
@@ -239,7 +244,7 @@ Task<bool> Membership::CatalogAnswers() {
   const Result<catalog::Database> record = co_await context_.catalog.Get(store_.id());
   if (record) co_return true;
   obstacle_ = record.error().message;
-  AskForTakeOver();
+  OnCatalogSilent();
   co_await io::Sleep(context_.runtime, kCatalogPause);
   co_return false;
 }
@@ -256,7 +261,7 @@ Task<> Membership::Propose(catalog::Database next) {
     }
     obstacle_ = outcome.error().message;
     in_doubt = in_doubt || outcome.error().kind == ErrorKind::kUnknown;
-    AskForTakeOver();
+    OnCatalogSilent();
     co_await (in_doubt ? patience.Pause() : io::Sleep(context_.runtime, kCatalogPause));
     // Once the record has moved on, the swap has applied or never will.
     if (!in_doubt || store_.record().version != current.version) co_return;
@@ -264,24 +269,33 @@ Task<> Membership::Propose(catalog::Database next) {
   }
 }
 
-// If the only copy of an edit's new file is damaged, the edit can never commit, and a primary can't
-// take an entry back. A backup that has not acknowledged it can drop it, as the next primary.
-void Membership::EscapeLostEdit() {
-  if (store_.holdings().missing_files() == 0 || !Blocked()) return;
-  for (const Follower& follower : followers_) {
-    if (InSync(follower.name()) && follower.channel() != nullptr && follower.failing() &&
-        follower.held() < store_.history().last().index) {
-      return follower.channel()->Send(TakeOver{store_.id()});
-    }
-  }
+// An edit that can never commit, because the only copy of a file that it adds is damaged.
+std::optional<LogIndex> Membership::LostEdit() const {
+  const std::optional<LogIndex> edit = store_.FirstLostEdit();
+  const auto stuck = [&](const Follower& follower) {
+    return InSync(follower.name()) && follower.channel() != nullptr && follower.failing() &&
+           follower.held() < *edit;
+  };
+  return edit && Blocked() && std::ranges::any_of(followers_, stuck) ? edit : std::nullopt;
+}
+
+Task<> Membership::BeginAnew() {
+  Rare<"replication: a primary began a new epoch to drop an edit">();
+  catalog::Database next = store_.record();
+  ++next.config.epoch;
+  return Propose(std::move(next));
 }
 
 // If only this host is cut off from the catalog, a backup can unblock the database.
+void Membership::OnCatalogSilent() {
+  if (!followers_.Present() || LostEdit()) AskForTakeOver();
+}
+
+// All are asked, since any may have restarted or be cut off too. The catalog lets one win.
 void Membership::AskForTakeOver() {
-  if (followers_.Present()) return;
   for (const Follower& follower : followers_) {
-    if (InSync(follower.name()) && follower.sound()) {
-      return follower.channel()->Send(TakeOver{store_.id()});
+    if (InSync(follower.name()) && follower.channel() != nullptr) {
+      follower.channel()->Send(TakeOver{store_.id()});
     }
   }
 }

@@ -59,7 +59,9 @@ class Membership {
   Task<> HandOver();
   Task<bool> CatalogAnswers();
   Task<> Propose(catalog::Database next);
-  void EscapeLostEdit();
+  [[nodiscard]] std::optional<LogIndex> LostEdit() const;
+  Task<> BeginAnew();
+  void OnCatalogSilent();
   void AskForTakeOver();
 
   Context& context_;

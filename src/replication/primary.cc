@@ -228,6 +228,10 @@ void Primary::FlushSoon() {
 }
 
 void Primary::Resign(const catalog::Database& record) {
+  // With no epoch between its own two, nobody else can have committed what it did not.
+  if (record.config.epoch == epoch_ + 1 && record.config.primary == context_.self) {
+    store_.TruncateAfter(std::max(store_.history().committed(), first_index_ - 1));
+  }
   store_.Persist();
   const Detach detach{record, started_ ? std::optional(epoch_) : std::nullopt};
   // An heir that heard of its epoch first has detached already, and is waiting out the lease.

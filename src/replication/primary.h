@@ -47,7 +47,8 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnAck(const rpc::Channel& channel, const Ack& ack);
   void OnDetach(const rpc::Channel& channel);
   void FlushSoon();
-  // Tells the backups that it is over. Destroy it next.
+  // Tells the backups that it is over. Destroy it next. If this host leads the next epoch too, it
+  // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
   [[nodiscard]] Duration Lag() override;

@@ -75,17 +75,21 @@ void Store::OnDurable() {
   progressed_();
 }
 
-LogIndex Store::furnished() const {
-  const LogIndex last = history_.last().index;
-  if (holdings_.complete()) return last;
-  for (LogIndex index = history_.committed() + 1; index <= last; ++index) {
+std::optional<LogIndex> Store::FirstEditAdding(bool (Holdings::*such)(FileId) const) const {
+  if (holdings_.missing_files() == 0) return std::nullopt;
+  for (LogIndex index = history_.committed() + 1; index <= history_.last().index; ++index) {
     const Entry& entry = history_.at(index);
     if (!entry.is_edit) continue;
     for (const FileInfo& file : engine::NewFiles(EditOf(entry))) {
-      if (holdings_.absent(file.id)) return index - 1;
+      if ((holdings_.*such)(file.id)) return index;
     }
   }
-  return last;
+  return std::nullopt;
+}
+
+LogIndex Store::furnished() const {
+  const std::optional<LogIndex> unfurnished = FirstEditAdding(&Holdings::absent);
+  return unfurnished ? *unfurnished - 1 : history_.last().index;
 }
 
 bool Store::sound() const {

@@ -39,6 +39,10 @@ class Store {
 
   // No uncommitted edit up to here adds a file that is absent.
   [[nodiscard]] LogIndex furnished() const;
+  // The first uncommitted edit that adds a file which this replica could not give to another.
+  [[nodiscard]] std::optional<LogIndex> FirstLostEdit() const {
+    return FirstEditAdding(&Holdings::missing);
+  }
   // The entries up to here are durable, and so are the files that they add.
   [[nodiscard]] LogIndex held() const { return std::min(durable_, furnished()); }
   // It is current, has all of its files, and would come back from a crash as a witness.
@@ -88,6 +92,7 @@ class Store {
   [[nodiscard]] static std::string Serialize(const Record& record);
   void Write(std::string_view record, std::optional<Instant> data_from = std::nullopt);
   void Replace(History history);
+  [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
   [[nodiscard]] Instant ManifestFloor() const;
   [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
   void Retire(std::vector<storage::FileRef> files);

@@ -1,7 +1,12 @@
 // Jobs are cut off, files are damaged, clocks jump and disks fill, and the files still come right.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
+#include <sstream>
+
+#include "replication/timing.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -109,12 +114,12 @@ TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The only backup lets go of a rewrite's output, and then gets its edit after all.
-void LogAnEditWithoutItsFiles(Cluster& cluster) {
+// The backups let go of a rewrite's output, and then get its edit after all.
+void LogAnEditWithoutItsFiles(Cluster& cluster, std::size_t backups = 1) {
   sim::World& world = cluster.world();
   cluster.Fill(0, 20, "kept");
   world.RunFor(kInterval / 3);
-  cluster.machine(2).Kill();
+  if (backups == 1) cluster.machine(2).Kill();
   world.RunFor(3s);
 
   cluster.Change([](auto& record) { record.settings.interval = 2s; });
@@ -124,12 +129,31 @@ void LogAnEditWithoutItsFiles(Cluster& cluster) {
     const replication::Entry& last = log.at(log.last().index);
     return last.is_edit && !engine::NewFiles(replication::EditOf(last)).empty();
   }));
-  cluster.machine(0).network().Cut(cluster.machine(1).network());
+  for (const std::size_t host : {1, 2})
+    cluster.machine(0).network().Cut(cluster.machine(host).network());
   world.RunFor(600ms);
   world.Heal();
   const replication::Store& backup = cluster.replica(1).store();
   ASSERT_TRUE(
       world.RunUntil([&] { return backup.furnished() < backup.history().last().index; }, 1s));
+}
+
+void DamageNewFiles(Cluster& cluster) {
+  for (const std::string& path : cluster.StrayAndMissingFiles(0)) {
+    cluster.machine(0).disk().FlipBit(path, 0);
+  }
+  cluster.world().RunFor(100ms);
+}
+
+void Restart(Cluster& cluster, std::size_t host) {
+  cluster.machine(host).Kill();
+  cluster.Start(host);
+}
+
+void ExpectRecovery(Cluster& cluster) {
+  cluster.world().RunFor(15s);
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  cluster.ExpectFilled(1, 20, "kept");
 }
 
 TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
@@ -144,12 +168,63 @@ TEST(Files, AnEditWhoseFilesDiedWithThePrimaryIsDropped) {
 TEST(Files, AnEditWhoseOnlyCopyOfAFileIsDamagedIsDropped) {
   Cluster cluster;
   ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster));
-  for (const std::string& path : cluster.StrayAndMissingFiles(0)) {
-    cluster.machine(0).disk().FlipBit(path, 0);
+  DamageNewFiles(cluster);
+  ExpectRecovery(cluster);
+}
+
+TEST(Files, ALostEditIsDroppedThoughTheOnlyBackupHasRestarted) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster));
+  DamageNewFiles(cluster);
+  Restart(cluster, 1);
+  ExpectRecovery(cluster);
+}
+
+TEST(Files, AnInheritedLostEditIsDroppedByWhicheverBackupStayedUp) {
+  for (const std::size_t restarted : {1, 2}) {
+    Cluster cluster;
+    ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster, 2));
+    DamageNewFiles(cluster);
+    Restart(cluster, 0);
+    Restart(cluster, restarted);
+    ExpectRecovery(cluster);
   }
-  cluster.world().RunFor(15s);
-  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
-  cluster.ExpectFilled(1, 20, "kept");
+}
+
+TEST(Files, AMissingFileThatNoUncommittedEditAddsDeposesNobody) {
+  Cluster cluster;
+  const catalog::Config before = cluster.Record().config;
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.replica(host).store().holdings().Need({{FileId{7}, 100}});
+  }
+  const Duration end = cluster.world().elapsed() + 2 * replication::kCatchUp;
+  while (cluster.world().elapsed() < end) ASSERT_EQ(cluster.Do(0, {"SET", "k", "v"}), "OK");
+  EXPECT_EQ(cluster.Record().config, before);
+}
+
+// The primary can neither flush nor rewrite until it has the answer.
+TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotGive) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  cluster.machine(2).LosePower();
+  world.RunFor(3s);
+  const Duration asked = world.elapsed();
+  const FileInfo unreadable{FileId{7}, 100};
+  EXPECT_FALSE(world.Run(cluster.replica(1).store().holdings().Stock({unreadable}, Instant{})));
+  EXPECT_LT(world.elapsed() - asked, 1s);
+}
+
+TEST(Files, AFetchThatHangsEndsWhenItsFileIsNoLongerNeeded) {
+  Cluster cluster;
+  cluster.machine(2).LosePower();
+  cluster.world().RunFor(3s);
+  replication::Store& backup = cluster.replica(1).store();
+  backup.holdings().Need({{FileId{7}, 100}});
+  cluster.world().RunFor(1s);
+  ASSERT_EQ(backup.PurgedThrough(), Instant{});
+  (void)backup.holdings().Release({FileId{7}}, Instant{});
+  cluster.world().RunFor(1s);
+  EXPECT_NE(backup.PurgedThrough(), Instant{});
 }
 
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
@@ -186,6 +261,31 @@ TEST(Files, DamageIsFoundByAReadOrByTheScrubAndMended) {
   EXPECT_THAT(cluster.machine(0).disk().Search("jept-"), IsEmpty());
   cluster.world().RunFor(2 * kInterval);
   EXPECT_THAT(cluster.Search("jept-"), IsEmpty());
+}
+
+TEST(Files, TheScrubDoesNotWarnOfAFileThatIsBeingFetched) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "kept");
+  cluster.world().RunFor(kInterval / 3);
+  cluster.worker().Kill();
+  // Two copies are damaged and the third is absent, so the fetching never ends.
+  for (const std::size_t host : {0, 1}) {
+    cluster.machine(host).disk().FlipBit(FileWith(cluster, host, "kept-"), 0);
+  }
+  cluster.machine(2).Kill();
+  sim::Disk::Image image = cluster.machine(2).disk().TakeImage();
+  ASSERT_EQ(image.files.erase(FileWith(cluster, 2, "kept-")), 1);
+  cluster.machine(2).disk().Restore(image);
+  cluster.Start(2);
+
+  std::ostringstream log;
+  const auto usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  cluster.world().RunFor(3 * kInterval);
+  spdlog::set_default_logger(usual);
+  EXPECT_THAT(log.str(), HasSubstr("is damaged"));
+  EXPECT_THAT(log.str(), Not(HasSubstr("awaits repair")));
 }
 
 TEST(Files, AClockAYearAheadExpiresNothingAndStopsNoRewrite) {
