@@ -22,6 +22,7 @@ class Router::Tenant final : public redis::Tenant {
   Tenant(Router& router, std::shared_ptr<Route> route)
       : router_(router), route_(std::move(route)) {}
 
+  [[nodiscard]] DbId id() const override { return route_->record.id; }
   [[nodiscard]] const std::string& name() const override { return route_->record.name; }
   [[nodiscard]] std::size_t families() const override {
     return route_->record.settings.families.size();

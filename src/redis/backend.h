@@ -31,6 +31,7 @@ class Tenant {
  public:
   virtual ~Tenant() = default;
 
+  [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
 

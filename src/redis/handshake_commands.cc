@@ -49,10 +49,12 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     }
     session.LogOut();
     session.seat.Join(name);
+  } else if (session.tenant->id() != (*tenant)->id()) {
+    // It was dropped and created again, perhaps with fewer families. Every watched key is gone.
+    session.watches = {.failed = session.watches.failed || !session.watches.keys.empty()};
+    if (session.profile.family >= (*tenant)->families()) session.profile.family = 0;
   }
   session.tenant = std::move(*tenant);
-  // It may have been dropped and created again, with fewer families.
-  if (session.profile.family >= session.tenant->families()) session.profile.family = 0;
   co_return true;
 }
 

@@ -147,6 +147,18 @@ def test_a_dropped_database_answers_no_more(shared_cluster):
     assert is_error(client("AUTH", "brief", PASSWORD), "WRONGPASS")
 
 
+def test_a_watch_does_not_carry_over_to_a_new_database_of_the_same_name(shared_cluster):
+    shared_cluster.create("reborn", "--families", "a,b,c")
+    client = log_in(shared_cluster, "reborn")
+    assert client.pipeline([["SELECT", 2], ["WATCH", "k"]]) == [OK, OK]
+    shared_cluster.run("db", "drop", "reborn", "--yes")
+    shared_cluster.run("db", "create", "reborn", "--password", "new owner")
+    assert client("AUTH", "reborn", "new owner") == OK
+    transaction = [["MULTI"], ["SET", "k", "v"], ["EXEC"]]
+    assert client.pipeline(transaction)[-1] == ("*", None)
+    assert client.pipeline(transaction)[-1] == ("*", [OK])
+
+
 @pytest.mark.release_only
 def test_the_costliest_commands_do_not_get_the_host_deposed(cluster):
     cluster.create("heavy").mset({i: i for i in range(100_000)})

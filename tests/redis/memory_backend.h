@@ -150,6 +150,7 @@ class MemoryBackend final : public Backend {
     MemoryTenant(MemoryBackend& backend, std::string name)
         : backend_(backend), name_(std::move(name)), database_(backend.databases.at(name_)) {}
 
+    [[nodiscard]] DbId id() const override { return {}; }  // No name is ever used twice.
     [[nodiscard]] const std::string& name() const override { return name_; }
     [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
 
