@@ -6,13 +6,14 @@ namespace neap::control {
 
 void FleetMap::SetNodes(const std::map<NodeName, catalog::Node>& nodes) {
   for (Host& host : hosts_) host.open = false;
-  open_hosts_ = 0;
+  registered_hosts_ = open_hosts_ = 0;
   for (const auto& [name, node] : nodes) {
     if (node.role != catalog::Role::kHost) continue;
     Host& host = hosts_[Index(name)];
     host.zone = Label(node.zone);
     host.machine = Label(node.peer.substr(0, node.peer.rfind(':')));
     host.open = !node.draining;
+    ++registered_hosts_;
     if (host.open) ++open_hosts_;
   }
 }

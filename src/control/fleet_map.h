@@ -72,6 +72,8 @@ class FleetMap {
 
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
   [[nodiscard]] const std::map<DbId, Database>& databases() const { return databases_; }
+  // Fewer than hosts(), which keeps those that were removed.
+  [[nodiscard]] std::size_t registered_hosts() const { return registered_hosts_; }
   [[nodiscard]] std::size_t open_hosts() const { return open_hosts_; }
   // Of one copy of every database.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
@@ -85,6 +87,7 @@ class FleetMap {
   std::map<NodeName, HostIndex> indexes_;
   std::map<std::string, std::uint32_t> labels_{{"", 0}};
   std::map<DbId, Database> databases_;
+  std::size_t registered_hosts_ = 0;
   std::size_t open_hosts_ = 0;
   std::uint64_t bytes_ = 0;
 };

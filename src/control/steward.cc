@@ -149,7 +149,7 @@ Task<> Steward::Work() {
     co_await io::Sleep(runtime_, busy ? kBusyPause : kIdlePause);
     busy = false;
     // With most hosts silent, the fault is more likely here, or in the power, than in them.
-    if (!listed_ || 2 * away_since_.size() > map_.hosts().size()) {
+    if (!listed_ || 2 * away_since_.size() > map_.registered_hosts()) {
       for (auto& [name, since] : away_since_) since = runtime_.Now();
       continue;
     }

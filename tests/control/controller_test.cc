@@ -124,6 +124,16 @@ TEST_F(ControllerTest, BlockedWritesGetOneReplacementAtOnce) {
   EXPECT_EQ(WantedOn("h1") + WantedOn("h2"), 1);
 }
 
+TEST_F(ControllerTest, NothingMovesWhileMostHostsAreSilentHoweverManyWereRemoved) {
+  AddDatabases(1, {"h0", "h1", "h2"});
+  AddHosts(8);
+  for (const char* removed : {"h5", "h6", "h7"})
+    ASSERT_TRUE(world.Run(catalog.Unregister(removed)));
+  for (const std::size_t silent : {1, 2, 3}) hosts[silent]->Kill();
+  world.RunFor(20min);
+  EXPECT_EQ(WantedOn("h1") + WantedOn("h2"), 2);
+}
+
 TEST_F(ControllerTest, ALoneRestartedReplicaWaitsForTheOthers) {
   stayed_up = false;
   AddDatabases(1, {"h0", "h1", "h2"});
