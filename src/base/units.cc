@@ -40,7 +40,8 @@ std::optional<std::int64_t> Parse(std::string_view text, std::span<const Unit> u
   const auto unit = std::ranges::find(units, name, &Unit::name);
   if (error != std::errc() || unit == units.end()) return std::nullopt;
   number *= unit->size;
-  if (number >= 0 && number <= kLargest) return std::llround(number);
+  // Nothing may round to 0, which often means "no limit".
+  if (number == 0 || (number >= 0.5 && number <= kLargest)) return std::llround(number);
   return std::nullopt;
 }
 

@@ -17,8 +17,10 @@ constexpr std::size_t kItemsPerTurn = 512;
 
 Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix,
               MirrorReader reader) {
+  bool warned = false;
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
     if (auto listing = co_await consensus.List(prefix)) {
+      warned = false;
       if (reader.listing) reader.listing();
       std::size_t reported = 0;
       for (const auto& item : std::exchange(listing->items, {})) {
@@ -31,6 +33,8 @@ Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix
       spdlog::info("listing {} again: {}", prefix, why.message);
       // Every host loses its watch at the same moment, so spread their listings out.
       pause = kLongestPause;
+    } else if (!std::exchange(warned, true)) {
+      spdlog::warn("cannot read the catalog's {} yet: {}", prefix, listing.error().message);
     }
     co_await io::Sleep(runtime, runtime.random().Between(Duration::zero(), pause));
   }

@@ -54,7 +54,11 @@ Result<> WriteClusterFile(const std::filesystem::path& path, const ClusterFile& 
   for (const ClusterFile::Node& node : cluster.nodes) json["nodes"].push_back(ToJson(node));
   if (cluster.access.tls) json["tls"] = *cluster.access.tls;
   if (cluster.access.client_tls) json["client_tls"] = *cluster.access.client_tls;
-  return os::WritePrivateFile(path, json.dump(2) + "\n");
+  try {
+    return os::WritePrivateFile(path, json.dump(2) + "\n");
+  } catch (const Json::type_error&) {
+    return Fail(ErrorKind::kInvalid, "cannot write {}: its paths must be UTF-8", path.native());
+  }
 }
 
 }  // namespace neap::cli

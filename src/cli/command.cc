@@ -11,6 +11,11 @@ void ExitIfFailed(const Result<>& result) {
   throw CLI::RuntimeError(kExitFailure);
 }
 
+Result<std::string> ParsePath(std::string_view text) {
+  if (text.empty()) return Fail(ErrorKind::kInvalid, "the path is empty");
+  return std::string(text);
+}
+
 CLI::App& AddGroup(CLI::App& parent, const std::string& name, const std::string& summary) {
   return *parent.add_subcommand(name, summary)->require_subcommand(1);
 }

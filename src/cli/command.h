@@ -5,7 +5,7 @@
 //
 //   void AddDownCommand(CLI::App& neap) {  // Listed in commands.h and called from main.cc.
 //     auto [command, options] = AddCommand(neap, "down", "Stop a local cluster", Down);
-//     command.add_option("--dir", options.dir, "The cluster's folder")->required();
+//     AddPath(command, "--dir", options.dir, "The cluster's folder")->required();
 //   }
 #pragma once
 
@@ -65,6 +65,16 @@ template <class Target>
 CLI::Option* AddSize(CLI::App& command, const std::string& flag, Target& target,
                      const std::string& help) {
   return AddParsed(command, flag, target, ParseSize, help)->type_name("SIZE");
+}
+
+// An empty path, as from a shell variable that is not set, would otherwise mean some folder or
+// none.
+Result<std::string> ParsePath(std::string_view text);
+
+template <class Target>
+CLI::Option* AddPath(CLI::App& command, const std::string& flag, Target& target,
+                     const std::string& help) {
+  return AddParsed(command, flag, target, ParsePath, help)->type_name("PATH");
 }
 
 template <class Target>

@@ -88,6 +88,8 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   if (options.password || options.generate_password) {
     NEAP_CO_LET(password, admin::MakePassword(options.password, cluster.runtime().random()));
     change.password = password.hash;
+  } else if (change.overlap > 0s) {
+    co_return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
   } else if (change.settings == admin::SettingsChange{} && !change.unpin) {
     co_return Fail(ErrorKind::kInvalid,
                    "name something to set. `neap db set --help` lists the flags");

@@ -71,16 +71,15 @@ void AddDbCopyCommands(CLI::App& db) {
 
   auto backup = AddOperation(db, "backup", "Copy one moment of a database to a folder", BackUp);
   backup.command.add_option("NAME", backup.options.name, "The database")->required();
-  backup.command
-      .add_option("--to", backup.options.folder,
-                  "A folder for this database alone; a repeat copies only new files")
+  AddPath(backup.command, "--to", backup.options.folder,
+          "A folder for this database alone; a repeat copies only new files")
       ->required()
       ->type_name("DIR");
   AddTimeoutFlag(backup.command, backup.options);
 
   auto restore = AddOperation(db, "restore", "Create a database from a backup", Restore);
   restore.command.add_option("NAME", restore.options.name, "A name that is not in use")->required();
-  restore.command.add_option("--from", restore.options.folder, "The backup's folder")
+  AddPath(restore.command, "--from", restore.options.folder, "The backup's folder")
       ->required()
       ->type_name("DIR");
   restore.command.add_option("--password", restore.options.password,

@@ -40,6 +40,7 @@ Result<> AddMachines(ClusterFile& cluster, const std::string& role,
   std::vector<std::string> machines;
   for (const std::string& entry : entries) {
     const std::string& machine = machines.emplace_back(role == kHost ? MachineIn(entry) : entry);
+    NEAP_TRY(CheckReachable(machine));
     if ((os::IsHostName(machine) || os::IsIpAddress(machine)) && os::IsHostName(ZoneIn(entry))) {
       continue;
     }
@@ -123,7 +124,7 @@ void AddInitCommand(CLI::App& neap) {
   auto [command, options] =
       AddCommand(neap, "init",
                  "Make credentials and config files for real machines, or for more of them", Init);
-  command.add_option("--dir", options.dir, "Where to write them")->type_name("PATH")->required();
+  AddPath(command, "--dir", options.dir, "Where to write them")->required();
   const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
     command.add_option(flag, list, help)->type_name("MACHINE")->delimiter(',')->required();
   };
@@ -132,8 +133,7 @@ void AddInitCommand(CLI::App& neap) {
   add_list("--workers", options.workers, "The machine of each worker");
   AddCount(command, "--port", options.port, 1, UINT16_MAX,
            "The first port on each machine (default: 7400)");
-  command.add_option("--data", options.data, "Where nodes keep data (default: /var/lib/neap)")
-      ->type_name("PATH");
+  AddPath(command, "--data", options.data, "Where nodes keep data (default: /var/lib/neap)");
   AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);
   command.add_flag("--no-tls", options.no_tls, "Do not encrypt between hosts and workers");
   command.add_flag("--no-client-tls", options.no_client_tls, "Do not encrypt for tenants or HTTP");

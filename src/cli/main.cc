@@ -1,5 +1,6 @@
 // cli/main.cc: the `neap` program.
 #include <algorithm>
+#include <cstdio>
 #include <span>
 
 #include "base/version.h"
@@ -75,7 +76,10 @@ int Main(int argc, char** argv) {
   } catch (const CLI::ParseError& mistake) {
     return neap.exit(mistake) == 0 ? 0 : kExitUsage;
   }
-  return 0;
+  // It may have held a password that is shown only once.
+  if (std::fflush(stdout) == 0) return 0;
+  std::perror("neap: cannot write the output");
+  return kExitFailure;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "catalog/records.h"
 #include "os/address.h"
 #include "os/files.h"
 
@@ -15,17 +16,20 @@ namespace fs = std::filesystem;
 
 constexpr const char* kNeeded = "Settings that are needed, here or in the file";
 constexpr const char* kOptional = "Other settings";
-constexpr std::string_view kPathType = "PATH";
 
 Result<Address> ParseAddress(std::string_view text) {
   NEAP_LET(const os::HostPort parts, os::SplitAddress(text));
-  if (parts.host != "0.0.0.0" && parts.host != "::") return Address(text);
-  return Fail(ErrorKind::kInvalid,
-              "others must be able to reach this node at '{}', so name the machine", text);
+  NEAP_TRY(CheckReachable(parts.host));
+  return Address(text);
 }
 
 Result<NodeName> ParseName(std::string_view text) {
-  if (os::IsHostName(text)) return NodeName(text);
+  NEAP_TRY(catalog::CheckName("node", text));
+  return NodeName(text);
+}
+
+Result<std::string> ParseZone(std::string_view text) {
+  if (os::IsHostName(text)) return std::string(text);
   return Fail(ErrorKind::kInvalid, "'{}' must be made of letters, digits, '.', '-' and '_'", text);
 }
 
@@ -37,14 +41,6 @@ Result<std::uint64_t> ParseMemory(std::string_view text) {
 
 void AddAddress(CLI::App& command, const std::string& flag, Address& target, const char* help) {
   AddParsed(command, flag, target, ParseAddress, help)->type_name("ADDRESS")->group(kNeeded);
-}
-
-void AddPath(CLI::App& command, const std::string& flag, fs::path& target, const char* help) {
-  command
-      .add_option_function<std::string>(
-          flag, [&target](const auto& text) { target = text; }, help)
-      ->type_name(std::string(kPathType))
-      ->group(kNeeded);
 }
 
 // A key's value, as it would be typed after its flag.
@@ -72,7 +68,9 @@ Result<> Apply(CLI::App& command, std::string key, const toml::node& value,
   }
   if (option->count() > 0) return {};
   NEAP_LET(std::vector<std::string> words, Words(value));
-  if (option->get_type_name() == kPathType) words[0] = (folder / words[0]).lexically_normal();
+  if (option->get_type_name() == "PATH" && !words[0].empty()) {
+    words[0] = (folder / words[0]).lexically_normal();
+  }
   try {
     option->add_result(words)->run_callback();
   } catch (const CLI::Error& error) {
@@ -101,6 +99,12 @@ Result<> ApplyFile(CLI::App& command, const fs::path& file) {
 }
 
 }  // namespace
+
+Result<> CheckReachable(std::string_view machine) {
+  if (machine != "0.0.0.0" && machine != "::") return {};
+  return Fail(ErrorKind::kInvalid, "others cannot reach a node at '{}', so name the machine",
+              machine);
+}
 
 void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
                     std::optional<std::uint64_t>& cache_bytes) {
@@ -133,7 +137,7 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   AddAddress(command, "--http", config.http, "Where it serves /metrics and /ready");
 
   command.option_defaults()->group(kOptional);
-  AddParsed(command, "--zone", config.zone, ParseName, "Replicas are kept in different zones")
+  AddParsed(command, "--zone", config.zone, ParseZone, "Replicas are kept in different zones")
       ->type_name("NAME");
   command.add_option("--tls", config.access.tls,
                      "TLS between nodes (default: on, except on loopback)");
@@ -169,6 +173,11 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
     array.insert(array.end(), values.begin(), values.end());
     if (!values.empty()) table.insert(key, std::move(array));
   };
+  const auto size = [&](const char* key, std::optional<std::uint64_t> bytes) {
+    if (!bytes) return;
+    const std::string rounded = FormatSize(*bytes);
+    text(key, ParseSize(rounded).value_or(0) == *bytes ? rounded : std::to_string(*bytes));
+  };
   text("name", config.name);
   text("zone", config.zone);
   text("dir", config.dir);
@@ -181,8 +190,8 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   list("members", config.members);
   if (config.access.tls) table.insert("tls", *config.access.tls);
   if (config.access.client_tls) table.insert("client_tls", *config.access.client_tls);
-  if (config.memory_bytes) text("memory", FormatSize(*config.memory_bytes));
-  if (config.cache_bytes) text("cache", FormatSize(*config.cache_bytes));
+  size("memory", config.memory_bytes);
+  size("cache", config.cache_bytes);
   if (config.slots) table.insert("slots", static_cast<std::int64_t>(*config.slots));
 
   std::ostringstream out;

@@ -43,6 +43,9 @@ struct NodeConfig {
 constexpr std::uint64_t DefaultMemoryBytes(std::uint64_t available) { return available / 8; }
 constexpr std::uint64_t DefaultCacheBytes(std::uint64_t available) { return available / 4; }
 
+// Refuses the wildcard addresses: a node listens on the address that it gives to others.
+Result<> CheckReachable(std::string_view machine);
+
 void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
                     std::optional<std::uint64_t>& cache_bytes);
 

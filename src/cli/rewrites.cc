@@ -108,7 +108,7 @@ void AddRewritesCommand(CLI::App& neap) {
       AddOperation(neap, "rewrites", "Show the periodic rewrites of the last 12 intervals or more",
                    Rewrites, Needs::kNothing);
   command.add_option("--db", options.db, "Only this database's")->type_name("NAME");
-  command.add_option("--events", options.events, "Write a row for each, as the simulator does")
+  AddPath(command, "--events", options.events, "Write a row for each, as the simulator does")
       ->type_name("FILE.csv");
   command
       .add_option("--since", options.since,

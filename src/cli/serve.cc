@@ -113,7 +113,7 @@ void AddServeCommands(CLI::App& neap) {
         std::pair(kEtcd, "Run one member of etcd, set up for Neap")}) {
     auto [command, options] = AddCommand(serve, role, summary, Serve);
     options.command = &command;
-    command.add_option("--config", options.file, "A TOML file of settings; flags override it")
+    AddPath(command, "--config", options.file, "A TOML file of settings; flags override it")
         ->type_name("FILE");
     AddNodeFlags(command, role, options.config);
   }

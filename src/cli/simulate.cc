@@ -160,11 +160,11 @@ void AddSimulateCommand(CLI::App& neap) {
   command.add_option("--seed", options.seed, "The same seed gives the same run")
       ->capture_default_str();
   command.add_flag("--json", options.json, "Print JSON");
-  command.add_option("--plot", options.plot, "Draw demand, waste and lateness")
+  AddPath(command, "--plot", options.plot, "Draw demand, waste and lateness")
       ->type_name("FILE.svg");
-  command.add_option("--events", options.events, "Write a row for each periodic rewrite")
+  AddPath(command, "--events", options.events, "Write a row for each periodic rewrite")
       ->type_name("FILE.csv");
-  command.add_option("--asks", options.asks, "Write the time of every ask, retries too")
+  AddPath(command, "--asks", options.asks, "Write the time of every ask, retries too")
       ->type_name("FILE.csv");
   CLI::Option* sizing = command.add_flag("--smallest-pool", options.smallest_pool,
                                          "Find the least headroom that keeps the deadlines");

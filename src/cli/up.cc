@@ -78,7 +78,7 @@ void AddUpCommands(CLI::App& neap) {
   auto [up, options] =
       AddCommand(neap, "up", "Start a cluster on this machine, or its nodes that are down", Up);
   LocalClusterOptions& cluster = options.cluster;
-  up.add_option("--dir", options.dir, "The cluster's folder")->type_name("PATH")->required();
+  AddPath(up, "--dir", options.dir, "The cluster's folder")->required();
   up.add_flag("--detach", options.detach, "Return once it serves, and leave it running");
   AddCount(up, "--hosts", cluster.hosts, 1, kMost,
            "How many hosts; may be raised later (default: 3)");
@@ -107,7 +107,7 @@ void AddUpCommands(CLI::App& neap) {
 
   auto [down, stop] =
       AddCommand(neap, "down", "Stop a cluster on this machine; its data stays", Down);
-  down.add_option("--dir", stop.dir, "The cluster's folder")->type_name("PATH")->required();
+  AddPath(down, "--dir", stop.dir, "The cluster's folder")->required();
 }
 
 }  // namespace neap::cli

@@ -16,12 +16,12 @@ TEST(Units, ReadsDurationsAndSizes) {
 }
 
 TEST(Units, NamesWhatItCannotRead) {
-  for (const char* text : {"", "20", "s", "-1s", "1w", "1e30d", "nans", "infs", "1s "}) {
+  for (const char* text : {"", "20", "s", "-1s", "1w", "1e30d", "nans", "infs", "1s ", "0.4us"}) {
     const auto duration = ParseDuration(text);
     ASSERT_FALSE(duration) << text;
     EXPECT_THAT(duration.error().message, testing::HasSubstr(fmt::format("'{}'", text)));
   }
-  for (const char* text : {"", "KiB", "-1", "1kib", "9999PiB"})
+  for (const char* text : {"", "KiB", "-1", "1kib", "9999PiB", "0.4"})
     EXPECT_FALSE(ParseSize(text)) << text;
   EXPECT_FALSE(ParseCompression("gzip"));
 }

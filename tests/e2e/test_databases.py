@@ -5,12 +5,13 @@ import io
 import json
 import os
 import pty
+import subprocess
 import time
 
 import pytest
 import redis
 
-from harness import PASSWORD, neap, refusal
+from harness import NEAP, PASSWORD, neap, refusal
 from tenants import fill, holds, live_writes
 from tools.local_cluster import wait_until
 
@@ -110,6 +111,8 @@ def test_a_password_changes_with_an_overlap(shared_cluster):
     third = shared_cluster.json("db", "set", "rekeyed", "--generate-password")["password"]
     assert [accepts(shared_cluster, "rekeyed", p) for p in (PASSWORD, "second", third)] == [
         False, False, True]
+    assert "--overlap" in refused(shared_cluster, "db", "set", "rekeyed", "--overlap", "1h",
+                                  "--interval", "1d")
 
 
 def test_drop_needs_consent_and_frees_the_name(shared_cluster):
@@ -194,6 +197,25 @@ def test_commands_say_how_to_find_the_cluster(tmp_path):
     assert "NEAP_CLUSTER" in refusal("status", env={})
     assert "nowhere.json" in refusal("db", "list", "--cluster", tmp_path / "nowhere.json")
     assert "accept-loss" in neap("db", "--help").stdout
+
+
+@pytest.mark.parametrize("command", [
+    "db backup pathless --to", "db restore other --from", "rewrites --events", "down --dir",
+    "up --detach --dir", "init --etcd a --hosts a --workers a --dir", "serve host --config",
+    "serve host --dir", "simulate scenario.json --plot",
+])
+def test_an_empty_path_is_refused(shared_cluster, tmp_path, command):
+    shared_cluster.run("db", "create", "pathless", "--if-not-exists")
+    assert "the path is empty" in refusal(*command.split(), "", cwd=tmp_path,
+                                          env={"NEAP_CLUSTER": str(shared_cluster.file)})
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_password_that_could_not_be_printed_is_a_failure(shared_cluster):
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([NEAP, "db", "create", "unseen", "--cluster", shared_cluster.file],
+                              stdout=full, stderr=subprocess.PIPE, text=True)
+    assert done.returncode == 1 and "output" in done.stderr
 
 
 def test_the_common_flags_may_come_before_the_command(shared_cluster):

@@ -19,9 +19,9 @@ def init(folder, port, *flags, hosts=MACHINES, run=neap):
 
 
 @contextlib.contextmanager
-def serving(config, *flags):
+def serving(config, *flags, **options):
     role = config.name.partition("-")[0]
-    with subprocess.Popen([NEAP, "serve", role, "--config", config, *flags]) as process:
+    with subprocess.Popen([NEAP, "serve", role, "--config", config, *flags], **options) as process:
         try:
             yield process
         finally:
@@ -56,6 +56,7 @@ def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):
     assert "host-0 is on 127.0.0.1" in init(tmp_path / "new", port, hosts=MACHINES[::-1],
                                             run=refusal)
     assert "'../up'" in init(tmp_path / "other", port, hosts=["../up"], run=refusal)
+    assert "name the machine" in init(tmp_path / "other", port, hosts=["0.0.0.0"], run=refusal)
 
 
 @pytest.fixture
@@ -96,9 +97,22 @@ def test_a_wrong_line_is_named(config, line, named):
     (["--peer", "0.0.0.0:7400"], "name the machine"),
     (["--etcd", "127.0.0.1:1"], "is not an etcd endpoint"),
     (["--credentials", "nowhere"], "nowhere/secret"),
+    (["--name", "n" * 129], "up to 128"),
 ])
 def test_a_wrong_flag_is_named(config, flags, named):
     assert named in refusal("serve", "worker", "--config", config, *flags, timeout=20)
+
+
+def test_an_empty_path_is_not_the_folder_of_the_config(tmp_path):
+    (tmp_path / "host.toml").write_text("dir = ''")
+    assert "the path is empty" in refusal("serve", "host", "--config", tmp_path / "host.toml")
+
+
+@pytest.mark.parametrize("node", ["host-0", "worker-0"])
+def test_a_node_that_cannot_reach_etcd_says_so(config, node):
+    log = config.with_name("log")
+    with log.open("w") as out, serving(config.with_stem(node), stdout=out, stderr=out):
+        wait_until(lambda: "cannot read the catalog" in log.read_text())
 
 
 def test_a_missing_setting_is_named():

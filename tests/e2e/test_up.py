@@ -7,6 +7,7 @@ import signal
 import socket
 import stat
 import subprocess
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -166,6 +167,19 @@ def test_a_node_that_cannot_start_leaves_nothing_running(cluster):
     message = refusal("up", "--dir", cluster.dir, "--detach")
     assert "host-1 has exited" in message and "'memroy'" in message
     assert not any(map(is_running, pids(cluster).values()))
+
+
+def test_a_folder_that_cluster_json_cannot_name_leaves_nothing_running(tmp_path, port):
+    folder = tmp_path / os.fsdecode(b"caf\xe9")
+    assert "UTF-8" in refusal("up", "--dir", folder, "--port", port, "--detach", errors="replace")
+    for used in range(port, port + 20):
+        socket.create_server(("127.0.0.1", used)).close()
+
+
+def test_memory_reaches_the_config_unrounded(start_cluster):
+    cluster = start_cluster("--memory", "1500MiB", "--cache", "64MiB")
+    config = tomllib.loads((cluster.dir / "config/host-0.toml").read_text())
+    assert (config["memory"], config["cache"]) == (str(1500 * 2**20), "64MiB")
 
 
 @pytest.mark.parametrize("flags, named", [
