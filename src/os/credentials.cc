@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/hmac.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -141,14 +140,6 @@ Result<std::string> ReadSecret(const fs::path& folder) {
   if (secret.size() >= kSecretBytes) return secret;
   return Fail(ErrorKind::kInvalid, "{} is too short to be the cluster's secret",
               (folder / kSecretFile).native());
-}
-
-std::string Sign(std::string_view secret, std::string_view message) {
-  std::string signature(SHA256_DIGEST_LENGTH, '\0');
-  NEAP_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-                  reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                  reinterpret_cast<unsigned char*>(signature.data()), nullptr) != nullptr);
-  return signature;
 }
 
 std::string SecureRandomBytes(std::size_t size) {

@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -14,7 +13,7 @@ namespace neap::os {
 inline constexpr const char* kAuthorityFile = "ca.pem";  // Public: tenants and Prometheus use it.
 inline constexpr const char* kCertificateFile = "cert.pem";
 inline constexpr const char* kKeyFile = "key.pem";
-inline constexpr const char* kSecretFile = "secret";  // The same for all members.
+inline constexpr const char* kSecretFile = "secret";  // Proves membership where TLS is off.
 
 // Makes a new cluster's certificate authority and secret in `folder`, unless it has them already.
 Result<> CreateAuthority(const std::filesystem::path& folder);
@@ -25,9 +24,6 @@ Result<> IssueCredentials(const std::filesystem::path& authority,
                           const std::vector<std::string>& machine_names);
 
 Result<std::string> ReadSecret(const std::filesystem::path& folder);
-
-// HMAC-SHA256: what only a holder of the secret can make of `message`.
-[[nodiscard]] std::string Sign(std::string_view secret, std::string_view message);
 
 // From the system's secure generator.
 [[nodiscard]] std::string SecureRandomBytes(std::size_t size);

@@ -80,7 +80,7 @@ class Network::Listener final : public io::Listener {
 
 Result<std::unique_ptr<Network>> Network::Open(Runtime& runtime, const Access& access) {
   NEAP_LET(std::string secret, ReadSecret(access.credentials));
-  NEAP_LET(Tls tls, Tls::Load(access.credentials, secret));
+  NEAP_LET(Tls tls, Tls::Load(access.credentials));
   return std::make_unique<Network>(runtime, access, std::move(tls), std::move(secret));
 }
 

@@ -1,7 +1,9 @@
 #include "os/proof.h"
 
 #include <openssl/crypto.h>
+#include <openssl/hmac.h>
 
+#include "base/check.h"
 #include "os/credentials.h"
 
 namespace neap::os {
@@ -48,8 +50,13 @@ class ProofGuard final : public Guard {
   // It names the prover's side, so that one side's proof can't be played back as the other's.
   [[nodiscard]] std::string ProofBy(Side prover) const {
     const std::string theirs = received_.substr(0, kHelloBytes);
-    return Sign(secret_, (prover == Side::kDialer ? "dialer" : "listener") +
-                             (side_ == Side::kDialer ? hello_ + theirs : theirs + hello_));
+    const std::string message = (prover == Side::kDialer ? "dialer" : "listener") +
+                                (side_ == Side::kDialer ? hello_ + theirs : theirs + hello_);
+    std::string proof(kProofBytes, '\0');
+    NEAP_CHECK(HMAC(EVP_sha256(), secret_.data(), secret_.size(),
+                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                    reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr);
+    return proof;
   }
 
   const std::string secret_;

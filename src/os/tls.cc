@@ -1,7 +1,5 @@
 #include "os/tls.h"
 
-#include <array>
-
 #include "base/check.h"
 #include "os/credentials.h"
 
@@ -44,61 +42,15 @@ struct Wire {
   }
 };
 
-// OpenSSL takes a pre-shared key in the form of a session to resume.
-constexpr std::array<unsigned char, 4> kSessionContext = {'n', 'e', 'a', 'p'};
-constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
-
-const unsigned char* Unsigned(const std::string& bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-const SharedKey& KeyOf(SSL* connection) {
-  return *static_cast<const SharedKey*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
-}
-
-SSL_SESSION* MakeSession(SSL* connection) {
-  const std::string& key = KeyOf(connection).bytes;
-  SSL_SESSION* const session = SSL_SESSION_new();
-  NEAP_CHECK(
-      session != nullptr && SSL_SESSION_set1_master_key(session, Unsigned(key), key.size()) == 1 &&
-      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(connection, kAes128GcmSha256.data())) == 1 &&
-      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1 &&
-      SSL_SESSION_set1_id_context(session, kSessionContext.data(), kSessionContext.size()) == 1);
-  return session;
-}
-
-// `hash` is set if the listener has already chosen a cipher, which the key must then suit.
-int OfferKey(SSL* connection, const EVP_MD* hash, const unsigned char** name, std::size_t* size,
-             SSL_SESSION** session) {
-  *name = Unsigned(KeyOf(connection).name);
-  *size = KeyOf(connection).name.size();
-  const bool suits = hash == nullptr || EVP_MD_get_type(hash) == NID_sha256;
-  *session = suits ? MakeSession(connection) : nullptr;
-  return 1;
-}
-
-int FindKey(SSL* connection, const unsigned char* name, std::size_t size, SSL_SESSION** session) {
-  const bool ours =
-      KeyOf(connection).name == std::string_view(reinterpret_cast<const char*>(name), size);
-  *session = ours ? MakeSession(connection) : nullptr;
-  return 1;
-}
-
 class TlsGuard final : public Guard {
  public:
-  TlsGuard(SSL_CTX* context, Side side, io::Audience audience) : session_(SSL_new(context)) {
+  TlsGuard(SSL_CTX* context, Side side, int verify) : session_(SSL_new(context)) {
     BIO* bio = BIO_new(Wire::Method());
     NEAP_CHECK(session_ && bio != nullptr);
     BIO_set_data(bio, &wire_);
     BIO_set_init(bio, 1);
     SSL_set_bio(session_.get(), bio, bio);
-    if (audience == io::Audience::kMembers) {
-      SSL_set_psk_use_session_callback(session_.get(), OfferKey);
-      SSL_set_psk_find_session_callback(session_.get(), FindKey);
-    }
-    if (audience == io::Audience::kMembers || side == Side::kDialer) {
-      SSL_set_verify(session_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-    }
+    SSL_set_verify(session_.get(), verify, nullptr);
     (side == Side::kDialer ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
   }
 
@@ -153,14 +105,11 @@ class TlsGuard final : public Guard {
 
 }  // namespace
 
-Result<Tls> Tls::Load(const std::filesystem::path& credentials, std::string_view secret) {
+Result<Tls> Tls::Load(const std::filesystem::path& credentials) {
   Tls tls;
-  tls.key_ = std::make_unique<SharedKey>(Sign(secret, "TLS key's name"), Sign(secret, "TLS key"));
   tls.context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = tls.context_.get();
   NEAP_CHECK(context != nullptr);
-  SSL_CTX_set_app_data(context, tls.key_.get());
-  SSL_CTX_set_session_id_context(context, kSessionContext.data(), kSessionContext.size());
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   // AES-128 first: it is the fastest, and every byte of a rewrite passes through it twice.
   SSL_CTX_set_ciphersuites(
@@ -182,7 +131,10 @@ Result<Tls> Tls::Load(const std::filesystem::path& credentials, std::string_view
 }
 
 std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {
-  return std::make_unique<TlsGuard>(context_.get(), side, audience);
+  const bool anyone = side == Side::kListener && audience == io::Audience::kTenants;
+  return std::make_unique<TlsGuard>(
+      context_.get(), side,
+      anyone ? SSL_VERIFY_NONE : SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT);
 }
 
 }  // namespace neap::os

@@ -146,25 +146,6 @@ TEST_P(StrangerTest, IsNeitherHeardNorAnswered) {
   }
 }
 
-// Members prefer the secret. A member from before they could, like etcd, goes by certificates.
-struct EitherProofTest : NetworkTest, testing::WithParamInterface<std::vector<const char*>> {};
-
-INSTANTIATE_TEST_SUITE_P(SecretOrCertificates, EitherProofTest,
-                         testing::Values(std::vector{kSecretFile},
-                                         std::vector{kAuthorityFile, kCertificateFile, kKeyFile}),
-                         [](const auto& each) { return std::to_string(each.index); });
-
-TEST_P(EitherProofTest, IsEnoughBetweenMembers) {
-  for (const char* file : GetParam()) {
-    fs::copy(CredentialsOf("ours") / file, CredentialsOf("partly") / file,
-             fs::copy_options::overwrite_existing);
-  }
-  Listen(Join("ours", true), Audience::kMembers);
-  End client(Join("partly", true).Dial(address, Audience::kMembers));
-  Until([&] { return client.closed || !client.received.empty(); });
-  EXPECT_EQ(client.received, "hello");
-}
-
 TEST_F(NetworkTest, AnswersAClientThatHasStoppedSending) {
   Listen(Join("ours", false), Audience::kTenants);
   const SocketAddress target = *ResolveLocally(Must(SplitAddress(address)));
