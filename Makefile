@@ -13,6 +13,7 @@ JOBS ?= $(shell nproc)
 BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 PYTHON := /usr/bin/python3
 NEED := packaging/install-packages
+NODE := $(CURDIR)/build/node
 CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 
 # An end-to-end test runs a whole cluster, which wants a few cores to itself.
@@ -34,11 +35,12 @@ demo: neap
 
 test: configure
 	@$(NEED) test package
+	@packaging/install-node $(NODE)
 	cmake --build $(BUILD) -j $(JOBS)
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
-	NEAP=$(CURDIR)/$(BUILD)/neap $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e \
-	  $(if $(filter release,$(PRESET)),,-m 'not release_only')
+	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
+	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e $(if $(filter release,$(PRESET)),,-m 'not release_only')
 
 faults: configure
 	@$(NEED) test
@@ -57,6 +59,7 @@ style:
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
+	$(PYTHON) tools/torture/plant.py --check
 
 tidy: configure
 	@$(NEED) lint

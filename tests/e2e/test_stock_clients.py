@@ -101,7 +101,7 @@ def test_redis_py_follows_a_failover(cluster):
 
 @pytest.fixture(scope="module")
 def node_clients(tmp_path_factory):
-    """They need Node.js 20, which Debian 12 lacks, and a way to npm's registry."""
+    """They need Node.js 20, which `make test` installs if it can, and a way to npm's registry."""
     if not shutil.which("npm"):
         pytest.skip("npm is not installed")
     folder = tmp_path_factory.mktemp("node")

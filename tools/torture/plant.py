@@ -25,12 +25,15 @@ def copy_source() -> None:
     run("cmake", "--preset", "release", "-DNEAP_TESTS=OFF")
 
 
+def check(edits: list[list[str]]) -> None:
+    for path, old, _ in edits:
+        if (ROOT / path).read_text().count(old) != 1:
+            sys.exit(f"{path} has changed, and bugs.toml must follow: {old}")
+
+
 def plant(edits: list[list[str]]) -> None:
     for path, old, new in edits:
-        text = (COPY / path).read_text()
-        if text.count(old) != 1:
-            sys.exit(f"{path} has changed, and bugs.toml must follow: {old}")
-        (COPY / path).write_text(text.replace(old, new))
+        (COPY / path).write_text((COPY / path).read_text().replace(old, new))
 
 
 def failures(seeds: int, jobs: int) -> dict[int, str]:
@@ -50,8 +53,13 @@ def main() -> int:
     parser.add_argument("--bug", action="append", choices=bugs, help="only these")
     parser.add_argument("--seeds", type=int, default=3000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--check", action="store_true", help="only see that each edit still fits")
     args = parser.parse_args()
 
+    for bug in bugs.values():
+        check(bug["edits"])
+    if args.check:
+        return 0
     copy_source()
     if failed := failures(args.seeds, args.jobs):
         sys.exit(f"seeds fail with no bug planted: {sorted(failed)}")
