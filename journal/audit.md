@@ -1,6 +1,6 @@
 # The audit
 
-An independent check, made apart from writing the system: list what the brief, the README and `docs/` promise, record
+An independent check, made apart from writing the system: list what the requirements, the README and `docs/` promise, record
 what clients send and get back while real processes fail under load, and hold the record against the list. The promises and
 their limits are in [docs/promises.md](../docs/promises.md). `make faults` repeats the run.
 

@@ -101,6 +101,7 @@ links, its watch and its timers.
 | c37cb0d | 115,001 to 160,000 | 27 | 0.78 million | 150 million | all but 8 | none |
 | 95ff653 | 160,001 to 190,000 | 18 | 0.52 million | 100 million | all but 9 | 164796, 171561 |
 | 379f3cb | 190,001 to 200,000 | 6 | 0.18 million | 33 million | all but 9 | none |
+| 203bbaf | 600,001 to 601,500 | | | | | one, in which a damaged new file blocked a database |
 
 No history failed the checker, which also judges a trial that fails in another way, up to that point.
 The totals count only the seeds that passed. [The manual](../docs/simulation.md#what-has-been-run) lists
