@@ -4,11 +4,6 @@
 
 namespace neap::redis {
 
-Signal::Waiter Departure::Wait() {
-  if (!timer_.pending()) timer_.Set(Duration::zero(), [this] { due_.NotifyAll(); });
-  return due_.Wait();
-}
-
 Seat::Seat(Commons& commons, ConnectionId id) : commons_(commons), id_(id) {
   ++commons_.counters.connections;
   commons_.guests.insert(id_);

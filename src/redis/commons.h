@@ -25,20 +25,6 @@ struct Account {
   Scope primary_watch;  // Runs while there are subscribers.
 };
 
-// Holds replies back until the requests that are ready now have been run, and then sends them one
-// after another. Waking a thread costs more than running a GET, and this way a client with many
-// connections is woken once for several replies.
-class Departure {
- public:
-  explicit Departure(io::Runtime& runtime) : timer_(runtime) {}
-
-  [[nodiscard]] Signal::Waiter Wait();
-
- private:
-  Signal due_;
-  io::Timer timer_;
-};
-
 struct Commons {
   io::Runtime& runtime;
   Backend& backend;
@@ -48,7 +34,6 @@ struct Commons {
 
   Counters counters;
   Cursors cursors{runtime};
-  Departure departure{runtime};
   std::map<std::string, Account> accounts;
   std::set<ConnectionId> guests;  // Those that have not logged in, oldest first.
 };

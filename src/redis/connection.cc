@@ -4,14 +4,8 @@
 #include "redis/limits.h"
 
 namespace neap::redis {
-namespace {
 
 using Status = RequestParser::Status;
-
-// Less than this costs about as much to send as one byte does, so it may wait for company.
-constexpr std::size_t kSmallWriteBytes = kGuaranteedBytes / 4;
-
-}  // namespace
 
 Connection::Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::Stream> stream,
                        std::function<void()> finished)
@@ -82,9 +76,6 @@ Task<> Connection::AwaitInput() {
     ++commons_.counters.limit_refusals;
     co_return session_.Reject(kOutOfBuffers);
   }
-  if (const std::size_t size = session_.out.text().size(); size > 0 && size < kSmallWriteBytes) {
-    co_await commons_.departure.Wait();
-  }
   for (;;) {
     Flush();
     if (stream_->unsent_bytes() > max_unsent_bytes()) co_await AwaitReader(max_unsent_bytes());
@@ -144,7 +135,7 @@ void Connection::Flush() {
     out.append(std::exchange(messages, {}));
   }
   // Behind a slow reader, small replies are joined rather than queued one by one.
-  if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kSmallWriteBytes)) {
+  if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kGuaranteedBytes / 4)) {
     largest_write_bytes_ = std::max(largest_write_bytes_, out.size());
     stream_->Write(session_.out.Share());
     session_.out.Reset();
