@@ -2,7 +2,8 @@
 //
 // All of a node's logic runs on its loop's thread, and reaches the outside only through the
 // interfaces in this folder. `os` implements them for real and `sim` from a seed. Each
-// implementation calls RunReady() after every callback that it makes.
+// implementation calls RunReady() after every callback that it makes, except that different streams
+// that are ready at the same moment may all call back first.
 #pragma once
 
 #include <cstdint>

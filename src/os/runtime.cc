@@ -95,8 +95,10 @@ void Runtime::Turn() {
     unhandled_ = unhandled_.subspan(1);
     if (event.data.ptr == nullptr) continue;
     static_cast<Watch*>(event.data.ptr)->callback_(event.events);
-    RunReady();
   }
+  // Only now, so that these requests are all run and then all answered. Waking a thread costs more
+  // than a GET, and this way a client with many connections is woken once for several replies.
+  RunReady();
   RunPosted();
 
   const Uptime now = Now();
