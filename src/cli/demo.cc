@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "load/driver.h"
 #include "load/search.h"
+#include "os/limits.h"
 #include "os/network.h"
 #include "os/signals.h"
 #include "os/temporary_folder.h"

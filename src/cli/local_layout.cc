@@ -4,7 +4,7 @@
 #include "os/address.h"
 #include "os/credentials.h"
 #include "os/files.h"
-#include "os/process.h"
+#include "os/limits.h"
 
 namespace neap::cli {
 namespace {

@@ -1,6 +1,6 @@
 #include "os/environment.h"
 
-#include "os/process.h"
+#include "os/limits.h"
 
 #include "os/etcd.h"
 

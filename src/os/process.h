@@ -31,12 +31,4 @@ Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::p
 // Looks through PATH.
 [[nodiscard]] std::optional<std::filesystem::path> FindProgram(std::string_view name);
 
-// The usual soft limit of 1,024 is there only for programs that use select(). Call it before
-// starting any thread.
-void RaiseOpenFileLimit();
-[[nodiscard]] std::uint64_t OpenFileLimit();
-
-// The machine's memory, or this process's cgroup's limit if that is lower.
-[[nodiscard]] std::uint64_t MemoryBytes();
-
 }  // namespace neap::os

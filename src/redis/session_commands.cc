@@ -25,8 +25,9 @@ bool IsNotOffered(std::string_view name) {
 }  // namespace
 
 const CommandTable<SessionCommand>& SessionCommands() {
-  static const CommandTable<SessionCommand> table{HandshakeCommands(), InfoCommands(),
-                                                  TransactionCommands(), SentinelCommands()};
+  static const CommandTable<SessionCommand> table{HandshakeCommands(),   InfoCommands(),
+                                                  TransactionCommands(), ScanCommands(),
+                                                  SentinelCommands(),    SubscriptionCommands()};
   return table;
 }
 
@@ -55,6 +56,19 @@ std::string UnknownCommand(Args args) {
 void UnknownSubcommand(Session& session, Args args, std::string_view offered) {
   session.reply().Error("ERR unknown subcommand '{}', or wrong number of arguments. Neap has {}",
                         Excerpt(args[1]), offered);
+}
+
+Task<std::optional<Footer>> RunAlone(Session& session, Header header) {
+  Result<Footer> footer = co_await session.Submit(std::move(header));
+  session.batch.Clear();
+  if (footer) co_return std::move(*footer);
+  session.reply().Error(footer.error().message);
+  co_return std::nullopt;
+}
+
+void AddRead(Session& session, std::vector<std::string_view> first, Args rest) {
+  first.insert(first.end(), rest.begin(), rest.end());
+  session.batch.Add(Access::kRead, session.profile.family, first);
 }
 
 }  // namespace neap::redis

@@ -29,7 +29,9 @@ const CommandTable<SessionCommand>& SessionCommands();
 std::span<const SessionCommand> HandshakeCommands();
 std::span<const SessionCommand> InfoCommands();
 std::span<const SessionCommand> TransactionCommands();
+std::span<const SessionCommand> ScanCommands();
 std::span<const SessionCommand> SentinelCommands();
+std::span<const SessionCommand> SubscriptionCommands();
 
 // The Redis whose replies these follow.
 inline constexpr std::string_view kRedisVersion = "7.0.15";
@@ -38,6 +40,11 @@ inline constexpr std::string_view kRedisVersion = "7.0.15";
 [[nodiscard]] const Signature* FindSignature(std::string_view name);
 [[nodiscard]] std::string UnknownCommand(Args args);
 void UnknownSubcommand(Session& session, Args args, std::string_view offered);
+
+// Runs the session's batch, which is one command's. Replies with the error if it fails.
+Task<std::optional<Footer>> RunAlone(Session& session, Header header);
+// Adds a step whose arguments are `first` and then `rest`.
+void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {});
 
 void UnsubscribeFromAll(Session& session);
 

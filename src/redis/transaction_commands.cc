@@ -1,26 +1,9 @@
-// MULTI and WATCH, and the data commands that keep state on the client's host: SCAN and DBSIZE.
-#include <charconv>
-
+// MULTI and WATCH.
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
 namespace {
-
-// Runs the session's batch, which is one command's. Replies with the error if it fails.
-Task<std::optional<Footer>> RunAlone(Session& session, Header header) {
-  Result<Footer> footer = co_await session.Submit(std::move(header));
-  session.batch.Clear();
-  if (footer) co_return std::move(*footer);
-  session.reply().Error(footer.error().message);
-  co_return std::nullopt;
-}
-
-// Adds a step whose arguments are `first` and then `rest`.
-void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {}) {
-  first.insert(first.end(), rest.begin(), rest.end());
-  session.batch.Add(Access::kRead, session.profile.family, first);
-}
 
 void Multi(Session& session, Args /*args*/) {
   if (session.block) return session.reply().Error("ERR MULTI calls can not be nested");
@@ -81,38 +64,6 @@ void Unwatch(Session& session, Args /*args*/) {
   session.reply().Ok();
 }
 
-void Scan(Session& session, Args args) {
-  std::uint64_t cursor = 0;
-  const auto [end, error] = std::from_chars(args[1].begin(), args[1].end(), cursor);
-  if (error != std::errc() || end != args[1].end()) {
-    return session.reply().Error("ERR invalid cursor");
-  }
-  Cursors& cursors = session.commons.cursors;
-  const std::optional<std::string> start =
-      cursor == 0 ? "" : cursors.Use(session.tenant->name(), session.profile.family, cursor);
-  if (!start) {
-    return session.reply().Error(
-        "ERR invalid cursor: it has expired, or is from another host or column family; start again "
-        "from 0");
-  }
-  AddRead(session, {kScanStep, std::to_string(cursors.Draw()), *start}, args.subspan(2));
-}
-
-// One batch for each page, so that writers get in between. Keys that exist throughout count once.
-Task<> DbSize(Session& session, Args args) {
-  if (session.block) co_return AddRead(session, {}, args);
-  std::uint64_t keys = 0;
-  for (std::optional<std::string> next = ""; next;) {
-    if (!next->empty()) co_await io::Yield(session.commons.runtime);
-    AddRead(session, {kCountStep, *next});
-    auto footer = co_await RunAlone(session, {});
-    if (!footer) co_return;
-    keys += footer->tally.keys;
-    next = std::move(footer->tally.next);
-  }
-  session.reply().Integer(keys);
-}
-
 }  // namespace
 
 std::span<const SessionCommand> TransactionCommands() {
@@ -123,8 +74,6 @@ std::span<const SessionCommand> TransactionCommands() {
       {{"discard", 1}, Discard, kNotQueued},
       {{"watch", -2, Access::kNone, Keys::kAll}, Watch, kNotQueued},
       {{"unwatch", 1}, Unwatch},
-      {{"scan", -2, Access::kRead}, Scan},
-      {{"dbsize", 1, Access::kRead}, DbSize},
   });
   return kCommands;
 }

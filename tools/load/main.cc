@@ -14,8 +14,8 @@
 #include "cli/output.h"
 #include "load/driver.h"
 #include "os/credentials.h"
+#include "os/limits.h"
 #include "os/network.h"
-#include "os/process.h"
 #include "os/temporary_folder.h"
 
 namespace neap::load {

@@ -1,0 +1,39 @@
+#include "os/limits.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "os/files.h"
+
+namespace neap::os {
+
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  // Once a process has threads, each doubling of its table of descriptors holds up every open and
+  // accept for about 30 ms. So grow it now.
+  constexpr rlim_t kTableSize = 65'536;
+  const int last = static_cast<int>(std::min(limit.rlim_max, kTableSize)) - 1;
+  const Descriptor placeholder(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last));
+}
+
+std::uint64_t OpenFileLimit() { return sysconf(_SC_OPEN_MAX); }
+
+std::uint64_t MemoryBytes() {
+  const std::uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  // The last line is "0::/path" under cgroup v2.
+  std::string group = ReadFile("/proc/self/cgroup").value_or("");
+  absl::StripAsciiWhitespace(&group);
+  const std::string path = "/sys/fs/cgroup" + group.substr(group.rfind(':') + 1) + "/memory.max";
+  std::uint64_t limit = 0;
+  return absl::SimpleAtoi(ReadFile(path).value_or(""), &limit) ? std::min(machine, limit) : machine;
+}
+
+}  // namespace neap::os

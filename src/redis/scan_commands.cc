@@ -1,0 +1,51 @@
+// SCAN and DBSIZE: the data commands that keep their place on the client's host.
+#include <charconv>
+
+#include "redis/session_commands.h"
+
+namespace neap::redis {
+namespace {
+
+void Scan(Session& session, Args args) {
+  std::uint64_t cursor = 0;
+  const auto [end, error] = std::from_chars(args[1].begin(), args[1].end(), cursor);
+  if (error != std::errc() || end != args[1].end()) {
+    return session.reply().Error("ERR invalid cursor");
+  }
+  Cursors& cursors = session.commons.cursors;
+  const std::optional<std::string> start =
+      cursor == 0 ? "" : cursors.Use(session.tenant->name(), session.profile.family, cursor);
+  if (!start) {
+    return session.reply().Error(
+        "ERR invalid cursor: it has expired, or is from another host or column family; start again "
+        "from 0");
+  }
+  AddRead(session, {kScanStep, std::to_string(cursors.Draw()), *start}, args.subspan(2));
+}
+
+// One batch for each page, so that writers get in between. Keys that exist throughout count once.
+Task<> DbSize(Session& session, Args args) {
+  if (session.block) co_return AddRead(session, {}, args);
+  std::uint64_t keys = 0;
+  for (std::optional<std::string> next = ""; next;) {
+    if (!next->empty()) co_await io::Yield(session.commons.runtime);
+    AddRead(session, {kCountStep, *next});
+    auto footer = co_await RunAlone(session, {});
+    if (!footer) co_return;
+    keys += footer->tally.keys;
+    next = std::move(footer->tally.next);
+  }
+  session.reply().Integer(keys);
+}
+
+}  // namespace
+
+std::span<const SessionCommand> ScanCommands() {
+  static constexpr auto kCommands = std::to_array<SessionCommand>({
+      {{"scan", -2, Access::kRead}, Scan},
+      {{"dbsize", 1, Access::kRead}, DbSize},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis
