@@ -3,21 +3,15 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <iostream>
 
+#include "base/csv.h"
 #include "base/time.h"
 
 namespace neap::cli {
 namespace {
 
 constexpr std::string_view kEraseLine = "\r\x1b[K";
-
-std::string CsvCell(std::string cell) {
-  if (cell.find_first_of("=+-@\t\r") == 0) cell.insert(0, "'");
-  if (cell.find_first_of(",\"\r\n") == std::string::npos) return cell;
-  return '"' + boost::replace_all_copy(cell, "\"", "\"\"") + '"';
-}
 
 }  // namespace
 

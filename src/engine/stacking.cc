@@ -209,18 +209,6 @@ class RunOutput {
   std::unique_ptr<storage::FileWriter> writer_;
 };
 
-Task<Result<>> RunInTurn(std::span<Task<Result<>>>& waiting) {
-  while (!waiting.empty()) {
-    Task<Result<>> task = std::move(waiting.front());
-    waiting = waiting.subspan(1);
-    if (Result<> result = co_await task; !result) {
-      waiting = {};
-      co_return result;
-    }
-  }
-  co_return {};
-}
-
 }  // namespace
 
 Task<Result<Bytes>> EncodeRun(const Context& context, Newer newer, Runs older) {
@@ -269,10 +257,7 @@ void DropCovered(Runs& runs, const table::RangeSet& deleted, std::size_t kept) {
 
 Task<Result<>> RunSideBySide(std::span<Task<Result<>>> tasks) {
   constexpr std::size_t kAtOnce = 16;
-  std::span<Task<Result<>>> waiting = tasks;
-  std::vector<Task<Result<>>> turns;
-  while (turns.size() < std::min(kAtOnce, tasks.size())) turns.push_back(RunInTurn(waiting));
-  co_return co_await AllSucceed(std::move(turns));
+  return ForEach(tasks.size(), kAtOnce, [tasks](std::size_t i) { return std::move(tasks[i]); });
 }
 
 }  // namespace neap::engine

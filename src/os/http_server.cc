@@ -1,6 +1,5 @@
 #include "os/http_server.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <charconv>
@@ -35,10 +34,6 @@ HttpRequest Describe(const http::request<http::string_body>& message) {
   for (const absl::string_view part : absl::StrSplit(query, '&', absl::SkipEmpty())) {
     const auto [name, value] = Pair(absl::StrSplit(part, absl::MaxSplits('=', 1)));
     request.query[Unescape(name)] = Unescape(value);
-  }
-  for (const auto& field : message) {
-    request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] =
-        std::string(field.value());
   }
   return request;
 }

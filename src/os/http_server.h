@@ -14,9 +14,8 @@
 namespace neap::os {
 
 struct HttpRequest {
-  std::string path;                            // "/metrics"
-  std::map<std::string, std::string> query;    // Decoded.
-  std::map<std::string, std::string> headers;  // Names in lower case.
+  std::string path;                          // "/metrics"
+  std::map<std::string, std::string> query;  // Decoded.
 };
 
 struct HttpResponse {

@@ -7,6 +7,8 @@
 #include <iterator>
 #include <numeric>
 
+#include "base/csv.h"
+
 namespace neap::schedule {
 namespace {
 
@@ -14,18 +16,6 @@ namespace {
 double* At(std::vector<double>& values, double position) {
   if (position < 0 || position >= static_cast<double>(values.size())) return nullptr;
   return &values[static_cast<std::size_t>(position)];
-}
-
-void AppendCsvText(std::string& out, std::string_view text) {
-  // A spreadsheet would run a cell that starts with one of these as a formula.
-  const bool formula = text.find_first_of("=+-@\t\r") == 0;
-  if (!formula && text.find_first_of(",\"\r\n") == std::string_view::npos) {
-    out += text;
-    return;
-  }
-  out += formula ? "\"'" : "\"";
-  for (const char c : text) out.append(c == '"' ? 2 : 1, c);
-  out += '"';
 }
 
 }  // namespace
@@ -110,12 +100,10 @@ double PeakOverAverage(std::span<const double> bins) {
 void AppendCsvRow(std::string& out, std::string_view db, std::string_view family,
                   const Rewrite& rewrite, Instant origin, Duration unit) {
   const auto time = [&](Instant at) { return ToSeconds(at - origin) / ToSeconds(unit); };
-  AppendCsvText(out, db);
-  out += ',';
-  AppendCsvText(out, family);
-  fmt::format_to(std::back_inserter(out), FMT_COMPILE(",{},{},{:.6f},{:.6f},{:.6f},{:.6f},{}\n"),
-                 rewrite.slice, rewrite.bytes, time(rewrite.purged_through), time(rewrite.asked),
-                 time(rewrite.started), time(rewrite.finished), rewrite.refusals);
+  fmt::format_to(
+      std::back_inserter(out), FMT_COMPILE("{},{},{},{},{:.6f},{:.6f},{:.6f},{:.6f},{}\n"),
+      CsvCell(db), CsvCell(family), rewrite.slice, rewrite.bytes, time(rewrite.purged_through),
+      time(rewrite.asked), time(rewrite.started), time(rewrite.finished), rewrite.refusals);
 }
 
 }  // namespace neap::schedule

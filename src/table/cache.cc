@@ -12,7 +12,6 @@ void Cache::Slot::Clear() {
 }
 
 void Cache::Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes) {
-  ++counters_.misses;
   // Two readers may have missed the same page.
   if (slot.page_ || size_bytes > budget_bytes_) return;
   while (size_bytes_ + size_bytes > budget_bytes_) {

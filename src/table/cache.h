@@ -32,18 +32,12 @@ class Cache {
     bool used_ = false;  // Since the clock hand last passed.
   };
 
-  struct Counters {
-    std::uint64_t hits = 0;
-    std::uint64_t misses = 0;
-  };
-
   explicit Cache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
   // The page that was put in `slot`, or null.
   template <class Page>
   [[nodiscard]] std::shared_ptr<const Page> Get(Slot& slot) {
     if (!slot.page_) return nullptr;
-    ++counters_.hits;
     slot.used_ = true;
     return std::static_pointer_cast<const Page>(slot.page_);
   }
@@ -51,12 +45,10 @@ class Cache {
   void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
 
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
-  [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
   std::size_t budget_bytes_;
   std::size_t size_bytes_ = 0;
-  Counters counters_;
   internal::LinkedList<Slot> clock_;
 };
 

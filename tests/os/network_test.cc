@@ -207,7 +207,7 @@ struct HttpTest : NetworkTest {
   HttpTest() { Must(server.Listen(network, address)); }
 
   static Task<HttpResponse> Echo(HttpRequest request) {
-    co_return {.body = request.path + "|" + request.query["q"] + "|" + request.headers["x-a"]};
+    co_return {.body = request.path + "|" + request.query["q"]};
   }
   std::string Ask(const std::string& request) {
     End client(network.Dial(address, Audience::kTenants));
@@ -226,13 +226,13 @@ struct HttpTest : NetworkTest {
 
 TEST_F(HttpTest, DecodesTheQuery) {
   EXPECT_EQ(Must(runtime.Run(HttpGet(network, address, "/p?a&q=%3Cb%3e+c=%zz%4"))).body,
-            "/p|<b> c=%zz%4|");
+            "/p|<b> c=%zz%4");
 }
 
 TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
   EXPECT_THAT(Ask("GET /one HTTP/1.1\r\nX-A: 1\r\n\r\nHEAD /two HTTP/1.1\r\n\r\n"
                   "POST /three HTTP/1.1\r\nConnection: close\r\n\r\n"),
-              testing::MatchesRegex("HTTP/1.1 200.*/one\\|\\|1HTTP/1.1 200.*Length: 6\r\n\r\n"
+              testing::MatchesRegex("HTTP/1.1 200.*/one\\|HTTP/1.1 200.*Length: 5\r\n\r\n"
                                     "HTTP/1.1 405.*"));
 }
 

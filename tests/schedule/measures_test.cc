@@ -50,7 +50,7 @@ TEST(Csv, KeepsNamesAsText) {
   std::string out;
   AppendCsvRow(out, "=1+1", "a,\"b\"",
                {7, 4096, kStart, kStart + 1s, kStart + 1500ms, kStart + 2s, 3});
-  EXPECT_EQ(out, R"("'=1+1","a,""b""",7,4096,1000.000000,1001.000000,1001.500000,1002.000000,3)"
+  EXPECT_EQ(out, R"('=1+1,"a,""b""",7,4096,1000.000000,1001.000000,1001.500000,1002.000000,3)"
                  "\n");
 }
 
