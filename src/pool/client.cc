@@ -86,11 +86,9 @@ class Client::Attempt {
   Attempt(Client& client, Line& line, const Job& job, const std::function<void()>& on_start)
       : line_(line),
         on_start_(on_start),
-        output_(client.store_, job.claim.tenant, job.floor),
+        inputs_(job),
+        output_(client.store_, inputs_, job.claim.tenant, job.floor),
         runtime_(client.runtime_) {
-    for (const auto& inputs : job.slices) {
-      for (const Input& input : inputs) sources_.push_back(input.source.get());
-    }
     line_.attempt = this;
   }
   Attempt(const Attempt&) = delete;
@@ -99,7 +97,7 @@ class Client::Attempt {
 
   Task<Result<Outcome>> Run(const Address& worker, const Offer& offer) {
     const Result<Offer::Reply> reply = co_await Call(offer);
-    if (input_error_) co_return Failure(*input_error_);
+    if (inputs_.error()) co_return Failure(*inputs_.error());
     if (!reply) {
       Rare<"pool: a worker failed a job">();
       NEAP_CO_TRY(output_.health());
@@ -117,21 +115,20 @@ class Client::Attempt {
     if (!std::exchange(started_, true) && on_start_) on_start_();
   }
 
-  void On(InputDamaged message) {
-    if (message.input >= sources_.size()) return;
-    Rare<"pool: a worker found an input damaged">();
-    sources_[message.input]->ReportDamage();
-    input_error_ = {ErrorKind::kDamaged, "a worker found one of the job's files damaged"};
-  }
+  void On(InputDamaged message) { inputs_.ReportDamage(message.input); }
 
   Task<Result<Bytes>> On(ReadInput read) {
     const Promise<Result<Bytes>> bytes;
-    scope_.Spawn(Read(read, bytes));
+    scope_.Spawn(Fulfil(inputs_.Read({{read.input, read.offset}, read.size_bytes}), bytes));
     return bytes.Get();
   }
 
   Task<Result<rpc::Done>> On(WriteOutput write) {
-    return Acknowledge(output_.Write(std::move(write.piece)));
+    return Acknowledge(output_.Write({std::move(write.piece.bytes), write.piece.end}));
+  }
+
+  Task<Result<rpc::Done>> On(WritePatch write) {
+    return Acknowledge(output_.Write({std::move(write.patch), write.end}));
   }
 
  private:
@@ -140,25 +137,12 @@ class Client::Attempt {
     co_return co_await line_.channel->Call(offer, kForever);
   }
 
-  Task<> Read(ReadInput read, Promise<Result<Bytes>> reply) {
-    const std::uint64_t size =
-        read.input < sources_.size() ? sources_[read.input]->size_bytes() : 0;
-    if (read.offset >= size || read.size_bytes > std::min(size - read.offset, kMaxReadBytes)) {
-      reply.Set(Fail(ErrorKind::kInvalid, "a read is too long, or outside the job's files"));
-      co_return;
-    }
-    auto bytes = co_await sources_[read.input]->Read(read.offset, read.size_bytes, io::Lane::kBulk);
-    if (!bytes) input_error_ = bytes.error();
-    reply.Set(std::move(bytes));
-  }
-
   Line& line_;
   const std::function<void()>& on_start_;
-  std::vector<table::Source*> sources_;
+  Inputs inputs_;
   OutputWriter output_;
   io::Runtime& runtime_;
   bool started_ = false;
-  std::optional<Error> input_error_;
   Scope scope_;
 };
 
@@ -177,7 +161,10 @@ Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<InputDamaged>(tell);
   handlers.On<ReadInput>(ask);
   handlers.On<WriteOutput>(ask);
-  handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
+  handlers.On<WritePatch>(ask);
+  const auto agree = [](rpc::Channel&, auto) { return Ready<rpc::Done>({}); };
+  handlers.On<Ping>(agree);
+  handlers.On<ProposePatches>(agree);
 }
 
 Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store,

@@ -32,7 +32,10 @@ Task<Result<>> OutputWriter::Store(table::Piece piece) {
   if (!file_) {
     NEAP_CO_LET(file_, co_await store_.Create(db_, floor_));
   }
-  NEAP_CO_TRY(co_await file_->Append(std::move(piece.bytes)));
+  if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
+    NEAP_CO_LET(piece.content, co_await inputs_.Apply(std::move(*patch)));
+  }
+  NEAP_CO_TRY(co_await file_->Append(std::get<Bytes>(std::move(piece.content))));
   if (!piece.end) co_return {};
 
   NEAP_CO_LET(storage::WrittenFile written, co_await file_->Finish());

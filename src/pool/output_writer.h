@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/sync.h"
+#include "pool/inputs.h"
 #include "pool/job.h"
 #include "storage/file_store.h"
 
@@ -15,8 +16,8 @@ namespace neap::pool {
 // Destroying it removes whatever Finish has not returned.
 class OutputWriter {
  public:
-  OutputWriter(storage::FileStore& store, DbId db, Instant floor)
-      : store_(store), db_(db), floor_(floor) {}
+  OutputWriter(storage::FileStore& store, Inputs& inputs, DbId db, Instant floor)
+      : store_(store), inputs_(inputs), db_(db), floor_(floor) {}
 
   // Queues the piece at once. The task only waits for it, and may outlive the writer.
   Task<Result<>> Write(table::Piece piece);
@@ -30,6 +31,7 @@ class OutputWriter {
   Task<Result<>> Store(table::Piece piece);
 
   storage::FileStore& store_;
+  Inputs& inputs_;
   DbId db_;
   Instant floor_;
 

@@ -60,12 +60,33 @@ struct InputDamaged {
   std::uint32_t input = 0;
 };
 
-// Answered once it is written. No more than kWritesAhead are unanswered at a time.
+// Answered once it is written. No more than kWritesAhead are unanswered at a time, patches
+// included.
 struct WriteOutput {
   static constexpr rpc::Type kType = 36;
   using Reply = rpc::Done;
 
-  table::Piece piece;
+  struct Piece {
+    Bytes bytes;
+    std::optional<table::Piece::End> end;
+  };
+
+  Piece piece;
+};
+
+// A host from before patches fails this with kInvalid, as it does any call that it doesn't know.
+struct ProposePatches {
+  static constexpr rpc::Type kType = 38;
+  using Reply = rpc::Done;
+};
+
+// As WriteOutput, once patches are agreed.
+struct WritePatch {
+  static constexpr rpc::Type kType = 39;
+  using Reply = rpc::Done;
+
+  table::Patch patch;
+  std::optional<table::Piece::End> end;
 };
 
 inline constexpr std::size_t kWritesAhead = 4;

@@ -55,7 +55,7 @@ class HostFile final : public table::Source {
   Offer::File file_;
 };
 
-std::vector<std::vector<table::Input>> Inputs(rpc::Channel& channel, const Offer& offer) {
+std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer) {
   std::vector<std::vector<table::Input>> slices;
   std::uint32_t number = 0;
   for (const auto& files : offer.slices) {
@@ -65,6 +65,13 @@ std::vector<std::vector<table::Input>> Inputs(rpc::Channel& channel, const Offer
     }
   }
   return slices;
+}
+
+bool HasInputs(const Offer& offer) {
+  return std::ranges::all_of(offer.slices, [](const auto& files) {
+    return std::ranges::all_of(files,
+                               [](const Offer::File& file) { return file.bytes.has_value(); });
+  });
 }
 
 }  // namespace
@@ -124,10 +131,20 @@ class Worker::Job final : public table::Outlet {
       NEAP_CO_TRY(co_await writes_.front());
       writes_.pop_front();
     }
-    worker_.stats_.output_bytes += piece.bytes.size();
-    writes_.push_back(channel_.Call(WriteOutput{std::move(piece)}, kHostLimit));
+    worker_.stats_.output_bytes += piece.size_bytes;
+    if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
+      writes_.push_back(channel_.Call(WritePatch{std::move(*patch), piece.end}, kHostLimit));
+    } else {
+      const WriteOutput write{{std::get<Bytes>(piece.content), piece.end}};
+      writes_.push_back(channel_.Call(write, kHostLimit));
+    }
     co_return {};
   }
+
+  Task<> AgreeOnPatches() {
+    takes_patches_ = (co_await channel_.Call(ProposePatches{}, kHostLimit)).has_value();
+  }
+  [[nodiscard]] bool takes_patches() const override { return takes_patches_; }
 
  private:
   // The reply matters only to the watchdog, as bytes that arrive.
@@ -137,6 +154,7 @@ class Worker::Job final : public table::Outlet {
   rpc::Channel& channel_;
   schedule::Ticket ticket_;
   bool merge_;
+  bool takes_patches_ = false;
   std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
@@ -185,7 +203,10 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
 
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
-  const Result<> done = co_await table::Compact(runtime_, offer.plan, Inputs(channel, offer), job);
+  // A job that came with its inputs has too little output to be worth the round trip.
+  if (!HasInputs(offer)) co_await job.AgreeOnPatches();
+  const Result<> done =
+      co_await table::Compact(runtime_, offer.plan, InputsOf(channel, offer), job);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);

@@ -1,6 +1,8 @@
 #include "table/block.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "base/codec.h"
 #include "table/compression.h"
@@ -18,6 +20,46 @@ bool Increases(std::string_view previous, std::size_t shared, std::string_view s
          (shared == previous.size() ||
           static_cast<unsigned char>(previous[shared]) < static_cast<unsigned char>(suffix[0]));
 }
+
+// Puts keys together, end to end, each from the start of the last and a suffix. Loading the last
+// key just after storing it in parts would stall the CPU, so its head is kept in registers.
+class KeyJoiner {
+ public:
+  static constexpr std::size_t kHeadBytes = 32;
+
+  // It touches up to kHeadBytes on either side of `suffix`, and past the new key.
+  std::string_view Join(std::string_view last, std::size_t shared, std::string_view suffix,
+                        char* to) {
+    const std::size_t kept = std::min(shared, kHeadBytes);
+    Head mask;
+    Head fresh;
+    std::memcpy(&mask, &kMasks[kHeadBytes - kept], kHeadBytes);
+    std::memcpy(&fresh, suffix.data() - kept, kHeadBytes);
+    head_ = (head_ & mask) | (fresh & ~mask);
+    std::memcpy(to, &head_, kHeadBytes);
+    if (shared + suffix.size() > kHeadBytes) {
+      if (shared > kept) CopyStrides(to + kept, last.data() + kept, shared - kept);
+      CopyStrides(to + shared, suffix.data(), suffix.size());
+    }
+    return {to, shared + suffix.size()};
+  }
+
+ private:
+  using Head = std::uint8_t __attribute__((vector_size(kHeadBytes)));
+
+  static constexpr auto kMasks = [] {
+    std::array<std::uint8_t, 2 * kHeadBytes> masks{};
+    std::fill_n(masks.begin(), kHeadBytes, 0xff);
+    return masks;
+  }();
+
+  Head head_{};
+};
+
+constexpr std::size_t kMarginBytes = KeyJoiner::kHeadBytes;
+
+// Eight bytes of a key, and of whatever follows it, as a number that sorts as they do.
+std::uint64_t Digits(const char* bytes) { return boost::endian::endian_reverse(LoadWord(bytes)); }
 
 }  // namespace
 
@@ -38,14 +80,14 @@ bool Block::Unpack(const StoredBlock& stored, std::size_t entries) {
       key_bytes > kMaxKeyColumnBytes || values.raw_bytes > kMaxValueBytes) {
     return false;
   }
-  const std::size_t bytes = key_bytes + keys.raw_bytes + values.raw_bytes + (2 * kStrideBytes);
+  const std::size_t bytes = key_bytes + keys.raw_bytes + values.raw_bytes + (2 * kMarginBytes);
   size_ = entries;
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)
   bytes_ = std::make_unique_for_overwrite<char[]>(bytes);        // NOLINT(*-c-arrays)
   keys_ = bytes_.get();
-  coded_keys_ = keys_ + key_bytes + kStrideBytes;
-  values_ = coded_keys_ + keys.raw_bytes + kStrideBytes;
+  coded_keys_ = keys_ + key_bytes + kMarginBytes;
+  values_ = coded_keys_ + keys.raw_bytes + kMarginBytes;
   return Decompress(keys.compression, keys.stored, {coded_keys_, keys.raw_bytes}) &&
          Decompress(values.compression, values.stored, {values_, values.raw_bytes});
 }
@@ -56,6 +98,7 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
   char* const keys = keys_;
   Item* const items = items_.get();
   std::string_view previous(keys, keys);
+  KeyJoiner joiner;
   std::size_t key_end = 0;
   std::size_t value_end = 0;
   const auto start_item = [&](std::size_t at) {
@@ -79,14 +122,14 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
         (at > 0 && !Increases(previous, shared, suffix))) {
       return false;
     }
-    CopyStrides(keys + key_end, previous.data(), shared);
-    CopyStrides(keys + key_end + shared, suffix.data(), suffix.size());
     items[at].kind = kind;
-    previous = {keys + key_end, key_size};
+    previous = joiner.Join(previous, shared, suffix, keys + key_end);
     key_end += key_size;
   }
   start_item(size_);
-  return decoder.rest().empty() && value_end == stored.values.raw_bytes;
+  if (!decoder.rest().empty() || value_end != stored.values.raw_bytes) return false;
+  prefix_bytes_ = CommonPrefix(key(0), previous);
+  return true;
 }
 
 Entry Block::entry(std::size_t at) const {
@@ -116,6 +159,17 @@ std::size_t Block::From(std::string_view wanted) const {
   const Item* items = items_.get();
   const auto before = [&](const Item& item) { return Before(key(&item - items), wanted); };
   return std::partition_point(items, items + size_, before) - items;
+}
+
+std::size_t Block::Onward(std::size_t at, std::string_view wanted) const {
+  if (Before(key(size_ - 1), wanted)) return size_;
+  std::array<char, 8> digits{};
+  wanted.copy(digits.data(), digits.size(), prefix_bytes_);
+  // What follows a short key can only make this stop early.
+  const std::uint64_t bound = Digits(digits.data());
+  while (Digits(keys_ + items_[at].key + prefix_bytes_) < bound) ++at;
+  while (Before(key(at), wanted)) ++at;
+  return at;
 }
 
 }  // namespace neap::table

@@ -26,6 +26,8 @@ class Block {
   void Prefetch() const;
   // The first entry at or after `wanted`, or size().
   [[nodiscard]] std::size_t From(std::string_view wanted) const;
+  // The same, but quicker for a key that lies a little way after the entry `at`.
+  [[nodiscard]] std::size_t Onward(std::size_t at, std::string_view wanted) const;
 
   // Parts of its columns, for the entries from `from` up to `to`.
   [[nodiscard]] std::string_view keys(std::size_t from, std::size_t to) const {
@@ -55,6 +57,7 @@ class Block {
   [[nodiscard]] bool ExpandKeys(const StoredBlock& stored);
 
   std::size_t size_ = 0;
+  std::size_t prefix_bytes_ = 0;  // Shared by all of its keys.
   std::size_t memory_bytes_ = 0;
   std::unique_ptr<Item[]> items_;  // NOLINT(*-c-arrays): not cleared, unlike a vector
   std::unique_ptr<char[]> bytes_;  // NOLINT(*-c-arrays): likewise. It holds the three below.

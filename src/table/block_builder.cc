@@ -1,5 +1,8 @@
 #include "table/block_builder.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,6 +14,9 @@
 
 namespace neap::table {
 namespace {
+
+// Checksum(), inlined: a call into the library costs more than hashing a key does.
+std::uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 EntryKind KindOf(const Entry& entry) {
   if (entry.tombstone) return EntryKind::kTombstone;
@@ -33,25 +39,27 @@ void BlockBuilder::Add(const Entry& entry) {
   NEAP_CHECK(!entry.tombstone || (entry.value.empty() && !entry.expiry));
   AddKey(entry);
   Tally(entry);
-  hashes_.push_back(Checksum(entry.key));
+  hashes_.push_back(HashKey(entry.key));
   whole_key_bytes_ += entry.key.size();
   values_.append(entry.value);
   last_key_ = entry.key;
 }
 
 void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to,
-                        std::span<const Match> matches) {
+                        const std::shared_ptr<Origin>& origin) {
   // Only the first key follows a different key here than it did there.
   AddKey(block.entry(from));
   keys_.append(block.coded_keys(from + 1, to));
   for (std::size_t at = from; at < to; ++at) {
     if (block.kind(at) != EntryKind::kValue) Tally(block.entry(at));
-    hashes_.push_back(Checksum(block.key(at)));
+    hashes_.push_back(HashKey(block.key(at)));
   }
   whole_key_bytes_ += block.keys(from, to).size();
   const std::string_view values = block.values(from, to);
-  if (compression_ == Compression::kLz4 && !matches.empty()) {
-    splicer_.Reuse(matches, block.value_offset(from), values_.size(), values.size());
+  if (!values.empty()) {
+    if (std::ranges::find(origins_, origin) == origins_.end()) origins_.push_back(origin);
+    stretches_.emplace_back() = {origin.get(), block.value_offset(from), values_.size(),
+                                 values.size()};
   }
   values_.append(values);
   last_key_ = block.key(to - 1);
@@ -87,18 +95,34 @@ StoredBlock::Column BlockBuilder::PackKeys() {
 }
 
 StoredBlock::Column BlockBuilder::PackValues() {
-  const std::size_t size = values_.size();
-  if (compression_ != Compression::kLz4) {
-    return Choose(compression_, values_, Compress(compression_, values_, values_scratch_));
+  const std::string_view packed = CompressValues();
+  const StoredBlock::Column column = Choose(compression_, values_, packed);
+  if (column.compression != Compression::kNone) return column;
+  loans_.clear();
+  for (const auto& [origin, from, to, size] : stretches_) {
+    if (origin->compression() == Compression::kNone) {
+      NoteLoan(loans_, to, size, origin->place().After(from));
+    }
   }
-  values_.append(kStrideBytes, '\0');
-  const std::string_view raw(values_.data(), size);
-  return Choose(compression_, raw, splicer_.Compress(raw, values_scratch_));
+  return column;
 }
 
-Child BlockBuilder::Seal(std::string& out) {
-  Encoder(out).Put(
-      StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_), PackKeys(), PackValues()});
+std::string_view BlockBuilder::CompressValues() {
+  if (compression_ != Compression::kLz4) return Compress(compression_, values_, values_scratch_);
+  const std::size_t size = values_.size();
+  values_.append(kStrideBytes, '\0');
+  const std::string_view packed =
+      splicer_.Compress({values_.data(), size}, stretches_, values_scratch_, loans_);
+  values_.resize(size);
+  return packed;
+}
+
+Child BlockBuilder::Seal(std::string& out, std::vector<Loan>& loans) {
+  const StoredBlock::Column values = PackValues();
+  Encoder(out).Put(StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_), PackKeys(), values});
+  const std::size_t values_at = out.size() - values.stored.size();
+  for (const auto& [at, size, from] : loans_) NoteLoan(loans, values_at + at, size, from);
+  loans_.clear();
 
   filter_ = BuildFilter(hashes_);
   line_.first_key = first_key_;
@@ -108,6 +132,8 @@ Child BlockBuilder::Seal(std::string& out) {
 
   keys_.clear();
   values_.clear();
+  stretches_.clear();
+  origins_.clear();
   hashes_.clear();
   whole_key_bytes_ = 0;
   return std::exchange(line_, {});

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -31,12 +31,12 @@ class BlockBuilder {
 
   void Add(const Entry& entry);
   // As Add for each of the block's entries from `from` up to `to`, but they are not coded again.
-  // `matches`, if any, are those of the block's values under LZ4.
-  void Copy(const Block& block, std::size_t from, std::size_t to, std::span<const Match> matches);
+  void Copy(const Block& block, std::size_t from, std::size_t to,
+            const std::shared_ptr<Origin>& origin);
 
-  // Appends the block to `out`, and returns its line, without the extent. The line is valid until
-  // the next call. The builder is then empty.
-  Child Seal(std::string& out);
+  // Appends the block to `out` and its loans to `loans`, and returns its line, without the extent.
+  // The line is valid until the next call. The builder is then empty.
+  Child Seal(std::string& out, std::vector<Loan>& loans);
 
   [[nodiscard]] bool empty() const { return hashes_.empty(); }
   [[nodiscard]] std::size_t weight() const {
@@ -50,10 +50,13 @@ class BlockBuilder {
   void Tally(const Entry& entry);
   [[nodiscard]] StoredBlock::Column PackKeys();
   [[nodiscard]] StoredBlock::Column PackValues();
+  [[nodiscard]] std::string_view CompressValues();
 
   Compression compression_;
   std::string keys_;
   std::string values_;
+  std::vector<Stretch> stretches_;
+  std::vector<std::shared_ptr<Origin>> origins_;  // Those of the stretches.
   std::size_t whole_key_bytes_ = 0;
   std::vector<std::uint64_t> hashes_;
 
@@ -65,6 +68,7 @@ class BlockBuilder {
   Lz4Splicer splicer_;
   std::string keys_scratch_;
   std::string values_scratch_;
+  std::vector<Loan> loans_;  // Of the packed values.
 };
 
 }  // namespace neap::table

@@ -84,7 +84,7 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   NEAP_CO_TRY(co_await AllSucceed(std::move(opening)));
   NEAP_CO_TRY(CheckOrder(sweeps));
 
-  const auto compactor = std::make_shared<Compactor>(plan, input_bytes);
+  const auto compactor = std::make_shared<Compactor>(plan, input_bytes, outlet.takes_patches());
   for (const Sweeps& runs : sweeps) {
     compactor->Begin(runs, &runs == &sweeps.back());
     NEAP_CO_TRY(co_await CompactSlice(runtime, compactor, runs, outlet));

@@ -5,10 +5,12 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/bytes.h"
 #include "io/runtime.h"
+#include "table/patch.h"
 #include "table/plan.h"
 #include "table/source.h"
 #include "table/summary.h"
@@ -27,8 +29,9 @@ struct Piece {
     Counts counts;
   };
 
-  Bytes bytes;
-  std::optional<End> end;  // In a file's last piece.
+  std::variant<Bytes, Patch> content;
+  std::optional<End> end;      // In a file's last piece.
+  std::size_t size_bytes = 0;  // Once any patch is applied.
 };
 
 // Where a compaction's input is metered and its output goes. Either call may wait.
@@ -37,6 +40,7 @@ class Outlet {
   // Each byte of the inputs is counted here once, before it is used.
   virtual Task<> Pace(std::size_t input_bytes) = 0;
   virtual Task<Result<>> Write(Piece piece) = 0;
+  [[nodiscard]] virtual bool takes_patches() const = 0;
 
  protected:
   ~Outlet() = default;

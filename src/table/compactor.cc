@@ -24,8 +24,8 @@ bool Within(std::string_view key, std::optional<std::string_view> limit) {
 
 }  // namespace
 
-Compactor::Compactor(const Plan& plan, std::uint64_t input_bytes)
-    : plan_(plan), input_bytes_(input_bytes) {
+Compactor::Compactor(const Plan& plan, std::uint64_t input_bytes, bool patches)
+    : plan_(plan), input_bytes_(input_bytes), patches_(patches) {
   StartOutput();
 }
 
@@ -37,7 +37,8 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
   for (std::size_t i = 0; i < runs.size(); ++i) {
     const Outline& outline = runs[i]->outline();
     auto cursor = std::make_unique<SweepCursor>(*runs[i]);
-    runs_[i] = {cursor.get(), outline.summary.deleted, outline.compression == plan_.compression};
+    runs_[i] = {cursor.get(), outline.summary.deleted, outline.compression == plan_.compression,
+                begun_inputs_++};
     layers.push_back({std::move(cursor), &runs_[i].deleted});
     begun_input_bytes_ += runs[i]->source().size_bytes();
   }
@@ -51,7 +52,7 @@ std::vector<Piece> Compactor::Step() {
   // The last block may overshoot.
   writer_->Reserve(std::min({input_bytes_, plan_.slice_bytes, kPieceBytes}) + (2 * kBlockBytes));
   const std::uint64_t stop_bytes =
-      earlier_output_bytes_ + writer_->size_bytes() - writer_->ready_bytes() + kPieceBytes;
+      earlier_output_bytes_ + writer_->size_bytes() - writer_->ready().size() + kPieceBytes;
   while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
@@ -60,7 +61,7 @@ std::vector<Piece> Compactor::Step() {
   }
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) EndOutput();
-  } else if (writer_->ready_bytes() >= kPieceBytes / 2) {
+  } else if (writer_->ready().size() >= kPieceBytes / 2) {
     TakePiece();
   }
   return std::exchange(pieces_, {});
@@ -73,7 +74,7 @@ void Compactor::TakeFromLeader() {
   const std::optional<std::string_view> limit = merge_->limit();
   if (MayCopyWhole(run, limit)) {
     if (const std::optional<Bytes> stored = cursor.Verified()) {
-      writer_->CopyWhole(cursor.line(), stored->view());
+      writer_->CopyWhole(cursor.line(), stored->view(), run.place());
       cursor.NextBlock();
     }
   } else if (const Block* block = cursor.Decoded()) {
@@ -101,13 +102,10 @@ bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view
 void Compactor::Enter(RunState& run) {
   run.entered_offset = run.cursor->offset();
   if (writer_->fill() >= (&run == largest_ ? kLeastFill : 1)) writer_->EndBlock();
-  if (&run != largest_) return;
-  const StoredBlock::Column values = Decode<StoredBlock>(run.cursor->stored()).value().values;
-  if (values.compression == Compression::kLz4) {
-    ListMatches(values.stored, matches_);
-  } else {
-    matches_.clear();
-  }
+  const Bytes stored = run.cursor->stored();
+  const StoredBlock::Column values = Decode<StoredBlock>(stored).value().values;
+  run.origin = std::make_shared<Origin>(values.compression, stored.Share(values.stored),
+                                        run.place().After(values.stored.data() - stored.data()));
 }
 
 void Compactor::TakeEntries(const RunState& run, const Block& block,
@@ -116,8 +114,10 @@ void Compactor::TakeEntries(const RunState& run, const Block& block,
   const std::size_t from = cursor.at();
   std::size_t to = from + 1;
   if (Keeps(block, from)) {
-    while (to < block.size() && Within(block.key(to), limit) && Keeps(block, to)) ++to;
-    to = writer_->Copy(block, from, to, &run == largest_ ? matches_ : std::span<const Match>());
+    const std::size_t end = limit ? block.Onward(from, *limit) : block.size();
+    if (cursor.line().tombstones == 0 && !cursor.line().first_expiry) to = end;
+    while (to < end && Keeps(block, to)) ++to;
+    to = writer_->Copy(block, from, to, run.origin);
   } else if (plan_.kind == Plan::Kind::kMerge) {
     // Dropping an expired entry would uncover an older value.
     writer_->Add(Entry::Tombstone(block.key(from)));
@@ -172,8 +172,13 @@ void Compactor::EndOutput() {
 }
 
 Piece& Compactor::TakePiece() {
-  Piece& piece = pieces_.emplace_back(Piece{Bytes(writer_->Take())});
-  checksum_.Add(piece.bytes.view());
+  checksum_.Add(writer_->ready());
+  Piece& piece = pieces_.emplace_back(Piece{.size_bytes = writer_->ready().size()});
+  if (patches_) {
+    piece.content = writer_->TakePatch();
+  } else {
+    piece.content = Bytes(writer_->Take());
+  }
   return piece;
 }
 

@@ -18,7 +18,7 @@ namespace neap::table {
 class Compactor {
  public:
   // `input_bytes` is of all slices.
-  Compactor(const Plan& plan, std::uint64_t input_bytes);
+  Compactor(const Plan& plan, std::uint64_t input_bytes, bool patches);
 
   // Turns to the next slice's runs, newest first, once merge() is done.
   void Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_slice);
@@ -32,7 +32,12 @@ class Compactor {
     SweepCursor* cursor = nullptr;
     RangeSet deleted;
     bool same_compression = false;
-    std::uint64_t entered_offset = 0;  // Of the last block that entries were taken from.
+    std::uint32_t input = 0;
+    // Of the last block that entries were taken from.
+    std::uint64_t entered_offset = 0;
+    std::shared_ptr<Origin> origin;
+
+    [[nodiscard]] Place place() const { return {input, cursor->offset()}; }
   };
 
   void TakeFromLeader();
@@ -48,13 +53,14 @@ class Compactor {
 
   Plan plan_;
   std::uint64_t input_bytes_;
+  bool patches_;
+  std::uint32_t begun_inputs_ = 0;
   std::uint64_t begun_input_bytes_ = 0;    // Of this slice and earlier ones.
   std::uint64_t earlier_input_bytes_ = 0;  // Of earlier ones.
   bool last_slice_ = false;
   std::vector<RunState> runs_;
   std::unique_ptr<MergingCursor> merge_;
   const RunState* largest_ = nullptr;
-  std::vector<Match> matches_;  // In the values of the largest run's present block.
 
   std::unique_ptr<Writer> writer_;
   RunningChecksum checksum_;

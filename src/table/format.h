@@ -47,7 +47,7 @@ struct Child {
   std::string_view filter;
 };
 
-// Keys are kept apart from values, so that values can be recompressed cheaply: see lz4_splice.h.
+// Keys are kept apart from values, so that values can be recompressed cheaply: see lz4_splicer.h.
 struct StoredBlock {
   struct Column {
     Compression compression = Compression::kNone;

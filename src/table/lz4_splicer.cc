@@ -3,87 +3,116 @@
 #include <lz4.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 
 #include "base/checksum.h"
 #include "table/compression.h"
 #include "table/keys.h"
+#include "table/lz4_format.h"
 
 namespace neap::table {
 namespace {
 
-// From LZ4's block format.
-constexpr std::size_t kMinMatch = 4;
-constexpr std::size_t kLastLiterals = 5;
-constexpr std::size_t kLastMatchMargin = 12;
-constexpr std::size_t kNibbleMax = 15;
+using lz4::kLastLiterals;
+using lz4::kLastMatchMargin;
+using lz4::kMinMatch;
+using lz4::kNibbleMax;
 
+constexpr std::size_t kMaxInputBytes = 1 << 16;
 constexpr int kHashBits = 12;
-constexpr std::size_t kSampleOdds = 16;
+constexpr std::size_t kSampleOdds = 32;
 constexpr double kBearableLoss = 0.01;
 
-// Denser matches than this are given up on, once there are enough of them to tell.
-constexpr std::size_t kLeastBytesPerMatch = 32;
-constexpr std::size_t kMatchesToTell = 16;
-
-std::size_t ReadLength(std::size_t nibble, const unsigned char*& in) {
-  if (nibble < kNibbleMax) return nibble;
-  std::size_t length = nibble;
-  do {
-    length += *in;
-  } while (*in++ == 255);
-  return length;
-}
-
-}  // namespace
-
-void ListMatches(std::string_view packed, std::vector<Match>& matches) {
-  matches.clear();
-  const auto* in = reinterpret_cast<const unsigned char*>(packed.data());
-  const unsigned char* const end = in + packed.size();
-  for (std::uint32_t at = 0;;) {
-    const std::size_t token = *in++;
-    const std::size_t literals = ReadLength(token >> 4, in);
-    in += literals;
-    if (in >= end) return;
-    Match& match = matches.emplace_back();
-    match.distance = boost::endian::load_little_u16(in);
-    in += 2;
-    match.start = at + literals;
-    match.end = at = match.start + kMinMatch + ReadLength(token & kNibbleMax, in);
-    if (matches.size() > kMatchesToTell + (at / kLeastBytesPerMatch)) return matches.clear();
-  }
+// How far back the bytes that a sequence repeats are now, or zero if they are gone. The sequence is
+// in the last of `stretches`.
+std::size_t NewDistance(const Sequence& sequence, std::span<const Stretch> stretches) {
+  const Stretch& own = stretches.back();
+  const std::size_t match = std::max<std::size_t>(sequence.match, own.from);
+  const std::size_t source = match - sequence.distance;
+  const auto holder = std::find_if(stretches.rbegin(), stretches.rend(), [&](const Stretch& other) {
+    return other.origin == own.origin && other.from <= source;
+  });
+  if (holder == stretches.rend() || source >= holder->from + holder->size) return 0;
+  return (own.to + (match - own.from)) - (holder->to + (source - holder->from));
 }
 
 // Writes the sequences of one block.
-class Lz4Splicer::Output {
+class Output {
  public:
-  // `raw` is longer than kLastMatchMargin.
-  Output(std::string_view raw, char* out, std::span<std::uint16_t, 1 << kHashBits> seen)
-      : raw_(raw.data()), size_(raw.size()), out_(out), seen_(seen) {}
+  // `raw` is longer than kLastMatchMargin, and shorter than kMaxInputBytes.
+  Output(std::string_view raw, char* out, std::span<std::uint16_t, 1 << kHashBits> seen,
+         std::vector<Loan>& loans)
+      : raw_(raw.data()), size_(raw.size()), start_(out), out_(out), seen_(seen), loans_(loans) {}
 
-  void Follow(const Match& hint) {
-    const std::size_t start = std::max<std::size_t>(hint.start, written_);
-    const std::size_t end = std::min<std::size_t>(hint.end, size_ - kLastMatchMargin);
+  std::string_view Splice(std::span<const Stretch> stretches) {
+    std::size_t known = 0;
+    for (std::size_t i = 0; i < stretches.size(); ++i) {
+      if (!stretches[i].origin->spliceable()) continue;
+      Mend(known, stretches[i].to, 0);
+      Reuse(stretches.first(i + 1));
+      known = stretches[i].to + stretches[i].size;
+    }
+    Mend(known, size_, 0);
+    WriteLiterals(size_, 0);
+    return {start_, out_};
+  }
+
+ private:
+  // Writes the matches of the last of `stretches`.
+  void Reuse(std::span<const Stretch> stretches) {
+    const auto& [origin, from, to, size] = stretches.back();
+    const auto moved = [&](std::size_t at) {
+      return to + (std::clamp(at, from, from + size) - from);
+    };
+    for (const Sequence* next = origin->Seek(from); next->match < from + size;) {
+      const Sequence* const first = next;
+      if (first->begin >= from && moved(first->begin) == written_) {
+        next = SkipIntact(first, stretches.back());
+      }
+      if (next == first) {
+        Mend(moved(first->match), moved(first->end), NewDistance(*next++, stretches));
+      } else {
+        Borrow(*origin, first->stored_at, next->stored_at);
+        written_ = moved(next->begin);
+      }
+    }
+  }
+
+  // Passes the sequences that mean in the new block what they did in the old.
+  [[nodiscard]] const Sequence* SkipIntact(const Sequence* next, const Stretch& stretch) const {
+    const std::size_t from = stretch.from;
+    const std::size_t block_end = from + (size_ - stretch.to);
+    const std::size_t end = from + stretch.size;
+    while (next->end <= end && next->match - next->distance >= from &&
+           next->end + kLastLiterals <= block_end && next->match + kLastMatchMargin <= block_end) {
+      ++next;
+    }
+    return next;
+  }
+
+  void Borrow(const Origin& origin, std::size_t from, std::size_t to) {
+    NoteLoan(loans_, out_ - start_, to - from, origin.place().After(from));
+    out_ = std::copy_n(origin.stored().data() + from, to - from, out_);
+  }
+
+  // Looks for matches from `start` up to `end`: first at `distance`, unless that is zero.
+  void Mend(std::size_t start, std::size_t end, std::size_t distance) {
+    start = std::max(start, written_);
+    end = std::min(end, size_ - kLastMatchMargin);
     if (start >= end) return;
-    if (hint.distance != 0 && hint.distance <= start) {
-      const std::size_t length = MatchLength(start, hint.distance);
+    if (distance != 0) {
+      const std::size_t length = MatchLength(start, distance);
       if (length >= kMinMatch) {
         Seen(start) = start;
-        Write(start, hint.distance, length);
+        Write(start, distance, length);
         if (written_ >= end) return;
       }
     }
     Search(std::max(start, written_), end);
   }
 
-  char* Finish() {
-    WriteLiterals(size_, 0);
-    return out_;
-  }
-
- private:
   // As the library does it: one probe at each place, in longer strides while nothing turns up.
   void Search(std::size_t at, std::size_t end) {
     for (std::size_t misses = 0; at < end; at += 1 + (misses++ / 64)) {
@@ -143,73 +172,48 @@ class Lz4Splicer::Output {
   const char* raw_;
   std::size_t size_;
   std::size_t written_ = 0;  // Of the input.
+  const char* start_;
   char* out_;
   std::span<std::uint16_t, 1 << kHashBits> seen_;
+  std::vector<Loan>& loans_;
 };
 
-void Lz4Splicer::Reuse(std::span<const Match> matches, std::size_t from, std::size_t to,
-                       std::size_t size) {
-  if (size == 0 || from + size >= kMaxInputBytes) return;
-  HintUnknown(to);
-  hinted_end_ = to + size;
-  reused_bytes_ += size;
-
-  // The sums below wrap, as a shift may be backwards.
-  const auto shift = static_cast<std::uint32_t>(to - from);
-  const auto begin = static_cast<std::uint32_t>(from);
-  const auto end = static_cast<std::uint32_t>(from + size);
-  std::fill(&shifts_[begin / kGrainBytes], &shifts_[(end - 1) / kGrainBytes] + 1, shift);
-  auto match =
-      std::ranges::partition_point(matches, [&](const Match& m) { return m.end <= begin; });
-  for (; match != matches.end() && match->start < end; ++match) {
-    const std::uint32_t start = std::max(match->start, begin);
-    const auto source = static_cast<std::uint16_t>(start - match->distance);
-    Match& hint = hints_.emplace_back();
-    hint.start = start + shift;
-    hint.end = std::min(match->end, end) + shift;
-    hint.distance = match->distance + shift - shifts_[source / kGrainBytes];
+bool Suits(std::string_view raw, std::span<const Stretch> stretches) {
+  std::size_t known_bytes = 0;
+  for (const Stretch& stretch : stretches) {
+    if (stretch.origin->spliceable()) known_bytes += stretch.size;
   }
+  return raw.size() > kLastMatchMargin && raw.size() < kMaxInputBytes &&
+         known_bytes > raw.size() * 2 / 3;
 }
 
-void Lz4Splicer::HintUnknown(std::size_t end) {
-  if (hinted_end_ == end) return;
-  hints_.push_back({static_cast<std::uint32_t>(hinted_end_), static_cast<std::uint32_t>(end)});
+std::string_view Splice(std::string_view raw, std::span<const Stretch> stretches,
+                        std::string& scratch, std::vector<Loan>& loans) {
+  const std::size_t room = LZ4_compressBound(static_cast<int>(raw.size())) + kStrideBytes;
+  scratch.resize(std::max(scratch.size(), room));
+  std::array<std::uint16_t, 1 << kHashBits> seen{};
+  return Output(raw, scratch.data(), seen, loans).Splice(stretches);
 }
 
-std::string_view Lz4Splicer::Compress(std::string_view raw, std::string& scratch) {
-  const std::string_view packed = SpliceOrSearch(raw, scratch);
-  hints_.clear();
-  hinted_end_ = 0;
-  reused_bytes_ = 0;
-  return packed;
-}
+}  // namespace
 
 // Splicing never finds a match that was not there before, and on some data the loss adds up from
 // rewrite to rewrite. So a sample of blocks, a different one each time, is compressed both ways.
-std::string_view Lz4Splicer::SpliceOrSearch(std::string_view raw, std::string& scratch) {
-  const bool suits = raw.size() > kLastMatchMargin && raw.size() < kMaxInputBytes &&
-                     reused_bytes_ > raw.size() * 2 / 3;
-  if (!suits || (!trusted_ && untrusted_blocks_++ % kSampleOdds != 0)) {
+std::string_view Lz4Splicer::Compress(std::string_view raw, std::span<const Stretch> stretches,
+                                      std::string& scratch, std::vector<Loan>& loans) {
+  loans.clear();
+  if (!Suits(raw, stretches) || (!trusted_ && untrusted_blocks_++ % kSampleOdds != 0)) {
     return table::Compress(Compression::kLz4, raw, scratch);
   }
-  const std::string_view spliced = Splice(raw, scratch);
+  const std::string_view spliced = Splice(raw, stretches, scratch, loans);
   if (trusted_ && Checksum(spliced.substr(0, kKiB)) % kSampleOdds != 0) return spliced;
+  loans.clear();
   const std::string_view searched = table::Compress(Compression::kLz4, raw, scratch);
   const double loss =
       (static_cast<double>(spliced.size()) / static_cast<double>(searched.size())) - 1;
   excess_loss_ = (0.9 * excess_loss_) + loss - kBearableLoss;
   trusted_ = excess_loss_ < 0;
   return searched;
-}
-
-std::string_view Lz4Splicer::Splice(std::string_view raw, std::string& scratch) {
-  HintUnknown(raw.size());
-  const std::size_t room = LZ4_compressBound(static_cast<int>(raw.size())) + kStrideBytes;
-  scratch.resize(std::max(scratch.size(), room));
-  std::array<std::uint16_t, 1 << kHashBits> seen{};
-  Output output(raw, scratch.data(), seen);
-  for (const Match& hint : hints_) output.Follow(hint);
-  return {scratch.data(), output.Finish()};
 }
 
 }  // namespace neap::table

@@ -36,21 +36,22 @@ void Writer::Add(const Entry& entry) {
 }
 
 std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to,
-                         std::span<const Match> matches) {
+                         const std::shared_ptr<Origin>& origin) {
   const auto fits = [&](std::size_t end) { return Fits(BlockBuilder::Weight(block, from, end)); };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
     const std::size_t wanted = std::exchange(to, from + 1);
     while (to < wanted && fits(to + 1)) ++to;
   }
-  block_.Copy(block, from, to, matches);
+  block_.Copy(block, from, to, origin);
   return to;
 }
 
-void Writer::CopyWhole(const Child& line, std::string_view stored) {
+void Writer::CopyWhole(const Child& line, std::string_view stored, Place place) {
   EndBlock();
   Child moved = line;
   moved.extent.offset = size_bytes();
+  NoteLoan(loans_, ready_.size(), stored.size(), place);
   ready_.append(stored);
   AddLine(moved);
 }
@@ -63,7 +64,7 @@ bool Writer::ShouldJoin(std::size_t weight) const {
 void Writer::EndBlock() {
   if (block_.empty()) return;
   const std::size_t start = ready_.size();
-  Child line = block_.Seal(ready_);
+  Child line = block_.Seal(ready_, loans_);
   line.extent = LastExtent(ready_.size() - start);
   AddLine(line);
 }
@@ -127,7 +128,16 @@ Extent Writer::LastExtent(std::size_t size) const {
 
 std::string Writer::Take() {
   taken_bytes_ += ready_.size();
+  loans_.clear();
   return std::exchange(ready_, {});
+}
+
+Patch Writer::TakePatch() {
+  Patch patch = MakePatch(ready_, loans_);
+  taken_bytes_ += ready_.size();
+  loans_.clear();
+  ready_.clear();
+  return patch;
 }
 
 }  // namespace neap::table

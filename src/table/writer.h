@@ -4,13 +4,15 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
+#include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/ids.h"
 #include "table/block_builder.h"
 #include "table/entry.h"
+#include "table/patch.h"
 #include "table/summary.h"
 
 namespace neap::table {
@@ -28,10 +30,10 @@ class Writer {
   // where it stopped, which is after `from`. See BlockBuilder::Copy. It lets a block grow by half,
   // so that the caller can end blocks where the input's did.
   std::size_t Copy(const Block& block, std::size_t from, std::size_t to,
-                   std::span<const Match> matches);
+                   const std::shared_ptr<Origin>& origin);
   // Ends the block being filled, and adds another file's as it is, with the index line that it has
   // there. The caller has verified it.
-  void CopyWhole(const Child& line, std::string_view stored);
+  void CopyWhole(const Child& line, std::string_view stored, Place place);
   // Whether a block of this weight had better not be copied whole: it is short, or the one being
   // filled is, and they fit together. Short blocks compress badly, and would stay for good.
   [[nodiscard]] bool ShouldJoin(std::size_t weight) const;
@@ -45,9 +47,10 @@ class Writer {
   // Ends the file, which may have no entries.
   Counts Finish(const RangeSet& deleted = {});
 
-  // The file's next bytes. They become ready a block at a time.
+  // The file's next bytes, whole or as a patch. They become ready a block at a time.
   [[nodiscard]] std::string Take();
-  [[nodiscard]] std::size_t ready_bytes() const { return ready_.size(); }
+  [[nodiscard]] Patch TakePatch();
+  [[nodiscard]] std::string_view ready() const { return ready_; }
   // The file so far, taken or not, without the block being filled.
   [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + ready_.size(); }
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
@@ -65,6 +68,7 @@ class Writer {
   std::size_t block_bytes_;
   BlockBuilder block_;
   std::string ready_;
+  std::vector<Loan> loans_;  // Of `ready_`.
   std::uint64_t taken_bytes_ = 0;
 
   // A section is some blocks, then their index page.

@@ -163,6 +163,51 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
   EXPECT_EQ(stats.running + stats.jobs_failed + stats.merge_input_bytes, 0);
 }
 
+// It knows only the messages of version 0.1.
+TEST_F(PoolTest, AHostFromBeforePatchesGetsWholeOutput) {
+  StartWorker(AddMachine());
+  Model model;
+  for (std::uint64_t i = 0; i < 20'000; ++i)
+    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
+  const Bytes input = table::Build(model);
+  std::string output;
+  rpc::Handlers handlers;
+  handlers.On<Started>([](rpc::Channel&, Started) {});
+  handlers.On<ReadInput>([&](rpc::Channel&, ReadInput read) -> Task<Result<Bytes>> {
+    co_return input.Share(input.view().substr(read.offset, read.size_bytes));
+  });
+  handlers.On<WriteOutput>([&](rpc::Channel&, WriteOutput write) -> Task<Result<rpc::Done>> {
+    output += write.piece.bytes.view();
+    co_return rpc::Done{};
+  });
+  const auto channel = std::make_shared<rpc::Channel>(
+      host_.runtime(), host_.network().Dial(addresses_[0], io::Audience::kMembers), &handlers);
+  const Offer offer{{kDb}, {}, {{{input.size(), Checksum(input.view())}}}};
+  EXPECT_FALSE(world_.Run(channel->Call(offer, 1min)).value().refused);
+  EXPECT_TRUE(output == input.view());
+}
+
+// It gives the worker sound bytes, and the patches others.
+struct FickleSource final : table::MemorySource {
+  using MemorySource::MemorySource;
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
+    NEAP_CO_LET(const Bytes bytes, co_await MemorySource::Read(offset, size, lane));
+    co_return offset == table::kMagic.size() ? Bytes(std::string(size, 'x')) : bytes;
+  }
+};
+
+TEST_F(PoolTest, AnInputThatChangesBeforeItIsPatchedFailsTheJob) {
+  StartWorker(AddMachine());
+  Model model;
+  for (std::uint64_t i = 0; i < 20'000; ++i)
+    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
+  const Bytes file = table::Build(model);
+  const Input input{std::make_shared<FickleSource>(file), Checksum(file.view())};
+  EXPECT_THAT(Do({.claim = {kDb}, .slices = {{input}}}).error().message,
+              testing::HasSubstr("output was damaged"));
+  EXPECT_THAT(SettledPaths(), IsEmpty());
+}
+
 TEST_F(PoolTest, CarriesTheLargestValuesFromMemory) {
   StartWorker(AddMachine());
   Model model;

@@ -46,6 +46,7 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
+    bench_.patches = seed % 3 != 0;
     const auto compression = [&] {
       return random.Chance(0.7) ? Compression::kLz4 : static_cast<Compression>(random.Below(3));
     };
@@ -112,6 +113,33 @@ TEST_F(CompactionTest, ARewriteLeavesNoByteOfWhatItDrops) {
     ASSERT_THAT(files, SizeIs(1));
     EXPECT_EQ(count_in(files[0]), 0);
     EXPECT_EQ(ReadAll(files), Live(Merged({newer, older})));
+  }
+}
+
+// Values whose matches are sparse, so that blocks are spliced, and values that do not compress.
+TEST_F(CompactionTest, PatchesAreSmallAndLendNothingThatWasDropped) {
+  for (const bool compressible : {true, false}) {
+    const auto value = [&] {
+      const std::string noise = Noise(random_, 100 + random_.Below(400));
+      return compressible ? noise + noise : noise;
+    };
+    Model model;
+    for (std::uint64_t i = 0; i < 8000; ++i) model.cells[Key(i)] = {value()};
+    Bytes file = Build(model);
+    for (int generation = 0; generation < 5; ++generation) {
+      Model changes;
+      for (int i = 0; i < 400; ++i) {
+        changes.cells[Key(random_.Below(9000))] = random_.Chance(0.3) ? kTombstone : Cell{value()};
+      }
+      file = Rewrite({Build(changes), file}).at(0);
+      EXPECT_LT(bench_.sent_bytes, file.size() / 4);
+      for (const auto& [key, cell] : changes.cells) {
+        if (!model.cells.contains(key)) continue;
+        ASSERT_EQ(file.view().find(model.cells[key].value.substr(40, 12)), std::string::npos);
+      }
+      model.cells = Live(Merged({changes, model}));
+      ASSERT_EQ(bench_.Read(file).cells, model.cells);
+    }
   }
 }
 

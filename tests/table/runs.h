@@ -54,6 +54,13 @@ inline std::string Prose(Random& random, std::size_t size) {
   return text;
 }
 
+// A word that recurs, then noise said twice: sparse matches, both between values and within them.
+inline std::string Echo(Random& random, std::size_t words) {
+  Random word(random.Below(words));
+  const std::string noise = Noise(random, random.Below(400) >> random.Below(4));
+  return Noise(word, 20 + word.Below(300)) + noise + noise;
+}
+
 // Some of the keys below `key_space`, of every kind, perhaps only from a part of it.
 inline Model RandomModel(Random& random, std::uint64_t key_space) {
   Model model;
@@ -154,7 +161,9 @@ class Bench final : Outlet {
   Result<std::vector<Bytes>> Compact(const Plan& plan, std::vector<std::vector<Input>> slices) {
     files_.clear();
     file_.clear();
-    paced_bytes = 0;
+    inputs_.clear();
+    for (const auto& inputs : slices) inputs_.insert(inputs_.end(), inputs.begin(), inputs.end());
+    paced_bytes = sent_bytes = 0;
     NEAP_TRY(world.Run(table::Compact(runtime_, plan, std::move(slices), *this)));
     NEAP_CHECK(file_.empty());
     return files_;
@@ -164,7 +173,9 @@ class Bench final : Outlet {
   }
 
   sim::World world;
+  bool patches = true;
   std::size_t paced_bytes = 0;
+  std::size_t sent_bytes = 0;
   std::size_t largest_piece_bytes = 0;
   Counts last_counts;
 
@@ -174,8 +185,11 @@ class Bench final : Outlet {
     co_return;
   }
   Task<Result<>> Write(Piece piece) override {
-    largest_piece_bytes = std::max(largest_piece_bytes, piece.bytes.size());
-    file_ += piece.bytes.view();
+    const Bytes bytes =
+        patches ? Apply(std::get<Patch>(piece.content)) : std::get<Bytes>(piece.content);
+    NEAP_CHECK(bytes.size() == piece.size_bytes);
+    largest_piece_bytes = std::max(largest_piece_bytes, bytes.size());
+    file_ += bytes.view();
     if (piece.end) {
       NEAP_CHECK(piece.end->checksum == Checksum(file_));
       last_counts = piece.end->counts;
@@ -184,7 +198,20 @@ class Bench final : Outlet {
     co_return {};
   }
 
+  [[nodiscard]] bool takes_patches() const override { return patches; }
+
+  Bytes Apply(const Patch& patch) {
+    sent_bytes += patch.steps.size();
+    std::vector<Bytes> excerpts;
+    for (const auto& [start, size] : patch.excerpts) {
+      auto& source = dynamic_cast<MemorySource&>(*inputs_.at(start.input).source);
+      excerpts.push_back(source.MemorySource::ReadCached(start.offset, size).value());
+    }
+    return ApplyPatch(patch.steps, excerpts).value();
+  }
+
   io::Runtime& runtime_ = world.AddMachine("worker").runtime();
+  std::vector<Input> inputs_;
   std::string file_;
   std::vector<Bytes> files_;
 };

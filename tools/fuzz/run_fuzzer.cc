@@ -47,6 +47,7 @@ Task<Result<>> Read(std::string_view bytes, table::Cache& cache) {
 struct Drain final : table::Outlet {
   Task<> Pace(std::size_t /*input_bytes*/) override { co_return; }
   Task<Result<>> Write(table::Piece /*piece*/) override { co_return {}; }
+  [[nodiscard]] bool takes_patches() const override { return true; }
 };
 
 void Expect(const Result<>& outcome) {

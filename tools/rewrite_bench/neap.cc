@@ -128,7 +128,7 @@ class Hosts {
     std::vector<Bytes> pieces;
     workload_.Changes(round, [&](std::string_view key, std::optional<std::string_view> value) {
       writer.Add(value ? table::Entry{key, *value} : table::Entry::Tombstone(key));
-      if (writer.ready_bytes() >= kMiB) pieces.emplace_back(writer.Take());
+      if (writer.ready().size() >= kMiB) pieces.emplace_back(writer.Take());
     });
     writer.Finish();
     pieces.emplace_back(writer.Take());

@@ -1,0 +1,32 @@
+// pool/inputs.h: a job's inputs on the host, as a worker names them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "pool/job.h"
+#include "table/patch.h"
+
+namespace neap::pool {
+
+// It checks whatever a worker asks for. The job must outlive it.
+class Inputs {
+ public:
+  explicit Inputs(const Job& job);
+
+  Task<Result<Bytes>> Read(table::Excerpt excerpt);
+  Task<Result<Bytes>> Apply(table::Patch patch);
+  void ReportDamage(std::uint32_t input);
+
+  // Why an input is of no use, if one is.
+  [[nodiscard]] const std::optional<Error>& error() const { return error_; }
+
+ private:
+  [[nodiscard]] Result<table::Source*> SourceOf(const table::Excerpt& excerpt) const;
+
+  std::vector<table::Source*> sources_;
+  std::optional<Error> error_;
+};
+
+}  // namespace neap::pool
