@@ -41,7 +41,9 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);
-  Log(false, {});
+  // It keeps the inherited time, by which the scheduler tells how long the database was away.
+  // Otherwise a primary that never came to serve would hide an outage from the next.
+  Log({epoch_, logged_time()});
   scope_.Spawn(Start(lease_over));
 }
 
@@ -119,7 +121,11 @@ Duration Primary::Lag() {
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
 
 LogIndex Primary::Log(bool is_edit, Bytes body) {
-  store_.Append({epoch_, Now(), is_edit, std::move(body)});
+  return Log({epoch_, Now(), is_edit, std::move(body)});
+}
+
+LogIndex Primary::Log(Entry entry) {
+  store_.Append(std::move(entry));
   if (!dispatch_.pending()) dispatch_.Set(Duration::zero(), [this] { Dispatch(); });
   return last().index;
 }

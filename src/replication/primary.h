@@ -77,6 +77,7 @@ class Primary final : engine::Journal, Membership::Leader {
                          engine::Engine::Body body);
   Task<Result<>> WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work);
   LogIndex Log(bool is_edit, Bytes body);
+  LogIndex Log(Entry entry);
   void Dispatch();
   void Advance();
   Task<> Committed(LogIndex index);

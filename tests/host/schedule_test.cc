@@ -100,6 +100,22 @@ TEST_F(Schedule, ARestartHerdIsSpreadOutThoughOneHostKeepsRestarting) {
   EXPECT_LT(Peak(Rewrites()), 1.3);
 }
 
+TEST_F(Schedule, APrimaryThatNeverServesDoesNotHideTheOutageFromTheNext) {
+  const auto logged = [&] { return cluster_.replica(1).store().history().last().index; };
+  const LogIndex before = logged();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).LosePower();
+  world_.RunFor(kN * 13 / 10);
+  mark_ = world_.WallTime();
+  // With one replica still away, the new primary logs its first entry some time before it serves.
+  for (const std::size_t host : {0, 1}) cluster_.Start(host);
+  world_.RunFor(100ms);
+  ASSERT_TRUE(world_.RunUntil([&] { return logged() > before; }));
+  cluster_.machine(0).Kill();
+  for (const std::size_t host : {0, 2}) cluster_.Start(host);
+  world_.RunFor(kN);
+  EXPECT_LT(Peak(Rewrites()), 2.2);
+}
+
 TEST_F(Schedule, AFailoverWhileThePoolIsGoneAddsNoWait) {
   cluster_.worker().Kill();
   world_.RunFor(kN / 2);
