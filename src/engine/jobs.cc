@@ -90,11 +90,11 @@ Task<Result<>> Jobs::RewriteReserved(std::vector<SliceRef>& slices, schedule::Ca
   const FamilyIndex family = slices.front()->family;
   std::vector<schedule::SliceState> states;
   std::uint64_t input_bytes = 0;
-  Instant deadline = Instant::max();
+  Instant due = Instant::max();
   for (const Before& before : taken.before) {
     states.push_back(before.state);
     input_bytes += before.bytes;
-    deadline = std::min(deadline, SteeringOf(context_, family).Deadline(before.state));
+    due = std::min(due, SteeringOf(context_, family).Due(before.state));
   }
 
   // No merge can touch reserved runs, so with a pile of them this rewrite is the urgent merge.
@@ -103,7 +103,7 @@ Task<Result<>> Jobs::RewriteReserved(std::vector<SliceRef>& slices, schedule::Ca
                         return slice->runs.size() > kMostRuns + kMostRuns / 2;
                       });
   taken.job.claim = urgent ? ClaimFor(schedule::Share::kMerge, ask.first)
-                           : ClaimFor(schedule::Share::kRewrite, deadline);
+                           : ClaimFor(schedule::Share::kRewrite, due);
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(taken.job)));
   for (const auto& run : done.outputs) run->rewritten = true;
   const schedule::SliceState state =

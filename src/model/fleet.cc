@@ -104,8 +104,10 @@ void Fleet::Start(std::uint32_t db) {
                         std::span(states_).subspan(cuts_[family].first, cuts_[family].count)});
   }
   engine.running = true;
-  engine.stored = schedule::Resume(engine.stored, scenario_.databases[db].identity, interval_,
-                                   families, Now(engine), engine.logged);
+  const schedule::DatabaseState resumed =
+      schedule::Resume(engine.stored, scenario_.databases[db].identity, interval_, families,
+                       Now(engine), engine.logged);
+  if (std::exchange(engine.stored, resumed) != resumed) engine.logged = Now(engine);
   Replan(db);
 }
 
@@ -206,7 +208,7 @@ void Fleet::Ask(std::uint32_t slice) {
                         interval_};
   if (job.cause == Cause::kPeriodic) {
     claim.share = schedule::Share::kRewrite;
-    claim.due_in = cut.steering.Deadline(states_[slice]) - engine.logged;
+    claim.due_in = cut.steering.Due(states_[slice]) - engine.logged;
     if (options_.on_ask) options_.on_ask(agenda_.now(), job.refusals > 0);
   }
   const std::uint32_t refusals = job.refusals;

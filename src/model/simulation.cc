@@ -23,7 +23,9 @@ class Director {
         returns_(scenario.databases.size(), At(0)) {}
 
   Outcome Run() {
-    for (std::uint32_t db = 0; db < returns_.size(); ++db) fleet_.ReturnToService(db);
+    if (!BeginsInTheDark()) {
+      for (std::uint32_t db = 0; db < returns_.size(); ++db) fleet_.ReturnToService(db);
+    }
     for (const auto& [at, event] : scenario_.events) {
       if (at >= scenario_.intervals) break;
       RunUntil(At(at));
@@ -34,6 +36,13 @@ class Director {
   }
 
  private:
+  // Otherwise each database would return twice, and plan its catch-up before it is really back.
+  [[nodiscard]] bool BeginsInTheDark() const {
+    const auto first = scenario_.events.begin();
+    return first != scenario_.events.end() && first->first == 0 &&
+           std::holds_alternative<PowerLoss>(first->second);
+  }
+
   [[nodiscard]] Duration Span(double intervals) const {
     return Scale(scenario_.interval, intervals);
   }

@@ -22,7 +22,7 @@ struct Claim {
   DbId tenant{};
   Share share = Share::kMerge;
   // Negative once it has passed. It is relative so that a wrong clock gains and loses nothing. For
-  // a rewrite this is the slice's deadline; an erasure gives that too, and so overtakes nothing
+  // a rewrite this is Steering::Due; an erasure gives that too, and so overtakes nothing
   // that is due. A merge was due when it was first wanted.
   Duration due_in{};
   Duration interval{};  // The tenant's, by which to judge how late that is.

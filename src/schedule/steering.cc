@@ -40,6 +40,23 @@ double Wrap(double turns) { return turns - std::floor(turns); }
 
 bool Drifts(const SliceState& slice) { return slice.pace != Pace::kSteering; }
 
+// Plans for all that is missed by `now`. `catch_ups` has those that are still unfinished.
+void CatchUpOn(std::vector<CatchUp>& catch_ups, Duration interval, Instant now, Duration outage) {
+  const Duration window =
+      std::min(Scale(interval, kShortestWindow) + Scale(outage, kWindowPerOutage),
+               Scale(interval, kLongestWait));
+  if (catch_ups.empty()) return catch_ups.push_back({now, window});
+  const Duration rest = catch_ups.back().end() - now;
+  if (outage > Scale(interval, kNegligible) && catch_ups.size() < kMostCatchUps) {
+    // The earlier window stood still while the database was away.
+    catch_ups.push_back({now, std::max(window, rest + outage)});
+  } else if (rest > 0s) {
+    // This puts nothing off, so it need not count.
+    if (catch_ups.size() > 1) catch_ups.pop_back();
+    catch_ups.push_back({now, rest});
+  }
+}
+
 // The least that `of` gives for any slice.
 template <class Of>
 auto Least(const DatabaseState& database, const Identity& identity, Duration interval,
@@ -115,25 +132,29 @@ Instant Steering::Steered(const SliceState& slice) const {
   return std::min(Aim(slice), Deadline(slice));
 }
 
+bool Steering::IsLongest(const CatchUp& catch_up) const {
+  return catch_up.window >= Scale(interval_, kLongestWait);
+}
+
 // A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
 // and mirror that into the same stretch. Since phases are even, so are the waits.
-Duration Steering::Wait(const SliceState& slice, const CatchUp& catch_up) const {
+Duration Steering::Wait(const SliceState& slice) const {
+  const CatchUp& catch_up = database_.catch_ups.back();
   const Duration missed = Gap(slice, catch_up.returned);
-  const Duration wait =
-      std::min(interval_ - missed, Scale(missed, kLongestWait / (1 - kLongestWait)));
+  Duration wait = interval_ - missed;
+  // What an interrupted catch-up left may lie anywhere, and only the longest window mirrors it all.
+  if (database_.catch_ups.size() == 1 || IsLongest(catch_up)) {
+    wait = std::min(wait, Scale(missed, kLongestWait / (1 - kLongestWait)));
+  }
   if (wait <= catch_up.window) return wait;
-  // It was not near its phase, or it could not have missed so much in so short an outage.
   return Scale(catch_up.window, Random(missed.count()).Fraction());
 }
 
 Instant Steering::Trigger(const SliceState& slice) const {
-  Instant trigger = Steered(slice);
-  for (const CatchUp& catch_up : database_.catch_ups) {
-    if (trigger > catch_up.returned) continue;
-    trigger = catch_up.returned + Wait(slice, catch_up);
-    if (Deadline(slice) > catch_up.returned) trigger = std::min(trigger, Deadline(slice));
-  }
-  return trigger;
+  const Instant steered = Steered(slice);
+  if (steered > Returned()) return steered;
+  const Instant turn = Returned() + Wait(slice);
+  return Deadline(slice) > Returned() ? std::min(turn, Deadline(slice)) : turn;
 }
 
 // The slice now lies at a time as good as any, and chasing its phase would be waste.
@@ -166,7 +187,8 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
 
   const bool caught_up = Trigger(before) != Steered(before);
   const bool long_outage =
-      caught_up && database_.catch_ups.back().window >= Scale(interval_, kLongestWait);
+      caught_up && std::ranges::any_of(database_.catch_ups,
+                                       [&](const CatchUp& each) { return IsLongest(each); });
   if (long_outage || LeftInHerd(after, load)) after.pace = Pace::kSteering;
   // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
   if (Drifts(after) || inputs.size() > 1) {
@@ -192,15 +214,14 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
     return steering.Steered(slice) - steering.Deadline(slice);
   };
   const bool begins = stored.resumed == Instant{} && least(stored, lag) < -negligible;
-  if (outage <= negligible && !begins) return stored;
+  const bool interrupted =
+      outage > 0s && !stored.catch_ups.empty() && stored.catch_ups.back().end() > now;
+  if (outage <= negligible && !begins && !interrupted) return stored;
 
   DatabaseState next{.resumed = now, .catch_ups = stored.catch_ups};
   const Instant first = least(next, &Steering::Steered);
   std::erase_if(next.catch_ups, [&](const CatchUp& earlier) { return earlier.returned < first; });
-  if (first <= now && next.catch_ups.size() < kMostCatchUps) {
-    const Duration window = Scale(interval, kShortestWindow) + Scale(outage, kWindowPerOutage);
-    next.catch_ups.push_back({now, std::min(window, Scale(interval, kLongestWait))});
-  }
+  if (first <= now) CatchUpOn(next.catch_ups, interval, now, outage);
   return next;
 }
 

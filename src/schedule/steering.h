@@ -4,6 +4,7 @@
 // structs in its manifest without looking inside, except at `purged_through` and `number`.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -39,6 +40,8 @@ struct SliceState {
 
 // Slices whose triggers passed before `returned` ask within `window` after it.
 struct CatchUp {
+  [[nodiscard]] Instant end() const { return returned + window; }
+
   Instant returned{};
   Duration window{};
 
@@ -48,7 +51,7 @@ struct CatchUp {
 // Stored once for each database. A new database has the default.
 struct DatabaseState {
   Instant resumed{};               // Steering reaches back no further than this.
-  std::vector<CatchUp> catch_ups;  // Oldest first.
+  std::vector<CatchUp> catch_ups;  // The last is in force. It interrupted the others.
 
   bool operator==(const DatabaseState&) const = default;
 };
@@ -80,6 +83,11 @@ class Steering {
     return slice.purged_through + interval_;
   }
 
+  // When its lateness starts to count, which is what the pool orders rewrites by.
+  [[nodiscard]] Instant Due(const SliceState& slice) const {
+    return std::max(Deadline(slice), Returned());
+  }
+
   // The point in the interval, in [0, 1), that the slice steers to.
   [[nodiscard]] double SlicePhase(const SliceState& slice) const;
 
@@ -96,12 +104,17 @@ class Steering {
                                      Cause cause, const Load& load) const;
 
  private:
+  // When the latest catch-up began, if there is one.
+  [[nodiscard]] Instant Returned() const {
+    return database_.catch_ups.empty() ? Instant::min() : database_.catch_ups.back().returned;
+  }
   // From the last time that the slice's phase came round until `time`.
   [[nodiscard]] Duration Gap(const SliceState& slice, Instant time) const;
   [[nodiscard]] Instant Aim(const SliceState& slice) const;
   [[nodiscard]] SliceState Displaced(SliceState slice) const;
   [[nodiscard]] bool LeftInHerd(const SliceState& slice, const Load& load) const;
-  [[nodiscard]] Duration Wait(const SliceState& slice, const CatchUp& catch_up) const;
+  [[nodiscard]] bool IsLongest(const CatchUp& catch_up) const;
+  [[nodiscard]] Duration Wait(const SliceState& slice) const;
 
   double phase_;
   double fan_turn_;

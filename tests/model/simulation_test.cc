@@ -80,6 +80,29 @@ TEST(Simulation, ARestartHerdFitsThePoolThoughSomeKeepRestarting) {
   EXPECT_LT(Lateness(outcome), 0.6);
 }
 
+TEST(Simulation, ASlowReturnFitsAPoolThatReturnsSlowlyToo) {
+  Scenario scenario = SmallFleet(6);
+  scenario.events.emplace(2, PowerLoss{1, 0.35});
+  scenario.events.emplace(3, PoolCapacity{0.25, 0.25});
+  scenario.events.emplace(3.25, PoolCapacity{0.85, 1});
+  const Outcome outcome = Simulate(scenario, {});
+  EXPECT_LT(PeakFrom(scenario, outcome, 3), 2);
+  EXPECT_LT(Lateness(outcome), 0.6);
+}
+
+TEST(Simulation, AFleetThatBeginsInTheDarkPlansItsCatchUpWhenItIsBack) {
+  Scenario scenario = SmallFleet(1, 1.5);
+  scenario.events.emplace(0, PowerLoss{0.2, 0});
+  const auto mirrored = [&](const Family& family, const schedule::Rewrite& rewrite) {
+    if (rewrite.purged_through > StartOf(scenario)) return;
+    const schedule::CatchUp only{rewrite.in_service, Scale(scenario.interval, 0.57)};
+    const schedule::Steering steering(scenario.databases[family.db].identity, family.name,
+                                      scenario.interval, {only.returned, {only}});
+    ASSERT_EQ(rewrite.asked, steering.Trigger({rewrite.slice, rewrite.purged_through}));
+  };
+  EXPECT_GT(Simulate(scenario, {.on_rewrite = mirrored}).rewrites, 40'000);
+}
+
 TEST(Simulation, ADeadPoolIsCaughtUpOldestFirstWithNoHerdOfRetries) {
   Scenario scenario = SmallFleet(8);
   scenario.events.emplace(5.5, PoolCapacity{0, 0.5});

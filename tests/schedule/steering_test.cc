@@ -206,6 +206,28 @@ TEST(Resume, AnyOutageFitsItsWindowAndAPoolOfTwiceTheLoad) {
   }
 }
 
+TEST(Resume, ASecondOutageOnlyPausesACatchUp) {
+  const Family converged = Converged(100'000);
+  for (const double up : {0.0, 0.1, 0.3, 0.5}) {
+    for (const double down : {0.004, 0.02, 0.1, 0.25, 0.35, 0.6}) {
+      SCOPED_TRACE(fmt::format("up {}, down {}", up, down));
+      Family family = converged;
+      family.RestartAfter(N(1));
+      family.RunUntil(family.now + N(up));
+      family.RestartAfter(N(down));
+      const double window = std::min(std::max(0.57 - up, 0.03 + 1.5 * down), 0.57);
+      std::vector<double> waits;
+      for (std::size_t i = 0; i < family.slices.size(); ++i) {
+        const Instant due = std::max(family.slices[i].purged_through + kN, family.now);
+        ASSERT_LE(InN(family.Trigger(i) - due), window);
+        waits.push_back(InN(family.Trigger(i) - family.now));
+      }
+      // Slices that the first catch-up rewrote keep their new deadlines, wherever those fall.
+      EXPECT_LT(Peak(waits, 100), up + down > 1 ? 2.6 : 1.95);
+    }
+  }
+}
+
 TEST(Resume, RestartingAgainAndAgainDoesNotPutACatchUpOff) {
   for (const double down : {0.0, 0.001, 0.02, 0.1}) {
     for (std::uint64_t seed = 0; seed < 100; ++seed) {
