@@ -2,31 +2,67 @@
 
 #include <utility>
 
+#include "table/format.h"
+
 namespace neap::table {
+namespace {
+
+// Two misses in one block count as close if the misses between them, as whole blocks, would have
+// filled less than this part of the cache.
+constexpr std::size_t kCloseShare = 16;
+
+}  // namespace
 
 void Cache::Slot::Clear() {
   if (!page_) return;
   unlink();
-  cache_->size_bytes_ -= size_bytes_;
+  cache_->size_bytes_ -= std::exchange(size_bytes_, 0);
   page_.reset();  // This clears the page's own slots.
 }
 
-void Cache::Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes) {
-  // Two readers may have missed the same page.
-  if (slot.page_ || size_bytes > budget_bytes_) return;
-  while (size_bytes_ + size_bytes > budget_bytes_) {
-    Slot& oldest = clock_.front();
-    if (std::exchange(oldest.used_, false)) {
-      clock_.splice(clock_.end(), clock_, clock_.begin());
-    } else {
-      oldest.Clear();
-    }
-  }
+bool Cache::WantsWholeBlock(const Slot& slot) const {
+  if (size_bytes_ < budget_bytes_ / 8 * 7) return true;  // There is memory to spare.
+  const Rows::Ref rows = slot.Peek<Rows>();
+  if (!rows) return false;
+  // Close misses mean that its keys are read together, as in order.
+  return rows->memory_bytes() >= kBlockBytes ||
+         misses_ - rows->last_miss() < budget_bytes_ / kCloseShare / kBlockBytes;
+}
+
+void Cache::PutRow(Slot& slot, const Probe& probe, const Found& found) {
+  Put(slot, Rows::With(slot.Peek<Rows>(), probe, found, misses_ + 1));
+}
+
+void Cache::Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes,
+                bool is_rows) {
+  ++misses_;
+  if (size_bytes > budget_bytes_) return;
+  // Rows keep their place on the clock, or those of a block that is often missed would never age.
+  if (!is_rows) slot.Clear();
+  while (size_bytes_ - slot.size_bytes_ + size_bytes > budget_bytes_) AdvanceHand();
+  if (!slot.is_linked()) clock_.push_back(slot);
   slot.cache_ = this;
+  slot.used_ = false;
+  slot.holds_rows_ = is_rows;
+  Fill(slot, std::move(page), size_bytes);
+}
+
+void Cache::Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes) {
+  size_bytes_ += size_bytes - std::exchange(slot.size_bytes_, size_bytes);
   slot.page_ = std::move(page);
-  slot.size_bytes_ = static_cast<std::uint32_t>(size_bytes);
-  size_bytes_ += slot.size_bytes_;
-  clock_.push_back(slot);
+}
+
+// Drops what has not been used since the hand last passed.
+void Cache::AdvanceHand() {
+  Slot& slot = clock_.front();
+  clock_.splice(clock_.end(), clock_, clock_.begin());
+  if (!slot.holds_rows_) {
+    if (!std::exchange(slot.used_, false)) slot.Clear();
+  } else if (const Rows::Ref rows = Rows::StillUsed(slot.Peek<Rows>())) {
+    Fill(slot, rows, rows->memory_bytes());
+  } else {
+    slot.Clear();
+  }
 }
 
 }  // namespace neap::table

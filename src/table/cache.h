@@ -1,4 +1,4 @@
-// table/cache.h: one budget for the decoded index pages, filters and blocks of a host's runs.
+// table/cache.h: one budget for the decoded index pages, blocks and rows of a host's runs.
 //
 // There is no table to search. Whoever can name a page has a Slot for it, and the cache only
 // decides which slots to empty. A run's pages therefore leave memory as soon as the run does.
@@ -7,20 +7,30 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <type_traits>
 
 #include "base/task.h"
+#include "table/rows.h"
 
 namespace neap::table {
 
 // Used only on the loop. It must outlive the runs and cursors that use it.
 class Cache {
  public:
+  // For an index page; or for a block, or else some of its Rows.
   class Slot : public internal::Linked {
    public:
     Slot() = default;
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
     ~Slot() { Clear(); }
+
+    // The page that it holds, if that is a Page. Unlike Get, this does not keep it cached longer.
+    template <class Page>
+    [[nodiscard]] std::shared_ptr<const Page> Peek() const {
+      if (holds_rows_ != std::is_same_v<Page, Rows>) return nullptr;
+      return std::static_pointer_cast<const Page>(page_);
+    }
 
    private:
     friend class Cache;
@@ -30,25 +40,38 @@ class Cache {
     std::shared_ptr<const void> page_;
     std::uint32_t size_bytes_ = 0;
     bool used_ = false;  // Since the clock hand last passed.
+    bool holds_rows_ = false;
   };
 
   explicit Cache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
 
-  // The page that was put in `slot`, or null.
+  // The Page that was put in `slot`, or null.
   template <class Page>
   [[nodiscard]] std::shared_ptr<const Page> Get(Slot& slot) {
-    if (!slot.page_) return nullptr;
     slot.used_ = true;
-    return std::static_pointer_cast<const Page>(slot.page_);
+    return slot.Peek<Page>();
   }
-  // It may evict any page, so the caller must hold the one that owns `slot`.
-  void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
+  // Replaces what `slot` holds. It may evict any page, so the caller must hold the one that owns
+  // `slot`.
+  template <class Page>
+  void Put(Slot& slot, const std::shared_ptr<const Page>& page) {
+    Put(slot, page, page->memory_bytes(), std::is_same_v<Page, Rows>);
+  }
+
+  // Whether a lookup that missed should cache the whole block, rather than add a row to `slot`.
+  [[nodiscard]] bool WantsWholeBlock(const Slot& slot) const;
+  void PutRow(Slot& slot, const Probe& probe, const Found& found);
 
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
 
  private:
+  void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes, bool is_rows);
+  void Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
+  void AdvanceHand();
+
   std::size_t budget_bytes_;
   std::size_t size_bytes_ = 0;
+  std::uint64_t misses_ = 0;
   internal::LinkedList<Slot> clock_;
 };
 

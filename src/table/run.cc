@@ -14,6 +14,8 @@ namespace {
 
 // A scan caches this many blocks. A longer one would only push out pages that are used again.
 constexpr std::size_t kCachedScanBlocks = 4;
+// A block with fewer is hardly larger than a row, so it is always cached whole.
+constexpr std::size_t kManyEntries = 3;
 
 // The index page whose keys span `key`, or null.
 const Child* Spanning(const Index& root, std::string_view key) {
@@ -29,8 +31,6 @@ const Child* Candidate(const Index& index, const Probe& probe) {
 
 }  // namespace
 
-Probe::Probe(std::string_view wanted) : key(wanted), hash(Checksum(wanted)) {}
-
 Task<Result<std::shared_ptr<Run>>> Run::Open(std::shared_ptr<Source> source, Cache& cache) {
   NEAP_CO_LET(Outline outline, co_await ReadOutline(*source));
   co_return std::make_shared<Run>(std::move(source), cache, std::move(outline));
@@ -41,17 +41,20 @@ Run::Run(std::shared_ptr<Source> source, Cache& cache, Outline outline)
 
 std::optional<Found> Run::GetCached(const Probe& probe) {
   if (!Spans(probe.key)) return Missing(probe.key);
-  const Ref<Index> root = PageCached<Index>(root_line_, root_slot_);
+  const Ref<Index> root = IndexCached(root_line_, root_slot_);
   if (!root) return std::nullopt;
   const Child* section = Spanning(*root, probe.key);
   if (section == nullptr) return Missing(probe.key);
-  const Ref<Index> index = PageCached<Index>(*section, root->slot(*section));
+  const Ref<Index> index = IndexCached(*section, root->slot(*section));
   if (!index) return std::nullopt;
   const Child* line = Candidate(*index, probe);
   if (line == nullptr) return Missing(probe.key);
-  Ref<Block> block = PageCached<Block>(*line, index->slot(*line));
-  if (!block) return std::nullopt;
-  return Search(std::move(block), probe.key);
+  Cache::Slot& slot = index->slot(*line);
+  if (std::optional<Found> found = Recall(*line, slot, probe)) return found;
+  const auto stored = source_->ReadCached(line->extent.offset, line->extent.size_bytes);
+  if (!stored) return std::nullopt;
+  Result<Found> found = Learn(*line, slot, *stored, probe);
+  return found ? std::optional(std::move(*found)) : std::nullopt;
 }
 
 Task<Result<Found>> Run::Get(Probe probe) {
@@ -62,8 +65,33 @@ Task<Result<Found>> Run::Get(Probe probe) {
   NEAP_CO_LET(const Ref<Index> index, co_await LoadPage<Index>(*section, root->slot(*section)));
   const Child* line = Candidate(*index, probe);
   if (line == nullptr) co_return Missing(probe.key);
-  NEAP_CO_LET(Ref<Block> block, co_await LoadPage<Block>(*line, index->slot(*line)));
-  co_return Search(std::move(block), probe.key);
+  Cache::Slot& slot = index->slot(*line);
+  if (std::optional<Found> found = Recall(*line, slot, probe)) co_return std::move(*found);
+  NEAP_CO_LET(const Bytes stored, co_await ReadExactly(*source_, line->extent.offset,
+                                                       line->extent.size_bytes, io::Lane::kRead));
+  // Another reader may have missed at the same time.
+  if (std::optional<Found> found = Recall(*line, slot, probe)) co_return std::move(*found);
+  co_return Reported(*source_, Learn(*line, slot, stored, probe));
+}
+
+std::optional<Found> Run::Recall(const Child& line, Cache::Slot& slot, const Probe& probe) {
+  if (const Ref<Rows> rows = slot.Peek<Rows>()) return Rows::Find(rows, probe);
+  // One hot key must not hold a block of cold ones in the cache. It will come back as a row.
+  Ref<Block> block = line.entries < kManyEntries ? cache_.Get<Block>(slot) : slot.Peek<Block>();
+  if (!block) return std::nullopt;
+  return Search(std::move(block), probe.key);
+}
+
+Result<Found> Run::Learn(const Child& line, Cache::Slot& slot, const Bytes& stored,
+                         const Probe& probe) {
+  if (line.entries < kManyEntries || cache_.WantsWholeBlock(slot)) {
+    NEAP_LET(Ref<Block> block, Admit<Block>(line, slot, stored));
+    return Search(std::move(block), probe.key);
+  }
+  NEAP_LET(Ref<Block> block, Block::Decode(line, stored));
+  Found found = Search(std::move(block), probe.key);
+  cache_.PutRow(slot, probe, found);
+  return found;
 }
 
 bool Run::Spans(std::string_view key) const {
@@ -84,11 +112,10 @@ Found Run::Search(Ref<Block> block, std::string_view key) const {
   return {Found::Kind::kValue, Bytes(std::move(block), entry.value), entry.expiry};
 }
 
-template <class Page>
-Run::Ref<Page> Run::PageCached(const Child& line, Cache::Slot& slot) {
-  if (Ref<Page> page = cache_.Get<Page>(slot)) return page;
+Run::Ref<Index> Run::IndexCached(const Child& line, Cache::Slot& slot) {
+  if (Ref<Index> page = cache_.Get<Index>(slot)) return page;
   const auto stored = source_->ReadCached(line.extent.offset, line.extent.size_bytes);
-  return stored ? Admit<Page>(line, slot, *stored).value_or(nullptr) : nullptr;
+  return stored ? Admit<Index>(line, slot, *stored).value_or(nullptr) : nullptr;
 }
 
 template <class Page>
@@ -96,13 +123,15 @@ Task<Result<Run::Ref<Page>>> Run::LoadPage(const Child& line, Cache::Slot& slot)
   if (Ref<Page> page = cache_.Get<Page>(slot)) co_return page;
   NEAP_CO_LET(const Bytes stored, co_await ReadExactly(*source_, line.extent.offset,
                                                        line.extent.size_bytes, io::Lane::kRead));
+  // Another reader may have missed at the same time, and be filling the page's own slots.
+  if (Ref<Page> page = cache_.Get<Page>(slot)) co_return page;
   co_return Reported(*source_, Admit<Page>(line, slot, stored));
 }
 
 template <class Page>
 Result<Run::Ref<Page>> Run::Admit(const Child& line, Cache::Slot& slot, const Bytes& stored) {
   NEAP_LET(Ref<Page> page, Page::Decode(line, stored));
-  cache_.Put(slot, page, page->memory_bytes());
+  cache_.Put(slot, page);
   return page;
 }
 

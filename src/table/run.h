@@ -8,6 +8,7 @@
 
 #include "table/cache.h"
 #include "table/cursor.h"
+#include "table/lookup.h"
 #include "table/outline.h"
 #include "table/source.h"
 #include "table/summary.h"
@@ -15,27 +16,7 @@
 namespace neap::table {
 
 class Block;
-
-// A key, hashed once for all the runs that are asked. It points to the key.
-struct Probe {
-  explicit Probe(std::string_view wanted);
-
-  std::string_view key;
-  std::uint64_t hash;
-};
-
-// What one run says about a key.
-struct Found {
-  enum class Kind : std::uint8_t {
-    kNothing,  // Ask the next older run.
-    kDeleted,  // By a tombstone or a range tombstone.
-    kValue,    // Perhaps expired.
-  };
-
-  Kind kind = Kind::kNothing;
-  Bytes value;  // It keeps its whole block in memory.
-  std::optional<Expiry> expiry;
-};
+class Index;
 
 // Holds only its summary; all else is paged through the cache. Used only on the loop.
 class Run : public std::enable_shared_from_this<Run> {
@@ -60,14 +41,18 @@ class Run : public std::enable_shared_from_this<Run> {
   template <class Page>
   using Ref = std::shared_ptr<const Page>;
 
-  // A Page is an Index or a Block. Null unless it can be had without waiting.
-  template <class Page>
-  Ref<Page> PageCached(const Child& line, Cache::Slot& slot);
-  // The caller holds the page that `line` and `slot` belong to.
+  // Null unless it can be had without waiting.
+  Ref<Index> IndexCached(const Child& line, Cache::Slot& slot);
+  // A Page is an Index or a Block. The caller holds the page that `line` and `slot` belong to.
   template <class Page>
   Task<Result<Ref<Page>>> LoadPage(const Child& line, Cache::Slot& slot);
   template <class Page>
   Result<Ref<Page>> Admit(const Child& line, Cache::Slot& slot, const Bytes& stored);
+
+  // What the cache has of the block's answer.
+  [[nodiscard]] std::optional<Found> Recall(const Child& line, Cache::Slot& slot, const Probe& probe);
+  // Answers from the stored block, and caches either that or the answer.
+  Result<Found> Learn(const Child& line, Cache::Slot& slot, const Bytes& stored, const Probe& probe);
 
   [[nodiscard]] bool Spans(std::string_view key) const;
   [[nodiscard]] Found Missing(std::string_view key) const;

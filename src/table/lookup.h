@@ -1,0 +1,35 @@
+// table/lookup.h: the question and the answer when a run is asked for one key.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "table/entry.h"
+
+namespace neap::table {
+
+// A key, hashed once for all the runs that are asked. It points to the key.
+struct Probe {
+  explicit Probe(std::string_view wanted) : key(wanted), hash(Checksum(wanted)) {}
+
+  std::string_view key;
+  std::uint64_t hash;
+};
+
+// What one run says about a key.
+struct Found {
+  enum class Kind : std::uint8_t {
+    kNothing,  // Ask the next older run.
+    kDeleted,  // By a tombstone or a range tombstone.
+    kValue,    // Perhaps expired.
+  };
+
+  Kind kind = Kind::kNothing;
+  Bytes value;  // It may keep a whole block in memory.
+  std::optional<Expiry> expiry;
+};
+
+}  // namespace neap::table
