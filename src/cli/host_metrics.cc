@@ -21,7 +21,7 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
   metrics.Gauge("log_stall_seconds", "The age of the oldest pending sync of its log.",
                 ToSeconds(report.log_stalled_for));
   metrics.Gauge("log_memory_bytes", "Log entries kept in memory.", report.log_memory_bytes);
-  metrics.Gauge("cache_bytes", "Blocks in its cache.", report.cache_bytes);
+  metrics.Gauge("cache_bytes", "Blocks and rows in its cache.", report.cache_bytes);
 }
 
 void AddCensus(Metrics& metrics, const host::Census& census) {

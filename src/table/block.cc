@@ -5,14 +5,12 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "table/coded_key.h"
 #include "table/compression.h"
 #include "table/keys.h"
 
 namespace neap::table {
 namespace {
-
-// Far more than a writer puts in a block. It bounds what a hostile one can make us allocate.
-constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
 
 // Whether the key made of `shared` bytes of `previous`, and then `suffix`, comes after it.
 bool Increases(std::string_view previous, std::size_t shared, std::string_view suffix) {
@@ -109,12 +107,8 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     start_item(at);
-    const auto head = decoder.Take<std::uint32_t>();
-    const std::size_t shared = head / kEntryKinds;
-    const auto kind = static_cast<EntryKind>(head % kEntryKinds);
-    if (kind == EntryKind::kExpiringValue) decoder.Take<Expiry>();
-    if (kind != EntryKind::kTombstone) value_end += decoder.Take<std::uint32_t>();
-    const auto suffix = decoder.Take<std::string_view>();
+    const auto [shared, kind, expiry, value_bytes, suffix] = CodedKey::Take(decoder);
+    value_end += value_bytes;
 
     const std::size_t key_size = shared + suffix.size();
     if (decoder.failed() || shared > previous.size() || key_size > kMaxKeyBytes ||
@@ -137,8 +131,7 @@ Entry Block::entry(std::size_t at) const {
   if (kind(at) == EntryKind::kExpiringValue) {
     const Bytes coded(nullptr, coded_keys(at, at + 1));
     Decoder decoder(coded);
-    decoder.Take<std::uint32_t>();
-    entry.expiry = decoder.Take<Expiry>();
+    entry.expiry = CodedKey::Take(decoder).expiry;
   }
   return entry;
 }

@@ -54,4 +54,12 @@ bool Decompress(Compression compression, std::string_view packed, std::span<char
   return false;
 }
 
+bool DecompressStart(Compression compression, std::string_view packed, std::span<char> raw,
+                     std::size_t size) {
+  if (compression != Compression::kLz4) return Decompress(compression, packed, raw);
+  const int wanted = static_cast<int>(size);
+  return LZ4_decompress_safe_partial(packed.data(), raw.data(), IntSize(packed), wanted,
+                                     IntSize(raw)) == wanted;
+}
+
 }  // namespace neap::table

@@ -15,5 +15,8 @@ std::string_view Compress(Compression compression, std::string_view raw, std::st
 // Whether `packed`, which may be any bytes, filled `raw` exactly.
 [[nodiscard]] bool Decompress(Compression compression, std::string_view packed,
                               std::span<char> raw);
+// The same, but it may stop once it has filled the first `size` bytes.
+[[nodiscard]] bool DecompressStart(Compression compression, std::string_view packed,
+                                   std::span<char> raw, std::size_t size);
 
 }  // namespace neap::table

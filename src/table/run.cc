@@ -8,6 +8,7 @@
 #include "table/filter.h"
 #include "table/index.h"
 #include "table/keys.h"
+#include "table/pick.h"
 
 namespace neap::table {
 namespace {
@@ -88,8 +89,8 @@ Result<Found> Run::Learn(const Child& line, Cache::Slot& slot, const Bytes& stor
     NEAP_LET(Ref<Block> block, Admit<Block>(line, slot, stored));
     return Search(std::move(block), probe.key);
   }
-  NEAP_LET(Ref<Block> block, Block::Decode(line, stored));
-  Found found = Search(std::move(block), probe.key);
+  NEAP_LET(Found found, Pick(line, stored, probe.key));
+  if (found.kind == Found::Kind::kNothing) found = Missing(probe.key);
   cache_.PutRow(slot, probe, found);
   return found;
 }

@@ -50,9 +50,11 @@ class Run : public std::enable_shared_from_this<Run> {
   Result<Ref<Page>> Admit(const Child& line, Cache::Slot& slot, const Bytes& stored);
 
   // What the cache has of the block's answer.
-  [[nodiscard]] std::optional<Found> Recall(const Child& line, Cache::Slot& slot, const Probe& probe);
+  [[nodiscard]] std::optional<Found> Recall(const Child& line, Cache::Slot& slot,
+                                            const Probe& probe);
   // Answers from the stored block, and caches either that or the answer.
-  Result<Found> Learn(const Child& line, Cache::Slot& slot, const Bytes& stored, const Probe& probe);
+  Result<Found> Learn(const Child& line, Cache::Slot& slot, const Bytes& stored,
+                      const Probe& probe);
 
   [[nodiscard]] bool Spans(std::string_view key) const;
   [[nodiscard]] Found Missing(std::string_view key) const;

@@ -71,6 +71,13 @@ class DamageTest : public testing::Test {
   Result<Model> Read(const std::shared_ptr<TestSource>& source) {
     return bench_.world.Run(ReadModel(source));
   }
+  // With no cache, so that each entry is picked out of its stored block.
+  Result<> LookUpAll(const std::shared_ptr<TestSource>& source) {
+    Cache none(0);
+    NEAP_LET(const auto run, bench_.world.Run(table::Run::Open(source, none)));
+    for (const auto& [key, cell] : model_.cells) NEAP_TRY(bench_.world.Run(run->Get(Probe(key))));
+    return {};
+  }
   Result<std::vector<Bytes>> Rewrite(const Input& input) {
     return bench_.Compact({Plan::Kind::kRewrite, kNow}, {{AsInput(Build(changes_)), input}});
   }
@@ -93,6 +100,8 @@ TEST_F(DamageTest, EveryFlippedByteIsFound) {
     const auto source = std::make_shared<TestSource>(Bytes(bytes));
     // Readers start from the end, and have no use for the magic at the start.
     if (at >= kMagic.size()) ASSERT_TRUE(IsDamaged(Read(source), *source)) << at;
+    source->damaged = false;
+    if (at >= kMagic.size()) ASSERT_TRUE(IsDamaged(LookUpAll(source), *source)) << at;
     source->damaged = false;
     ASSERT_TRUE(IsDamaged(Rewrite({source, Checksum(file.view())}), *source)) << at;
   }
@@ -118,6 +127,8 @@ TEST_F(DamageTest, AForgedFileIsReadOrRefusedButNeverCrashes) {
     TestSource original(sound);
     const Bytes file =
         Forger(sound, random_).Forge(bench_.world.Run(ReadOutline(original)).value());
+    const Result<> looked_up = LookUpAll(std::make_shared<TestSource>(file));
+    ASSERT_TRUE(looked_up || looked_up.error().kind == ErrorKind::kDamaged);
 
     const auto source = std::make_shared<TestSource>(file);
     const Result<Model> read = Read(source);

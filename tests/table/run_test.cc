@@ -56,7 +56,9 @@ TEST_F(RunTest, LookupsAndScansMatchTheModel) {
 
     ASSERT_EQ(run->summary().counts.entries, model.cells.size());
     ASSERT_EQ(run->summary().deleted, model.deleted);
-    for (int i = 0; i < 300; ++i) ExpectLookup(*run, model, Key(random.Below(3000)));
+    for (int i = 0; i < 1000; ++i) {
+      ExpectLookup(*run, model, Key(random.Below(3000) >> random.Below(6)));
+    }
     const std::string start = Key(random.Below(3000) >> random.Below(4));
     ASSERT_EQ(world_.Run(Collect(*run->Scan(start))).value(),
               Cells(model.cells.lower_bound(start), model.cells.end()));
@@ -115,15 +117,61 @@ TEST_F(RunTest, TheCacheKeepsToItsBudgetAndForgetsClosedRuns) {
   auto run = Open(Build(model), cache);
   Random random(1);
   const std::string hot = Key(0);
-  ExpectLookup(*run, model, hot);
-  for (int i = 0; i < 2000; ++i) {
-    ASSERT_TRUE(run->GetCached(Probe(hot)));
+  int hot_misses = 0;
+  for (int i = 0; i < 5000; ++i) {
+    if (!run->GetCached(Probe(hot))) ++hot_misses;
+    ExpectLookup(*run, model, hot);
     ExpectLookup(*run, model, Key(2 * random.Below(20'000)));
     ASSERT_LE(cache.size_bytes(), 200 * kKiB);
   }
+  // Once for its block, while there was room, and once for its row.
+  EXPECT_EQ(hot_misses, 2);
   EXPECT_GT(cache.size_bytes(), 100 * kKiB);
   run.reset();
   EXPECT_EQ(cache.size_bytes(), 0);
+}
+
+TEST_F(RunTest, ACacheOfATenthHoldsHotKeysThatAreInEveryBlock) {
+  const Model model = Plain(50'000);
+  Cache cache(550 * kKiB);
+  const auto run = Open(Build(model), cache);
+  Random random(1);
+  const auto read_hot_keys = [&] {
+    source_->reads = 0;
+    for (int i = 0; i < 10'000; ++i) ExpectLookup(*run, model, Key(100 * random.Below(1000)));
+    return source_->reads;
+  };
+  read_hot_keys();
+  EXPECT_LT(read_hot_keys(), 500);
+}
+
+TEST_F(RunTest, KeysReadInOrderThroughAFullCacheCostTwoReadsABlock) {
+  const Model model = Plain(50'000);
+  Cache cache(kMiB);
+  const auto run = Open(Build(model), cache);
+  for (const auto& [key, cell] : model.cells) ExpectLookup(*run, model, key);
+  const std::size_t blocks = model.cells.size() * (100 + Key(0).size()) / kBlockBytes;
+  EXPECT_LT(source_->reads, blocks * 5 / 2);
+}
+
+// Without a cache each lookup picks its entry out of the stored block.
+TEST_F(RunTest, PicksKeysThatArePrefixesOfEachOther) {
+  constexpr std::string_view kLetters("\0a\xff", 3);
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const auto word = [&] {
+      std::string text(random.Below(7), '\0');
+      for (char& letter : text) letter = kLetters[random.Below(kLetters.size())];
+      return text;
+    };
+    Model model;
+    for (int i = 0; i < 300; ++i) model.cells[word()] = {Prose(random, random.Below(40))};
+    const Bytes file = Build(model, static_cast<Compression>(seed % 3));
+    Cache none(0);
+    const auto run = Open(file, none);
+    for (int i = 0; i < 2000; ++i) ExpectLookup(*run, model, word());
+  }
 }
 
 TEST_F(RunTest, ALongScanReadsAheadAndLeavesTheCacheAlone) {

@@ -61,8 +61,11 @@ void Fuzz(std::string_view input) {
   static const std::string other = SoundRun(Compression::kLz4, 12);
   sim::World world;
   io::Runtime& runtime = world.AddMachine("worker").runtime();
-  table::Cache cache(4 * kKiB);
-  Expect(world.Run(Read(input, cache)));
+  // With no room for a block, a lookup picks its entry out of the stored one.
+  for (const std::size_t cache_bytes : {0 * kKiB, 4 * kKiB}) {
+    table::Cache cache(cache_bytes);
+    Expect(world.Run(Read(input, cache)));
+  }
   Drain drain;
   Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow},
                                   {{AsInput(input), AsInput(other)}}, drain)));

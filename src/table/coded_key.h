@@ -1,0 +1,33 @@
+// table/coded_key.h: what a block's column of keys holds for one entry. See docs/formats/run.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "base/codec.h"
+#include "table/format.h"
+
+namespace neap::table {
+
+// Far more than a writer puts in a block. It bounds what a hostile one can make us allocate.
+inline constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
+
+struct CodedKey {
+  [[nodiscard, gnu::always_inline]] static CodedKey Take(Decoder& decoder) {
+    const auto head = decoder.Take<std::uint32_t>();
+    CodedKey key{head / kEntryKinds, static_cast<EntryKind>(head % kEntryKinds)};
+    if (key.kind == EntryKind::kExpiringValue) decoder.Get(key.expiry);
+    if (key.kind != EntryKind::kTombstone) decoder.Get(key.value_bytes);
+    decoder.Get(key.suffix);
+    return key;
+  }
+
+  std::size_t shared = 0;  // All that it has in common with the key before.
+  EntryKind kind = EntryKind::kValue;
+  Expiry expiry;
+  std::uint32_t value_bytes = 0;
+  std::string_view suffix;
+};
+
+}  // namespace neap::table
