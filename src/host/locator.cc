@@ -1,7 +1,10 @@
 #include "host/locator.h"
 
+#include <algorithm>
+
 #include "base/rare.h"
 #include "host/api.h"
+#include "replication/timing.h"
 
 namespace neap::host {
 namespace {
@@ -10,6 +13,7 @@ constexpr Duration kLookupLimit = 1s;
 constexpr Duration kLookupPause = 500ms;
 constexpr Duration kCatalogRest = 2s;
 constexpr std::size_t kHostsAtOnce = 64;
+constexpr Duration kPatiencePerNode = 10ms;
 constexpr std::size_t kMostRoutes = 50'000;
 
 }  // namespace
@@ -46,14 +50,20 @@ Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
     co_return replica->record();
   }
   bool catalog_answered = false;
-  if (runtime.Now() >= catalog_down_until_) {
+  if (const Uptime asked = runtime.Now(); asked >= look_after_) {
+    const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
     Result<catalog::Database> record =
-        co_await io::WithTimeout(runtime, kLookupLimit, context_.catalog.FindLatest(name));
-    if (record) co_return record;
-    catalog_answered = record.error().kind == ErrorKind::kNotFound;
-    if (!catalog_answered) catalog_down_until_ = runtime.Now() + kCatalogRest;
+        co_await io::WithTimeout(runtime, limit, context_.catalog.FindLatest(name));
+    const bool absent = !record && record.error().kind == ErrorKind::kNotFound;
+    if (!record && !absent) look_after_ = runtime.Now() + kCatalogRest;
     // A client that is told that its password is wrong does not try again.
-    if (catalog_answered) catalog_answered = co_await CatalogIsWhole();
+    catalog_answered = record || (absent && co_await CatalogIsWhole());
+    if (catalog_answered) {
+      failing_since_.reset();
+    } else if (!failing_since_ && context_.directory.ready()) {  // Else it is still starting.
+      failing_since_ = asked;
+    }
+    if (record) co_return record;
   }
 
   // Even a catalog that answers may have been lost.
@@ -61,13 +71,34 @@ Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
   if (!catalog_answered) {
     if (Result<catalog::Database> record = co_await AskHosts(name)) co_return record;
   }
-  if (const auto known = routes_.find(name); known != routes_.end())
+  if (const auto known = routes_.find(name); known != routes_.end()) {
     co_return known->second->record;
+  }
   if (!catalog_answered) {
     co_return Fail(ErrorKind::kUnavailable,
-                   "the catalog is out of reach or was lost, and no host knows the name");
+                   "the catalog is out of reach or was lost, and no other host gave the name");
   }
   co_return Fail(ErrorKind::kNotFound, "there is no such database");
+}
+
+// How long the catalog must have failed before all hosts are asked. That dials every one of them,
+// so if each host did it whenever the catalog was slow, a busy fleet would grow busier.
+Duration Locator::SearchPatience() const {
+  const std::size_t nodes = std::max(context_.directory.nodes().size(), kHostsAtOnce);
+  return static_cast<int>(nodes - kHostsAtOnce) * kPatiencePerNode;
+}
+
+std::vector<NodeName> Locator::WhomToAsk(const std::string& name) const {
+  if (const auto known = routes_.find(name); known != routes_.end()) {
+    return catalog::Members(known->second->record);
+  }
+  const Uptime now = context_.runtime.Now();
+  if (now - failing_since_.value_or(now) < SearchPatience()) return {};
+  std::vector<NodeName> hosts;
+  for (const auto& [host, node] : context_.directory.nodes()) {
+    if (node.role == catalog::Role::kHost) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 // A record is never removed, so a catalog that lacks one of this host's databases has been lost.
@@ -82,16 +113,9 @@ Task<bool> Locator::CatalogIsWhole() {
 }
 
 Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
-  Rare<"host: a database was found without the catalog">();
   const Semaphore::Permit turn = co_await searches_.Acquire();
-  std::vector<NodeName> hosts;
-  if (const auto known = routes_.find(name); known != routes_.end()) {
-    hosts = catalog::Members(known->second->record);
-  } else {
-    for (const auto& [host, node] : context_.directory.nodes()) {
-      if (node.role == catalog::Role::kHost) hosts.push_back(host);
-    }
-  }
+  const std::vector<NodeName> hosts = WhomToAsk(name);
+  if (!hosts.empty()) Rare<"host: a database was found without the catalog">();
   Result<catalog::Database> newest = Fail(ErrorKind::kNotFound, "no host has it");
   for (auto host = hosts.begin(); host != hosts.end() && !newest;) {
     std::vector<Task<Result<catalog::Database>>> calls;
@@ -107,14 +131,15 @@ Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
 
 Task<> Locator::Refresh(Route& route) {
   io::Runtime& runtime = context_.runtime;
-  if (runtime.Now() < std::max(route.looked_up + kLookupPause, catalog_down_until_)) co_return;
+  if (runtime.Now() < std::max(route.looked_up + kLookupPause, refresh_after_)) co_return;
   route.looked_up = runtime.Now();
   const Result<catalog::Database> record =
       co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route.record.id));
   if (record) {
+    failing_since_.reset();
     route.Learn(*record);
   } else {
-    catalog_down_until_ = runtime.Now() + kCatalogRest;
+    refresh_after_ = runtime.Now() + kCatalogRest;
   }
 }
 

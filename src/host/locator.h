@@ -3,7 +3,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "replication/replicas.h"
 
@@ -34,12 +36,17 @@ class Locator {
  private:
   Task<Result<catalog::Database>> Look(std::string name, bool fresh);
   Task<bool> CatalogIsWhole();
+  [[nodiscard]] Duration SearchPatience() const;
+  [[nodiscard]] std::vector<NodeName> WhomToAsk(const std::string& name) const;
   Task<Result<catalog::Database>> AskHosts(std::string name);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
   std::map<std::string, std::shared_ptr<Route>> routes_;
-  Uptime catalog_down_until_{};
+  // After the catalog has failed one, requests do not wait for it for a while.
+  Uptime look_after_{};
+  Uptime refresh_after_{};
+  std::optional<Uptime> failing_since_;
   // Anyone can ask for a name that does not exist, and every host would then be asked.
   Semaphore searches_{4};
 };

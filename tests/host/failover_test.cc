@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/rare.h"
 #include "redis/client.h"
 #include "tests/host/cluster.h"
 
@@ -313,6 +314,58 @@ TEST_F(Failover, ALostCatalogDoesNotMakeAPasswordWrong) {
   EXPECT_EQ(log_in(), ErrorKind::kInvalid);
   world_.consensus().Wipe();
   EXPECT_EQ(log_in(), ErrorKind::kUnavailable);
+}
+
+// Host 3 has no replica, and has never heard the name.
+class LargeFleet : public Failover {
+ protected:
+  void SetUp() override {
+    sim::Machine& admin = world_.AddMachine("admin");
+    catalog::Catalog catalog(admin.runtime(), admin.consensus());
+    for (int i = 0; i < 600; ++i) {
+      const NodeName name = fmt::format("spare-{}", i);
+      ASSERT_TRUE(world_.Run(catalog.Register({.name = name, .peer = fmt::format("admin:{}", i)})));
+    }
+    world_.RunFor(1s);
+  }
+
+  // How many logins, half a second apart, are refused before one gets through.
+  int Refusals() {
+    int refusals = 0;
+    for (; refusals < 100 && cluster_.Do(3, {"GET", "k"}) != "(nil)"; ++refusals) {
+      world_.RunFor(500ms);
+    }
+    return refusals;
+  }
+
+  std::atomic<std::uint64_t>& searches_ =
+      RarePaths()["host: a database was found without the catalog"];
+};
+
+TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
+  cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
+  const std::uint64_t before = searches_;
+  EXPECT_EQ(Refusals(), 0);
+  EXPECT_EQ(searches_, before);
+}
+
+TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
+  world_.consensus().SetDown(true);
+  cluster_.machine(3).Kill();
+  cluster_.Start(3);
+  for (int second = 0; second < 20; ++second) {
+    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
+    world_.RunFor(1s);
+  }
+  world_.consensus().SetDown(false);
+  const std::uint64_t before = searches_;
+  EXPECT_LT(Refusals(), 10);
+  EXPECT_EQ(searches_, before);
+}
+
+TEST_F(LargeFleet, HostsAreAskedOnceTheCatalogHasStayedDown) {
+  world_.consensus().SetDown(true);
+  EXPECT_THAT(Refusals(), AllOf(::testing::Gt(0), ::testing::Lt(15)));
 }
 
 TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {
