@@ -52,9 +52,12 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
   }
   const std::uint64_t quota = view.record.settings.max_bytes;
   if (quota > 0 && view.Bytes() + view.engine()->unflushed_bytes >= quota) {
+    // Unflushed writes may shrink, so the engine refuses only once the files alone are too large.
+    const bool refuses = view.Bytes() >= quota;
     findings.push_back(
         {Severity::kWarning, "quota",
-         fmt::format("It has reached its limit of {}, and refuses to grow.", FormatSize(quota)),
+         fmt::format("It has reached its limit of {}, and {} to grow.", FormatSize(quota),
+                     refuses ? "refuses" : "may soon refuse"),
          fmt::format("Delete some data, or run `neap db set {} --max-bytes`.", view.record.name)});
   }
 }

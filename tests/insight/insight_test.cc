@@ -105,6 +105,20 @@ TEST_F(Insight, AStallNamesItsCause) {
   EXPECT_THAT(stall.remedy, HasSubstr("No worker is up"));
 }
 
+TEST_F(Insight, OnlyFilesMakeAQuotaRefuse) {
+  admin::DatabaseView& view = survey.databases[0];
+  const auto what = [&view] {
+    std::string all;
+    for (const Finding& finding : Explain(view, {}).findings) all += finding.what;
+    return all;
+  };
+  EngineOf(view).unflushed_bytes = 1;
+  view.record.settings.max_bytes = kDatabaseBytes + 1;
+  EXPECT_THAT(what(), HasSubstr("may soon refuse"));
+  view.record.settings.max_bytes = kDatabaseBytes;
+  EXPECT_THAT(what(), HasSubstr("and refuses"));
+}
+
 TEST(Forecast, WhatThePoolCannotTakeWaits) {
   const Forecast forecast{.window = {.interval = 100s}, .outlook = {.demand = {0, 30, 20, 0, 10}}};
   EXPECT_EQ(forecast.LongestWait(10), 3s);
