@@ -15,10 +15,6 @@ constexpr std::size_t kUpdatesAtOnce = 32;
 constexpr Duration kRestartTime = 10s;
 constexpr Duration kPingPause = 200ms;
 
-bool IsMember(const Database& database, const NodeName& host) {
-  return std::ranges::count(Members(database), host) > 0;
-}
-
 // A host that is only restarting is no reason to refuse.
 Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
   const Uptime deadline = cluster.runtime().Now() + kRestartTime;

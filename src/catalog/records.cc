@@ -16,6 +16,10 @@ std::vector<NodeName> Members(const Database& database) {
   return members;
 }
 
+bool IsMember(const Database& database, const NodeName& host) {
+  return std::ranges::count(Members(database), host) > 0;
+}
+
 bool Holds(const Database& database, const NodeName& host) {
   return std::ranges::find(database.holders, host, &Holder::host) != database.holders.end();
 }
@@ -40,5 +44,7 @@ Result<> CheckName(std::string_view what, std::string_view name) {
   }
   return {};
 }
+
+std::string MachineOf(const Node& node) { return node.peer.substr(0, node.peer.rfind(':')); }
 
 }  // namespace neap::catalog

@@ -73,6 +73,7 @@ struct Database {
 
 // The hosts that should keep a replica: the wanted, the in-sync and the primary.
 [[nodiscard]] std::vector<NodeName> Members(const Database& database);
+[[nodiscard]] bool IsMember(const Database& database, const NodeName& host);
 
 [[nodiscard]] bool Holds(const Database& database, const NodeName& host);
 
@@ -95,6 +96,9 @@ struct Node {
 
   bool operator==(const Node&) const = default;
 };
+
+// Its address without the port. Nodes on one machine fail together.
+[[nodiscard]] std::string MachineOf(const Node& node);
 
 struct ClusterSettings {
   engine::Settings defaults;  // For new databases: interval, slice size, compression and limits.

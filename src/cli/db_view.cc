@@ -31,7 +31,7 @@ std::string State(const DatabaseView& view) {
 
 std::string RoleOf(const DatabaseView& view, const NodeName& host) {
   if (std::ranges::count(view.away, host) > 0) return "away";
-  if (std::ranges::count(Members(view.record), host) == 0) return "erasing";
+  if (!IsMember(view.record, host)) return "erasing";
   if (host == view.record.config.primary) return "primary";
   return std::ranges::count(view.record.config.in_sync, host) > 0 ? "backup" : "catching up";
 }

@@ -11,7 +11,7 @@ void FleetMap::SetNodes(const std::map<NodeName, catalog::Node>& nodes) {
     if (node.role != catalog::Role::kHost) continue;
     Host& host = hosts_[Index(name)];
     host.zone = Label(node.zone);
-    host.machine = Label(node.peer.substr(0, node.peer.rfind(':')));
+    host.machine = Label(MachineOf(node));
     host.open = !node.draining;
     ++registered_hosts_;
     if (host.open) ++open_hosts_;

@@ -179,10 +179,6 @@ void CheckPool(const Health& health, Findings& findings) {
                    std::ceil(kWantedHeadroom * fullness * static_cast<double>(pool.up)), pool.up)});
 }
 
-std::string MachineOf(const catalog::Node& node) {
-  return node.peer.substr(0, node.peer.rfind(':'));
-}
-
 // `place` names something that fails as one, or is empty if a host's is not known.
 void CheckSpread(const Survey& survey, std::string_view kind,
                  const std::function<std::string(const catalog::Node&)>& place,
@@ -207,7 +203,7 @@ void CheckSpread(const Survey& survey, std::string_view kind,
 }
 
 void CheckPlacement(const Survey& survey, Findings& findings) {
-  CheckSpread(survey, "machine", MachineOf, findings);
+  CheckSpread(survey, "machine", catalog::MachineOf, findings);
   // `neap init` makes each machine a zone, and that has just been checked.
   CheckSpread(
       survey, "zone",

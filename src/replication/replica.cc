@@ -38,7 +38,7 @@ void Replica::Confirm(const catalog::Database& record) {
 void Replica::Learn(catalog::Database record) {
   if (!confirmed_ || record.version <= store_.record().version) return;
   const bool new_epoch = record.config.epoch != store_.record().config.epoch;
-  const bool member = std::ranges::count(catalog::Members(record), context_.self) > 0;
+  const bool member = IsMember(record, context_.self);
   if (primary_ && (new_epoch || !member)) {
     primary_->Resign(record);
     primary_.reset();

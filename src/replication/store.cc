@@ -11,10 +11,6 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 
-bool IsMember(const catalog::Database& record, const NodeName& host) {
-  return std::ranges::count(catalog::Members(record), host) > 0;
-}
-
 }  // namespace
 
 Store::Store(Context& context, DbId id, std::function<void()> progressed)

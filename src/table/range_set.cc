@@ -40,16 +40,4 @@ bool RangeSet::Covers(std::string_view first, std::string_view last) const {
   return range != nullptr && range->start <= first;
 }
 
-RangeSet RangeSet::Within(const KeyRange& bounds) const {
-  RangeSet part;
-  const KeyRange* first = From(bounds.start);
-  if (first == nullptr) return part;
-  for (const KeyRange& range : std::span(first, ranges_.data() + ranges_.size())) {
-    if (!bounds.EndsAfter(range.start)) break;
-    const bool ends_inside = range.end && bounds.EndsAfter(*range.end);
-    part.Add({std::max(range.start, bounds.start), ends_inside ? range.end : bounds.end});
-  }
-  return part;
-}
-
 }  // namespace neap::table

@@ -29,8 +29,6 @@ class RangeSet {
   [[nodiscard]] bool Covers(std::string_view key) const { return !empty() && Covers(key, key); }
   // Whether it has every key from `first` to `last`, both included.
   [[nodiscard]] bool Covers(std::string_view first, std::string_view last) const;
-  // The part of the set that lies in `bounds`.
-  [[nodiscard]] RangeSet Within(const KeyRange& bounds) const;
 
   // In order. None is empty, and no two touch.
   [[nodiscard]] const std::vector<KeyRange>& ranges() const { return ranges_; }

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "os/credentials.h"
 #include "os/environment.h"
+#include "os/temporary_folder.h"
 
 namespace neap::os {
 
@@ -37,16 +38,10 @@ inline void RunUntil(Runtime& runtime, const std::function<bool()>& done) {
 
 class OsTest : public testing::Test {
  protected:
-  OsTest() {
-    std::string name = testing::TempDir() + "neap-os-XXXXXX";
-    folder_ = mkdtemp(name.data());
-  }
-  ~OsTest() override { fs::remove_all(folder_); }
-
-  [[nodiscard]] const fs::path& folder() const { return folder_; }
+  [[nodiscard]] const fs::path& folder() const { return folder_.path(); }
 
   fs::path CredentialsOf(const std::string& cluster) {
-    fs::path path = folder_ / cluster;
+    fs::path path = folder() / cluster;
     Must(CreateAuthority(path));
     if (!fs::exists(path / kKeyFile)) Must(IssueCredentials(path, path, {}));
     return path;
@@ -63,7 +58,7 @@ class OsTest : public testing::Test {
   }
 
  private:
-  fs::path folder_;
+  TemporaryFolder folder_ = Must(TemporaryFolder::Create("neap-os"));
   std::list<Descriptor> reserved_;
 };
 

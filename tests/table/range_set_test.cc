@@ -38,15 +38,12 @@ TEST(RangeSet, MatchesAListOfRanges) {
       (random.Chance(0.5) ? set : other).Add(added.back());
     }
     set.Add(other);
-    const KeyRange bounds = RandomRange(random);
-    const RangeSet part = set.Within(bounds);
 
     for (std::uint64_t number = 0; number < 2 * kKeys; ++number) {
       const std::string key = Key(number);
       const bool covered =
           std::ranges::any_of(added, [&](const KeyRange& range) { return range.Contains(key); });
       ASSERT_EQ(set.Covers(key), covered) << "seed " << seed;
-      ASSERT_EQ(part.Covers(key), covered && bounds.Contains(key)) << "seed " << seed;
     }
   }
 }

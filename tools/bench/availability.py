@@ -12,9 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster, running_cluster
 from .harness import BenchmarkError, Case, Figures, Setting, progress
-from .load import Load, running_load, tenant_names
+from .load import PASSWORD, Load, running_load, tenant_names
 
-PASSWORD = "benchmark"
 PEAK = {"pipeline": 4}  # Each connection sends more as soon as it is answered.
 STEADY = {"rate": 10_000}
 

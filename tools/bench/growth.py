@@ -9,8 +9,6 @@ from pathlib import Path
 from .cluster import Cluster
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 
-PASSWORD = "benchmark"
-
 
 def require(condition: bool, what: str) -> None:
     if not condition:

@@ -1,9 +1,9 @@
 """What an operator's commands cost, at two sizes."""
 
 from .cluster import running_cluster
-from .growth import PASSWORD, Meter, at_two_sizes, require
+from .growth import Meter, at_two_sizes, require
 from .harness import Setting
-from .load import tenant_names
+from .load import PASSWORD, tenant_names
 from .width_tenants import fleet
 
 

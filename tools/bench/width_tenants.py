@@ -8,9 +8,9 @@ from typing import Any
 import redis  # type: ignore[import]
 
 from .cluster import Cluster, running_cluster
-from .growth import PASSWORD, Meter, at_two_sizes, require
+from .growth import Meter, at_two_sizes, require
 from .harness import Setting
-from .load import Load, running_load, tenant_names
+from .load import PASSWORD, Load, running_load, tenant_names
 
 BATCH_KEYS = 2000
 REPEATS = 20

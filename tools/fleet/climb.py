@@ -15,9 +15,9 @@ from pathlib import Path
 
 from tools.bench.__main__ import print_table
 from tools.bench.cluster import Cluster, running_cluster
-from tools.bench.growth import PASSWORD, Meter, require
+from tools.bench.growth import Meter, require
 from tools.bench.harness import BenchmarkError, Figures, Setting, progress
-from tools.bench.load import tenant_names
+from tools.bench.load import PASSWORD, tenant_names
 from tools.fleet.machine import usage
 
 NAMES_PER_COMMAND = 60_000  # A command line holds little more.
