@@ -68,15 +68,15 @@ Measure RetryPeak(std::size_t pool_returns) {
   };
 }
 
-Measure SmallestPool(std::uint32_t after) {
+Measure SmallestPool(model::SizingGoal goal) {
   return [=](const Run& run) {
-    return SmallestHeadroom(run.scenario, run.options, {.after = after}, [](double, double) {})
+    return SmallestHeadroom(run.scenario, run.options, goal, [](double, double) {})
         .value_or(kNever);
   };
 }
 
-Json PowerLoss(double at, double down) {
-  return {{"at", at}, {"kind", "power_loss"}, {"down", down}, {"restart_within", 120.0 / 604800}};
+Json PowerLoss(double at, double down, double restart_within = 120.0 / 604800) {
+  return {{"at", at}, {"kind", "power_loss"}, {"down", down}, {"restart_within", restart_within}};
 }
 
 Json Capacity(double at, double factor, double lasts) {
@@ -89,6 +89,28 @@ Json Events(std::initializer_list<Json> events) { return {{"events", std::vector
 
 Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
 
+// Power losses of a whole interval, three intervals apart. After each the workers return over its
+// spread, and the databases over that and 0.1 more, since they take a while to serve.
+Json SlowReturns(double first, std::initializer_list<double> spreads) {
+  constexpr int kSteps = 5;
+  std::vector<Json> events;
+  for (double at = first; const double spread : spreads) {
+    events.push_back(PowerLoss(at, 1, spread + 0.1));
+    for (int step = 0; step < kSteps; ++step) {
+      const double share = static_cast<double>(step) / kSteps;
+      events.push_back(Capacity(at + 1 + share * spread, share, spread / kSteps));
+    }
+    at += 3;
+  }
+  return {{"events", events}};
+}
+
+// A search takes a dozen runs on a tight pool, so it uses larger slices.
+Experiment Sizing(std::string label, int intervals, Json changes, model::SizingGoal goal) {
+  changes["slice_bytes"] = 8 * kGiB;
+  return {intervals, std::move(changes), {{std::move(label), {}, SmallestPool(goal)}}};
+}
+
 }  // namespace
 
 // Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
@@ -97,6 +119,7 @@ Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
 std::vector<Experiment> Experiments() {
   const Json bursts = {{"at", 0}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
+  const Json ample = Capacity(0, 2, 6);  // While a fleet converges.
   return {
       {16,
        Json::object(),
@@ -118,6 +141,13 @@ std::vector<Experiment> Experiments() {
        {{"all restart overdue: peak", 2, PeakOverIdeal(5, 10)},
         {"all restart overdue: lateness", 0.6, Lateness(5, 10)}},
        /*charted=*/true},
+      {11,
+       SlowReturns(5, {0.05, 0.25}),
+       {{"slow return, over up to 0.35: peak", 2, PeakOverIdeal(5, 11)},
+        {"slow return: lateness", 0.6, Lateness(5, 11)}}},
+      {8,
+       Events({PowerLoss(5, 1), PowerLoss(6.1, 0.1)}),
+       {{"a second power loss during the catch-up: peak", 2, PeakOverIdeal(5, 8)}}},
       {14,
        Events({PowerLoss(6, 0.02), PowerLoss(8, 0.1), PowerLoss(10, 0.3), PowerLoss(12, 0.7)}),
        {{"lateness after a power loss of 0.02", 0.08, Lateness(6, 8)},
@@ -132,8 +162,18 @@ std::vector<Experiment> Experiments() {
         {"retries as the dead pool returns: peak/average", 3, RetryPeak(6)}}},
       {8, Events({shorten}), {{"lateness beyond EDF, interval x 0.7", 0.1, Lateness(6, 8, 0.3)}}},
       {9,
-       Events({Capacity(0, 2, 6)}),
-       {{"smallest pool for a converged fleet", 1.05, SmallestPool(6)}}},
+       Events({ample}),
+       {{"smallest pool for a converged fleet", 1.05, SmallestPool({.after = 6})}}},
+      Sizing("smallest pool, bursts every 1.5 intervals", 10, Events({ample, bursts}),
+             {.after = 6}),
+      Sizing("smallest pool, bursts on 30% of tenants at once", 10,
+             Events({ample, Wave(6), Wave(7.5)}), {.after = 6}),
+      Sizing("smallest pool, switched on with ages spread", 4, Json::object(), {}),
+      Sizing("smallest pool, switched on all new", 4, Aged(0), {}),
+      Sizing("smallest pool, power loss of 0.1, for lateness 0.2", 8,
+             Events({ample, PowerLoss(6, 0.1)}), {.lateness = 0.2, .after = 6}),
+      Sizing("smallest pool, all restart overdue, for lateness 0.6", 9,
+             Events({ample, PowerLoss(6, 1)}), {.lateness = 0.6, .after = 6}),
   };
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,7 @@ struct Run {
 // For every figure, less is better.
 struct Figure {
   std::string label;
-  double target = 0;
+  std::optional<double> target;
   std::function<double(const Run&)> measure;
 };
 

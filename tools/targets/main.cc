@@ -17,7 +17,7 @@ using model::kRules;
 
 struct Options {
   int databases = 24000;
-  std::uint64_t first_seed = 101;
+  std::uint64_t first_seed = 201;
   int seeds = 5;
   unsigned jobs = std::thread::hardware_concurrency();
   std::string chart;
@@ -45,11 +45,12 @@ class Report {
     bool met = true;
     for (const Experiment& experiment : experiments_) {
       for (const Figure& figure : experiment.figures) {
-        cli::Table::Row row = {figure.label, fmt::format("{:g}", figure.target)};
+        cli::Table::Row row = {figure.label,
+                               figure.target ? fmt::format("{:g}", *figure.target) : ""};
         for (const model::Rule rule : kRules) {
           const double worst = worst_.at({figure.label, rule});
           row.push_back(std::isinf(worst) ? "never" : fmt::format("{:.3f}", worst));
-          if (worst <= figure.target) continue;
+          if (worst <= figure.target.value_or(worst)) continue;
           row.back() += " !";
           met = met && rule != model::Rule::kSteer;
         }
