@@ -37,6 +37,26 @@ databases, in 8 GiB slices, this many passed 2.0:
 This is still open. A gentler start lowers the background but narrows the lump, and a later bulge
 grows. No rule that is never late can help a family whose share is more than twice its room.
 
+A fluid model of the first interval gave the limits. With a fraction `f`, small families start at
+`-ln(1 - f) / f`, and a family of share `s` and room `r` adds `s / (f r)`. So it fits under 2 if
+`s < (2 f + ln(1 - f)) r`, which is greatest at `f = 0.5`: 0.31 r. A rule that is blind to size has nothing
+left to gain. One that is not can let a family's slices beyond the first K use more of their room. Of 200 fleets
+of 72,000 families, this share passed 2.0:
+
+| least fraction | sigma 1.5 | 2 | 2.5 | sigma 2, slices 16 times smaller |
+| --- | --- | --- | --- | --- |
+| the floor: a central planner that is never late | 0% | 1% | 6% | 1% |
+| **0.45** | 0% | 6% | 34% | 6% |
+| 0.5 | 0% | 8% | 31% | 8% |
+| 0.35, and 0.75 beyond K = 1,024 | 0% | 3% | 23% | 11% |
+| 0.35, and 0.75 beyond 4,096 | 0% | 4% | 21% | 6% |
+| 0.3, and 1 beyond 4,096 | 0% | 3% | 19% | 20% |
+| 0.35, and 0.75 beyond 16,384 | 0% | 4% | 25% | 3% |
+
+None was built. The best still fails one fleet in five, and raises the usual peak from 1.67 to 1.78. Its K is fitted
+to one fleet's size, which an engine does not know. And the families at fault would not fit on a host: with none
+over 5 TB, 8% of fleets at sigma 2.5 fail under the shipped rule, and the best of these makes that 6%.
+
 ## After an outage
 | | power loss of 0.1 | power loss of 1 | pool dead for 0.5 |
 | --- | --- | --- | --- |
@@ -51,6 +71,8 @@ waste less after the long outage: 10% in each of two intervals, against 18% and 
 
 With a longest wait of 0.25, a power loss of 0.7 peaked at 4.07 and was 0.38 late; with 0.5, at 2.11 and
 0.53; with 0.57, at 1.83 and 0.57.
+
+[Slow returns, and a second outage](slow-returns.md), have a page of their own.
 
 One case stays bad: 100,000 databases of a single slice, all new and due at the very moment of their
 return, peak at 3.69. Each can prove only a short outage, and takes a short window.
@@ -95,6 +117,20 @@ Letting an early job wait for half the time to its deadline cut refusals on the 
 3.9 for each rewrite, with the same lateness. When a dead pool returns, the busiest N/1000 of retries
 is 1.1 to 1.5 times their mean after outages of 0.05 or more. After 0.02 it is 3.9 and after 0.01 it is
 8.3, because the few retries are soon over (1,000 databases).
+
+To stay within 3 times the mean of 0.05 N, retries must go on for 0.017 N after the pool is back, however short its
+outage. So the very first wait would have to be long. Each cell is that ratio, then the busiest bin over the usual
+rate of first asks:
+
+| first ceiling | dead for 0.002 | 0.01 | 0.02 | 0.05 | lateness: a pool of 1.05x | a catch-up on 1.8x |
+| --- | --- | --- | --- | --- | --- | --- |
+| **0.002** | 25.7; 1.2 | 8.3; 2.9 | 4.0; 4.0 | 1.4; 5.8 | 0.004 | 0.575 |
+| 0.008 | 8.4; 0.4 | 6.8; 1.5 | 3.9; 2.3 | 1.5; 4.2 | 0.018 | 0.585 |
+| 0.03 | 3.3; 0.1 | 2.3; 0.5 | 2.5; 1.1 | 1.6; 3.0 | 0.031 | 0.598 |
+
+The last row nearly meets the target, but one refusal then uses up a catch-up's whole margin. The misses are no herd:
+each is smaller than the retries that pass after 0.05, and far below the 22 after 0.3. So the ceiling stays. Waiting
+long only when no worker answers was dropped on paper: with half the workers dead, a quarter of all asks would.
 
 With 300 databases, 16 workers and jobs of up to 0.02 N, converged lateness was 0.101. Having the first
 worker take a job only into a free slot made it 0.056. A real worker has a slot for each core, which
