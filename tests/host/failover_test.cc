@@ -354,8 +354,8 @@ TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
   cluster_.machine(3).Kill();
   cluster_.Start(3);
   for (int second = 0; second < 20; ++second) {
-    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
     world_.RunFor(1s);
+    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
   }
   world_.consensus().SetDown(false);
   const std::uint64_t before = searches_;
