@@ -72,5 +72,10 @@ Two cases stay over 2. A database of one slice that missed no turn sees just wha
 keep its turn, and can't make room for others. And slices that the first catch-up rewrote have new deadlines, which
 can fall together after a second long outage: up for 0.5 and out for 0.6 peaks at 2.5.
 
+Thirty random runs of two to five power losses, on 4,000 databases, were never more than 0.579 late. In 27 the peak was
+1.4 to 3.4. In three it was 42 to 56, as under the old rule: once three catch-ups are unfinished, a fourth outage may not
+put the oldest off again, and all that is missed is asked for at once. A dozen outages of 0.01 in one catch-up leave the
+pool too little time. The new rule stays flatter until the window ends, and its last lump is larger: 18 against 13.
+
 The longest wait stays 0.57. At 8 minutes that leaves 14 s for a job, where the converged drill's slowest took 7. A wait
 of 0.55 would leave 24 s, but lift the plateau to 1.82, and the 1,000-database drill already peaks at 1.98.

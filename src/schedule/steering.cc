@@ -33,7 +33,7 @@ constexpr double kShortestWindow = 0.03;
 constexpr double kWindowPerOutage = 1.5;
 // A backlog shorter than this needs no spreading.
 constexpr double kNegligible = 0.005;
-// Restarts can put a slice off no more often than this.
+// Outages can put a slice off no more often than this.
 constexpr std::size_t kMostCatchUps = 3;
 
 double Wrap(double turns) { return turns - std::floor(turns); }
