@@ -155,15 +155,18 @@ Task<Result<Database>> Catalog::Update(DbId id, Change<Database> change) {
   }
 }
 
-Task<> Catalog::Follow(NodeName host, Changed changed, std::function<void()> listed) {
-  return FollowUnder(layout::HostPrefix(host), std::move(changed), std::move(listed));
+Task<> Catalog::Follow(NodeName host, Changed changed, std::function<void()> listed,
+                       std::function<Task<>()> ready) {
+  return FollowUnder(layout::HostPrefix(host), std::move(changed), std::move(listed),
+                     std::move(ready));
 }
 
 Task<> Catalog::FollowAll(Changed changed, std::function<void()> listed) {
-  return FollowUnder(layout::kDatabases, std::move(changed), std::move(listed));
+  return FollowUnder(layout::kDatabases, std::move(changed), std::move(listed), nullptr);
 }
 
-Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<void()> listed) {
+Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<void()> listed,
+                            std::function<Task<>()> ready) {
   auto report = [changed = std::move(changed)](const Item& item) {
     if (!item.value) {
       if (const auto id = layout::IdInKey(item.key)) changed(*id, nullptr);
@@ -173,8 +176,9 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
       spdlog::error("{}", record.error().message);
     }
   };
-  return Mirror(runtime_, consensus_, std::move(prefix),
-                {.changed = std::move(report), .listed = std::move(listed)});
+  return Mirror(
+      runtime_, consensus_, std::move(prefix),
+      {.ready = std::move(ready), .changed = std::move(report), .listed = std::move(listed)});
 }
 
 Task<Result<>> Catalog::Register(Node node) {

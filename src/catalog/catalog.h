@@ -55,7 +55,9 @@ class Catalog {
   // Reports the databases that `host` holds, calls `listed`, and then reports changes for ever. It
   // rides out the store's absence, and may list again, so a record may be reported twice. Only a
   // removal that it watched is reported as null: Get tells what became of one that a listing lacks.
-  Task<> Follow(NodeName host, Changed changed, std::function<void()> listed);
+  // It starts fetching at once, but reports nothing until `ready` has returned.
+  Task<> Follow(NodeName host, Changed changed, std::function<void()> listed,
+                std::function<Task<>()> ready = nullptr);
   // The same for every database.
   Task<> FollowAll(Changed changed, std::function<void()> listed);
 
@@ -81,7 +83,8 @@ class Catalog {
   template <class Record>
   Task<Result<>> Edit(std::string key, Change<Record> change);
   Task<Result<std::vector<Database>>> ListUnder(std::string prefix);
-  Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed);
+  Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed,
+                     std::function<Task<>()> ready);
 
   io::Runtime& runtime_;
   io::Consensus& consensus_;

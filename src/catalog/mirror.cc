@@ -21,6 +21,7 @@ Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
     if (auto listing = co_await consensus.List(prefix)) {
       warned = false;
+      if (reader.ready) co_await reader.ready();
       if (reader.listing) reader.listing();
       std::size_t reported = 0;
       for (const auto& item : std::exchange(listing->items, {})) {

@@ -10,6 +10,8 @@
 namespace neap::catalog {
 
 struct MirrorReader {
+  // Awaited between fetching a listing and reporting it, so a reader can get ready meanwhile.
+  std::function<Task<>()> ready;
   // A listing begins: each key that exists now is about to be reported.
   std::function<void()> listing;
   std::function<void(const io::Consensus::Item&)> changed;

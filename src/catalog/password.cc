@@ -1,6 +1,7 @@
 #include "catalog/password.h"
 
 #include <fmt/format.h>
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
@@ -15,13 +16,19 @@ namespace neap::catalog {
 namespace {
 
 constexpr std::size_t kMostKnown = 65'536;
+constexpr std::size_t kDigestBytes = 32;
+
+// HMAC pads its key with zeros, so without an end mark "a" and "a\0" would be one password.
+std::string KeyOf(std::string_view password) { return fmt::format("{}.", password); }
+
+const unsigned char* BytesOf(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
 
 std::string Digest(std::string_view password, std::string_view salt, std::uint32_t rounds) {
-  // HMAC pads its key with zeros, so without an end mark "a" and "a\0" would be one password.
-  const std::string key = fmt::format("{}.", password);
-  std::array<unsigned char, 32> digest{};
-  NEAP_CHECK(PKCS5_PBKDF2_HMAC(key.data(), static_cast<int>(key.size()),
-                               reinterpret_cast<const unsigned char*>(salt.data()),
+  const std::string key = KeyOf(password);
+  std::array<unsigned char, kDigestBytes> digest{};
+  NEAP_CHECK(PKCS5_PBKDF2_HMAC(key.data(), static_cast<int>(key.size()), BytesOf(salt),
                                static_cast<int>(salt.size()), static_cast<int>(rounds),
                                EVP_sha256(), digest.size(), digest.data()) == 1);
   return {digest.begin(), digest.end()};
@@ -56,6 +63,30 @@ void ChangePassword(std::vector<PasswordHash>& passwords, PasswordHash next, Ins
   passwords.insert(passwords.begin(), std::move(next));
 }
 
+PasswordChecker::PasswordChecker(io::Runtime& runtime)
+    : runtime_(runtime), hmac_(nullptr, EVP_MAC_CTX_free) {
+  const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr),
+                                                          EVP_MAC_free);
+  hmac_.reset(EVP_MAC_CTX_new(hmac.get()));
+  std::string sha256 = "SHA256";
+  const std::array settings = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, sha256.data(), 0),
+      OSSL_PARAM_construct_end()};
+  NEAP_CHECK(hmac_ && EVP_MAC_CTX_set_params(hmac_.get(), settings.data()) == 1);
+}
+
+// One round of PBKDF2 is one HMAC, of the salt and the number 1. OpenSSL's PBKDF2 spends several
+// times as long as that on looking up its algorithms.
+std::string PasswordChecker::QuickDigest(std::string_view password, std::string_view salt) {
+  const std::string key = KeyOf(password);
+  const std::string text = std::string(salt).append("\0\0\0\1", 4);
+  std::array<unsigned char, kDigestBytes> digest{};
+  NEAP_CHECK(EVP_MAC_init(hmac_.get(), BytesOf(key), key.size(), nullptr) == 1 &&
+             EVP_MAC_update(hmac_.get(), BytesOf(text), text.size()) == 1 &&
+             EVP_MAC_final(hmac_.get(), digest.data(), nullptr, digest.size()) == 1);
+  return {digest.begin(), digest.end()};
+}
+
 Task<bool> PasswordChecker::Accepts(std::vector<PasswordHash> hashes, std::string password) {
   for (const PasswordHash& hash : hashes) {
     if (hash.until && *hash.until <= runtime_.WallTime()) continue;
@@ -65,7 +96,7 @@ Task<bool> PasswordChecker::Accepts(std::vector<PasswordHash> hashes, std::strin
 }
 
 Task<bool> PasswordChecker::Matches(const PasswordHash& hash, const std::string& password) {
-  std::string quick = Digest(password, hash.salt, 1);
+  std::string quick = QuickDigest(password, hash.salt);
   if (hash.rounds <= 1) co_return SameInConstantTime(quick, hash.digest);
 
   // Those ahead in the queue may be about to learn this very password, so look again after it.

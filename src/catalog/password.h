@@ -1,8 +1,11 @@
 // catalog/password.h: tenants' passwords, stored as salted PBKDF2-HMAC-SHA256.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,14 +33,16 @@ void ChangePassword(std::vector<PasswordHash>& passwords, PasswordHash next, Ins
 // has been seen once.
 class PasswordChecker {
  public:
-  explicit PasswordChecker(io::Runtime& runtime) : runtime_(runtime) {}
+  explicit PasswordChecker(io::Runtime& runtime);
 
   Task<bool> Accepts(std::vector<PasswordHash> hashes, std::string password);
 
  private:
   Task<bool> Matches(const PasswordHash& hash, const std::string& password);
+  [[nodiscard]] std::string QuickDigest(std::string_view password, std::string_view salt);
 
   io::Runtime& runtime_;
+  std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> hmac_;
   // A flood of logins takes no more of the background threads than this.
   Semaphore stretching_{4};
   // From a stretched digest to the one-round digest of the password that matched it.

@@ -17,7 +17,9 @@ std::vector<NodeName> Members(const Database& database) {
 }
 
 bool IsMember(const Database& database, const NodeName& host) {
-  return std::ranges::count(Members(database), host) > 0;
+  return !database.dropped &&
+         (std::ranges::count(database.wanted, host) > 0 ||
+          std::ranges::count(database.config.in_sync, host) > 0 || database.config.primary == host);
 }
 
 bool Holds(const Database& database, const NodeName& host) {

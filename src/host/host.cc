@@ -65,7 +65,7 @@ Task<Result<>> Host::Run() {
   spdlog::info("serving {} replicas", replicas_.all().size());
   ServePeers();
   scope_.Spawn(Register());
-  scope_.Spawn(FollowSettings());
+  scope_.Spawn(FollowDirectory());
   scope_.Spawn(WatchDisk());
   scope_.Spawn(Scrub());
   co_return Failure(co_await replicas_.Run(handlers_));
@@ -102,10 +102,11 @@ Task<> Host::Register() {
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
 }
 
-Task<> Host::FollowSettings() {
+Task<> Host::FollowDirectory() {
   while (true) {
     const bool paused = directory_.settings().pool_paused;
     if (std::exchange(engines_.pool_paused, paused) != paused) replicas_.Reconsider();
+    replicas_.context().links.Redial();
     co_await directory_.changed().Wait();
   }
 }

@@ -45,7 +45,7 @@ class Host {
   void ServePeers();
   [[nodiscard]] ClusterReport RecallCluster() const;
   Task<> Register();
-  Task<> FollowSettings();
+  Task<> FollowDirectory();
   Task<> WatchDisk();
   Task<> Scrub();
   [[nodiscard]] std::size_t CountDuties() const;

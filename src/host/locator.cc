@@ -25,14 +25,21 @@ bool Route::Learn(const catalog::Database& heard) {
 }
 
 Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, bool fresh) {
-  NEAP_CO_LET(const catalog::Database record, co_await Look(name, fresh));
+  if (const auto* replica = replicas_.Find(name); replica != nullptr && !fresh) {
+    co_return Remember(replica->record());
+  }
+  NEAP_CO_LET(const catalog::Database record, co_await Look(std::move(name)));
+  co_return Remember(record);
+}
+
+Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record) {
   if (routes_.size() >= kMostRoutes) routes_.clear();
-  std::shared_ptr<Route>& route = routes_[name];
+  std::shared_ptr<Route>& route = routes_[record.name];
   if (!route || route->record.id != record.id) route = std::make_shared<Route>(Route{record});
   route->Learn(record);
   route->looked_up = context_.runtime.Now();
-  if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
-  co_return route;
+  if (route->record.dropped) return Fail(ErrorKind::kNotFound, "it was dropped");
+  return route;
 }
 
 Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
@@ -44,11 +51,8 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
   co_return co_await Find(std::move(name), false);
 }
 
-Task<Result<catalog::Database>> Locator::Look(std::string name, bool fresh) {
+Task<Result<catalog::Database>> Locator::Look(std::string name) {
   io::Runtime& runtime = context_.runtime;
-  if (const auto* replica = replicas_.Find(name); replica != nullptr && !fresh) {
-    co_return replica->record();
-  }
   bool catalog_answered = false;
   if (const Uptime asked = runtime.Now(); asked >= look_after_) {
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);

@@ -34,7 +34,8 @@ class Locator {
   Task<> Refresh(Route& route);
 
  private:
-  Task<Result<catalog::Database>> Look(std::string name, bool fresh);
+  Task<Result<catalog::Database>> Look(std::string name);
+  [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record);
   Task<bool> CatalogIsWhole();
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] std::vector<NodeName> WhomToAsk(const std::string& name) const;

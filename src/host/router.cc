@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "io/patience.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -14,6 +13,8 @@ using replication::kRequestLimit;
 // A rationed tenant may burst by this much of its rate, and then waits up to as long.
 constexpr Duration kRationWindow = 500ms;
 constexpr Duration kForwardLimit = kRequestLimit + 2 * kRationWindow;
+// A new primary may be able to serve this host's tenants, and yet not attach its replica.
+constexpr Duration kElectionWait = 250ms;
 
 }  // namespace
 
@@ -82,12 +83,7 @@ Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string&
     if (replica != nullptr) route.Learn(replica->record());
     if (route.record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
 
-    // Every other try goes to some member, which may know of a new primary, or be it.
-    NodeName host = route.record.config.primary;
-    if (misses % 2 == 1 || host.empty()) {
-      const std::vector<NodeName> members = catalog::Members(route.record);
-      host = members[misses / 2 % members.size()];
-    }
+    const NodeName host = WhomToTry(route.record, replica, misses);
     NEAP_CO_LET(
         std::optional<Redirect> redirect,
         co_await (host == context_.self ? RunHere(id, batch, out) : RunAt(host, id, batch, out)));
@@ -103,12 +99,31 @@ Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string&
     }
     const Duration waited = context_.runtime.Now() - started;
     if (waited >= kRequestLimit) co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
-    if (++misses % 2 == 0) co_await patience.Pause();
+    if (++misses % 2 == 0) co_await AwaitNews(id, patience);
     // A member is told of changes, and in a failover the catalog has enough to do.
     const bool member = replicas_.Find(route.record.name) != nullptr;
     if (waited >= (member ? 2 * replication::kSilence : replication::kTick)) {
       co_await locator_.Refresh(route);
     }
+  }
+}
+
+// Every other try goes to some member, which may know of a new primary, or be it.
+NodeName Router::WhomToTry(const catalog::Database& record, const replication::Replica* replica,
+                           std::size_t misses) const {
+  if (misses % 2 == 0 && !record.config.primary.empty()) return record.config.primary;
+  if (replica != nullptr && replica->campaigning()) return context_.self;  // It asks the others.
+  const std::vector<NodeName> members = catalog::Members(record);
+  return members[misses / 2 % members.size()];
+}
+
+// Thousands of requests that kept asking for their primaries would hold up the elections.
+Task<> Router::AwaitNews(DbId id, io::Patience& patience) {
+  const Result<std::shared_ptr<replication::Replica>> replica = replicas_.Require(id);
+  if (replica && (*replica)->campaigning()) {
+    co_await io::WaitAtMost(context_.runtime, kElectionWait, (*replica)->led());
+  } else {
+    co_await patience.Pause();
   }
 }
 

@@ -10,6 +10,7 @@
 #include "catalog/password.h"
 #include "host/locator.h"
 #include "host/turns.h"
+#include "io/patience.h"
 #include "redis/backend.h"
 
 namespace neap::host {
@@ -52,6 +53,9 @@ class Router final : public redis::Backend {
   using Attempt = Result<std::optional<Redirect>>;
 
   Task<Result<>> Run(Route& route, const redis::Batch& batch, std::string& out);
+  [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
+                                   const replication::Replica* replica, std::size_t misses) const;
+  Task<> AwaitNews(DbId id, io::Patience& patience);
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
   Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
   [[nodiscard]] Result<Duration> Ration(const catalog::Database& record, std::uint32_t operations);

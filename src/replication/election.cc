@@ -86,6 +86,11 @@ bool Led(const catalog::Config& config, const Votes& votes) {
       votes, [&](const auto& cast) { return cast.second.led && Counts(config, cast.first); });
 }
 
+bool Outranked(const catalog::Database& record, const Votes& votes, const NodeName& self) {
+  const std::vector<NodeName> candidates = Candidates(record, votes);
+  return !candidates.empty() && candidates.front() != self;
+}
+
 Result<> MayStand(const catalog::Database& record, const Votes& votes, const NodeName& self,
                   Duration unled_for) {
   const catalog::Config& config = record.config;

@@ -26,6 +26,10 @@ using Votes = std::map<NodeName, Vote>;
 // Whether a voter whose word counts has a live primary.
 [[nodiscard]] bool Led(const catalog::Config& config, const Votes& votes);
 
+// Whether the votes show a candidate that is preferred to `self`.
+[[nodiscard]] bool Outranked(const catalog::Database& record, const Votes& votes,
+                             const NodeName& self);
+
 // Succeeds if `self` should try to lead, `unled_for` after it found that nobody does. Otherwise
 // says, for operators and tenants, what the database is waiting for.
 [[nodiscard]] Result<> MayStand(const catalog::Database& record, const Votes& votes,

@@ -56,6 +56,12 @@ std::shared_ptr<Link> Links::To(const NodeName& peer) {
   return link;
 }
 
+void Links::Redial() {
+  for (const auto& [peer, link] : links_) {
+    if (!link->up_ && (!link->channel_ || link->channel_->closed())) Dial(peer, *link);
+  }
+}
+
 void Links::Tick() {
   ++ticks_;
   clock_.Read();

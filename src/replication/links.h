@@ -71,6 +71,10 @@ class Links {
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
 
+  // Dials the peers that hung up, refused or had no address, without waiting for the next
+  // heartbeat.
+  void Redial();
+
   // Fails at once if the peer has hung up, or has not been heard for `limit`.
   template <class Message>
   Task<Result<typename Message::Reply>> Call(NodeName peer, Message message, Duration limit) {

@@ -121,7 +121,9 @@ bool Membership::Admissible(const Follower& follower) const {
 bool Membership::Steady() const {
   return std::ranges::all_of(followers_, [this](const Follower& follower) {
     if (!follower.sound()) return !InSync(follower.name()) && (follower.failing() || !Blocked());
-    return InSync(follower.name()) && context_.runtime.Now() - follower.since() >= kHeirSettled;
+    const bool preferred = follower.name() == store_.record().wanted.front();
+    return InSync(follower.name()) &&
+           (!preferred || context_.runtime.Now() - follower.since() >= kHeirSettled);
   });
 }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kPollLimit = 500ms;
 // A primary that is alive, or was just elected, attaches within this.
 constexpr Duration kFirstWait = 3 * kTick;
+// A better candidate is left alone for this long. Polls would only hold its host up.
+constexpr Duration kDeference = 5 * kTick;
 
 }  // namespace
 
@@ -108,6 +110,7 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
   if (!is_linked()) session.Watch(*this);
   granted_epoch_ = epoch;
   changed_.NotifyAll();
+  led_.NotifyAll();
   return Attached{.outline = store_.history().ToOutline()};
 }
 
@@ -183,6 +186,11 @@ bool Replica::Named() const {
   return record().config.primary == context_.self && record().config.epoch > spent_epoch_;
 }
 
+// Whether another has just won an epoch. It is alive, though the link from it may not be up yet.
+bool Replica::ExpectsWinner() const {
+  return record().config.primary != context_.self && context_.runtime.Now() < expected_until_;
+}
+
 bool Replica::NeedsSeed() const { return record().origin && record().config.in_sync.empty(); }
 
 // A log may end in an edit whose files never came, and which only the old primary had. A replica
@@ -222,37 +230,42 @@ Task<> Replica::Campaign() {
   for (Uptime unled_since = runtime.Now(); Orphaned();) {
     if (Named()) {
       co_await TakeOffice();
-      continue;
+    } else if (ExpectsWinner()) {
+      co_await io::WaitAtMost(runtime, expected_until_ - runtime.Now(), changed_);
+      unled_since = runtime.Now();
+    } else {
+      const bool defers = co_await Contest(unled_since);
+      if (Undecided())
+        co_await io::WaitAtMost(runtime, defers ? kDeference : patience.Next(), changed_);
     }
-    co_await Contest(unled_since);
-    if (Orphaned() && !Named()) co_await io::WaitAtMost(runtime, patience.Next(), changed_);
   }
   primary_fell_silent_.reset();
 }
 
-// Polls the other members, and stands if their votes allow.
-Task<> Replica::Contest(Uptime& unled_since) {
+// Polls the other members, and stands if their votes allow. Returns whether another had better.
+Task<bool> Replica::Contest(Uptime& unled_since) {
   io::Runtime& runtime = context_.runtime;
   const Uptime queued = runtime.Now();
   Semaphore::Permit turn = co_await context_.elections.Acquire();
   unled_since += runtime.Now() - queued;  // A better candidate has probably been queueing too.
-  if (!Orphaned() || Named()) co_return;
+  if (!Undecided()) co_return false;
 
   // Asking a primary that has just been silent for a second would only delay the answer.
   const bool skip = primary_fell_silent_ && queued - *primary_fell_silent_ < kSilence;
   const catalog::Config asked = record().config;
   Votes votes = co_await Canvass(skip ? asked.primary : "");
-  if (!Orphaned() || Named()) co_return;
-  if (record().config != asked || Led(asked, votes)) unled_since = runtime.Now();
-  if (record().config != asked) co_return;
-  // A host that has just restarted and won is alive, though the link to it may not be up yet.
-  if (!votes.contains(asked.primary) && runtime.Now() < expected_until_) co_return;
+  if (!Orphaned() || Named()) co_return false;
+  const bool led = Led(asked, votes);
+  if (record().config != asked || led) unled_since = runtime.Now();
+  if (record().config != asked) co_return false;
 
   Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
+  const bool defers = !stood && !led && Outranked(record(), votes, context_.self);
   if (stood) stood = CheckTakesPart();
   if (NeedsSeed()) turn.reset();  // Copying it may take long.
   if (stood) stood = co_await Stand(std::move(votes));
   if (!stood) obstacle_ = std::move(stood.error().message);
+  co_return defers;
 }
 
 Task<Votes> Replica::Canvass(const NodeName& skipped) {
@@ -350,6 +363,7 @@ void Replica::Lead() {
       co_return self.Learn(std::move(newer));
     }(*this, std::move(heard)));
   });
+  led_.NotifyAll();
 }
 
 void Replica::OnTakeOver(const rpc::Channel& channel) {

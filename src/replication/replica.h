@@ -25,6 +25,10 @@ class Replica final : Session::Watcher {
   // Why it neither serves nor backs a primary. Empty if it does.
   [[nodiscard]] std::string Obstacle() const;
   [[nodiscard]] bool confirmed() const { return confirmed_; }
+  // It has no primary, and is asking the other members about that.
+  [[nodiscard]] bool campaigning() const { return confirmed_ && Orphaned(); }
+  // Notified when it becomes the primary, or backs one.
+  [[nodiscard]] Signal& led() { return led_; }
   // This host has erased its copy, and the catalog says so.
   [[nodiscard]] bool gone() const { return erased_; }
 
@@ -49,13 +53,15 @@ class Replica final : Session::Watcher {
   [[nodiscard]] Result<> CheckTakesPart() const;
   [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
   [[nodiscard]] bool Named() const;
+  [[nodiscard]] bool ExpectsWinner() const;
+  [[nodiscard]] bool Undecided() const { return Orphaned() && !Named() && !ExpectsWinner(); }
   [[nodiscard]] bool NeedsSeed() const;
   [[nodiscard]] bool CanCommitItsLog() const;
   [[nodiscard]] bool BacksOver(const rpc::Channel& channel) const;
   [[nodiscard]] Vote OwnVote() const;
 
   Task<> Campaign();
-  Task<> Contest(Uptime& unled_since);
+  Task<bool> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
   Task<> TakeOffice();
@@ -86,6 +92,7 @@ class Replica final : Session::Watcher {
   Uptime expected_until_{};  // The winner of the latest epoch has until then to attach.
 
   Signal changed_;
+  Signal led_;
   std::optional<Backup> backup_;
   std::unique_ptr<Primary> primary_;
   Scope takeover_;

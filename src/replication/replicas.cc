@@ -21,8 +21,13 @@ Replicas::~Replicas() {
 }
 
 Task<Result<>> Replicas::Open() {
-  NEAP_CO_LET(found_files_, co_await context_.files.Open());
-  NEAP_CO_TRY(co_await log_.Open());
+  scope_.Spawn(context_.catalog.Follow(
+      context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
+      [this] { OnListed(); }, [this] { return AwaitRunning(); }));
+  std::vector<Task<Result<>>> halves;
+  halves.push_back(FindFiles());
+  halves.push_back(log_.Open());
+  NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
   if (unreadable_) co_return Failure(*unreadable_);
   for (const auto& [id, found] : found_files_) Ensure(id);
   for (const auto& [id, replica] : replicas_) {
@@ -36,13 +41,21 @@ Task<Result<>> Replicas::Open() {
   co_return {};
 }
 
+Task<Result<>> Replicas::FindFiles() {
+  NEAP_CO_LET(found_files_, co_await context_.files.Open());
+  co_return {};
+}
+
 Task<Error> Replicas::Run(rpc::Handlers& handlers) {
   HandleAsBackup(handlers);
   HandleAsPrimary(context_.links.handlers());
-  scope_.Spawn(context_.catalog.Follow(
-      context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
-      [this] { OnListed(); }));
+  running_ = true;
+  began_running_.NotifyAll();
   return failure_.Get();
+}
+
+Task<> Replicas::AwaitRunning() {
+  while (!running_) co_await began_running_.Wait();
 }
 
 Replica* Replicas::Find(DbId id) const {
@@ -153,7 +166,11 @@ Task<> Replicas::Trace(DbId id) {
 // ---- Peers
 
 void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
-  handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) { sessions_.OnPing(channel, ping); });
+  handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) {
+    // A new caller may be a host that has just started, and that refused this one a moment ago.
+    if (sessions_.Find(channel) == nullptr) context_.links.Redial();
+    sessions_.OnPing(channel, ping);
+  });
   handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
     Session* const session = sessions_.Find(channel);
     if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");

@@ -29,7 +29,7 @@ class Replicas final : storage::Log::Owner {
   Replicas(Services services, io::Disk& disk, Limits limits);
   ~Replicas();
 
-  // Opens the file store and the log.
+  // Opens the file store and the log, and meanwhile fetches its part of the catalog.
   Task<Result<>> Open();
   // Takes part in replication, until the log fails.
   Task<Error> Run(rpc::Handlers& handlers);
@@ -57,6 +57,8 @@ class Replicas final : storage::Log::Owner {
   void OnDurable(DbId db) override;
   void OnFailure(const Error& error) override { failure_.Set(error); }
 
+  Task<Result<>> FindFiles();
+  Task<> AwaitRunning();
   Replica& Ensure(DbId id);
   void OnRecord(DbId id, const catalog::Database* record);
   void OnListed();
@@ -73,6 +75,8 @@ class Replicas final : storage::Log::Owner {
   Map replicas_;
   std::map<std::string, DbId> by_name_;
 
+  bool running_ = false;
+  Signal began_running_;
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::optional<Error> unreadable_;
