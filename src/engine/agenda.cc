@@ -18,6 +18,9 @@ constexpr int kLooksPerInterval = 8;
 // Differences of less than one of these do not matter to the schedule.
 constexpr int kTicksPerInterval = 100;
 
+// A refused primary shows that it is there twice in the shortest time that counts as an outage.
+constexpr int kSignsOfLifePerInterval = 400;
+
 constexpr Duration kResumeRetry = 1s;
 
 }  // namespace
@@ -302,7 +305,7 @@ Duration Agenda::OnRefusal(const LiveSlice& slice) {
   Journal& journal = context_.journal;
   const Instant now = journal.Now();
   // This tells the next primary that the wait was no outage, so that it adds no wait of its own.
-  if (now - journal.logged_time() > context_.settings.interval / kTicksPerInterval) {
+  if (now - journal.logged_time() > context_.settings.interval / kSignsOfLifePerInterval) {
     journal.Append({});
   }
   return SteeringOf(context_, slice.family).Deadline(slice.state) - now;
