@@ -113,15 +113,15 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
     for (const Uptime due : unconfirmed_) TallyWrite(due);
     unconfirmed_.clear();
   } else {
-    tally.reads.Add(context_.runtime.Now() - request.due);
+    tally.reads.Add(request.due, context_.runtime.Now() - request.due);
   }
   return true;
 }
 
 void Connection::TallyWrite(Uptime due) {
   const Duration latency = context_.runtime.Now() - due;
-  context_.tally.writes.Add(latency);
-  if (stripe_.quiet) context_.tally.quiet_writes.Add(latency);
+  context_.tally.writes.Add(due, latency);
+  if (stripe_.quiet) context_.tally.quiet_writes.Add(due, latency);
 }
 
 Result<> Connection::Check(const Request& request, const redis::Reply& reply) const {

@@ -13,8 +13,18 @@ Duration Latencies::Percentile(double share) {
   if (samples_.empty()) return {};
   const auto rank = static_cast<std::size_t>(std::ceil(share * samples_.size()));
   const auto at = samples_.begin() + (std::clamp<std::size_t>(rank, 1, samples_.size()) - 1);
-  std::ranges::nth_element(samples_, at);
-  return *at;
+  std::ranges::nth_element(samples_, at, {}, &Sample::latency);
+  return at->latency;
+}
+
+std::vector<Latencies> Latencies::EachSecond() const {
+  if (samples_.empty()) return {};
+  const auto [first, last] = std::ranges::minmax(samples_, {}, &Sample::due);
+  std::vector<Latencies> seconds(1 + ((last.due - first.due) / 1s));
+  for (const Sample& sample : samples_) {
+    seconds[(sample.due - first.due) / 1s].samples_.push_back(sample);
+  }
+  return seconds;
 }
 
 void Tally::Add(const Tally& more) {

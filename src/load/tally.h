@@ -12,15 +12,22 @@ namespace neap::load {
 // Keeps every sample, so that percentiles are exact.
 class Latencies {
  public:
-  void Add(Duration latency) { samples_.push_back(latency); }
+  void Add(Uptime due, Duration latency) { samples_.push_back({due, latency}); }
   void Add(const Latencies& more);
 
   [[nodiscard]] std::size_t count() const { return samples_.size(); }
   // The least sample that `share` of them do not exceed; zero if there are none.
   [[nodiscard]] Duration Percentile(double share);
+  // By when they were due, counting seconds from the first.
+  [[nodiscard]] std::vector<Latencies> EachSecond() const;
 
  private:
-  std::vector<Duration> samples_;
+  struct Sample {
+    Uptime due;
+    Duration latency;
+  };
+
+  std::vector<Sample> samples_;
 };
 
 struct Tally {

@@ -51,10 +51,18 @@ TEST(Fleet, ValuesCompressByHalfAndTheirMarkersShow) {
 
 TEST(Latencies, PercentilesAreExact) {
   Latencies latencies;
-  for (int i = 200; i > 0; --i) latencies.Add(Duration(i));
+  for (int i = 200; i > 0; --i) latencies.Add({}, Duration(i));
   EXPECT_EQ(latencies.Percentile(0.5), 100us);
   EXPECT_EQ(latencies.Percentile(0.99), 198us);
   EXPECT_EQ(latencies.Percentile(1), 200us);
+}
+
+TEST(Latencies, AreSplitByTheSecondInWhichTheyWereDue) {
+  Latencies latencies;
+  for (const int due_ms : {3600, 1500, 2499}) latencies.Add(Uptime(due_ms * 1ms), Duration(due_ms));
+  std::vector<Duration> longest;
+  for (Latencies& second : latencies.EachSecond()) longest.push_back(second.Percentile(1));
+  EXPECT_EQ(longest, (std::vector<Duration>{2499us, 0us, 3600us}));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ from pathlib import Path
 from .availability import AVAILABILITY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
-from .main_job import catch_up, main_job, steady
+from .main_job import catch_up, main_job, restart, steady
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .width_operators import OPERATOR_CASES
@@ -24,6 +24,7 @@ CASES: dict[str, Case] = {
     "main-job": main_job,
     "steady": steady,
     "catch-up": catch_up,
+    "restart": restart,
     "flood": flood,
     "set": sets,
     "get": gets,

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import statistics
 import subprocess
 from collections.abc import Iterator
 from typing import IO, Any
@@ -16,6 +17,11 @@ PASSWORD = "benchmark"
 
 def tenant_names(count: int) -> list[str]:
     return [f"tenant-{number}" for number in range(count)]
+
+
+def typical_p99_ms(latencies: Outcome) -> float:
+    """That of the median second. A few seconds in which the machine stalls do not move it."""
+    return float(statistics.median(latencies["p99_ms_each_second"]))
 
 
 class Load:

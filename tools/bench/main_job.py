@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from .cluster import Cluster, running_cluster
 from .harness import BenchmarkError, Figures, Setting, progress
-from .load import PASSWORD, Load, Outcome, load_on, tenant_names
+from .load import PASSWORD, Load, Outcome, load_on, tenant_names, typical_p99_ms
 
 TENANTS = 200
 INTERVAL_S = 20
@@ -20,14 +20,21 @@ def latencies(outcome: Outcome, when: str) -> Figures:
     return {
         f"write p50, {when} (ms)": outcome["writes"]["p50_ms"],
         f"write p99, {when} (ms)": outcome["writes"]["p99_ms"],
+        f"write p99 of the median second, {when} (ms)": typical_p99_ms(outcome["writes"]),
         f"quiet tenants' write p99, {when} (ms)": outcome["quiet_writes"]["p99_ms"],
         f"read p99, {when} (ms)": outcome["reads"]["p99_ms"],
     }
 
 
 def p99_ratios(busy: Outcome, calm: Outcome, when: str) -> Figures:
-    return {f"{whose}write p99, {when} over paused": busy[kind]["p99_ms"] / calm[kind]["p99_ms"]
-            for whose, kind in [("", "writes"), ("quiet tenants' ", "quiet_writes")]}
+    figures: Figures = {}
+    for whose, kind in [("", "writes"), ("quiet tenants' ", "quiet_writes")]:
+        figures |= {
+            f"{whose}write p99, {when} over paused": busy[kind]["p99_ms"] / calm[kind]["p99_ms"],
+            f"{whose}write p99 of the median second, {when} over paused":
+                typical_p99_ms(busy[kind]) / typical_p99_ms(calm[kind]),
+        }
+    return figures
 
 
 @contextlib.contextmanager
@@ -96,21 +103,32 @@ def steady(setting: Setting) -> Figures:
     }
 
 
-def catch_up(setting: Setting) -> Figures:
-    """The same fleet, killed and restarted with every slice overdue."""
+def after_restart(setting: Setting, pool: str, when: str) -> Figures:
+    """Kills the fleet once every slice is overdue. `pool` is "resume" or "pause"."""
     with warm_fleet(setting) as (cluster, load):
         calm = measure_paused(cluster, load)
-        progress("catching up")
+        progress(when)
         cluster.kill("host", "worker")
-        cluster.neap("pool", "resume")
+        cluster.neap("pool", pool)
         cluster.up()
         load.take("touch")
         busy = load.take("run", seconds=INTERVAL_S / 2, rate=RATE)
         rewritten_mb = cluster.rewritten_bytes() / 1e6
 
     return {
-        **latencies(busy, "catching up"),
+        **latencies(busy, when),
+        f"write p99 of the first second, {when} (ms)": busy["writes"]["p99_ms_each_second"][0],
         **latencies(calm, "rewrites paused"),
-        **p99_ratios(busy, calm, "catching up"),
+        **p99_ratios(busy, calm, when),
         "rewritten in half an interval (MB)": rewritten_mb,
     }
+
+
+def catch_up(setting: Setting) -> Figures:
+    """The same fleet, killed and restarted with every slice overdue."""
+    return after_restart(setting, "resume", "catching up")
+
+
+def restart(setting: Setting) -> Figures:
+    """The control for catch-up: the same restart, with rewrites still paused."""
+    return after_restart(setting, "pause", "restarted")

@@ -81,13 +81,17 @@ Result<Step> ParseStep(const Json& json) {
   };
 }
 
+double PercentileMs(Latencies& latencies, double share) {
+  return ToSeconds(latencies.Percentile(share)) * 1000;
+}
+
 Json Describe(Latencies& latencies) {
-  const auto ms = [&](double share) { return ToSeconds(latencies.Percentile(share)) * 1000; };
-  return {{"count", latencies.count()},
-          {"p50_ms", ms(0.5)},
-          {"p99_ms", ms(0.99)},
-          {"p999_ms", ms(0.999)},
-          {"max_ms", ms(1)}};
+  const auto ms = [&](double share) { return PercentileMs(latencies, share); };
+  std::vector<double> each_second;
+  for (Latencies& second : latencies.EachSecond())
+    each_second.push_back(PercentileMs(second, 0.99));
+  return {{"count", latencies.count()},        {"p50_ms", ms(0.5)},    {"p99_ms", ms(0.99)},
+          {"p99_ms_each_second", each_second}, {"p999_ms", ms(0.999)}, {"max_ms", ms(1)}};
 }
 
 Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
