@@ -19,9 +19,14 @@ struct Semaphore::Turn : Queued {
 
 Task<Semaphore::Permit> Semaphore::Acquire() {
   Turn turn(*this);
-  while (held_ == permits_ || &queue_.front() != &turn) co_await turn.called.Wait();
+  while (held_ >= permits_ || &queue_.front() != &turn) co_await turn.called.Wait();
   ++held_;
   co_return Permit(this);
+}
+
+void Semaphore::SetPermits(std::size_t permits) {
+  permits_ = permits;
+  CallNext();
 }
 
 void Semaphore::Release::operator()(Semaphore* semaphore) const {

@@ -69,6 +69,8 @@ class Semaphore {
   explicit Semaphore(std::size_t permits) : permits_(permits) {}
 
   Task<Permit> Acquire();
+  // Permits that are held stay good.
+  void SetPermits(std::size_t permits);
   [[nodiscard]] bool idle() const { return held_ == 0 && queue_.empty(); }
 
  private:

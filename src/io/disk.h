@@ -17,7 +17,8 @@
 
 namespace neap::io {
 
-// Commits have threads of their own, so they never queue behind bulk work.
+// Commits have threads of their own, so they never queue behind bulk work. While there are commits,
+// every other change to the disk may have to wait for its turn.
 enum class Lane : std::uint8_t { kCommit, kRead, kBulk };
 
 // Closed when it is destroyed and its last operation has ended.

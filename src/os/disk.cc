@@ -10,6 +10,7 @@
 #include <map>
 
 #include "os/files.h"
+#include "os/pacer.h"
 
 namespace neap::os {
 namespace {
@@ -20,13 +21,28 @@ struct Threads {
   explicit Threads(Runtime& runtime)
       : commit(runtime.AddPool("commit", 4)),
         read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
-        bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16))),
-        names(runtime.AddPool("names", 4)),
-        removals(runtime.AddPool("removals", 4)) {}
+        bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16),
+                             Urgency::kBackground)),
+        names(runtime.AddPool("names", 4, Urgency::kBackground)),
+        removals(runtime.AddPool("removals", 4, Urgency::kBackground)),
+        pacer(std::make_shared<Pacer>(runtime)) {}
 
   [[nodiscard]] ThreadPool& For(io::Lane lane) const {
     if (lane == io::Lane::kCommit) return commit;
     return lane == io::Lane::kRead ? read : bulk;
+  }
+
+  // For all that changes the disk, but commits.
+  template <class Work, class T = std::invoke_result_t<Work&>>
+  Task<T> Paced(ThreadPool& pool, Work work) const {
+    return Pacer::Run(pacer, pool.Await(std::move(work)));
+  }
+
+  template <class Work>
+  Task<Result<>> Write(io::Lane lane, Work work) const {
+    if (lane != io::Lane::kCommit) return Paced(For(lane), std::move(work));
+    pacer->OnCommit();
+    return commit.Await(std::move(work));
   }
 
   ThreadPool& commit;
@@ -37,6 +53,7 @@ struct Threads {
   // Callers remove few files at a time. Behind a backlog in `bulk`, old files would go far more
   // slowly than new ones come, and the deleted data in them would outstay its deadline.
   ThreadPool& removals;
+  std::shared_ptr<Pacer> pacer;  // A file may outlive its disk.
 };
 
 class File final : public io::File, public std::enable_shared_from_this<File> {
@@ -67,14 +84,14 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return threads_.For(lane).Await([self = shared_from_this(), offset, bytes = std::move(bytes)] {
-      return WriteAt(self->descriptor_, offset, bytes.view(), self->path_);
+    return threads_.Write(lane, [self = shared_from_this(), offset, bytes = std::move(bytes)] {
+      return self->WriteThrough(offset, bytes.view());
     });
   }
 
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return threads_.For(lane).Await(
-        [self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
+    return threads_.Write(
+        lane, [self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
           NEAP_TRY(WriteAt(self->descriptor_, offset, bytes.view(), self->path_));
           if (fdatasync(self->descriptor_.get()) != 0) return Refused("sync", self->path_);
           return {};
@@ -98,6 +115,16 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     }
     const std::string_view bytes(buffer.get(), filled);
     return Bytes(std::move(buffer), bytes);
+  }
+
+  // Dirty pages would reach the device later, all at once and out of turn.
+  [[nodiscard]] Result<> WriteThrough(std::uint64_t offset, std::string_view bytes) const {
+    constexpr unsigned kWriteAndWait =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    NEAP_TRY(WriteAt(descriptor_, offset, bytes, path_));
+    // An error that this reports, no later sync will.
+    if (sync_file_range(descriptor_.get(), offset, bytes.size(), kWriteAndWait) == 0) return {};
+    return Refused("write", path_);
   }
 
   const Threads threads_;
@@ -128,7 +155,8 @@ class Disk final : public io::Disk {
       : threads_(runtime), root_(std::move(root)), lock_(std::move(lock)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
-    return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
+    return Pacer::Run(threads_.pacer,
+                      OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL));
   }
 
   Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override {
@@ -136,14 +164,14 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Rename(std::string from, std::string to) override {
-    return threads_.names.Await([from = Full(from), to = Full(to)]() -> Result<> {
+    return threads_.Paced(threads_.names, [from = Full(from), to = Full(to)]() -> Result<> {
       if (rename(from.c_str(), to.c_str()) != 0) return Refused("rename", from);
       return {};
     });
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.removals.Await([path = Full(path)]() -> Result<> {
+    return threads_.Paced(threads_.removals, [path = Full(path)]() -> Result<> {
       if (unlink(path.c_str()) != 0) return Refused("remove", path);
       return {};
     });
@@ -194,8 +222,8 @@ class Disk final : public io::Disk {
   Task<> SyncWhileWanted(std::string path) {
     while (!waiting_[path].empty()) {
       const auto callers = std::exchange(waiting_[path], {});
-      const Result<> synced =
-          co_await threads_.names.Await([folder = Full(path)] { return os::SyncFolder(folder); });
+      const Result<> synced = co_await threads_.Paced(
+          threads_.names, [folder = Full(path)] { return os::SyncFolder(folder); });
       for (const auto& caller : callers) caller.Set(synced);
     }
     waiting_.erase(path);

@@ -35,7 +35,7 @@ Runtime::Runtime()
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
       doorbell_(eventfd(0, EFD_CLOEXEC)),
-      compute_(AddPool("compute", CoreCount())) {
+      compute_(AddPool("compute", CoreCount(), Urgency::kBackground)) {
   // These two only end the wait. Being edge-triggered, they never need to be read.
   for (const int descriptor : {alarm_.get(), doorbell_.get()}) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
@@ -68,8 +68,8 @@ void Runtime::Compute(Callback work, Callback done) {
   compute_.Submit(std::move(work), std::move(done));
 }
 
-ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads) {
-  return pools_.emplace_back(*this, std::move(name), max_threads);
+ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads, Urgency urgency) {
+  return pools_.emplace_back(*this, std::move(name), max_threads, urgency);
 }
 
 void Runtime::Post(Callback callback) {

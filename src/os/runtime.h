@@ -45,7 +45,8 @@ class Runtime final : public io::Runtime {
   void Compute(Callback work, Callback done) override;
 
   // Threads for one kind of blocking work. They last as long as the runtime.
-  ThreadPool& AddPool(std::string name, std::size_t max_threads);
+  ThreadPool& AddPool(std::string name, std::size_t max_threads,
+                      Urgency urgency = Urgency::kPrompt);
 
   // Has the loop call `callback`. The only method that other threads may use.
   void Post(Callback callback);

@@ -8,8 +8,8 @@
 
 namespace neap::os {
 
-ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads)
-    : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads) {}
+ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Urgency urgency)
+    : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads), urgency_(urgency) {}
 
 void ThreadPool::Stop() {
   std::deque<Job> dropped;
@@ -37,6 +37,8 @@ void ThreadPool::Serve() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals are the loop's to handle.
   pthread_setname_np(pthread_self(), name_.c_str());
+  const sched_param none{};
+  if (urgency_ == Urgency::kBackground) pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
 
   while (true) {
     std::unique_lock lock(mutex_);

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -17,11 +18,15 @@ namespace neap::os {
 
 class Runtime;
 
+// A thread that wakes for background work does not interrupt the one that is running on its core,
+// which is often the loop that woke it. It gets the same share of the core in the long run.
+enum class Urgency : std::uint8_t { kPrompt, kBackground };
+
 class ThreadPool {
  public:
   using Callback = std::function<void()>;
 
-  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads);
+  ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Urgency urgency);
   ~ThreadPool() { Stop(); }
 
   // Waits for the work that has started. The rest is dropped, as is any submitted later.
@@ -51,6 +56,7 @@ class ThreadPool {
   Runtime& runtime_;
   const std::string name_;
   const std::size_t max_threads_;
+  const Urgency urgency_;
   std::vector<std::thread> threads_;
 
   std::mutex mutex_;

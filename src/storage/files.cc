@@ -8,7 +8,9 @@ namespace neap::storage {
 namespace {
 
 constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
-constexpr std::size_t kMostUnsyncedBytes = kMiB;
+// A commit may have to wait for one write, or for the device to save what is in its cache.
+constexpr std::size_t kMostWriteBytes = 256 * kKiB;
+constexpr std::size_t kMostUnsyncedBytes = 4 * kMiB;
 constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
 
 // The log gives up a damaged file for good, so an error that passes must not count. After a power
@@ -64,8 +66,8 @@ Task<Result<>> Appender::Append(Bytes bytes) {
     co_return {};
   }
   if (!held_.empty()) NEAP_CO_TRY(co_await Write(Bytes(std::exchange(held_, {}))));
-  for (std::size_t at = 0; at < bytes.size(); at += kMostUnsyncedBytes) {
-    NEAP_CO_TRY(co_await Write(bytes.Share(bytes.view().substr(at, kMostUnsyncedBytes))));
+  for (std::size_t at = 0; at < bytes.size(); at += kMostWriteBytes) {
+    NEAP_CO_TRY(co_await Write(bytes.Share(bytes.view().substr(at, kMostWriteBytes))));
   }
   co_return {};
 }

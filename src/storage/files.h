@@ -56,8 +56,8 @@ Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::strin
 Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
                               std::uint64_t size_bytes);
 
-// Fills a new file from its start. It syncs as it goes, because a disk that is given a mountain of
-// dirty pages at once makes the log's next commit wait for them.
+// Fills a new file from its start. It writes in small pieces and syncs as it goes, because a disk
+// that is given a mountain of bytes at once makes the log's next commit wait for them.
 class Appender {
  public:
   explicit Appender(std::shared_ptr<io::File> file) : file_(std::move(file)) {}

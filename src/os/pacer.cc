@@ -1,0 +1,58 @@
+#include "os/pacer.h"
+
+#include <algorithm>
+
+namespace neap::os {
+namespace {
+
+// Pacing goes on for this long after a commit.
+constexpr Duration kCommitsExpected = 1s;
+
+constexpr Duration kStrainPerDoubling = 1s;
+// Just short of 64 at once. There are fewer threads than 32.
+constexpr Duration kMostStrain = (6 * kStrainPerDoubling) - 1us;
+// So the pace is kept as long as nothing waits for a fifth of the time.
+constexpr int kReliefPerStrain = 4;
+
+}  // namespace
+
+// Counts a task until it gets in or is cancelled.
+class Pacer::Waiting {
+ public:
+  explicit Waiting(Pacer& pacer) : pacer_(pacer) {
+    pacer_.Adjust();
+    ++pacer_.waiting_;
+  }
+  Waiting(const Waiting&) = delete;
+  Waiting& operator=(const Waiting&) = delete;
+  ~Waiting() {
+    pacer_.Adjust();
+    --pacer_.waiting_;
+  }
+
+ private:
+  Pacer& pacer_;
+};
+
+void Pacer::OnCommit() { pace_until_ = runtime_.Now() + kCommitsExpected; }
+
+Task<Semaphore::Permit> Pacer::Enter() {
+  const Waiting waiting(*this);
+  co_return co_await running_.Acquire();
+}
+
+void Pacer::Adjust() {
+  const Uptime now = runtime_.Now();
+  const Duration passed = now - std::exchange(adjusted_, now);
+  strain_ += waiting_ > 0 ? passed : -kReliefPerStrain * passed;
+  strain_ = std::clamp(strain_, Duration::zero(), kMostStrain);
+  running_.SetPermits(now < pace_until_ ? std::size_t{1} << (strain_ / kStrainPerDoubling)
+                                        : SIZE_MAX);
+  // An operation that hangs must not hold up the others for good.
+  if (widen_.pending()) return;
+  widen_.Set(kStrainPerDoubling, [this] {
+    if (waiting_ > 0) Adjust();
+  });
+}
+
+}  // namespace neap::os

@@ -1,0 +1,44 @@
+// os/pacer.h: lets a disk's background work through in single file, for as long as that keeps up.
+//
+// A commit waits for whatever the device has been given before it. With one small operation at a
+// time that wait is short, however much work there is. But work must also get done on time, on any
+// disk. So while some of it is nearly always waiting, the number at once doubles every second.
+// With no commits to protect, nothing waits.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "io/runtime.h"
+
+namespace neap::os {
+
+class Pacer {
+ public:
+  explicit Pacer(io::Runtime& runtime) : runtime_(runtime), widen_(runtime) {}
+
+  void OnCommit();
+
+  // Starts `operation` once it is its turn, first come first served.
+  template <class T>
+  static Task<T> Run(std::shared_ptr<Pacer> pacer, Task<T> operation) {
+    const Semaphore::Permit permit = co_await pacer->Enter();
+    co_return co_await operation;
+  }
+
+ private:
+  class Waiting;
+
+  Task<Semaphore::Permit> Enter();
+  void Adjust();
+
+  io::Runtime& runtime_;
+  Semaphore running_{1};
+  std::size_t waiting_ = 0;
+  Duration strain_{};  // Grows while anything waits, and shrinks while nothing does.
+  Uptime adjusted_;
+  Uptime pace_until_;
+  io::Timer widen_;
+};
+
+}  // namespace neap::os

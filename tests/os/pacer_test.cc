@@ -1,0 +1,89 @@
+#include "os/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+
+#include "sim/world.h"
+
+namespace neap::os {
+namespace {
+
+class Pacing : public ::testing::Test {
+ protected:
+  Task<> Commit() {
+    for (;; co_await io::Sleep(runtime_, 10ms)) pacer_->OnCommit();
+  }
+
+  Task<> Operate(Duration length, char name = ' ') {
+    const auto operation = [&]() -> Task<> {
+      order_ += name;
+      most_running_ = std::max(most_running_, ++running_);
+      co_await io::Sleep(runtime_, length);
+      --running_;
+    };
+    co_await Pacer::Run(pacer_, operation());
+  }
+
+  // Operations of `length`, one every millisecond. Returns the most that ran at once.
+  int Offer(int count, Duration length) {
+    most_running_ = 0;
+    for (int i = 0; i < count; ++i) {
+      operations_.Spawn(Operate(length));
+      world_.RunFor(1ms);
+    }
+    return most_running_;
+  }
+
+  sim::World world_{1};
+  io::Runtime& runtime_ = world_.AddMachine("host").runtime();
+  std::shared_ptr<Pacer> pacer_ = std::make_shared<Pacer>(runtime_);
+  std::string order_;
+  int running_ = 0;
+  int most_running_ = 0;
+  Scope commits_;
+  Scope operations_;
+};
+
+TEST_F(Pacing, ABurstGoesInSingleFileAndInOrder) {
+  commits_.Spawn(Commit());
+  for (const char name : {'a', 'b', 'c', 'd'}) operations_.Spawn(Operate(100ms, name));
+  world_.RunFor(1s);
+  EXPECT_EQ(order_, "abcd");
+  EXPECT_EQ(most_running_, 1);
+}
+
+TEST_F(Pacing, NothingWaitsWhileNothingIsCommitted) {
+  pacer_->OnCommit();
+  world_.RunFor(2s);
+  EXPECT_EQ(Offer(100, 1s), 100);
+}
+
+TEST_F(Pacing, KeepsUpWithASlowDiskAndThenNarrowsAgain) {
+  commits_.Spawn(Commit());
+  Offer(10'000, 10ms);
+  EXPECT_GT(order_.size(), 9'900);
+  world_.RunFor(2s);
+  EXPECT_EQ(Offer(10, 10ms), 1);
+}
+
+TEST_F(Pacing, AnOperationThatHangsIsPassed) {
+  commits_.Spawn(Commit());
+  operations_.Spawn(Operate(1h, 'a'));
+  operations_.Spawn(Operate(1ms, 'b'));
+  world_.RunFor(3s);
+  EXPECT_EQ(order_, "ab");
+}
+
+TEST_F(Pacing, CancelledOperationsLeaveNoStrain) {
+  commits_.Spawn(Commit());
+  Offer(10, 1h);
+  operations_.Cancel();
+  running_ = 0;
+  world_.RunFor(10s);
+  EXPECT_EQ(Offer(10, 10ms), 1);
+}
+
+}  // namespace
+}  // namespace neap::os
