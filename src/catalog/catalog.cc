@@ -217,6 +217,21 @@ Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> ch
   co_return settings;
 }
 
+// The time goes first, so that a host that sees the pool resumed also knows since when.
+Task<Result<ClusterSettings>> Catalog::SetPoolPaused(bool paused) {
+  NEAP_CO_LET(const auto before, co_await Read<ClusterSettings>(layout::kSettings));
+  if (!paused && before && before->pool_paused) {
+    NEAP_CO_TRY(co_await Edit<Instant>(layout::kPoolResumed, [this](Instant& stored) -> Result<> {
+      stored = runtime_.WallTime();
+      return {};
+    }));
+  }
+  co_return co_await UpdateSettings([paused](ClusterSettings& settings) -> Result<> {
+    settings.pool_paused = paused;
+    return {};
+  });
+}
+
 // The time, so that the mark of an earlier rebuild, brought back by a snapshot, does not count.
 Task<Result<>> Catalog::MarkRebuilt() {
   const std::string now = std::to_string(runtime_.WallTime().time_since_epoch().count());

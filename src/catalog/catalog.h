@@ -69,6 +69,7 @@ class Catalog {
 
   // Starts from the defaults if no settings were stored. Returns the new ones.
   Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);
+  Task<Result<ClusterSettings>> SetPoolPaused(bool paused);
 
   // The last step of a rebuild. Nodes that saw the store replaced may then change it again.
   Task<Result<>> MarkRebuilt();

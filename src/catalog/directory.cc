@@ -49,6 +49,8 @@ Result<> Directory::Store(const std::string& key, const std::string& value) {
   if (key == layout::kSettings) {
     NEAP_LET(settings_, layout::FromValue<ClusterSettings>(key, value));
 
+  } else if (key == layout::kPoolResumed) {
+    NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {
     NEAP_LET(controller_, layout::FromValue<NodeName>(key, value));
   } else if (key.starts_with(layout::kNodes)) {

@@ -42,6 +42,8 @@ class Directory {
   // The peer addresses of the workers.
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
+  // When the pool last stopped being paused.
+  [[nodiscard]] Instant pool_resumed() const { return pool_resumed_; }
   // The host that does placement and repair. Empty if there is none.
   [[nodiscard]] const NodeName& controller() const { return controller_; }
 
@@ -54,6 +56,7 @@ class Directory {
   std::set<NodeName> removed_;
   mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.
   ClusterSettings settings_;
+  Instant pool_resumed_;
   NodeName controller_;
 
   Signal changed_;

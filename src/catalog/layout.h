@@ -15,6 +15,7 @@ inline constexpr const char* kDatabases = "neap/db/";
 inline constexpr const char* kDirectory = "neap/directory/";
 inline constexpr const char* kNodes = "neap/directory/node/";
 inline constexpr const char* kSettings = "neap/directory/settings";
+inline constexpr const char* kPoolResumed = "neap/directory/pool-resumed";
 inline constexpr const char* kController = "neap/directory/controller";
 
 [[nodiscard]] std::string DatabaseKey(DbId id);

@@ -66,11 +66,8 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
 
 template <bool Paused>
 Task<Result<Outcome>> SetPaused(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
-  const auto change = [](ClusterSettings& settings) -> Result<> {
-    settings.pool_paused = Paused;
-    return {};
-  };
-  co_return (co_await ChangeSettings(cluster, change)).map(Describe);
+  const auto change = [&] { return cluster.catalog().SetPoolPaused(Paused); };
+  co_return (co_await cluster.Persevere(change)).map(Describe);
 }
 
 }  // namespace

@@ -41,12 +41,14 @@ void Agenda::Start() {
 void Agenda::OnSettings() {
   if (!started_) return;
   const Settings& settings = context_.settings;
-  if (!reviewed_ || reviewed_->interval != settings.interval) {
-    // Their waits were shares of the old interval.
+  const bool retimed = reviewed_ && reviewed_->interval != settings.interval;
+  const bool unpaused = std::exchange(paused_, context_.shared.pool_paused) && !paused_;
+  if (!reviewed_ || retimed || unpaused) {
+    // Their waits belong to the old schedule.
     for (auto& [id, entry] : entries_) entry.retries[kPeriodic].reset();
     if (tree_.slice_count() > 0) {
       ++resuming_;
-      scope_.Spawn(Resume(/*retimed=*/reviewed_.has_value()));
+      scope_.Spawn(Resume(retimed));
     }
   }
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
@@ -77,11 +79,18 @@ Task<> Agenda::Resume(bool retimed) {
     const schedule::DatabaseState resumed =
         retimed ? schedule::Retimed(now)
                 : schedule::Resume(stored, settings.identity, settings.interval, families, now,
-                                   last_active_);
+                                   LastActive());
     if (resumed == stored || co_await tree_.Commit({}, {.schedule = resumed})) break;
   }
   --resuming_;
   Wake();
+}
+
+// A pause of the pool counts as an outage, or all that came due in it would be asked for at once.
+Instant Agenda::LastActive() const {
+  const auto& due = queues_[kPeriodic];
+  const bool missed_in_pause = !due.empty() && due.begin()->first < context_.shared.pool_resumed;
+  return missed_in_pause ? Instant{} : last_active_;
 }
 
 // If the replicas' clocks all step back, the database's time waits for them. Rewrites must not.

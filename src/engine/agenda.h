@@ -68,6 +68,7 @@ class Agenda {
   using SliceId = std::pair<FamilyIndex, std::uint32_t>;
 
   Task<> Resume(bool retimed);
+  [[nodiscard]] Instant LastActive() const;
   void WatchClock(Instant now);
   void ReviewAll();
   void Review(Entry& entry);
@@ -94,6 +95,7 @@ class Agenda {
   Instant last_active_;               // Before this engine.
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
+  bool paused_ = false;  // As of the last OnSettings.
   std::size_t resuming_ = 0;
   std::map<SliceId, Entry> entries_;
   std::array<std::set<std::pair<Instant, SliceId>>, kLanes> queues_;

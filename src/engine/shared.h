@@ -51,6 +51,7 @@ struct Shared {
   MemoryBudget memory{{}};
   // Holds back periodic rewrites. After changing it, call each engine's OnSettings.
   bool pool_paused = false;
+  Instant pool_resumed{};  // When it was last unpaused.
   // Told of each periodic rewrite once it has committed. May be empty.
   std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
   Counters counters;

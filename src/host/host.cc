@@ -105,6 +105,7 @@ Task<> Host::Register() {
 Task<> Host::FollowDirectory() {
   while (true) {
     const bool paused = directory_.settings().pool_paused;
+    engines_.pool_resumed = directory_.pool_resumed();
     if (std::exchange(engines_.pool_paused, paused) != paused) replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();

@@ -28,6 +28,25 @@ class Schedule : public testing::Test {
     cluster_.Change([&](catalog::Database& record) { record.settings.interval = interval; });
   }
 
+  void SetPoolPaused(bool paused) {
+    catalog::Catalog catalog(observer_.runtime(), observer_.consensus());
+    ASSERT_TRUE(world_.Run(catalog.SetPoolPaused(paused)));
+  }
+
+  // Pauses the pool until every slice is overdue, with the database in use to the end.
+  void PauseForAnInterval() {
+    SetPoolPaused(true);
+    world_.RunFor(kN * 13 / 10);
+    ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
+    mark_ = world_.WallTime();
+  }
+
+  void ExpectAnEvenCatchUp() {
+    world_.RunFor(kN * 6 / 10);
+    EXPECT_GT(PurgedThrough(), mark_);
+    EXPECT_LT(Peak(Rewrites()), 2.2);
+  }
+
   // Those that finished since `mark_`.
   std::vector<Rewrite> Rewrites() {
     rpc::Dialer dialer(observer_.runtime(), observer_.network());
@@ -123,6 +142,20 @@ TEST_F(Schedule, AFailoverWhileThePoolIsGoneAddsNoWait) {
   cluster_.StartWorker();
   world_.RunFor(kN / 20);
   EXPECT_GT(PurgedThrough(), world_.WallTime() - kN - kN / 100);
+}
+
+TEST_F(Schedule, WhatCameDueWhileThePoolWasPausedIsSpreadOut) {
+  PauseForAnInterval();
+  SetPoolPaused(false);
+  ExpectAnEvenCatchUp();
+}
+
+TEST_F(Schedule, APauseThatEndsWhileTheHostsAreDownLeavesNoHerd) {
+  PauseForAnInterval();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).Kill();
+  SetPoolPaused(false);
+  for (std::size_t host = 0; host < 3; ++host) cluster_.Start(host);
+  ExpectAnEvenCatchUp();
 }
 
 TEST_F(Schedule, RewritesGoOnWhenEveryClockStepsBack) {

@@ -217,10 +217,7 @@ Task<Result<>> Operator::PausePool(const Tenant&) {
 Task<Result<>> Operator::SetPoolPaused(bool paused) {
   if (cluster_.catalog_lost) co_return admin::NotYet("the catalog is lost");
   NEAP_CO_TRY(co_await Run(paused ? "pool pause" : "pool resume", [&](Session& session) {
-    return session.catalog().UpdateSettings([paused](auto& settings) -> Result<> {
-      settings.pool_paused = paused;
-      return {};
-    });
+    return session.catalog().SetPoolPaused(paused);
   }));
   co_return {};
 }
