@@ -183,7 +183,21 @@ void Replica::OnStored() {
 
 // Whether the record gives this replica an epoch to lead.
 bool Replica::Named() const {
-  return record().config.primary == context_.self && record().config.epoch > spent_epoch_;
+  return record().config.primary == context_.self && record().config.epoch > spent_epoch_ &&
+         !Claimed();
+}
+
+// Whether it took the epoch without asking anyone, and so has yet to win it.
+bool Replica::Claimed() const {
+  return record().config.primary == context_.self && record().config.epoch == claimed_epoch_ &&
+         record().config.epoch > spent_epoch_;
+}
+
+// A restarted primary deposes nobody by raising the epoch, and will most likely lead again.
+bool Replica::MayClaim() const {
+  return Orphaned() && !claimed_epoch_ && !Named() && store_.standing() == Standing::kRestarted &&
+         record().config.primary == context_.self && record().wanted.front() == context_.self &&
+         !record().accept_loss_on && OwnVote().willing;
 }
 
 // Whether another has just won an epoch. It is alive, though the link from it may not be up yet.
@@ -222,7 +236,11 @@ Task<> Replica::Campaign() {
   const bool brand_new = record().config.epoch == 0;
   if (brand_new && record().wanted.front() == context_.self && OwnVote().willing) {
     (void)co_await Stand({{context_.self, OwnVote()}});
+  } else if (MayClaim()) {
+    co_await Claim();
   } else if (record().config.primary != context_.self && !primary_fell_silent_) {
+    // The call tells a primary that started first to dial again.
+    if (store_.standing() == Standing::kRestarted) (void)context_.links.To(record().config.primary);
     co_await io::WaitAtMost(runtime, brand_new ? kSilence : kFirstWait, changed_);
   }
 
@@ -240,6 +258,14 @@ Task<> Replica::Campaign() {
     }
   }
   primary_fell_silent_.reset();
+}
+
+// The catalog then works while the other hosts start, and one poll does for two.
+Task<> Replica::Claim() {
+  const Semaphore::Permit turn = co_await context_.elections.Acquire();
+  if (!MayClaim()) co_return;
+  claimed_epoch_ = record().config.epoch + 1;
+  (void)co_await Stand({{context_.self, OwnVote()}});
 }
 
 // Polls the other members, and stands if their votes allow. Returns whether another had better.
@@ -262,6 +288,12 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
   Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
   const bool defers = !stood && !led && Outranked(record(), votes, context_.self);
   if (stood) stood = CheckTakesPart();
+  if (stood && Claimed() && !record().accept_loss_on) {
+    Rare<"replication: a restarted primary led the epoch that it had claimed">();
+    if (AllFenced(record(), votes)) granted_until_ = {};
+    SpendEpoch(votes);
+    co_return false;
+  }
   if (NeedsSeed()) turn.reset();  // Copying it may take long.
   if (stood) stood = co_await Stand(std::move(votes));
   if (!stood) obstacle_ = std::move(stood.error().message);
@@ -324,23 +356,32 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
 Task<> Replica::TakeOffice() {
   const catalog::Config config = record().config;
   Votes votes = {{context_.self, OwnVote()}};
-  const bool excused =
-      excused_epoch_ == config.epoch && config.in_sync == std::vector{context_.self};
-  if (!excused && !HasEverything(config, votes, context_.self)) {
+  if (!Excused() && !HasEverything(config, votes, context_.self)) {
     // The first poll came before the fence, so the old primary may have committed more since.
     Rare<"replication: a primary recovered from restarted replicas">();
     votes = co_await Canvass("");
     if (!Orphaned() || record().config != config) co_return;
     if (AllFenced(record(), votes)) granted_until_ = {};
   }
+  SpendEpoch(votes);
+}
+
+bool Replica::Excused() const {
+  const catalog::Config& config = record().config;
+  return excused_epoch_ == config.epoch && config.in_sync == std::vector{context_.self};
+}
+
+// Leads the epoch if the votes allow. Any that others cast must have come after the fence.
+void Replica::SpendEpoch(const Votes& votes) {
+  const catalog::Config& config = record().config;
   spent_epoch_ = config.epoch;
-  if (NeedsSeed() && !seed_) co_return;
-  if (!CanCommitItsLog() && excused_epoch_ != config.epoch) co_return;
-  if (excused) {
+  if (NeedsSeed() && !seed_) return;
+  if (!CanCommitItsLog() && excused_epoch_ != config.epoch) return;
+  if (Excused()) {
     Rare<"replication: an operator accepted loss">();
     spdlog::warn("{}: leading by an operator's override; writes may have been lost", record().name);
   }
-  if (excused || HasEverything(config, votes, context_.self)) Lead();
+  if (Excused() || HasEverything(config, votes, context_.self)) Lead();
 }
 
 void Replica::Lead() {

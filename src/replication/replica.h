@@ -53,6 +53,9 @@ class Replica final : Session::Watcher {
   [[nodiscard]] Result<> CheckTakesPart() const;
   [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
   [[nodiscard]] bool Named() const;
+  [[nodiscard]] bool Claimed() const;
+  [[nodiscard]] bool MayClaim() const;
+  [[nodiscard]] bool Excused() const;
   [[nodiscard]] bool ExpectsWinner() const;
   [[nodiscard]] bool Undecided() const { return Orphaned() && !Named() && !ExpectsWinner(); }
   [[nodiscard]] bool NeedsSeed() const;
@@ -61,10 +64,12 @@ class Replica final : Session::Watcher {
   [[nodiscard]] Vote OwnVote() const;
 
   Task<> Campaign();
+  Task<> Claim();
   Task<bool> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
   Task<> TakeOffice();
+  void SpendEpoch(const Votes& votes);
   void Lead();
 
   Failure Refuse(std::string_view message, std::string_view why);
@@ -82,6 +87,7 @@ class Replica final : Session::Watcher {
 
   std::uint64_t spent_epoch_ = 0;  // It has led this epoch or a later one, or may have.
   std::optional<std::uint64_t> excused_epoch_;  // An operator lets it lead this one as it is.
+  std::optional<std::uint64_t> claimed_epoch_;  // Once in the life of a process.
   std::optional<Seed> seed_;
   std::string obstacle_;
 

@@ -48,6 +48,30 @@ TEST_F(Failover, ASnapshotDoesNotWaitLongOnAConnectionThatDiedWhileIdle) {
   }
 }
 
+TEST_F(Failover, HostsThatStartAMomentApartFindEachOtherBeforeTheNextHeartbeat) {
+  const std::uint64_t epoch = cluster_.Record().config.epoch;
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).Kill();
+  cluster_.Start(0);
+  world_.RunFor(30ms);
+  for (const std::size_t host : {1, 2}) cluster_.Start(host);
+  const Duration started = world_.elapsed();
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "first");
+  EXPECT_LT(world_.elapsed() - started, 150ms);
+  EXPECT_EQ(cluster_.Record().config.epoch, epoch + 1);
+}
+
+TEST_F(Failover, APrimaryThatReturnsAloneTakesOneEpochAndWaitsForAWitness) {
+  const std::uint64_t epoch = cluster_.Record().config.epoch;
+  LosePower({0, 1, 2});
+  cluster_.Start(0);
+  EXPECT_THAT(cluster_.Do(0, {"GET", "k"}), StartsWith("-TRYAGAIN"));
+  world_.RunFor(20s);
+  EXPECT_EQ(cluster_.replica(0).primary(), nullptr);
+  for (const std::size_t host : {1, 2}) cluster_.Start(host);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "first");
+  EXPECT_EQ(cluster_.Record().config.epoch, epoch + 1);
+}
+
 TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
   int won = 0;
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
