@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "admin/admitter.h"
 #include "admin/backup_folder.h"
-#include "admin/creating.h"
 #include "admin/waiting.h"
+#include "base/checksum.h"
 #include "base/units.h"
+#include "catalog/password.h"
 #include "storage/fetcher.h"
 
 namespace neap::admin {
@@ -185,8 +187,8 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   co_return co_await download.Run();
 }
 
-Task<Result<Database>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                               std::optional<std::string> password) {
+Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
+                              std::optional<std::string> password) {
   BackupFolder backup(folder);
   NEAP_CO_LET(auto index, co_await backup.ReadIndex());
   if (!index)
@@ -200,11 +202,19 @@ Task<Result<Database>> Restore(Cluster& cluster, std::string name, io::Disk& fol
     NEAP_CO_LET(const Password chosen, MakePassword(password, cluster.runtime().random()));
     draft.passwords = {chosen.hash};
   }
+  const std::uint64_t source = Checksum(Encode(*index));
   Upload upload(cluster, backup, std::move(index->image));
   NEAP_CO_TRY(co_await upload.Check());
-  NEAP_CO_LET(const Database begun, co_await BeginCopy(cluster, std::move(draft)));
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(begun.id); }));
-  co_return co_await FinishCopy(cluster, begun.id);
+  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
+  // A repeat changes nothing, so it must not seem to have set another password.
+  if (copy.existed && password) {
+    catalog::PasswordChecker checker(cluster.runtime());
+    if (!co_await checker.Accepts(copy.record.passwords, *password))
+      co_return Taken(copy.record.name);
+  }
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
+  NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
+  co_return copy;
 }
 
 }  // namespace neap::admin

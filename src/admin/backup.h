@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "admin/cluster.h"
+#include "admin/creating.h"
 #include "io/disk.h"
 
 namespace neap::admin {
@@ -22,7 +22,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
 
 // A new database with the backup's data, phases, settings and, unless one is given, passwords.
 // It reads the whole backup first, and changes nothing if any of it is damaged.
-Task<Result<catalog::Database>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                                        std::optional<std::string> password);
+Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
+                              std::optional<std::string> password);
 
 }  // namespace neap::admin

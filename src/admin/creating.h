@@ -1,8 +1,8 @@
 // admin/creating.h: new databases, empty or copied from another.
 //
 // A copy is a record with an `origin`; its first primary fetches the data itself. The command that
-// sees it serve clears the origin. So running one again finishes an unfinished copy, and never
-// passes off an old copy as a new one.
+// sees it serve clears the origin. So running one again finishes an unfinished copy. If a clone or
+// a restore had finished, the repeat changes nothing, and says that the copy existed.
 #pragma once
 
 #include <optional>
@@ -36,11 +36,11 @@ Task<Result<>> CreateDatabases(Cluster& cluster, CreateRequest request,
                                std::vector<Created>& created);
 
 // The copy has the source's phases, settings and passwords.
-Task<Result<catalog::Database>> CloneDatabase(Cluster& cluster, std::string source,
-                                              std::string copy);
+Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::string copy);
 
-// Places the draft and adds it to the catalog, or returns the unfinished copy that has its name.
-Task<Result<catalog::Database>> BeginCopy(Cluster& cluster, catalog::Database draft);
+// Places the draft and adds it to the catalog, or returns the copy of `source` that has its name.
+// `source` is any number that tells this source from all others.
+Task<Result<Created>> BeginCopy(Cluster& cluster, catalog::Database draft, std::uint64_t source);
 // Waits for it to serve.
 Task<Result<catalog::Database>> FinishCopy(Cluster& cluster, DbId id);
 

@@ -74,19 +74,6 @@ Task<Result<>> StrikeOff(Cluster& cluster, DbId id, const NodeName& host) {
 
 }  // namespace
 
-Task<control::FleetMap> MapFleet(Cluster& cluster, const std::vector<Database>& databases) {
-  control::FleetMap map;
-  map.SetNodes(cluster.directory().nodes());
-  for (const Database& database : databases) map.Set(database);
-  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
-  const auto usages = co_await cluster.CallAll(hosts, control::GetUsage{});
-  for (std::size_t i = 0; i < hosts.size(); ++i) {
-    map.SetUp(hosts[i], usages[i].has_value());
-    if (usages[i]) map.SetUsage(hosts[i], *usages[i]);
-  }
-  co_return map;
-}
-
 Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
   NEAP_CO_LET(const Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_LET(const catalog::Node target, cluster.FindHost(host));

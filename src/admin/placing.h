@@ -4,12 +4,8 @@
 #include <string>
 
 #include "admin/cluster.h"
-#include "control/fleet_map.h"
 
 namespace neap::admin {
-
-// The fleet as the controller would see it now, with `databases` from the catalog.
-Task<control::FleetMap> MapFleet(Cluster& cluster, const std::vector<catalog::Database>& databases);
 
 // Returns when `host` is the primary, and serves. Balancing will leave it there.
 Task<Result<catalog::Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/waiting.h"
 
@@ -109,6 +110,50 @@ Task<Result<>> PutBack(Cluster& cluster, const DatabaseView& view, bool all_answ
   co_return {};
 }
 
+Task<Result<>> SetReserved(Cluster& cluster, std::vector<std::string> names, bool reserved) {
+  co_return co_await ForEach(names.size(), kAtOnce, [&](std::size_t i) {
+    return cluster.Persevere([&, i] { return cluster.catalog().SetReserved(names[i], reserved); });
+  });
+}
+
+// The hosts that did not answer, if they are enough to hold every copy of some database.
+std::vector<NodeName> HostsThatMayHideOne(const Survey& survey) {
+  std::vector<NodeName> silent;
+  for (const HostView& host : survey.hosts) {
+    if (!host.report) silent.push_back(host.node.name);
+  }
+  std::size_t fewest_copies = survey.settings.replicas;
+  for (const DatabaseView& view : survey.databases) {
+    if (!view.record.dropped) fewest_copies = std::min(fewest_copies, view.record.wanted.size());
+  }
+  return silent.size() >= fewest_copies ? silent : std::vector<NodeName>();
+}
+
+// Reserves the names of the databases that are still out, and releases the rest. Unless
+// `conclusive`, one that was frozen before and has not been seen this time may still be out.
+Task<Result<>> SettleNames(Cluster& cluster, const Survey& survey, bool conclusive,
+                           Rebuilt& rebuilt) {
+  NEAP_CO_LET(const std::set<std::string> before,
+              co_await cluster.Persevere([&] { return cluster.catalog().ReservedNames(); }));
+  std::set<std::string> kept;
+  if (!conclusive) {
+    kept = before;
+    for (const DatabaseView& view : survey.databases) {
+      if (!view.record.dropped) kept.erase(view.record.name);
+    }
+    if (kept.contains(catalog::kEveryName)) rebuilt.unheard = HostsThatMayHideOne(survey);
+    if (rebuilt.unheard.empty()) kept.erase(catalog::kEveryName);
+  }
+  for (const Rebuilt::Frozen& frozen : rebuilt.frozen) kept.insert(frozen.name);
+
+  std::vector<std::string> added;
+  std::vector<std::string> released;
+  std::ranges::set_difference(kept, before, std::back_inserter(added));
+  std::ranges::set_difference(before, kept, std::back_inserter(released));
+  NEAP_CO_TRY(co_await SetReserved(cluster, std::move(added), true));
+  co_return co_await SetReserved(cluster, std::move(released), false);
+}
+
 }  // namespace
 
 Result<NodeName> ChooseSurvivor(const DatabaseView& view, const std::optional<NodeName>& chosen) {
@@ -152,6 +197,11 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   if (std::ranges::none_of(survey.hosts, answered)) {
     co_return Fail(ErrorKind::kUnavailable, "no host answers, so there is nothing to rebuild from");
   }
+  // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
+  if (survey.databases.empty() ||
+      !std::ranges::all_of(survey.databases, &DatabaseView::in_catalog)) {
+    NEAP_CO_TRY(co_await SetReserved(cluster, {catalog::kEveryName}, true));
+  }
   Rebuilt rebuilt;
   NEAP_CO_TRY(co_await PutBackDirectory(cluster, std::move(recalled), rebuilt));
 
@@ -175,6 +225,7 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {
     return PutBack(cluster, *lost[i], all_answered, accept_loss, rebuilt);
   }));
+  NEAP_CO_TRY(co_await SettleNames(cluster, survey, all_answered || accept_loss, rebuilt));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().MarkRebuilt(); }));
   co_return rebuilt;
 }

@@ -27,11 +27,14 @@ struct Rebuilt {
   std::size_t databases = 0;  // Put back by this run.
   std::size_t present = 0;    // In the catalog already.
   std::vector<Frozen> frozen;
+  // Hosts that may hold a database of which no other knows. While there are any, no name is free.
+  std::vector<NodeName> unheard;
 };
 
 // Puts back what the catalog lacks, from the hosts' own copies. A database is left out, and so
 // cannot change its configuration, until all the in-sync replicas in its newest record have shown
-// theirs; `accept_loss` overrides that. Refuses a catalog that was restored from a snapshot.
+// theirs; `accept_loss` overrides that. It keeps its name meanwhile. Refuses a catalog that was
+// restored from a snapshot.
 Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss);
 
 }  // namespace neap::admin

@@ -241,6 +241,40 @@ Task<Result<>> Catalog::MarkRebuilt() {
   co_return {};
 }
 
+Task<Result<bool>> Catalog::WasRebuilt() {
+  NEAP_CO_LET(const auto mark, co_await consensus_.Get(io::kRebuiltKey));
+  co_return mark.has_value();
+}
+
+Task<Result<std::set<std::string>>> Catalog::ReservedNames() {
+  NEAP_CO_LET(const auto listing, co_await consensus_.List(layout::kReserved));
+  std::set<std::string> names;
+  for (const Item& item : listing.items) {
+    names.insert(item.key.substr(std::string_view(layout::kReserved).size()));
+  }
+  co_return names;
+}
+
+Task<Result<>> Catalog::SetReserved(std::string name, bool reserved) {
+  Item before{layout::kReserved + name, {}};
+  Item after = before;
+  (reserved ? after : before).value = layout::kMagicAndVersion;
+  std::vector<Item> writes{std::move(after)};
+  NEAP_CO_TRY(co_await consensus_.Swap(std::move(before), std::move(writes)));
+  co_return {};
+}
+
+Task<Result<>> Catalog::NoteSource(DbId copy, std::uint64_t source) {
+  return Edit<std::uint64_t>(layout::SourceKey(copy), [source](auto& stored) -> Result<> {
+    stored = source;
+    return {};
+  });
+}
+
+Task<Result<std::optional<std::uint64_t>>> Catalog::SourceOf(DbId copy) {
+  return Read<std::uint64_t>(layout::SourceKey(copy));
+}
+
 Task<Result<>> Catalog::ReplaceController(NodeName current, NodeName next) {
   co_return co_await Edit<NodeName>(layout::kController, [&](auto& stored) -> Result<> {
     if (stored == current) stored = next;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,9 @@
 #include "io/runtime.h"
 
 namespace neap::catalog {
+
+// Among the reserved names, it stands for all. No database can be called this.
+inline constexpr const char* kEveryName = "*";
 
 class Catalog {
  public:
@@ -73,6 +77,15 @@ class Catalog {
 
   // The last step of a rebuild. Nodes that saw the store replaced may then change it again.
   Task<Result<>> MarkRebuilt();
+  Task<Result<bool>> WasRebuilt();
+
+  // The names that a rebuild keeps for databases that it could not put back.
+  Task<Result<std::set<std::string>>> ReservedNames();
+  Task<Result<>> SetReserved(std::string name, bool reserved);
+
+  // What a clone or a restore was made from, so that a repeat of its command can be told.
+  Task<Result<>> NoteSource(DbId copy, std::uint64_t source);
+  Task<Result<std::optional<std::uint64_t>>> SourceOf(DbId copy);
 
   // Makes `next` the controller if `current` still is. An empty name is nobody.
   Task<Result<>> ReplaceController(NodeName current, NodeName next);

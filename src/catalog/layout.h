@@ -17,8 +17,10 @@ inline constexpr const char* kNodes = "neap/directory/node/";
 inline constexpr const char* kSettings = "neap/directory/settings";
 inline constexpr const char* kPoolResumed = "neap/directory/pool-resumed";
 inline constexpr const char* kController = "neap/directory/controller";
+inline constexpr const char* kReserved = "neap/reserved/";
 
 [[nodiscard]] std::string DatabaseKey(DbId id);
+[[nodiscard]] std::string SourceKey(DbId id);
 [[nodiscard]] std::string NameKey(std::string_view name);
 [[nodiscard]] std::string NodeKey(const NodeName& name);
 [[nodiscard]] std::string HostPrefix(const NodeName& host);

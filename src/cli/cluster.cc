@@ -62,13 +62,20 @@ Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& opt
   Outcome outcome{{{"nodes", rebuilt.nodes},
                    {"databases", rebuilt.databases},
                    {"present", rebuilt.present},
-                   {"frozen", Json::array()}},
+                   {"frozen", Json::array()},
+                   {"unheard", rebuilt.unheard}},
                   fmt::format("Put back {} and {}. The catalog already had {}.\n",
                               Count(rebuilt.databases, "database"), Count(rebuilt.nodes, "node"),
                               Count(rebuilt.present, "database"))};
   for (const auto& [name, why] : rebuilt.frozen) {
     outcome.json["frozen"].push_back({{"name", name}, {"why", why}});
     outcome.text += fmt::format("{} stays frozen: {}\n", name, why);
+  }
+  if (!rebuilt.unheard.empty()) {
+    outcome.text += fmt::format(
+        "There may be more on {}. No database can be created until this is run again, with them "
+        "back or with --accept-loss.\n",
+        Join(rebuilt.unheard));
   }
   if (!rebuilt.frozen.empty()) {
     outcome.result =

@@ -15,11 +15,23 @@ struct CloneOptions : OperatingOptions {
   std::string copy;
 };
 
+// `done` is for a copy that this run made or finished.
+Task<Result<Outcome>> Copied(admin::Cluster& cluster, admin::Created copy, std::string source,
+                             std::string done) {
+  const std::string repeated = fmt::format(
+      "{} was already copied from {} at {}. Nothing was changed. For a fresh copy, drop it first.",
+      copy.record.name, source, FormatTime(copy.record.created));
+  NEAP_CO_LET(Outcome outcome,
+              co_await Done(cluster, std::move(copy.record), copy.existed ? repeated : done));
+  outcome.json["existed"] = copy.existed;
+  co_return outcome;
+}
+
 Task<Result<Outcome>> Clone(admin::Cluster& cluster, const CloneOptions& options) {
-  NEAP_CO_LET(auto record, co_await admin::CloneDatabase(cluster, options.source, options.copy));
-  co_return co_await Done(cluster, std::move(record),
-                          fmt::format("Cloned {} as {}, with the same phases and password.",
-                                      options.source, options.copy));
+  NEAP_CO_LET(auto copy, co_await admin::CloneDatabase(cluster, options.source, options.copy));
+  co_return co_await Copied(cluster, std::move(copy), options.source,
+                            fmt::format("Cloned {} as {}, with the same phases and password.",
+                                        options.source, options.copy));
 }
 
 struct FolderOptions : OperatingOptions {
@@ -54,10 +66,9 @@ Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& opti
     co_return Fail(ErrorKind::kNotFound, "there is no folder {}", options.folder);
   }
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
-  NEAP_CO_LET(auto record,
-              co_await admin::Restore(cluster, options.name, *folder, options.password));
-  co_return co_await Done(cluster, std::move(record),
-                          fmt::format("Restored {} from {}.", options.name, options.folder));
+  NEAP_CO_LET(auto copy, co_await admin::Restore(cluster, options.name, *folder, options.password));
+  co_return co_await Copied(cluster, std::move(copy), options.folder,
+                            fmt::format("Restored {} from {}.", options.name, options.folder));
 }
 
 }  // namespace

@@ -21,9 +21,7 @@ constexpr double kLeastFreeShare = 0.05;
 
 Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& replicas) {
   NEAP_CO_LET(const io::DiskSpace space, co_await disk.Space());
-  co_return Usage{.nearly_full = static_cast<double>(space.free_bytes) <
-                                 kLeastFreeShare * static_cast<double>(space.total_bytes),
-                  .replicas = replicas()};
+  co_return Usage{.nearly_full = NearlyFull(space), .replicas = replicas()};
 }
 
 Task<Result<rpc::Done>> Pong() { co_return rpc::Done{}; }
@@ -37,6 +35,11 @@ std::vector<NodeName> HostsOtherThan(const catalog::Directory& directory, const 
 }
 
 }  // namespace
+
+bool NearlyFull(const io::DiskSpace& space) {
+  return static_cast<double>(space.free_bytes) <
+         kLeastFreeShare * static_cast<double>(space.total_bytes);
+}
 
 Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
                        catalog::Directory& directory, NodeName self)

@@ -16,6 +16,9 @@
 
 namespace neap::control {
 
+// Whether a host with that disk should be given no more replicas.
+[[nodiscard]] bool NearlyFull(const io::DiskSpace& space);
+
 class Controller {
  public:
   using ListReplicas = std::function<std::vector<ReplicaUsage>()>;

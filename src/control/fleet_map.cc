@@ -43,10 +43,18 @@ void FleetMap::SetWanted(DbId id, HostList wanted) {
 }
 
 void FleetMap::Erase(DbId id) {
-  if (const auto erased = databases_.extract(id)) {
-    Discount(id, erased.mapped());
-    bytes_ -= erased.mapped().bytes;
-  }
+  if (const auto erased = databases_.extract(id)) Discount(id, erased.mapped());
+}
+
+void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full) {
+  decltype(Host::peers) peers;
+  for (const auto& [peer, databases] : load.peers) peers[Index(peer)] = databases;
+  Host& host = hosts_[Index(name)];
+  host.nearly_full = nearly_full;
+  host.replicas = load.replicas;
+  host.bytes = load.bytes;
+  host.primaries = load.primaries;
+  host.peers = std::move(peers);
 }
 
 void FleetMap::BeginRound() {
@@ -74,7 +82,6 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     }
     const std::uint64_t growth = replica.bytes - database.bytes;  // May wrap, and wraps back.
     for (const HostIndex wanted : database.wanted) hosts_[wanted].bytes += growth;
-    bytes_ += growth;
     database.bytes = replica.bytes;
   }
 }
@@ -101,6 +108,7 @@ void FleetMap::Count(DbId id, const Database& database) {
   for (const HostIndex index : database.wanted) {
     Host& host = hosts_[index];
     host.databases.insert(id);
+    ++host.replicas;
     host.bytes += database.bytes;
     if (index == database.wanted.front()) ++host.primaries;
     for (const HostIndex peer : database.wanted) {
@@ -113,6 +121,7 @@ void FleetMap::Discount(DbId id, const Database& database) {
   for (const HostIndex index : database.wanted) {
     Host& host = hosts_[index];
     host.databases.erase(id);
+    --host.replicas;
     host.bytes -= database.bytes;
     if (index == database.wanted.front()) --host.primaries;
     for (const HostIndex peer : database.wanted) {

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/load.h"
 #include "catalog/records.h"
 #include "control/messages.h"
 
@@ -32,6 +33,7 @@ class FleetMap {
     bool nearly_full = false;
 
     std::set<DbId> databases;
+    std::size_t replicas = 0;  // Those, and any that SetLoad told of.
     std::uint64_t bytes = 0;
     std::size_t primaries = 0;
     // The hosts that it shares databases with, and how many.
@@ -62,6 +64,9 @@ class FleetMap {
   void SetWanted(DbId id, HostList wanted);
   void Erase(DbId id);
 
+  // In place of the records that a host has now. Call it before any Set.
+  void SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full);
+
   // A round of usage reports is BeginRound, then SetUsage for each host that answered.
   void BeginRound();
   void SetUsage(const NodeName& host, const Usage& usage);
@@ -75,8 +80,6 @@ class FleetMap {
   // Fewer than hosts(), which keeps those that were removed.
   [[nodiscard]] std::size_t registered_hosts() const { return registered_hosts_; }
   [[nodiscard]] std::size_t open_hosts() const { return open_hosts_; }
-  // Of one copy of every database.
-  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
  private:
   void Count(DbId id, const Database& database);
@@ -89,7 +92,6 @@ class FleetMap {
   std::map<DbId, Database> databases_;
   std::size_t registered_hosts_ = 0;
   std::size_t open_hosts_ = 0;
-  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace neap::control

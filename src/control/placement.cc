@@ -31,8 +31,14 @@ struct Candidate {
 };
 
 double MeanBytes(const FleetMap& map) {
-  const std::size_t count = std::max<std::size_t>(1, map.databases().size());
-  return std::max(kLeastMeanBytes, static_cast<double>(map.bytes()) / static_cast<double>(count));
+  std::uint64_t bytes = 0;
+  std::size_t replicas = 0;
+  for (const Host& host : map.hosts()) {
+    bytes += host.bytes;
+    replicas += host.replicas;
+  }
+  return std::max(kLeastMeanBytes, static_cast<double>(bytes) /
+                                       static_cast<double>(std::max<std::size_t>(1, replicas)));
 }
 
 // How many of `total` things a host may be off by.
@@ -98,7 +104,7 @@ class Search {
   // So a large database goes where bytes are few, and a small one where replicas are.
   [[nodiscard]] double LoadOf(HostIndex index) const {
     const Host& host = map_.hosts()[index];
-    return static_cast<double>(host.databases.size()) +
+    return static_cast<double>(host.replicas) +
            size_ * static_cast<double>(host.bytes) / mean_bytes_;
   }
 

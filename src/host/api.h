@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/load.h"
 #include "catalog/records.h"
 #include "engine/manifest.h"
 #include "engine/report.h"
@@ -54,6 +55,24 @@ struct ClusterReport {
 struct DescribeCluster {
   static constexpr rpc::Type kType = 51;
   using Reply = ClusterReport;
+};
+
+// All that is needed to add a database. Its size does not depend on how many there are.
+struct LoadReport {
+  struct Stray {
+    DbId id{};
+    std::string name;
+  };
+
+  catalog::Load load;
+  bool nearly_full = false;
+  std::optional<DbId> sample;  // One that it is a member of.
+  std::vector<Stray> strays;   // Those that it did not find when it last listed the catalog.
+};
+
+struct DescribeLoad {
+  static constexpr rpc::Type kType = 59;
+  using Reply = LoadReport;
 };
 
 enum class Role : std::uint8_t { kNone, kBackup, kPrimary };

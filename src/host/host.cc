@@ -81,6 +81,8 @@ void Host::ServePeers() {
       [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
         co_return RecallCluster();
       });
+  handlers_.On<DescribeLoad>(
+      [this](rpc::Channel&, DescribeLoad) -> Task<Result<LoadReport>> { co_return ReportLoad(); });
   handlers_.On<ListRewrites>(
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   handlers_.On<ReviewRewrites>(
@@ -189,6 +191,16 @@ ClusterReport Host::RecallCluster() const {
   for (const auto& [name, node] : directory_.nodes()) report.nodes.push_back(node);
   // The catalog may have been lost between its registering and anyone's hearing of that.
   if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);
+  return report;
+}
+
+LoadReport Host::ReportLoad() {
+  LoadReport report{replicas_.context().load, control::NearlyFull(space_), replicas_.AnyMember()};
+  for (const DbId id : replicas_.unseen()) {
+    const replication::Replica* const replica = replicas_.Find(id);
+    if (replica != nullptr && replica->store().member())
+      report.strays.push_back({id, replica->record().name});
+  }
   return report;
 }
 

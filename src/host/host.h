@@ -43,6 +43,7 @@ class Host {
  private:
   Task<Result<replication::Seed>> CopySource(catalog::Database record);
   void ServePeers();
+  [[nodiscard]] LoadReport ReportLoad();
   [[nodiscard]] ClusterReport RecallCluster() const;
   Task<> Register();
   Task<> FollowDirectory();

@@ -107,12 +107,9 @@ std::vector<NodeName> Locator::WhomToAsk(const std::string& name) const {
 
 // A record is never removed, so a catalog that lacks one of this host's databases has been lost.
 Task<bool> Locator::CatalogIsWhole() {
-  const replication::Replicas::Map& all = replicas_.all();
-  const auto held =
-      std::ranges::find_if(all, [](auto& each) { return each.second->store().member(); });
-  if (held == all.end()) co_return true;
-  co_return (
-      co_await io::WithTimeout(context_.runtime, kLookupLimit, context_.catalog.Get(held->first)))
+  const std::optional<DbId> held = replicas_.AnyMember();
+  if (!held) co_return true;
+  co_return (co_await io::WithTimeout(context_.runtime, kLookupLimit, context_.catalog.Get(*held)))
       .has_value();
 }
 

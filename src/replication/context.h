@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/load.h"
 #include "engine/engine.h"
 #include "replication/counters.h"
 #include "replication/links.h"
@@ -68,6 +69,7 @@ struct Context : Services {
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;
 
+  catalog::Load load;
   std::size_t memory_bytes = 0;  // Of the entries that all replicas keep.
 };
 

@@ -18,7 +18,9 @@ constexpr Duration kLongestSpare = 30s;
 
 void Holdings::Need(const std::vector<FileInfo>& files) {
   for (const FileInfo& info : files) {
-    Needed& needed = needed_.try_emplace(info.id, Needed{info}).first->second;
+    const auto [entry, added] = needed_.try_emplace(info.id, Needed{info});
+    if (added) context_.load.bytes += info.size_bytes;
+    Needed& needed = entry->second;
     if (needed.file) continue;
     if (storage::FileRef file = context_.files.Find(record_.id, info.id)) {
       Adopt(needed, std::move(file));
@@ -45,7 +47,9 @@ std::vector<storage::FileRef> Holdings::Release(const std::vector<FileId>& ids, 
     absent_.erase(id);
     damaged_.erase(id);
     auto needed = needed_.extract(id);
-    if (!needed || !needed.mapped().file) continue;
+    if (!needed) continue;
+    context_.load.bytes -= needed.mapped().info.size_bytes;
+    if (!needed.mapped().file) continue;
     needed.mapped().file->set_floor(floor);
     released.push_back(std::move(needed.mapped().file));
   }

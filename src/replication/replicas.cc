@@ -23,7 +23,7 @@ Replicas::~Replicas() {
 Task<Result<>> Replicas::Open() {
   scope_.Spawn(context_.catalog.Follow(
       context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
-      [this] { OnListed(); }, [this] { return AwaitRunning(); }));
+      [this] { OnListed(); }, [this] { return PrepareForListing(); }));
   std::vector<Task<Result<>>> halves;
   halves.push_back(FindFiles());
   halves.push_back(log_.Open());
@@ -34,6 +34,7 @@ Task<Result<>> Replicas::Open() {
     replica->store().OnOpened(std::move(found_files_[id]));
     unlisted_.insert(id);
   }
+  unseen_ = unlisted_;
   found_files_.clear();
   context_.files.OnDamage([this](DbId db, FileId file) {
     if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
@@ -54,8 +55,9 @@ Task<Error> Replicas::Run(rpc::Handlers& handlers) {
   return failure_.Get();
 }
 
-Task<> Replicas::AwaitRunning() {
+Task<> Replicas::PrepareForListing() {
   while (!running_) co_await began_running_.Wait();
+  for (const auto& [id, replica] : replicas_) unseen_.insert(unseen_.end(), id);
 }
 
 Replica* Replicas::Find(DbId id) const {
@@ -67,6 +69,12 @@ Replica* Replicas::Find(const std::string& name) const {
   const auto named = by_name_.find(name);
   Replica* const replica = named == by_name_.end() ? nullptr : Find(named->second);
   return replica != nullptr && replica->store().member() ? replica : nullptr;
+}
+
+std::optional<DbId> Replicas::AnyMember() const {
+  const auto found =
+      std::ranges::find_if(replicas_, [](auto& each) { return each.second->store().member(); });
+  return found == replicas_.end() ? std::nullopt : std::optional(found->first);
 }
 
 Primary* Replicas::PrimaryOf(DbId id) const {
@@ -128,6 +136,7 @@ void Replicas::OnRecord(DbId id, const catalog::Database* record) {
     return;
   }
   unlisted_.erase(id);
+  unseen_.erase(id);
   if (!record->dropped) by_name_[record->name] = id;
   Ensure(id).Confirm(*record);
 }

@@ -42,6 +42,9 @@ class Replicas final : storage::Log::Owner {
   [[nodiscard]] Primary* PrimaryOf(DbId id) const;
   // The one that this host is a member of.
   [[nodiscard]] Replica* Find(const std::string& name) const;
+  [[nodiscard]] std::optional<DbId> AnyMember() const;
+  // The replicas that the latest listing of the catalog has not shown.
+  [[nodiscard]] const std::set<DbId>& unseen() const { return unseen_; }
   // Whether it has read its part of the catalog.
   [[nodiscard]] bool listed() const { return listed_; }
   [[nodiscard]] Context& context() { return context_; }
@@ -58,7 +61,7 @@ class Replicas final : storage::Log::Owner {
   void OnFailure(const Error& error) override { failure_.Set(error); }
 
   Task<Result<>> FindFiles();
-  Task<> AwaitRunning();
+  Task<> PrepareForListing();
   Replica& Ensure(DbId id);
   void OnRecord(DbId id, const catalog::Database* record);
   void OnListed();
@@ -79,6 +82,7 @@ class Replicas final : storage::Log::Owner {
   Signal began_running_;
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
+  std::set<DbId> unseen_;
   std::optional<Error> unreadable_;
   // Until the log says which are needed. Letting go would remove them, even if Open fails or is
   // cancelled.

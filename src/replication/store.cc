@@ -52,6 +52,7 @@ void Store::OnRecordsLost(bool checkpoint_too) {
 
 void Store::OnOpened(std::vector<storage::FileRef> files) {
   member_ = IsMember(record_, context_.self);
+  context_.load.Add(record_, context_.self);
   persisted_ = durable_ = history_.last().index;
   holdings_.Need(NeededFiles());
   holdings_.KeepUntilSound(std::move(files));
@@ -110,6 +111,8 @@ void Store::SetRecord(catalog::Database record) {
   if (record.settings.interval < record_.settings.interval && context_.log.OldestData(id())) {
     context_.log.ShortenKeep(record.settings.interval / 4);
   }
+  context_.load.Add(record, context_.self);
+  context_.load.Remove(record_, context_.self);
   record_ = std::move(record);
   member_ = IsMember(record_, context_.self);
   if (member_ && !erasing_) Write(Serialize(record_));

@@ -30,9 +30,7 @@ class InterruptionTest : public testing::TestWithParam<int> {
       rig.desk().Spawn(Record(operation(), outcome));
     }
     ASSERT_TRUE(rig.world().RunUntil([&] { return outcome.has_value(); }));
-    // Cut off after its last step, a copy is whole, and its name is rightly taken.
-    const std::string error = *outcome ? "" : outcome->error().message;
-    ASSERT_THAT(error, testing::AnyOf("", testing::StartsWith("there is already a database")));
+    ASSERT_TRUE(*outcome) << outcome->error().message;
   }
 
   void ExpectFilled(const std::string& name, std::string_view tag) {

@@ -1,10 +1,16 @@
 #include "admin/recovery.h"
 
+#include <gmock/gmock.h>
+
 #include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
 
 // A move ends in the catalog. Only the replica that leaves hears of it, and erases itself.
 class RebuildAfterAMoveTest : public testing::Test {
@@ -69,6 +75,83 @@ TEST_F(RebuildAfterAMoveTest, AFrozenDatabaseKeepsItsName) {
   ASSERT_FALSE(outcome);
   EXPECT_TRUE(outcome.error().message.starts_with("the hosts have a database named 'acme'"))
       << outcome.error().message;
+}
+
+std::string WhyNotCreated(Rig& rig, const std::string& name) {
+  std::vector<Created> created;
+  const Result<> outcome =
+      rig.world().Run(CreateDatabases(rig.admin(), {.names = {name}}, created));
+  return outcome ? "" : outcome.error().message;
+}
+
+// The catalog is lost, and a database's three hosts are away or back as each test says.
+class FrozenNameTest : public testing::Test {
+ protected:
+  FrozenNameTest() {
+    rig.Fill(0, 20, "kept");
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+    rig.world().consensus().Wipe();
+    Start({3, 4});
+  }
+
+  void Start(std::initializer_list<std::size_t> hosts) {
+    for (const std::size_t host : hosts) rig.Start(host);
+    rig.world().RunFor(5s);
+  }
+
+  Rebuilt Rebuild(bool accept_loss = false) {
+    rig.Reconnect();
+    for (const auto& [name, node] : nodes) rig.admin().Learn(node);
+    const Rebuilt rebuilt = rig.Must(RebuildCatalog(rig.admin(), accept_loss));
+    rig.Must(rig.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
+      settings.replicas = 2;  // So that the hosts that are left could take a new database.
+      return Result<>();
+    }));
+    rig.Reconnect();
+    return rebuilt;
+  }
+
+  Rig rig;
+  const std::map<NodeName, catalog::Node> nodes = rig.admin().nodes();
+};
+
+TEST_F(FrozenNameTest, IsKeptAfterAllOfItsHostsHaveGone) {
+  Start({0, 1});
+  ASSERT_EQ(Rebuild().frozen.size(), 1);
+  for (const std::size_t host : {0, 1}) rig.machine(host).Kill();
+  EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts have a database named 'acme'"));
+  EXPECT_EQ(WhyNotCreated(rig, "other"), "");
+  Rebuild();
+  EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts have a database named 'acme'"));
+
+  Start({0, 1, 2});
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  rig.ExpectFilled(0, 20, "kept");
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  EXPECT_EQ(WhyNotCreated(rig, "acme"), "");
+}
+
+TEST_F(FrozenNameTest, IsKeptIfTheRebuildHeardFromNoneOfItsHosts) {
+  EXPECT_THAT(Rebuild().unheard, ElementsAre("host-0", "host-1", "host-2"));
+  EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts may have a database named 'acme'"));
+  Start({0, 1, 2});
+  EXPECT_THAT(Rebuild().unheard, IsEmpty());
+  EXPECT_EQ(WhyNotCreated(rig, "other"), "");
+}
+
+TEST_F(FrozenNameTest, IsGivenUpByAcceptingLoss) {
+  Start({0});
+  ASSERT_EQ(Rebuild().frozen.size(), 1);
+  rig.machine(0).Kill();
+  Rebuild(true);
+  EXPECT_EQ(WhyNotCreated(rig, "acme"), "");
+}
+
+TEST_F(FrozenNameTest, IsKeptByItsHostsIfNoRebuildReservedIt) {
+  Start({0, 1});
+  ASSERT_EQ(Rebuild().frozen.size(), 1);
+  rig.Must(rig.admin().catalog().SetReserved("acme", false));
+  EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts have a database named 'acme'"));
 }
 
 TEST(LostCatalog, ANameIsNotGivenAwayBecauseEtcdMissedACall) {

@@ -29,8 +29,10 @@ def test_a_clone_is_one_moment_and_then_independent(shared_cluster):
     assert before <= counter(clone) <= after
     assert phases(shared_cluster, "clone") == phases(shared_cluster, "source")
 
-    assert "already" in refusal("db", "clone", "source", "clone", "--cluster", shared_cluster.file)
     clone.set("only", "here")
+    assert shared_cluster.json("db", "clone", "source", "clone")["existed"]
+    assert clone.get("only") == b"here"
+    assert "already" in refusal("db", "clone", "clone", "source", "--cluster", shared_cluster.file)
     assert source.get("only") is None
     shared_cluster.run("db", "drop", "source", "--yes")
     assert holds(shared_cluster.redis("clone", family=1), data)
@@ -63,8 +65,9 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
     assert before <= counter(restored) <= after
     assert holds(restored, data)
     assert phases(cluster, "elsewhere") == phases(shared_cluster, "saved")
-    assert "already" in refusal("db", "restore", "elsewhere", "--from", tmp_path,
-                                "--cluster", cluster.file)
+    assert cluster.json("db", "restore", "elsewhere", "--from", tmp_path)["existed"]
+    assert "already" in refusal("db", "restore", "saved", "--from", tmp_path,
+                                "--cluster", shared_cluster.file)
     assert "'saved'" in refusal("db", "backup", "elsewhere", "--to", tmp_path,
                                 "--cluster", cluster.file)
 

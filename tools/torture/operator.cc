@@ -228,12 +228,12 @@ Task<Result<>> Operator::Clone(const Tenant& tenant) {
   markers_.OnCopyBegun();
   const Uptime began = machine_.runtime().Now();
   NEAP_CO_LET(
-      catalog::Database copy,
+      admin::Created copy,
       co_await Insist(fmt::format("db clone {} {}", tenant.name, name), [&](Session& session) {
         return admin::CloneDatabase(session, tenant.name, name);
       }));
   Rare<"torture: a database was cloned">();
-  co_return co_await Examine(tenant, std::move(copy), began, machine_.runtime().Now());
+  co_return co_await Examine(tenant, std::move(copy.record), began, machine_.runtime().Now());
 }
 
 Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
@@ -249,11 +249,11 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
     }));
   } while (random_.Chance(0.3));
   const Uptime ended = machine_.runtime().Now();
-  NEAP_CO_LET(catalog::Database copy, co_await Insist("db restore " + name, [&](Session& session) {
+  NEAP_CO_LET(admin::Created copy, co_await Insist("db restore " + name, [&](Session& session) {
                 return admin::Restore(session, name, folder, std::nullopt);
               }));
   Rare<"torture: a backup was restored">();
-  co_return co_await Examine(tenant, std::move(copy), began, ended);
+  co_return co_await Examine(tenant, std::move(copy.record), began, ended);
 }
 
 Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,

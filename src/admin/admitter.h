@@ -1,0 +1,48 @@
+// admin/admitter.h: adds new databases to the catalog, each on the hosts that are best after those
+// before it. Its work grows with the hosts and the new names, not with the databases that exist.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "control/fleet_map.h"
+#include "host/api.h"
+
+namespace neap::admin {
+
+// Enough for etcd and the hosts' logs to commit many with each sync.
+inline constexpr std::size_t kCreationsAtOnce = 256;
+
+class Admitter {
+ public:
+  explicit Admitter(Cluster& cluster) : cluster_(cluster) {}
+
+  // Call it first, with every name that will be asked about or admitted.
+  Task<Result<>> Load(const std::vector<std::string>& names);
+
+  // The live database that has the name, or null.
+  [[nodiscard]] const catalog::Database* Existing(const std::string& name) const;
+  // The draft has its id. Fails if a database that the catalog has lost may have its name.
+  Task<Result<catalog::Database>> Admit(catalog::Database draft);
+
+ private:
+  Task<Result<>> LookUp(const std::string& name);
+  Task<Result<>> Consult(NodeName host);
+  Task<Result<host::LoadReport>> AskForLoad(NodeName host);
+  Task<Result<bool>> CatalogLacks(DbId id);
+  Task<Result<>> CheckCatalogNotLost();
+
+  Cluster& cluster_;
+  control::FleetMap map_;
+  std::map<std::string, catalog::Database> existing_;
+  std::set<std::string> reserved_;
+  std::multimap<std::string, DbId> strays_;
+  std::optional<DbId> sample_;  // A database that some host holds.
+};
+
+[[nodiscard]] Failure Taken(const std::string& name);
+
+}  // namespace neap::admin
