@@ -74,6 +74,7 @@ struct Client::Line {
   Line(io::Runtime& runtime, io::Network& network, Address address);
 
   Address worker;
+  bool makes_patches = true;  // Until the worker shows that it doesn't.
   Attempt* attempt = nullptr;
   Uptime idle_since;
   rpc::Handlers handlers;
@@ -134,6 +135,11 @@ class Client::Attempt {
  private:
   Task<Result<Offer::Reply>> Call(const Offer& offer) {
     const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
+    if (line_.makes_patches) {
+      Result<Offer::Reply> reply = co_await line_.channel->Call(PatchOffer{offer}, kForever);
+      if (reply || started_ || reply.error().kind != ErrorKind::kInvalid) co_return reply;
+      line_.makes_patches = false;
+    }
     co_return co_await line_.channel->Call(offer, kForever);
   }
 
@@ -162,9 +168,7 @@ Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<ReadInput>(ask);
   handlers.On<WriteOutput>(ask);
   handlers.On<WritePatch>(ask);
-  const auto agree = [](rpc::Channel&, auto) { return Ready<rpc::Done>({}); };
-  handlers.On<Ping>(agree);
-  handlers.On<ProposePatches>(agree);
+  handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
 }
 
 Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store,

@@ -30,7 +30,8 @@ Task<Result<Bytes>> Inputs::Read(table::Excerpt excerpt) {
   co_return bytes;
 }
 
-// The excerpts were read for the worker a moment ago, so the kernel still has them.
+// The excerpts were read for the worker a moment ago, so the kernel nearly always has them.
+// Copying them costs the loop less than receiving them would have.
 Task<Result<Bytes>> Inputs::Apply(table::Patch patch) {
   std::vector<Bytes> excerpts;
   std::size_t room_bytes = table::kMaxExcerptBytes;
@@ -39,8 +40,12 @@ Task<Result<Bytes>> Inputs::Apply(table::Patch patch) {
       co_return Fail(ErrorKind::kInvalid, "a patch draws on too much of the job's files");
     }
     room_bytes -= excerpt.size_bytes;
-    NEAP_CO_LET(Bytes bytes, co_await Read(excerpt));
-    excerpts.push_back(std::move(bytes));
+    NEAP_CO_LET(table::Source* const source, SourceOf(excerpt));
+    std::optional<Bytes> bytes = source->ReadCached(excerpt.start.offset, excerpt.size_bytes);
+    if (!bytes) {
+      NEAP_CO_LET(bytes, co_await Read(excerpt));
+    }
+    excerpts.push_back(*std::move(bytes));
   }
   co_return table::ApplyPatch(patch.steps, excerpts);
 }

@@ -33,6 +33,15 @@ struct Offer {
   std::vector<std::vector<File>> slices;
 };
 
+// An offer whose output may come as patches. A worker of version 0.1 fails it with kInvalid, as it
+// does any call that it doesn't know.
+struct PatchOffer {
+  static constexpr rpc::Type kType = 37;
+  using Reply = Offer::Reply;
+
+  Offer offer;
+};
+
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.
 
 // As soon as a job is queued, and then every kPulse until it is over.
@@ -74,15 +83,9 @@ struct WriteOutput {
   Piece piece;
 };
 
-// A host from before patches fails this with kInvalid, as it does any call that it doesn't know.
-struct ProposePatches {
-  static constexpr rpc::Type kType = 38;
-  using Reply = rpc::Done;
-};
-
-// As WriteOutput, once patches are agreed.
+// As WriteOutput, after a PatchOffer.
 struct WritePatch {
-  static constexpr rpc::Type kType = 39;
+  static constexpr rpc::Type kType = 38;
   using Reply = rpc::Done;
 
   table::Patch patch;

@@ -67,13 +67,6 @@ std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Off
   return slices;
 }
 
-bool HasInputs(const Offer& offer) {
-  return std::ranges::all_of(offer.slices, [](const auto& files) {
-    return std::ranges::all_of(files,
-                               [](const Offer::File& file) { return file.bytes.has_value(); });
-  });
-}
-
 }  // namespace
 
 // From its offer until its reply, or until its channel closes and so cancels it.
@@ -81,11 +74,12 @@ class Worker::Job final : public table::Outlet {
  public:
   enum class State : std::uint8_t { kQueued, kRefused, kRunning, kFinished };
 
-  Job(Worker& worker, rpc::Channel& channel, schedule::Share share)
+  Job(Worker& worker, rpc::Channel& channel, schedule::Share share, bool takes_patches)
       : worker_(worker),
         channel_(channel),
         ticket_(++worker.last_ticket_),
         merge_(share == schedule::Share::kMerge),
+        takes_patches_(takes_patches),
         watchdog_(worker.runtime_, channel, kSilentPulses, [this] { SendPing(); }) {
     worker_.jobs_.emplace(ticket_, this);
   }
@@ -141,9 +135,6 @@ class Worker::Job final : public table::Outlet {
     co_return {};
   }
 
-  Task<> AgreeOnPatches() {
-    takes_patches_ = (co_await channel_.Call(ProposePatches{}, kHostLimit)).has_value();
-  }
   [[nodiscard]] bool takes_patches() const override { return takes_patches_; }
 
  private:
@@ -154,7 +145,7 @@ class Worker::Job final : public table::Outlet {
   rpc::Channel& channel_;
   schedule::Ticket ticket_;
   bool merge_;
-  bool takes_patches_ = false;
+  bool takes_patches_;
   std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
@@ -169,8 +160,12 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
       admission_(options_.limits),
       pacer_(runtime, options_.rate_bytes_per_s),
       server_(runtime, handlers_) {
-  handlers_.On<Offer>(
-      [this](rpc::Channel& channel, Offer offer) { return Serve(channel, std::move(offer)); });
+  handlers_.On<Offer>([this](rpc::Channel& channel, Offer offer) {
+    return Serve(channel, std::move(offer), false);
+  });
+  handlers_.On<PatchOffer>([this](rpc::Channel& channel, PatchOffer message) {
+    return Serve(channel, std::move(message.offer), true);
+  });
   handlers_.On<GetStats>(
       [this](rpc::Channel&, GetStats) -> Task<Result<WorkerStats>> { co_return stats(); });
   SetRate(options_.rate_bytes_per_s);
@@ -190,8 +185,8 @@ Task<Result<>> Worker::Run() {
   for (Signal never;;) co_await never.Wait();
 }
 
-Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
-  Job job(*this, channel, offer.claim.share);
+Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, bool takes_patches) {
+  Job job(*this, channel, offer.claim.share, takes_patches);
   const std::optional<schedule::Ticket> refused =
       stats_.draining ? job.ticket() : admission_.Offer(job.ticket(), offer.claim, runtime_.Now());
   if (refused) jobs_.at(*refused)->set_state(Job::State::kRefused);
@@ -203,8 +198,6 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
 
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
-  // A job that came with its inputs has too little output to be worth the round trip.
-  if (!HasInputs(offer)) co_await job.AgreeOnPatches();
   const Result<> done =
       co_await table::Compact(runtime_, offer.plan, InputsOf(channel, offer), job);
   if (!done) {

@@ -42,7 +42,7 @@ class Worker {
  private:
   class Job;
 
-  Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer);
+  Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer, bool takes_patches);
   void StartJobs();
 
   io::Runtime& runtime_;

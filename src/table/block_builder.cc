@@ -43,24 +43,31 @@ void BlockBuilder::Add(const Entry& entry) {
   whole_key_bytes_ += entry.key.size();
   values_.append(entry.value);
   last_key_ = entry.key;
+  copied_to_.reset();
 }
 
 void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to,
                         const std::shared_ptr<Origin>& origin) {
-  // Only the first key follows a different key here than it did there.
-  AddKey(block.entry(from));
-  keys_.append(block.coded_keys(from + 1, to));
+  // Entries come one by one where each hides an older one.
+  const bool continues =
+      !stretches_.empty() && stretches_.back().origin == origin.get() && copied_to_ == from;
+  if (continues) {
+    keys_.append(block.coded_keys(from, to));
+  } else {
+    // Only the first key follows a different key here than it did there.
+    AddKey(block.entry(from));
+    keys_.append(block.coded_keys(from + 1, to));
+    if (std::ranges::find(origins_, origin) == origins_.end()) origins_.push_back(origin);
+    stretches_.emplace_back() = {origin.get(), block.value_offset(from), values_.size()};
+  }
   for (std::size_t at = from; at < to; ++at) {
     if (block.kind(at) != EntryKind::kValue) Tally(block.entry(at));
     hashes_.push_back(HashKey(block.key(at)));
   }
   whole_key_bytes_ += block.keys(from, to).size();
   const std::string_view values = block.values(from, to);
-  if (!values.empty()) {
-    if (std::ranges::find(origins_, origin) == origins_.end()) origins_.push_back(origin);
-    stretches_.emplace_back() = {origin.get(), block.value_offset(from), values_.size(),
-                                 values.size()};
-  }
+  stretches_.back().size += values.size();
+  copied_to_ = to;
   values_.append(values);
   last_key_ = block.key(to - 1);
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,7 @@ class BlockBuilder {
   std::string values_;
   std::vector<Stretch> stretches_;
   std::vector<std::shared_ptr<Origin>> origins_;  // Those of the stretches.
+  std::optional<std::size_t> copied_to_;  // The entry after the last stretch, if that came last.
   std::size_t whole_key_bytes_ = 0;
   std::vector<std::uint64_t> hashes_;
 

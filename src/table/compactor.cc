@@ -18,6 +18,9 @@ constexpr std::size_t kLeastBlocksInSlice = 4;
 // Where the largest run's block ends, a block that is less full than this goes on.
 constexpr double kLeastFill = 0.75;
 
+// A patch costs both sides a copy, which must be worth it.
+constexpr double kLeastLentShare = 0.25;
+
 bool Within(std::string_view key, std::optional<std::string_view> limit) {
   return !limit || Before(key, *limit);
 }
@@ -49,8 +52,9 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
 
 std::vector<Piece> Compactor::Step() {
   const bool rewrite = plan_.kind == Plan::Kind::kRewrite;
-  // The last block may overshoot.
-  writer_->Reserve(std::min({input_bytes_, plan_.slice_bytes, kPieceBytes}) + (2 * kBlockBytes));
+  // The last block may overshoot, but the output is seldom longer than the input.
+  writer_->Reserve(
+      std::min(input_bytes_, std::min(plan_.slice_bytes, kPieceBytes) + (2 * kBlockBytes)));
   const std::uint64_t stop_bytes =
       earlier_output_bytes_ + writer_->size_bytes() - writer_->ready().size() + kPieceBytes;
   while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
@@ -174,7 +178,7 @@ void Compactor::EndOutput() {
 Piece& Compactor::TakePiece() {
   checksum_.Add(writer_->ready());
   Piece& piece = pieces_.emplace_back(Piece{.size_bytes = writer_->ready().size()});
-  if (patches_) {
+  if (patches_ && writer_->lent_share() >= kLeastLentShare) {
     piece.content = writer_->TakePatch();
   } else {
     piece.content = Bytes(writer_->Take());

@@ -132,6 +132,12 @@ std::string Writer::Take() {
   return std::exchange(ready_, {});
 }
 
+double Writer::lent_share() const {
+  std::size_t lent_bytes = 0;
+  for (const Loan& loan : loans_) lent_bytes += loan.size;
+  return static_cast<double>(lent_bytes) / static_cast<double>(ready_.size());
+}
+
 Patch Writer::TakePatch() {
   Patch patch = MakePatch(ready_, loans_);
   taken_bytes_ += ready_.size();

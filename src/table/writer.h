@@ -50,6 +50,7 @@ class Writer {
   // The file's next bytes, whole or as a patch. They become ready a block at a time.
   [[nodiscard]] std::string Take();
   [[nodiscard]] Patch TakePatch();
+  [[nodiscard]] double lent_share() const;
   [[nodiscard]] std::string_view ready() const { return ready_; }
   // The file so far, taken or not, without the block being filled.
   [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + ready_.size(); }

@@ -187,12 +187,32 @@ TEST_F(PoolTest, AHostFromBeforePatchesGetsWholeOutput) {
   EXPECT_TRUE(output == input.view());
 }
 
+TEST_F(PoolTest, AWorkerFromBeforePatchesGetsThePlainOffer) {
+  sim::Machine& machine = AddMachine();
+  int offers = 0;
+  rpc::Handlers handlers;
+  handlers.On<Offer>([&](rpc::Channel& channel, Offer offer) -> Task<Result<Offer::Reply>> {
+    ++offers;
+    const Offer::File file = offer.slices.at(0).at(0);
+    channel.Send(Started{});
+    const table::Piece::End end{file.checksum, {.entries = 1}};
+    NEAP_CO_TRY(co_await channel.Call(WriteOutput{{file.bytes.value(), end}}, 1s));
+    co_return Offer::Reply{};
+  });
+  rpc::Server server(machine.runtime(), handlers);
+  ASSERT_TRUE(server.Listen(machine.network(), machine.name()));
+  const Model model{{{"key", {"value"}}}};
+  const Job job{.claim = {kDb}, .slices = {{table::AsInput(table::Build(model))}}};
+  EXPECT_EQ(Contents(Do(job)), model.cells);
+  EXPECT_EQ(Contents(Do(job)), model.cells);
+  EXPECT_EQ(offers, 2);
+}
+
 // It gives the worker sound bytes, and the patches others.
 struct FickleSource final : table::MemorySource {
   using MemorySource::MemorySource;
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
-    NEAP_CO_LET(const Bytes bytes, co_await MemorySource::Read(offset, size, lane));
-    co_return offset == table::kMagic.size() ? Bytes(std::string(size, 'x')) : bytes;
+  std::optional<Bytes> ReadCached(std::uint64_t /*offset*/, std::size_t size) override {
+    return Bytes(std::string(size, 'x'));
   }
 };
 

@@ -185,8 +185,10 @@ class Bench final : Outlet {
     co_return;
   }
   Task<Result<>> Write(Piece piece) override {
-    const Bytes bytes =
-        patches ? Apply(std::get<Patch>(piece.content)) : std::get<Bytes>(piece.content);
+    const Patch* patch = std::get_if<Patch>(&piece.content);
+    NEAP_CHECK(patches || patch == nullptr);
+    const Bytes bytes = patch != nullptr ? Apply(*patch) : std::get<Bytes>(piece.content);
+    sent_bytes += patch != nullptr ? patch->steps.size() : bytes.size();
     NEAP_CHECK(bytes.size() == piece.size_bytes);
     largest_piece_bytes = std::max(largest_piece_bytes, bytes.size());
     file_ += bytes.view();
@@ -201,7 +203,6 @@ class Bench final : Outlet {
   [[nodiscard]] bool takes_patches() const override { return patches; }
 
   Bytes Apply(const Patch& patch) {
-    sent_bytes += patch.steps.size();
     std::vector<Bytes> excerpts;
     for (const auto& [start, size] : patch.excerpts) {
       auto& source = dynamic_cast<MemorySource&>(*inputs_.at(start.input).source);
