@@ -120,7 +120,7 @@ class Client::Attempt {
 
   Task<Result<Bytes>> On(ReadInput read) {
     const Promise<Result<Bytes>> bytes;
-    scope_.Spawn(Fulfil(inputs_.Read({{read.input, read.offset}, read.size_bytes}), bytes));
+    scope_.Spawn(Fulfil(inputs_.Serve({read.input, read.offset, read.size_bytes}), bytes));
     return bytes.Get();
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -15,7 +16,8 @@ class Inputs {
  public:
   explicit Inputs(const Job& job);
 
-  Task<Result<Bytes>> Read(table::Excerpt excerpt);
+  // It keeps the latest few MiB, for patches to draw on.
+  Task<Result<Bytes>> Serve(table::Excerpt excerpt);
   Task<Result<Bytes>> Apply(table::Patch patch);
   void ReportDamage(std::uint32_t input);
 
@@ -23,9 +25,17 @@ class Inputs {
   [[nodiscard]] const std::optional<Error>& error() const { return error_; }
 
  private:
+  struct Served {
+    table::Excerpt excerpt;
+    Bytes bytes;
+  };
+
   [[nodiscard]] Result<table::Source*> SourceOf(const table::Excerpt& excerpt) const;
+  Task<Result<Bytes>> Read(table::Excerpt excerpt);
+  [[nodiscard]] std::optional<Bytes> Recall(const table::Excerpt& wanted);
 
   std::vector<table::Source*> sources_;
+  std::deque<Served> served_;  // Oldest first.
   std::optional<Error> error_;
 };
 

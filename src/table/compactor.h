@@ -37,7 +37,7 @@ class Compactor {
     std::uint64_t entered_offset = 0;
     std::shared_ptr<Origin> origin;
 
-    [[nodiscard]] Place place() const { return {input, cursor->offset()}; }
+    [[nodiscard]] Place place() const { return {input, cursor->windows(), cursor->offset()}; }
   };
 
   void TakeFromLeader();

@@ -22,7 +22,7 @@ using lz4::kNibbleMax;
 
 constexpr std::size_t kMaxInputBytes = 1 << 16;
 constexpr int kHashBits = 12;
-constexpr std::size_t kSampleOdds = 32;
+constexpr std::size_t kSampleOdds = 64;
 constexpr double kBearableLoss = 0.01;
 
 // How far back the bytes that a sequence repeats are now, or zero if they are gone. The sequence is

@@ -13,9 +13,10 @@ namespace neap::table {
 // A byte of a job's inputs, which are numbered from zero through all of its slices.
 struct Place {
   std::uint32_t input = 0;
+  std::uint32_t window = 0;  // Which of the sweep's reads brought it.
   std::uint64_t offset = 0;
 
-  [[nodiscard]] Place After(std::uint64_t bytes) const { return {input, offset + bytes}; }
+  [[nodiscard]] Place After(std::uint64_t bytes) const { return {input, window, offset + bytes}; }
 };
 
 // The `size` bytes of output at `at` are the same as those at `from`.

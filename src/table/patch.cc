@@ -10,43 +10,53 @@
 namespace neap::table {
 namespace {
 
-// Makes an excerpt cover the loan, and returns its number; unless `room_bytes` is too little.
-std::optional<std::size_t> Cover(const Loan& loan, std::vector<Excerpt>& excerpts,
-                                 std::size_t& room_bytes) {
-  const auto found = std::ranges::find_if(excerpts, [&](const Excerpt& excerpt) {
-    return excerpt.start.input == loan.from.input &&
-           excerpt.start.offset + excerpt.size_bytes <= loan.from.offset;
-  });
-  const std::size_t number = found - excerpts.begin();
-  const Excerpt old = found == excerpts.end() ? Excerpt{loan.from} : *found;
-  const std::uint64_t added = loan.from.offset + loan.size - old.start.offset - old.size_bytes;
-  if (added > room_bytes) return std::nullopt;
-  room_bytes -= added;
-  if (found == excerpts.end()) excerpts.push_back(old);
-  excerpts[number].size_bytes += added;
-  return number;
-}
+// The excerpts of one patch.
+class Sources {
+ public:
+  // Makes an excerpt cover the loan, and returns its number; unless they would grow too large.
+  std::optional<std::size_t> Cover(const Loan& loan) {
+    const std::pair read(loan.from.input, loan.from.window);
+    const std::size_t number = std::ranges::find(reads_, read) - reads_.begin();
+    const bool fresh = number == reads_.size();
+    const Excerpt old = fresh ? Excerpt{loan.from.input, loan.from.offset} : excerpts[number];
+    if (loan.from.offset < old.offset + old.size_bytes) return std::nullopt;  // A forged file.
+    const std::uint64_t added = loan.from.offset + loan.size - old.offset - old.size_bytes;
+    if (added > room_bytes_) return std::nullopt;
+    room_bytes_ -= added;
+    if (fresh) {
+      reads_.push_back(read);
+      excerpts.push_back(old);
+    }
+    excerpts[number].size_bytes += added;
+    return number;
+  }
+
+  std::vector<Excerpt> excerpts;
+
+ private:
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> reads_;  // Each one's input and window.
+  std::size_t room_bytes_ = kMaxExcerptBytes;
+};
 
 }  // namespace
 
 Patch MakePatch(std::string_view bytes, std::span<const Loan> loans) {
-  std::vector<Excerpt> excerpts;
-  std::size_t room_bytes = kMaxExcerptBytes;
+  Sources sources;
   std::string steps;
   steps.reserve(bytes.size() / 4);
   Encoder encoder(steps);
   std::size_t done = 0;
   for (const Loan& loan : loans) {
-    const std::optional<std::size_t> number = Cover(loan, excerpts, room_bytes);
+    const std::optional<std::size_t> number = sources.Cover(loan);
     if (!number) continue;
     encoder.Put(bytes.substr(done, loan.at - done));
     encoder.Put(*number);
-    encoder.Put(loan.from.offset - excerpts[*number].start.offset);
+    encoder.Put(loan.from.offset - sources.excerpts[*number].offset);
     encoder.Put(loan.size);
     done = loan.at + loan.size;
   }
   encoder.Put(bytes.substr(done));
-  return {Bytes(std::move(steps)), std::move(excerpts)};
+  return {Bytes(std::move(steps)), std::move(sources.excerpts)};
 }
 
 Result<Bytes> ApplyPatch(const Bytes& steps, std::span<const Bytes> excerpts) {

@@ -18,9 +18,10 @@ namespace neap::table {
 
 inline constexpr std::size_t kMaxExcerptBytes = 4 * kMiB;  // All of a patch's, together.
 
-// A part of an input that a patch draws on.
+// A part of an input. One that a patch draws on lies within one of the compaction's reads.
 struct Excerpt {
-  Place start;
+  std::uint32_t input = 0;
+  std::uint64_t offset = 0;
   std::size_t size_bytes = 0;
 };
 

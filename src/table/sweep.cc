@@ -73,6 +73,7 @@ SweepCursor::SweepCursor(Sweep& sweep)
 Task<Result<>> SweepCursor::Load() {
   while (blocked() && !error_) {
     NEAP_CO_LET(window_, co_await sweep_.Next());
+    ++windows_;
     EnterSection();
     CatchUp();
   }

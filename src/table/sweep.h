@@ -91,6 +91,8 @@ class SweepCursor final : public Cursor {
 
   // How far into the file it is, in any state.
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
+  // How many windows it has loaded.
+  [[nodiscard]] std::uint32_t windows() const { return windows_; }
 
  private:
   void EnterSection();
@@ -103,6 +105,7 @@ class SweepCursor final : public Cursor {
   std::shared_ptr<const Index> root_;
   std::uint64_t file_bytes_;
   Sweep::Window window_;
+  std::uint32_t windows_ = 0;
 
   const Child* section_ = nullptr;
   std::shared_ptr<const Index> index_;

@@ -208,20 +208,19 @@ TEST_F(PoolTest, AWorkerFromBeforePatchesGetsThePlainOffer) {
   EXPECT_EQ(offers, 2);
 }
 
-// It gives the worker sound bytes, and the patches others.
+// It is sound only the first time that it is read.
 struct FickleSource final : table::MemorySource {
   using MemorySource::MemorySource;
-  std::optional<Bytes> ReadCached(std::uint64_t /*offset*/, std::size_t size) override {
-    return Bytes(std::string(size, 'x'));
+  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
+    return ++reads == 1 ? MemorySource::ReadCached(offset, size) : Bytes(std::string(size, 'x'));
   }
+
+  int reads = 0;
 };
 
 TEST_F(PoolTest, AnInputThatChangesBeforeItIsPatchedFailsTheJob) {
   StartWorker(AddMachine());
-  Model model;
-  for (std::uint64_t i = 0; i < 20'000; ++i)
-    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
-  const Bytes file = table::Build(model);
+  const Bytes file = table::Build({{{"key", {table::Noise(random_, 9000)}}}});
   const Input input{std::make_shared<FickleSource>(file), Checksum(file.view())};
   EXPECT_THAT(Do({.claim = {kDb}, .slices = {{input}}}).error().message,
               testing::HasSubstr("output was damaged"));

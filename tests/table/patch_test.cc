@@ -14,7 +14,7 @@ TEST(PatchTest, DrawsOnNoMoreThanItsLimitAndSendsTheRest) {
   std::string bytes;
   std::vector<Loan> loans;
   for (std::size_t offset = 0; offset < input.size(); offset += kMiB) {
-    loans.push_back({bytes.size(), kKiB, {0, offset}});
+    loans.push_back({bytes.size(), kKiB, {.offset = offset}});
     bytes += input.view().substr(offset, kKiB);
     bytes += "new";
   }

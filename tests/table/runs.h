@@ -204,9 +204,9 @@ class Bench final : Outlet {
 
   Bytes Apply(const Patch& patch) {
     std::vector<Bytes> excerpts;
-    for (const auto& [start, size] : patch.excerpts) {
-      auto& source = dynamic_cast<MemorySource&>(*inputs_.at(start.input).source);
-      excerpts.push_back(source.MemorySource::ReadCached(start.offset, size).value());
+    for (const auto& [input, offset, size] : patch.excerpts) {
+      auto& source = dynamic_cast<MemorySource&>(*inputs_.at(input).source);
+      excerpts.push_back(source.MemorySource::ReadCached(offset, size).value());
     }
     return ApplyPatch(patch.steps, excerpts).value();
   }
