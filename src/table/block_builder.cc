@@ -34,6 +34,17 @@ StoredBlock::Column Choose(Compression compression, std::string_view raw, std::s
 
 }  // namespace
 
+// Growing these by doubling would be a tenth of a small job's cost.
+BlockBuilder::BlockBuilder(Compression compression) : compression_(compression) {
+  constexpr std::size_t kUsualEntries = 256;
+  keys_.reserve(kBlockBytes / 4);
+  values_.reserve(2 * kBlockBytes);
+  values_scratch_.reserve(2 * kBlockBytes);
+  hashes_.reserve(kUsualEntries);
+  stretches_.reserve(kUsualEntries / 4);
+  loans_.reserve(kUsualEntries / 4);
+}
+
 void BlockBuilder::Add(const Entry& entry) {
   NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
   NEAP_CHECK(!entry.tombstone || (entry.value.empty() && !entry.expiry));
@@ -131,7 +142,7 @@ Child BlockBuilder::Seal(std::string& out, std::vector<Loan>& loans) {
   for (const auto& [at, size, from] : loans_) NoteLoan(loans, values_at + at, size, from);
   loans_.clear();
 
-  filter_ = BuildFilter(hashes_);
+  BuildFilter(hashes_, filter_);
   line_.first_key = first_key_;
   line_.last_key = last_key_;
   line_.entries = static_cast<std::uint32_t>(hashes_.size());

@@ -16,7 +16,7 @@ namespace neap::table {
 
 class BlockBuilder {
  public:
-  explicit BlockBuilder(Compression compression) : compression_(compression) {}
+  explicit BlockBuilder(Compression compression);
 
   // What entries count for against a block's size.
   [[nodiscard]] static std::size_t Weight(const Entry& entry) {

@@ -61,7 +61,10 @@ std::vector<Piece> Compactor::Step() {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
     const std::uint64_t added = writer_->size_bytes() - before;
-    if (rewrite && added > 0 && SliceIsFull(added)) EndOutput();
+    if (rewrite && added > 0 && SliceIsFull(added)) {
+      EndOutput();
+      StartOutput();
+    }
   }
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) EndOutput();
@@ -172,7 +175,6 @@ void Compactor::EndOutput() {
   Piece& last = TakePiece();
   last.end = {checksum_.value(), counts};
   earlier_output_bytes_ += writer_->size_bytes();
-  StartOutput();
 }
 
 Piece& Compactor::TakePiece() {

@@ -29,15 +29,14 @@ struct Mark {
 
 }  // namespace
 
-std::string BuildFilter(std::span<const std::uint64_t> hashes) {
+void BuildFilter(std::span<const std::uint64_t> hashes, std::string& filter) {
   const std::size_t words = ((hashes.size() * kBitsPerKey) + 63) / 64;
-  std::string filter(8 * words, '\0');
+  filter.assign(8 * words, '\0');
   char* bytes = filter.data();
   for (const std::uint64_t hash : hashes) {
     Mark(hash, words).Set(bytes);
     Mark(hash >> 32, words).Set(bytes);
   }
-  return filter;
 }
 
 bool MayContain(std::string_view filter, std::uint64_t hash) {

@@ -10,8 +10,8 @@
 
 namespace neap::table {
 
-// From the Checksum() of each key.
-[[nodiscard]] std::string BuildFilter(std::span<const std::uint64_t> hashes);
+// From the Checksum() of each key. It replaces `filter`.
+void BuildFilter(std::span<const std::uint64_t> hashes, std::string& filter);
 
 // Safe on any bytes.
 [[nodiscard]] bool MayContain(std::string_view filter, std::uint64_t hash);
