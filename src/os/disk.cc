@@ -163,6 +163,15 @@ class Disk final : public io::Disk {
     return OpenFile(threads_.read, std::move(path), O_RDONLY);
   }
 
+  Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
+    for (std::string& path : paths) path = Full(path);
+    return threads_.read.Await([paths = std::move(paths)] {
+      std::vector<Result<std::string>> contents;
+      std::ranges::transform(paths, std::back_inserter(contents), ReadFile);
+      return contents;
+    });
+  }
+
   Task<Result<>> Rename(std::string from, std::string to) override {
     return threads_.Paced(threads_.names, [from = Full(from), to = Full(to)]() -> Result<> {
       if (rename(from.c_str(), to.c_str()) != 0) return Refused("rename", from);

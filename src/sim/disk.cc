@@ -135,6 +135,19 @@ Task<Result<std::shared_ptr<io::File>>> Disk::Open(std::string path) {
   });
 }
 
+Task<std::vector<Result<std::string>>> Disk::ReadFiles(std::vector<std::string> paths) {
+  std::vector<Result<std::string>> contents;
+  contents.reserve(paths.size());
+  for (std::string& path : paths) contents.push_back(co_await ReadFile(std::move(path)));
+  co_return contents;
+}
+
+Task<Result<std::string>> Disk::ReadFile(std::string path) {
+  NEAP_CO_LET(const auto file, co_await Open(std::move(path)));
+  NEAP_CO_LET(const Bytes bytes, co_await file->Read(0, SIZE_MAX, io::Lane::kRead));
+  co_return std::string(bytes.view());
+}
+
 Task<Result<>> Disk::Rename(std::string from, std::string to) {
   return Later(conditions_.latency, [=, this]() -> Result<> {
     if (!files_.names().contains(from)) return Missing(from);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/rare.h"
 #include "storage/files.h"
@@ -12,6 +13,9 @@ namespace neap::storage {
 namespace {
 
 constexpr std::size_t kReadsAtOnce = 32;
+// Most checkpoints are this small, and are read several at a time.
+constexpr std::uint64_t kSmallBytes = 16 * kKiB;
+constexpr std::size_t kSmallPerRead = 32;
 
 // Each start adds a segment, however little is logged.
 constexpr std::size_t kMostSegments = 100;
@@ -55,14 +59,42 @@ class Log::Recovery {
   Task<Result<>> ReadCheckpoints() {
     NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
                 co_await OpenFolder(log_.disk_, kCheckpointFolder));
-    co_return co_await ForEach(entries.size(), kReadsAtOnce,
-                               [&](std::size_t i) { return ReadCheckpoint(entries[i]); });
+    std::vector<io::FolderEntry> small;
+    std::vector<io::FolderEntry> singly;
+    for (const io::FolderEntry& entry : entries) {
+      if (ParseName<1>(entry.name))
+        (entry.size_bytes <= kSmallBytes ? small : singly).push_back(entry);
+    }
+    const std::size_t reads = (small.size() + kSmallPerRead - 1) / kSmallPerRead;
+    NEAP_CO_TRY(co_await ForEach(reads, kReadsAtOnce, [&](std::size_t i) {
+      const std::span rest = std::span(small).subspan(i * kSmallPerRead);
+      return ReadTogether(rest.first(std::min(rest.size(), kSmallPerRead)), singly);
+    }));
+    co_return co_await ForEach(singly.size(), kReadsAtOnce,
+                               [&](std::size_t i) { return ReadCheckpoint(singly[i]); });
+  }
+
+  static DbId OwnerOf(const io::FolderEntry& entry) {
+    return DbId{ParseName<1>(entry.name)->front()};
+  }
+
+  // Any that gives trouble is left to ReadCheckpoint, which tells damage from a passing error.
+  Task<Result<>> ReadTogether(std::span<const io::FolderEntry> entries,
+                              std::vector<io::FolderEntry>& left) {
+    std::vector<std::string> paths;
+    for (const io::FolderEntry& entry : entries) paths.push_back(CheckpointPath(OwnerOf(entry)));
+    std::vector<Result<std::string>> contents = co_await log_.disk_.ReadFiles(std::move(paths));
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      const Result<Checkpoint> checkpoint = std::move(contents[i]).and_then([&](std::string bytes) {
+        return ParseCheckpoint(Bytes(std::move(bytes)), OwnerOf(entries[i]));
+      });
+      checkpoint ? Replay(*checkpoint) : left.push_back(entries[i]);
+    }
+    co_return {};
   }
 
   Task<Result<>> ReadCheckpoint(const io::FolderEntry& entry) {
-    const auto name = ParseName<1>(entry.name);
-    if (!name) co_return {};
-    const DbId db{name->front()};
+    const DbId db = OwnerOf(entry);
     const std::string path = CheckpointPath(db);
     const Result<Checkpoint> checkpoint =
         (co_await ReadWhole(log_.runtime_, log_.disk_, path, entry.size_bytes))
