@@ -28,6 +28,8 @@ using Node = ClusterFile::Node;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kProbeLimit = 1s;
 constexpr Duration kEtcdStartLimit = 45s;
+// etcd indexes all of its data before it answers. This allows for a machine that is very busy.
+constexpr double kEtcdBytesPerSecond = 2 * kMiB;
 constexpr Duration kStartLimit = 10min;  // A host may have a long log to replay.
 // A node that was there already but doesn't answer is either paused, or about to be gone.
 constexpr Duration kSilenceLimit = 3s;
@@ -37,6 +39,14 @@ constexpr Duration kStopLimit = 5s;
 constexpr Duration kEtcdStopLimit = 500ms;
 
 os::Process ProcessOf(const Node& node) { return {node.pid, node.started}; }
+
+Duration StartLimit(const Node& node) {
+  if (node.role != kEtcd) return kStartLimit;
+  std::error_code absent;
+  const std::uintmax_t bytes = fs::file_size(fs::path(node.dir) / "member" / "snap" / "db", absent);
+  return kEtcdStartLimit +
+         (absent ? 0s : Scale(1s, static_cast<double>(bytes) / kEtcdBytesPerSecond));
+}
 
 // Hosts and workers get SIGINT, as there is nobody left to hand over to.
 std::size_t Stop(std::vector<Node> nodes) {
@@ -195,7 +205,7 @@ class Launch {
       fmt::print(stderr, "{} is running (pid {}) but not ready: {}\n", node.name, node.pid,
                  answer.error().message);
       settled_.insert(node.name);
-    } else if (waited > (node.role == kEtcd ? kEtcdStartLimit : kStartLimit)) {
+    } else if (waited > StartLimit(node)) {
       return Fail(ErrorKind::kUnavailable, "{} did not become ready: {}. See {}", node.name,
                   answer.error().message, LogPath(node).native());
     }
