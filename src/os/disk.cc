@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
 
 #include "os/files.h"
@@ -16,6 +17,8 @@ namespace neap::os {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kPageBytes = 4096;
 
 struct Threads {
   explicit Threads(Runtime& runtime)
@@ -84,15 +87,16 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return threads_.Write(lane, [self = shared_from_this(), offset, bytes = std::move(bytes)] {
-      return self->WriteThrough(offset, bytes.view());
-    });
+    return threads_.Write(lane,
+                          [self = shared_from_this(), offset, lane, bytes = std::move(bytes)] {
+                            return self->WriteThrough(offset, bytes.view(), lane);
+                          });
   }
 
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
     return threads_.Write(
-        lane, [self = shared_from_this(), offset, bytes = std::move(bytes)]() -> Result<> {
-          NEAP_TRY(WriteAt(self->descriptor_, offset, bytes.view(), self->path_));
+        lane, [self = shared_from_this(), offset, lane, bytes = std::move(bytes)]() -> Result<> {
+          NEAP_TRY(self->WriteNow(offset, bytes.view(), lane));
           if (fdatasync(self->descriptor_.get()) != 0) return Refused("sync", self->path_);
           return {};
         });
@@ -117,11 +121,27 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     return Bytes(std::move(buffer), bytes);
   }
 
+  [[nodiscard]] Result<> WriteNow(std::uint64_t offset, std::string_view bytes,
+                                  io::Lane lane) const {
+    if (lane != io::Lane::kCold || offset % kPageBytes != 0 || bytes.size() % kPageBytes != 0) {
+      return WriteAt(descriptor_, offset, bytes, path_);
+    }
+    // Filling the page cache, and emptying it later, costs several times what this copy does.
+    const std::unique_ptr<char, decltype(&std::free)> aligned(
+        static_cast<char*>(std::aligned_alloc(kPageBytes, bytes.size())), std::free);
+    bytes.copy(aligned.get(), bytes.size());
+    fcntl(descriptor_.get(), F_SETFL, O_DIRECT);  // Only a saving, if the file system has it.
+    Result<> written = WriteAt(descriptor_, offset, {aligned.get(), bytes.size()}, path_);
+    fcntl(descriptor_.get(), F_SETFL, 0);
+    return written;
+  }
+
   // Dirty pages would reach the device later, all at once and out of turn.
-  [[nodiscard]] Result<> WriteThrough(std::uint64_t offset, std::string_view bytes) const {
+  [[nodiscard]] Result<> WriteThrough(std::uint64_t offset, std::string_view bytes,
+                                      io::Lane lane) const {
     constexpr unsigned kWriteAndWait =
         SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-    NEAP_TRY(WriteAt(descriptor_, offset, bytes, path_));
+    NEAP_TRY(WriteNow(offset, bytes, lane));
     // An error that this reports, no later sync will.
     if (sync_file_range(descriptor_.get(), offset, bytes.size(), kWriteAndWait) == 0) return {};
     return Refused("write", path_);

@@ -55,10 +55,13 @@ Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply) {
 Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   std::deque<Source> sources;
   for (const Address& peer : transfer.supply.peers) sources.push_back({peer, kFirstPatience});
+  // A backup reads nothing, so its large files would only push primaries' out of the page cache.
+  const io::Lane lane = &transfer.route == &large_ ? io::Lane::kCold : io::Lane::kBulk;
   std::string why = "no other host has it";
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
-    if (!transfer.writer) transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file);
+    if (!transfer.writer)
+      transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, lane);
     NEAP_CO_LET(const Result<> pulled, co_await Pull(transfer, source));
     if (!pulled) {
       Rare<"files: source failed">();

@@ -41,6 +41,11 @@ void FileStore::Serve(rpc::Handlers& handlers) {
 Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
   const FileRef file = Find(request.db, request.file);
   if (!file) co_return Fail(ErrorKind::kNotFound, "it has no sound copy");
+  // Backups fetch a file just after it is written, and a copy costs less than waking a thread.
+  if (file->size_bytes() - std::min(request.offset, file->size_bytes()) >= kChunkBytes) {
+    if (std::optional<Bytes> chunk = file->ReadCached(request.offset, kChunkBytes))
+      co_return *chunk;
+  }
   co_return co_await file->Read(request.offset, kChunkBytes, io::Lane::kBulk);
 }
 

@@ -8,7 +8,7 @@ FileWriter::~FileWriter() { FileFolder::Drop(std::move(draft_)); }
 Task<Result<Appender*>> FileWriter::Output() {
   if (appender_) co_return &*appender_;
   NEAP_CO_TRY(co_await folder_.Create(draft_));
-  co_return &appender_.emplace(std::move(draft_->descriptor));
+  co_return &appender_.emplace(std::move(draft_->descriptor), lane_);
 }
 
 Task<Result<>> FileWriter::Append(Bytes bytes) {

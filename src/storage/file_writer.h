@@ -20,8 +20,8 @@ struct WrittenFile {
 // done after a call fails or is cancelled.
 class FileWriter {
  public:
-  FileWriter(FileFolder& folder, FileRef file)
-      : folder_(folder), draft_(folder.NewDraft(std::move(file))) {}
+  FileWriter(FileFolder& folder, FileRef file, io::Lane lane = io::Lane::kBulk)
+      : folder_(folder), draft_(folder.NewDraft(std::move(file))), lane_(lane) {}
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
@@ -39,6 +39,7 @@ class FileWriter {
 
   FileFolder& folder_;
   std::shared_ptr<FileFolder::Draft> draft_;
+  io::Lane lane_;
   std::optional<Appender> appender_;
   std::uint64_t size_bytes_ = 0;
   RunningChecksum checksum_;

@@ -75,10 +75,10 @@ Task<Result<>> Appender::Append(Bytes bytes) {
 Task<Result<>> Appender::Write(Bytes bytes) {
   const std::uint64_t offset = std::exchange(written_bytes_, written_bytes_ + bytes.size());
   if (written_bytes_ - synced_bytes_ < kMostUnsyncedBytes) {
-    return file_->Write(offset, std::move(bytes), io::Lane::kBulk);
+    return file_->Write(offset, std::move(bytes), lane_);
   }
   synced_bytes_ = written_bytes_;
-  return file_->WriteAndSync(offset, std::move(bytes), io::Lane::kBulk);
+  return file_->WriteAndSync(offset, std::move(bytes), lane_);
 }
 
 Task<Result<>> Appender::Finish() {

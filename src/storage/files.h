@@ -60,7 +60,8 @@ Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string 
 // that is given a mountain of bytes at once makes the log's next commit wait for them.
 class Appender {
  public:
-  explicit Appender(std::shared_ptr<io::File> file) : file_(std::move(file)) {}
+  explicit Appender(std::shared_ptr<io::File> file, io::Lane lane = io::Lane::kBulk)
+      : file_(std::move(file)), lane_(lane) {}
 
   Task<Result<>> Append(Bytes bytes);
   // Makes everything durable, and closes the file.
@@ -71,6 +72,7 @@ class Appender {
   Task<Result<>> Write(Bytes bytes);
 
   std::shared_ptr<io::File> file_;
+  io::Lane lane_;
   std::string held_;  // Too little to be worth a write.
   std::uint64_t written_bytes_ = 0;
   std::uint64_t synced_bytes_ = 0;

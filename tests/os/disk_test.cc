@@ -36,6 +36,18 @@ TEST_F(DiskTest, ReadsWhatWasWritten) {
               FailsWith(ErrorKind::kSystem, "node/f"));
 }
 
+TEST_F(DiskTest, ColdWritesMayHaveAnySizeAndPlace) {
+  const auto file = Do(disk->Create("f"));
+  std::string all;
+  for (const std::size_t size : {8192, 100, 4096, 3996, 4096, 7}) {
+    const Bytes bytes(std::string(size, static_cast<char>('a' + (all.size() % 23))));
+    Do(size == 4096 ? file->WriteAndSync(all.size(), bytes, Lane::kCold)
+                    : file->Write(all.size(), bytes, Lane::kCold));
+    all += bytes.view();
+    EXPECT_EQ(Do(file->Read(1, all.size(), Lane::kRead)).view(), all.substr(1));
+  }
+}
+
 TEST_F(DiskTest, AReplacedOrRemovedFileStaysReadable) {
   const auto first = Put("f", "first");
   const auto second = Put("f", "2nd");

@@ -126,7 +126,7 @@ void Fuzz(std::string_view input) {
        host::Forecast, host::ReviewRewrites, host::FindDatabase, host::Scour, host::Verify,
        host::Export, host::Import, storage::ReadChunk, storage::DoubtFile, control::GetUsage>(
       handlers, into(for_host));
-  Take<pool::Offer>(handlers, into(for_worker));
+  Take<pool::Offer, pool::PatchOffer>(handlers, into(for_worker));
   Take<r::Ping, r::Attach, r::Detach, r::Stock, r::Poll, r::FlushSoon>(handlers,
                                                                        into(for_replicas));
   bool forged_entries = false;
@@ -139,7 +139,7 @@ void Fuzz(std::string_view input) {
     take_over = true;
     into(for_replicas)(message);
   });
-  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput>(
+  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePatch>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
@@ -168,6 +168,7 @@ std::vector<std::string> Seeds() {
       Conversation(storage::ReadChunk{kDb, file.id}, storage::DoubtFile{kDb, file},
                    control::GetUsage{}),
       Conversation(SmallJob(), pool::ReadInput{}, pool::WriteOutput{}),
+      Conversation(pool::PatchOffer{SmallJob()}, pool::WritePatch{}),
       Conversation(r::Ping{}, r::Pong{}, r::Attach{record, last},
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),
