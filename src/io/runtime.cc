@@ -3,11 +3,19 @@
 namespace neap::io {
 
 void Timer::Set(Duration delay, Runtime::Callback callback) {
+  id_ = runtime_.Schedule(delay, Arm(std::move(callback)));
+}
+
+void Timer::SetLast(Runtime::Callback callback) {
+  id_ = runtime_.ScheduleLast(Arm(std::move(callback)));
+}
+
+Runtime::Callback Timer::Arm(Runtime::Callback callback) {
   Clear();
-  id_ = runtime_.Schedule(delay, [this, callback = std::move(callback)] {
+  return [this, callback = std::move(callback)] {
     id_.reset();
     callback();
-  });
+  };
 }
 
 void Timer::Clear() {
@@ -18,6 +26,13 @@ void Timer::Clear() {
 Task<> Sleep(Runtime& runtime, Duration delay) {
   Signal never;
   co_await WaitAtMost(runtime, delay, never);
+}
+
+Task<> EndOfTurn(Runtime& runtime) {
+  Signal ended;
+  Timer timer(runtime);
+  timer.SetLast([&ended] { ended.NotifyAll(); });
+  co_await ended.Wait();
 }
 
 Task<> WaitAtMost(Runtime& runtime, Duration limit, Signal& signal) {

@@ -32,9 +32,11 @@ class Runtime {
   [[nodiscard]] virtual Instant WallTime() const = 0;
   [[nodiscard]] virtual Random& random() = 0;
 
-  // With no delay, `callback` runs once the events that are ready now have been handled. That is
-  // the moment to send off a batch.
+  // With no delay, `callback` runs once the events that are ready now have been handled.
   virtual TimerId Schedule(Duration delay, Callback callback) = 0;
+  // The same, but one that such a callback schedules need not wait for another turn's events. That
+  // is the moment to send off a batch.
+  virtual TimerId ScheduleLast(Callback callback) = 0;
   // Does nothing if the timer has fired.
   virtual void Cancel(TimerId timer) = 0;
 
@@ -51,10 +53,13 @@ class Timer {
   ~Timer() { Clear(); }
 
   void Set(Duration delay, Runtime::Callback callback);
+  void SetLast(Runtime::Callback callback);
   void Clear();
   [[nodiscard]] bool pending() const { return id_.has_value(); }
 
  private:
+  [[nodiscard]] Runtime::Callback Arm(Runtime::Callback callback);
+
   Runtime& runtime_;
   std::optional<Runtime::TimerId> id_;
 };
@@ -63,6 +68,9 @@ Task<> Sleep(Runtime& runtime, Duration delay);
 
 // Lets other events in. Long loops call it, so that heartbeats and other tenants keep going.
 inline Task<> Yield(Runtime& runtime) { return Sleep(runtime, Duration::zero()); }
+
+// Waits for the rest of this turn of the loop, as ScheduleLast does.
+Task<> EndOfTurn(Runtime& runtime);
 
 // Waits for `signal`, but no longer than `limit`. The signal's other waiters may wake with it.
 Task<> WaitAtMost(Runtime& runtime, Duration limit, Signal& signal);

@@ -1,5 +1,6 @@
 // os/runtime.h: the real event loop. Each turn handles the descriptors that are ready, then
-// finished background work, then timers that are due, and last the callbacks that have no delay.
+// finished background work, timers that are due, the callbacks that have no delay, and last
+// those that send batches off.
 #pragma once
 
 #include <sys/epoll.h>
@@ -41,6 +42,7 @@ class Runtime final : public io::Runtime {
   [[nodiscard]] Instant WallTime() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
+  TimerId ScheduleLast(Callback callback) override { return timers_.AddLast(std::move(callback)); }
   void Cancel(TimerId timer) override { timers_.Cancel(timer); }
   void Compute(Callback work, Callback done) override;
 

@@ -16,6 +16,10 @@ Timers::Id Timers::AddImmediate(Callback callback) {
   return immediate_.emplace_back(Allocate(std::move(callback)));
 }
 
+Timers::Id Timers::AddLast(Callback callback) {
+  return last_.emplace_back(Allocate(std::move(callback)));
+}
+
 Timers::Id Timers::AddAt(Uptime deadline, Callback callback) {
   const Entry entry{deadline, Allocate(std::move(callback))};
   heap_.push_back(entry);
@@ -34,9 +38,11 @@ void Timers::RunDue(Uptime now) {
 }
 
 void Timers::RunImmediate() {
-  firing_.swap(immediate_);
-  for (const Id id : firing_) Fire(id);
-  firing_.clear();
+  for (std::vector<Id>* const list : {&immediate_, &last_}) {
+    firing_.swap(*list);
+    for (const Id id : firing_) Fire(id);
+    firing_.clear();
+  }
 }
 
 Timers::Id Timers::Allocate(Callback callback) {

@@ -16,15 +16,17 @@ class Timers {
   using Id = io::Runtime::TimerId;
 
   Id AddImmediate(Callback callback);
+  Id AddLast(Callback callback);
   Id AddAt(Uptime deadline, Callback callback);
   void Cancel(Id id);
 
-  [[nodiscard]] bool has_immediate() const { return !immediate_.empty(); }
+  [[nodiscard]] bool has_immediate() const { return !immediate_.empty() || !last_.empty(); }
   [[nodiscard]] std::optional<Uptime> next_deadline() const;
 
   // Calls those due by `now`, earliest first.
   void RunDue(Uptime now);
-  // Calls the immediate ones in order. Any that they add wait for the next call.
+  // Calls the immediate ones in order, and then the last ones. Any that are added to a list once
+  // it has begun wait for the next call.
   void RunImmediate();
 
  private:
@@ -51,6 +53,7 @@ class Timers {
   std::vector<std::uint32_t> free_;
   std::vector<Entry> heap_;
   std::vector<Id> immediate_;
+  std::vector<Id> last_;
   std::vector<Id> firing_;
 };
 

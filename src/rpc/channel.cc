@@ -116,7 +116,7 @@ void Channel::EndFrame(std::size_t start) {
   if (out_.size() >= kFlushBytes) {
     Flush();
   } else if (!flush_.pending()) {
-    flush_.Set(Duration::zero(), [this] { Flush(); });
+    flush_.SetLast([this] { Flush(); });
   }
 }
 

@@ -17,6 +17,7 @@ class Runtime final : public io::Runtime {
   [[nodiscard]] Instant WallTime() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
+  TimerId ScheduleLast(Callback callback) override { return Schedule({}, std::move(callback)); }
   void Cancel(TimerId timer) override;
   void Compute(Callback work, Callback done) override;
 

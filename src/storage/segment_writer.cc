@@ -65,7 +65,7 @@ Task<> SegmentWriter::Commit() {
   for (;;) {
     if (queue_.empty()) {
       co_await queued_.Wait();
-      co_await io::Yield(runtime_);  // Lets the rest of this turn's records join the batch.
+      co_await io::EndOfTurn(runtime_);  // Lets the rest of this turn's records join the batch.
     }
     // The tasks that this wakes run only once the next write is under way.
     const Result<> committed = co_await CommitNext();

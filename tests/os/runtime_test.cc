@@ -86,6 +86,23 @@ TEST(Runtime, AWatchDestroyedInTheSameTurnIsNotCalled) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST(Runtime, ABatchBegunAtTheEndOfATurnLeavesBeforeTheNextEvents) {
+  Runtime runtime;
+  std::string trace;
+  const Descriptor ready(eventfd(1, 0));
+  Watch watch(runtime, ready.get(), [&](std::uint32_t) { trace += "event "; });
+  watch.Want(EPOLLIN);
+  runtime.ScheduleLast([&] { trace += "last "; });
+  runtime.Schedule({}, [&] {
+    trace += "soon ";
+    runtime.Schedule({}, [&] { trace += "next"; });
+    runtime.ScheduleLast([&] { trace += "batch "; });
+  });
+  runtime.Run(io::Yield(runtime));
+  runtime.Run(io::Yield(runtime));
+  EXPECT_EQ(trace, "event soon last batch event next");
+}
+
 TEST(ThreadPool, WorkInSequenceNeedsOneThreadAndIsDestroyedOnTheLoop) {
   Runtime runtime;
   ThreadPool& pool = runtime.AddPool("test", 8);
