@@ -9,6 +9,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
+#include <cstddef>
 #include <exception>
 #include <optional>
 #include <utility>
@@ -16,6 +17,13 @@
 namespace neap {
 
 namespace internal {
+
+// A request passes through a score of coroutines. Their frames are reused last in, first out, and
+// so stay in the CPU's cache. The allocator would hand out the cold holes among long-lived data.
+struct Frame {
+  static void* operator new(std::size_t size);  // NOLINT(*-new-delete-overloads): it is sized
+  static void operator delete(void* frame, std::size_t size);
+};
 
 template <class T>
 struct Returned {
@@ -43,7 +51,7 @@ struct Spawned;
 template <class T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::Returned<T> {
+  struct promise_type : internal::Frame, internal::Returned<T> {
     struct ResumeCaller : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().caller;

@@ -148,9 +148,13 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     out.resize(start);
     NEAP_CO_TRY(served);
   }
+  co_return TurnAway(id);
+}
+
+Router::Attempt Router::TurnAway(DbId id) {
   const replication::Replica* const replica = replicas_.Find(id);
-  if (replica == nullptr) co_return Redirect{fmt::format("{} has no replica of it", context_.self)};
-  co_return Redirect{replica->Obstacle(), replica->record()};
+  if (replica == nullptr) return Redirect{fmt::format("{} has no replica of it", context_.self)};
+  return Redirect{replica->Obstacle(), replica->record()};
 }
 
 Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& batch,

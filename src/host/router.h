@@ -57,6 +57,7 @@ class Router final : public redis::Backend {
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
+  [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
   [[nodiscard]] Result<Duration> Ration(const catalog::Database& record, std::uint32_t operations);
 
