@@ -11,7 +11,6 @@
 
 namespace neap::replication {
 namespace {
-constexpr LogIndex kToldAtOnce = 16;
 
 constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
 constexpr Duration kLeasePause = 10ms;
@@ -87,8 +86,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
   request.executed = true;
   request.logged = intent.writes && awaited > before;
-  if (store_.history().committed() < awaited)
-    while (told_ < awaited) co_await told_signal_.Wait();
+  while (store_.history().committed() < awaited) co_await committed_.Wait();
 
   // Committing an entry logged since the request came proves as much as a lease does.
   while (awaited <= before && !followers_.Leased()) {
@@ -150,16 +148,6 @@ void Primary::Advance() {
   // Backups have nothing to do when a write commits, but an edit frees their files and memory.
   if (edited) Dispatch();
   committed_.NotifyAll();
-  if (!gate_.pending()) Tell();
-}
-void Primary::Tell() {
-  gate_.Set(Duration::zero(), [this] {
-    gate_.SetLast([this] {
-      told_ = std::min(store_.history().committed(), told_ + kToldAtOnce);
-      told_signal_.NotifyAll();
-      if (told_ < store_.history().committed()) Tell();
-    });
-  });
 }
 
 Task<> Primary::Committed(LogIndex index) {

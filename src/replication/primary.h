@@ -97,10 +97,6 @@ class Primary final : engine::Journal, Membership::Leader {
   Signal readiness_;
   Semaphore manifest_lock_{1};
   io::Timer dispatch_;
-  io::Timer gate_{context_.runtime};
-  LogIndex told_ = 0;
-  Signal told_signal_;
-  void Tell();
   Followers followers_;
   Membership membership_;
   engine::Engine engine_;
