@@ -103,14 +103,14 @@ Task<Result<>> Driver::Insist(Connection& connection, std::function<void()> send
 }
 
 Task<> Driver::Run(Traffic traffic) {
+  end_ = context_.runtime.Now() + traffic.duration;
   return traffic.rate > 0 ? RunOpen(traffic) : RunClosed(traffic);
 }
 
 Task<> Driver::RunClosed(Traffic traffic) {
   io::Runtime& runtime = context_.runtime;
-  const Uptime end = runtime.Now() + traffic.duration;
   std::ignore = co_await ForEachConnection([&](Connection& connection) -> Task<Result<>> {
-    while (runtime.Now() < end) {
+    while (runtime.Now() < end_) {
       for (std::size_t i = 0; i < traffic.pipeline; ++i) {
         SendRandom(connection, traffic, runtime.Now());
       }
@@ -135,7 +135,7 @@ Task<> Driver::RunOpen(Traffic traffic) {
 
   const Uptime start = runtime.Now();
   const auto gap_s = [&] { return -std::log1p(-random_.Fraction()) / (traffic.rate * share); };
-  for (double at_s = gap_s(); at_s < ToSeconds(traffic.duration); at_s += gap_s()) {
+  for (double at_s = gap_s(); at_s < ToSeconds(end_ - start); at_s += gap_s()) {
     const Uptime due = start + Scale(1s, at_s);
     if (due > runtime.Now()) co_await io::Sleep(runtime, due - runtime.Now());
     const std::size_t i = std::ranges::lower_bound(shares_through, random_.Fraction() * share) -

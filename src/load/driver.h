@@ -38,6 +38,8 @@ class Driver {
 
   // Reads and overwrites keys, a few of them very often.
   Task<> Run(Traffic traffic);
+  // Makes Run send nothing more. It returns once what was sent has been answered.
+  void Stop() { end_ = context_.runtime.Now(); }
 
   [[nodiscard]] const Tally& tally() const { return context_.tally; }
   [[nodiscard]] Tally TakeTally() { return std::exchange(context_.tally, {}); }
@@ -55,6 +57,7 @@ class Driver {
 
   Context context_;
   Random random_;
+  Uptime end_{};
   std::deque<Connection> connections_;
 };
 

@@ -92,10 +92,17 @@ Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, double rate) {
   const os::StopSignals stop(runtime);
   NEAP_CO_TRY(co_await driver.Connect());
   std::uint64_t wrong = 0;
-  while (!stop.received()) {
-    co_await driver.Run({.duration = kWindow, .rate = rate});
-    wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
-  }
+  // One run, so that a tenant that is stuck holds up no other's load.
+  const auto report = [&]() -> Task<> {
+    while (!stop.received()) {
+      co_await io::Sleep(runtime, kWindow);
+      wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
+    }
+    driver.Stop();
+  };
+  Scope reporting;
+  reporting.Spawn(report());
+  co_await driver.Run({.duration = std::chrono::years(1), .rate = rate});
   NEAP_CO_TRY(co_await driver.ReadBack());
   wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
   if (wrong > 0) co_return Fail(ErrorKind::kDamaged, "{} answers were wrong", wrong);
@@ -164,7 +171,8 @@ int Main(int argc, char** argv) {
   cli::AddOperation(app, "flush", "Have each primary move its writes into files", FlushAll);
   auto traffic =
       AddClientStep(app, "traffic", "Read and write until SIGTERM; check all", RunTraffic);
-  traffic.command.add_option("--rate", traffic.options.rate, "A second, over all shares");
+  traffic.command.add_option("--rate", traffic.options.rate,
+                             "A second, over all shares; 0 is flat out");
   auto search = AddStep(app, "search", "Look for the marked values on disk", SearchFolder);
   search.command.add_option("FOLDER", search.options.folder)->required();
   CLI11_PARSE(app, argc, argv);
