@@ -8,6 +8,9 @@ namespace {
 // Pacing goes on for this long after a commit.
 constexpr Duration kCommitsExpected = 1s;
 
+// An operation that took longer was held up by something else, or the disk is too slow to spare.
+constexpr Duration kLongestRest = 2ms;
+
 constexpr Duration kStrainPerDoubling = 1s;
 // Just short of 64 at once. There are fewer threads than 32.
 constexpr Duration kMostStrain = (6 * kStrainPerDoubling) - 1us;
@@ -34,11 +37,20 @@ class Pacer::Waiting {
   Pacer& pacer_;
 };
 
+Pacer::Resting::~Resting() {
+  const Uptime now = pacer_.runtime_.Now();
+  const double ease = 1 - (ToSeconds(pacer_.strain_) / ToSeconds(kStrainPerDoubling));
+  pacer_.rest_until_ = now + Scale(std::min(now - began_, kLongestRest), std::max(ease, 0.0));
+}
+
 void Pacer::OnCommit() { pace_until_ = runtime_.Now() + kCommitsExpected; }
 
 Task<Semaphore::Permit> Pacer::Enter() {
   const Waiting waiting(*this);
-  co_return co_await running_.Acquire();
+  Semaphore::Permit permit = co_await running_.Acquire();
+  const Duration rest = std::min(rest_until_, pace_until_) - runtime_.Now();
+  if (rest > Duration::zero()) co_await io::Sleep(runtime_, rest);
+  co_return permit;
 }
 
 void Pacer::Adjust() {

@@ -54,6 +54,15 @@ TEST_F(Pacing, ABurstGoesInSingleFileAndInOrder) {
   EXPECT_EQ(most_running_, 1);
 }
 
+TEST_F(Pacing, TheDiskRestsForAsLongAsAnOperationTook) {
+  commits_.Spawn(Commit());
+  for (const char name : {'a', 'b'}) operations_.Spawn(Operate(1ms, name));
+  world_.RunFor(1900us);
+  EXPECT_EQ(order_, "a");
+  world_.RunFor(200us);
+  EXPECT_EQ(order_, "ab");
+}
+
 TEST_F(Pacing, NothingWaitsWhileNothingIsCommitted) {
   pacer_->OnCommit();
   world_.RunFor(2s);
