@@ -202,20 +202,24 @@ Task<Result<>> Flusher::Distribute(FamilyIndex family, std::vector<Task<Result<>
                                    std::vector<Change>& changes) {
   // Sorting fewer keys than this is quicker than handing them to another thread.
   constexpr std::size_t kInlineKeys = 256;
+  // And so is copying a slice's part of fewer than this.
+  constexpr std::size_t kInlineCopiedKeys = 8192;
 
   const FamilyKeys* keys = memtables_.frozen()->keys(family);
   if (keys == nullptr) co_return {};
   const auto sort = [owner = memtables_.frozen(), keys] { return keys->Sorted(); };
-  Excerpt all =
-      keys->keys() < kInlineKeys ? sort() : co_await io::Offload(context_.shared.runtime, sort);
-  all.owner = memtables_.frozen();
+  io::Runtime& runtime = context_.shared.runtime;
+  const auto all = std::make_shared<Excerpt>(
+      keys->keys() < kInlineKeys ? sort() : co_await io::Offload(runtime, sort));
+  all->owner = memtables_.frozen();
 
-  for (std::optional<std::string> key = all.FirstKeyFrom(""); key;) {
+  for (std::optional<std::string> key = all->FirstKeyFrom(""); key;) {
     NEAP_CO_LET(Place place, co_await tree_.Locate(family, *key));
-    key = place.bounds.end ? all.FirstKeyFrom(*place.bounds.end) : std::nullopt;
-    Excerpt part = all.Within(place.bounds);
+    key = place.bounds.end ? all->FirstKeyFrom(*place.bounds.end) : std::nullopt;
+    const auto cut = [all, bounds = place.bounds] { return all->Within(bounds); };
+    Excerpt part = keys->keys() < kInlineCopiedKeys ? cut() : co_await io::Offload(runtime, cut);
     tasks.push_back(FlushSlice(family, std::move(place), std::move(part), changes));
-    if (tasks.size() % 64 == 0) co_await io::Yield(context_.shared.runtime);
+    if (tasks.size() % 64 == 0) co_await io::Yield(runtime);
   }
   co_return {};
 }

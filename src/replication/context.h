@@ -11,6 +11,7 @@
 #include "engine/engine.h"
 #include "replication/counters.h"
 #include "replication/links.h"
+#include "replication/reclaimer.h"
 #include "rpc/dialer.h"
 #include "storage/file_store.h"
 #include "storage/log.h"
@@ -59,6 +60,7 @@ struct Context : Services {
   Counters counters;
   Links links;
   rpc::Dialer dialer;
+  Reclaimer reclaimer{runtime};
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

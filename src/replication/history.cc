@@ -93,7 +93,7 @@ void History::TruncateAfter(LogIndex index) {
   }
 }
 
-void History::Commit(LogIndex index, const Applied& applied) {
+std::vector<Bytes> History::Commit(LogIndex index, const Applied& applied) {
   while (committed_ < index) {
     const Entry& entry = at(++committed_);
     if (!entry.is_edit) continue;
@@ -101,14 +101,17 @@ void History::Commit(LogIndex index, const Applied& applied) {
     const std::vector<FileId> dropped = engine::Apply(manifest_, edit);
     if (applied) applied(edit, dropped);
   }
+  std::vector<Bytes> flushed;
   while (base() < committed_) {
-    const Entry& first = entries_.front();
+    Entry& first = entries_.front();
     if (first.has_writes() && base() >= manifest_.flushed_index) break;
     base_ = {first.epoch, base() + 1};
     base_time_ = first.time;
     memory_bytes_ -= MemoryBytes(first);
+    if (first.has_writes()) flushed.push_back(std::move(first.body));
     entries_.pop_front();
   }
+  return flushed;
 }
 
 Snapshot History::ToSnapshot() const {

@@ -79,7 +79,8 @@ class History {
   // `index` is not before committed().
   void TruncateAfter(LogIndex index);
   // Applies the edits up to `index`, and forgets the entries that the manifest then covers.
-  void Commit(LogIndex index, const Applied& applied = nullptr);
+  // Returns their writes, which may be too many to free at once.
+  std::vector<Bytes> Commit(LogIndex index, const Applied& applied = nullptr);
 
   [[nodiscard]] Snapshot ToSnapshot() const;
   [[nodiscard]] Outline ToOutline() const;

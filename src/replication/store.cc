@@ -149,10 +149,11 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
     if (!history_.at(next).is_edit) continue;
     const Instant floor = ManifestFloor();
-    history_.Commit(next, [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
+    const auto on_edit = [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
       Retire(holdings_.Release(dropped, floor));
       if (applied) applied(edit);
-    });
+    };
+    context_.reclaimer.Free(history_.Commit(next, on_edit));
     // After a crash the manifest must not go back to files that are gone, so they stay until the
     // commit is on disk. It also lets the log be rid of the writes that a flush covers.
     changed_ = true;
