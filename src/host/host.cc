@@ -43,13 +43,14 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       engines_{runtime, files_, cache_, pool_,
                engine::MemoryBudget({options_.memory_bytes,
                                      std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
+      turns_(runtime),
       replicas_({options_.self.name, runtime, network, files_, catalog_, directory_, engines_,
                  [this](catalog::Database record) { return CopySource(std::move(record)); }},
                 disk,
                 {.log_bytes = kLogPerMemory * options_.memory_bytes,
                  .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       office_(replicas_),
-      router_(replicas_),
+      router_(replicas_, turns_),
       peers_(runtime, handlers_),
       tenants_(runtime, router_, options_.tenants) {
   engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {

@@ -65,6 +65,7 @@ class Host {
   RewriteLog rewrites_;
   engine::Shared engines_;
   rpc::Handlers handlers_;
+  Turns turns_;  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   replication::Replicas replicas_;
   Office office_;
   Router router_;

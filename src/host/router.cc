@@ -128,10 +128,16 @@ Task<> Router::AwaitNews(DbId id, io::Patience& patience) {
 }
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out) {
+  std::optional<Turns::RightOfWay> right_of_way;
   if (replicas_.PrimaryOf(id) != nullptr) {
     NEAP_CO_LET(const Duration wait, Ration(replicas_.Find(id)->record(), batch.operations));
     if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);
-    while (!turns_.Admit(id, batch.operations, batch.commands.size())) co_await turns_.Wait(id);
+    const Turns::Work work{id, batch.operations, batch.commands.size()};
+    if (!turns_.Admit(work)) {
+      co_await turns_.Wait(work);
+    } else if (batch.writes && turns_.Light(work)) {
+      right_of_way.emplace(turns_, id);
+    }
   }
   if (replication::Primary* const primary = replicas_.PrimaryOf(id)) {
     if (const auto full = batch.grows ? primary->ShortOfSpace() : std::nullopt) {

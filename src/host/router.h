@@ -17,12 +17,12 @@ namespace neap::host {
 
 class Router final : public redis::Backend {
  public:
-  explicit Router(replication::Replicas& replicas)
+  Router(replication::Replicas& replicas, Turns& turns)
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
         passwords_(context_.runtime),
-        turns_(context_.runtime) {}
+        turns_(turns) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
@@ -65,7 +65,7 @@ class Router final : public redis::Backend {
   replication::Context& context_;
   Locator locator_;
   catalog::PasswordChecker passwords_;
-  Turns turns_;
+  Turns& turns_;
   struct Spent {
     std::uint64_t per_s = 0;
     Uptime until;  // When the operations admitted so far will have been earned.

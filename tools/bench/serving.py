@@ -118,9 +118,14 @@ def flood(setting: Setting) -> Figures:
             greedy.begin("run", seconds=2 * SECONDS, pipeline=64)
             beside = measure(quiet)
             greedy_beside = greedy.end("run")
+            quiet.begin("run", seconds=SECONDS, rate=10)
+            greedy_beside_trickle = greedy.take("run", seconds=SECONDS, pipeline=64)
+            quiet.end("run")
 
     figures = {"the flood's operations a second, alone": greedy_alone["operations_per_s"],
-               "the flood's operations a second, beside": greedy_beside["operations_per_s"]}
+               "the flood's operations a second, beside": greedy_beside["operations_per_s"],
+               "the flood's operations a second, beside 10 a second":
+                   greedy_beside_trickle["operations_per_s"]}
     for kind in ["writes", "reads"]:
         figures |= {f"p99 of {kind}, alone (ms)": alone[kind]["p99_ms"],
                     f"p99 of {kind}, beside (ms)": beside[kind]["p99_ms"],
