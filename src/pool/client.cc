@@ -119,9 +119,11 @@ class Client::Attempt {
   void On(InputDamaged message) { inputs_.ReportDamage(message.input); }
 
   Task<Result<Bytes>> On(ReadInput read) {
-    const Promise<Result<Bytes>> bytes;
-    scope_.Spawn(Fulfil(inputs_.Serve({read.input, read.offset, read.size_bytes}), bytes));
-    return bytes.Get();
+    return Own(inputs_.Serve({read.input, read.offset, read.size_bytes}));
+  }
+
+  Task<Result<Bytes>> On(SkimInput skim) {
+    return Own(inputs_.Skim(skim.excerpt, std::move(skim.parts)));
   }
 
   Task<Result<rpc::Done>> On(WriteOutput write) {
@@ -129,7 +131,8 @@ class Client::Attempt {
   }
 
   Task<Result<rpc::Done>> On(WritePatch write) {
-    return Acknowledge(output_.Write({std::move(write.patch), write.end}));
+    return Acknowledge(output_.Write(
+        {.content = std::move(write.patch), .end = write.end, .holes = std::move(write.holes)}));
   }
 
  private:
@@ -141,6 +144,12 @@ class Client::Attempt {
       line_.makes_patches = false;
     }
     co_return co_await line_.channel->Call(offer, kForever);
+  }
+
+  Task<Result<Bytes>> Own(Task<Result<Bytes>> read) {
+    const Promise<Result<Bytes>> bytes;
+    scope_.Spawn(Fulfil(std::move(read), bytes));
+    return bytes.Get();
   }
 
   Line& line_;
@@ -167,6 +176,7 @@ Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<InputDamaged>(tell);
   handlers.On<ReadInput>(ask);
   handlers.On<WriteOutput>(ask);
+  handlers.On<SkimInput>(ask);
   handlers.On<WritePatch>(ask);
   handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
 }

@@ -34,13 +34,20 @@ Task<Result<>> OutputWriter::Store(table::Piece piece) {
   }
   if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
     NEAP_CO_LET(piece.content, co_await inputs_.Apply(std::move(*patch)));
+  } else {
+    inputs_.Forget();
   }
-  NEAP_CO_TRY(co_await file_->Append(std::get<Bytes>(std::move(piece.content))));
+  Bytes bytes = std::get<Bytes>(std::move(piece.content));
+  checksum_.Add(bytes.view());
+  if (!piece.holes.empty()) {
+    NEAP_CO_LET(bytes, co_await inputs_.Fill(bytes, std::move(piece.holes)));
+  }
+  NEAP_CO_TRY(co_await file_->Append(std::move(bytes)));
   if (!piece.end) co_return {};
 
   NEAP_CO_LET(storage::WrittenFile written, co_await file_->Finish());
   file_.reset();
-  if (written.info.checksum != piece.end->checksum) {
+  if (std::exchange(checksum_, {}).value() != piece.end->checksum) {
     co_return Fail(ErrorKind::kUnavailable, "a job's output was damaged on its way");
   }
   outputs_.push_back({std::move(written.file), written.info, piece.end->counts});

@@ -40,6 +40,7 @@ class OutputWriter {
   Signal dequeued_;
   Semaphore turn_{1};
   std::unique_ptr<storage::FileWriter> file_;
+  RunningChecksum checksum_;  // Of the bytes of `file_` that the worker has seen.
   std::vector<Output> outputs_;
   Scope scope_;
 };

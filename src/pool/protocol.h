@@ -33,8 +33,8 @@ struct Offer {
   std::vector<std::vector<File>> slices;
 };
 
-// An offer whose output may come as patches. A worker of version 0.1 fails it with kInvalid, as it
-// does any call that it doesn't know.
+// An offer whose inputs may be skimmed, and whose output may come as patches. A worker of version
+// 0.1 fails it with kInvalid, as it does any call that it doesn't know.
 struct PatchOffer {
   static constexpr rpc::Type kType = 37;
   using Reply = Offer::Reply;
@@ -90,9 +90,20 @@ struct WritePatch {
 
   table::Patch patch;
   std::optional<table::Piece::End> end;
+  std::vector<table::Hole> holes;
+};
+
+// After a PatchOffer, in place of ReadInput for all of an input's windows. See table::Skimmer.
+struct SkimInput {
+  static constexpr rpc::Type kType = 39;
+  using Reply = Bytes;
+
+  table::Excerpt excerpt;
+  std::vector<table::Extent> parts;
 };
 
 inline constexpr std::size_t kWritesAhead = 4;
 inline constexpr std::size_t kMaxReadBytes = 4 * kMiB;
+static_assert(table::kMaxSkimBytes <= kMaxReadBytes);
 
 }  // namespace neap::pool

@@ -55,13 +55,23 @@ class HostFile final : public table::Source {
   Offer::File file_;
 };
 
-std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer) {
+table::Skimmer SkimmerOf(rpc::Channel& channel, std::uint32_t input) {
+  return
+      [&channel, input](std::uint64_t offset, std::size_t size, std::vector<table::Extent> parts) {
+        return channel.Call(SkimInput{{input, offset, size}, std::move(parts)}, kHostLimit);
+      };
+}
+
+std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer,
+                                                bool skims) {
   std::vector<std::vector<table::Input>> slices;
   std::uint32_t number = 0;
   for (const auto& files : offer.slices) {
     auto& inputs = slices.emplace_back();
     for (const Offer::File& file : files) {
-      inputs.push_back({std::make_shared<HostFile>(channel, number++, file), file.checksum});
+      inputs.push_back({std::make_shared<HostFile>(channel, number, file), file.checksum});
+      if (skims && !file.bytes) inputs.back().skimmer = SkimmerOf(channel, number);
+      ++number;
     }
   }
   return slices;
@@ -127,7 +137,8 @@ class Worker::Job final : public table::Outlet {
     }
     worker_.stats_.output_bytes += piece.size_bytes;
     if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
-      writes_.push_back(channel_.Call(WritePatch{std::move(*patch), piece.end}, kHostLimit));
+      writes_.push_back(channel_.Call(
+          WritePatch{std::move(*patch), piece.end, std::move(piece.holes)}, kHostLimit));
     } else {
       const WriteOutput write{{std::get<Bytes>(piece.content), piece.end}};
       writes_.push_back(channel_.Call(write, kHostLimit));
@@ -199,7 +210,7 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, boo
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
   const Result<> done =
-      co_await table::Compact(runtime_, offer.plan, InputsOf(channel, offer), job);
+      co_await table::Compact(runtime_, offer.plan, InputsOf(channel, offer, takes_patches), job);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);

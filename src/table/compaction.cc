@@ -6,6 +6,7 @@
 
 #include "table/compactor.h"
 #include "table/sweep.h"
+#include "table/untouched.h"
 
 namespace neap::table {
 namespace {
@@ -50,10 +51,13 @@ Result<> CheckOrder(const std::vector<Sweeps>& slices) {
   return {};
 }
 
-Task<Result<>> CompactSlice(io::Runtime& runtime, const std::shared_ptr<Compactor>& compactor,
-                            const Sweeps& runs, Outlet& outlet) {
+Task<Result<>> CompactSlice(io::Runtime& runtime, const Plan& plan,
+                            const std::shared_ptr<Compactor>& compactor, const Sweeps& runs,
+                            Outlet& outlet) {
   const std::uint64_t windows = 1 + (SizeBytes(runs) / kWindowBytes);
-  for (const auto& run : runs) run->Start(1 + (run->source().size_bytes() / windows));
+  for (const auto& run : runs) {
+    run->Start(1 + (run->source().size_bytes() / windows), UntouchedSections(plan, *run, runs));
+  }
   Cursor& merge = compactor->merge();
   do {
     if (merge.blocked()) NEAP_CO_TRY(co_await merge.Load());
@@ -76,7 +80,7 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   for (const std::vector<Input>& inputs : slices) {
     Sweeps& runs = sweeps.emplace_back();
     for (const Input& input : inputs) {
-      runs.push_back(std::make_unique<Sweep>(input.source, input.checksum, pace));
+      runs.push_back(std::make_unique<Sweep>(input.source, input.checksum, input.skimmer, pace));
       opening.push_back(runs.back()->Open());
     }
     input_bytes += SizeBytes(runs);
@@ -87,7 +91,7 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   const auto compactor = std::make_shared<Compactor>(plan, input_bytes, outlet.takes_patches());
   for (const Sweeps& runs : sweeps) {
     compactor->Begin(runs, &runs == &sweeps.back());
-    NEAP_CO_TRY(co_await CompactSlice(runtime, compactor, runs, outlet));
+    NEAP_CO_TRY(co_await CompactSlice(runtime, plan, compactor, runs, outlet));
   }
   co_return {};
 }

@@ -20,18 +20,20 @@ namespace neap::table {
 struct Input {
   std::shared_ptr<Source> source;
   std::uint64_t checksum = 0;  // Checksum() of all its bytes.
+  Skimmer skimmer;  // If set, untouched sections are not fetched, and leave holes in the output.
 };
 
 // The next bytes of the output files, which come one after the other.
 struct Piece {
   struct End {
-    std::uint64_t checksum = 0;  // Of the whole file.
+    std::uint64_t checksum = 0;  // Of the whole file, less its holes.
     Counts counts;
   };
 
   std::variant<Bytes, Patch> content;
   std::optional<End> end;      // In a file's last piece.
-  std::size_t size_bytes = 0;  // Once any patch is applied.
+  std::size_t size_bytes = 0;  // Once it is patched and its holes are filled.
+  std::vector<Hole> holes;     // In order. Only with a patch.
 };
 
 // Where a compaction's input is metered and its output goes. Either call may wait.

@@ -12,9 +12,6 @@ namespace {
 
 constexpr std::size_t kPieceBytes = kMiB;
 
-// Slices end between blocks, so small slices need small blocks.
-constexpr std::size_t kLeastBlocksInSlice = 4;
-
 // Where the largest run's block ends, a block that is less full than this goes on.
 constexpr double kLeastFill = 0.75;
 
@@ -56,7 +53,7 @@ std::vector<Piece> Compactor::Step() {
   writer_->Reserve(
       std::min(input_bytes_, std::min(plan_.slice_bytes, kPieceBytes) + (2 * kBlockBytes)));
   const std::uint64_t stop_bytes =
-      earlier_output_bytes_ + writer_->size_bytes() - writer_->ready().size() + kPieceBytes;
+      earlier_output_bytes_ + writer_->size_bytes() - writer_->untaken_bytes() + kPieceBytes;
   while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
@@ -68,7 +65,7 @@ std::vector<Piece> Compactor::Step() {
   }
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) EndOutput();
-  } else if (writer_->ready().size() >= kPieceBytes / 2) {
+  } else if (writer_->untaken_bytes() >= kPieceBytes / 2) {
     TakePiece();
   }
   return std::exchange(pieces_, {});
@@ -80,7 +77,10 @@ void Compactor::TakeFromLeader() {
   SweepCursor& cursor = *run.cursor;
   const std::optional<std::string_view> limit = merge_->limit();
   if (MayCopyWhole(run, limit)) {
-    if (const std::optional<Bytes> stored = cursor.Verified()) {
+    if (cursor.skimming()) {
+      writer_->LeaveHole(cursor.line(), run.input);
+      cursor.NextBlock();
+    } else if (const std::optional<Bytes> stored = cursor.Verified()) {
       writer_->CopyWhole(cursor.line(), stored->view(), run.place());
       cursor.NextBlock();
     }
@@ -95,11 +95,9 @@ bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view
   const Child& line = run.cursor->line();
   if (run.cursor->at() != 0 || !run.same_compression) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
-  if (plan_.kind == Plan::Kind::kRewrite &&
-      (line.tombstones > 0 || line.extent.size_bytes > plan_.slice_bytes / kLeastBlocksInSlice)) {
-    return false;
-  }
-  if (!Within(line.last_key, limit)) return false;
+  if (plan_.kind == Plan::Kind::kRewrite && line.tombstones > 0) return false;
+  if (!plan_.MayCopy(line.extent.size_bytes) || !Within(line.last_key, limit)) return false;
+  if (run.cursor->skimming()) return true;
   const Result<StoredBlock> block = Decode<StoredBlock>(run.cursor->stored());
   return block && !writer_->ShouldJoin(BlockBuilder::Weight(*block, line.entries));
 }
@@ -160,7 +158,7 @@ void Compactor::StartOutput() {
   std::size_t block_bytes = kBlockBytes;
   if (plan_.kind == Plan::Kind::kRewrite) {
     block_bytes =
-        std::clamp<std::uint64_t>(plan_.slice_bytes / kLeastBlocksInSlice, 1, block_bytes);
+        std::clamp<std::uint64_t>(plan_.slice_bytes / Plan::kLeastBlocksInSlice, 1, block_bytes);
   }
   writer_ = std::make_unique<Writer>(plan_.compression, block_bytes);
   checksum_ = {};
@@ -179,8 +177,9 @@ void Compactor::EndOutput() {
 
 Piece& Compactor::TakePiece() {
   checksum_.Add(writer_->ready());
-  Piece& piece = pieces_.emplace_back(Piece{.size_bytes = writer_->ready().size()});
-  if (patches_ && writer_->lent_share() >= kLeastLentShare) {
+  Piece& piece = pieces_.emplace_back(Piece{.size_bytes = writer_->untaken_bytes()});
+  piece.holes = writer_->TakeHoles();
+  if (!piece.holes.empty() || (patches_ && writer_->lent_share() >= kLeastLentShare)) {
     piece.content = writer_->TakePatch();
   } else {
     piece.content = Bytes(writer_->Take());

@@ -76,6 +76,10 @@ struct Trailer {
   return Fail(ErrorKind::kDamaged, "a run file has {} at byte {}", what, offset);
 }
 
+[[nodiscard]] inline Failure WrongChecksum() {
+  return Fail(ErrorKind::kDamaged, "a run file does not have the checksum on record");
+}
+
 [[nodiscard]] inline Result<> Verify(const Extent& extent, std::string_view bytes) {
   if (Checksum(bytes) != extent.checksum) return Damaged("a wrong checksum", extent.offset);
   return {};

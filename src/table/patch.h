@@ -32,6 +32,14 @@ struct Patch {
   std::vector<Excerpt> excerpts;
 };
 
+// A block that the compaction never fetched. It belongs `at` this offset among the bytes that the
+// compaction made, and whoever puts it there verifies it.
+struct Hole {
+  std::size_t at = 0;
+  std::uint32_t input = 0;
+  Extent extent;
+};
+
 // `loans` are those of `bytes`, in order.
 [[nodiscard]] Patch MakePatch(std::string_view bytes, std::span<const Loan> loans);
 

@@ -1,6 +1,7 @@
 // table/plan.h: what a compaction is asked to do.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -17,6 +18,14 @@ struct Plan {
     // byte of anything deleted, overwritten or expired is left, and no tombstone.
     kRewrite,
   };
+
+  // Slices end between blocks, so small slices need small blocks.
+  static constexpr std::size_t kLeastBlocksInSlice = 4;
+
+  // Whether a block of this size is small enough to be copied whole.
+  [[nodiscard]] bool MayCopy(std::uint64_t size_bytes) const {
+    return kind == Kind::kMerge || size_bytes <= slice_bytes / kLeastBlocksInSlice;
+  }
 
   Kind kind = Kind::kMerge;
   Expiry now{};  // Entries that expire at or before this are gone.

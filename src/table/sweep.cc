@@ -9,6 +9,8 @@ namespace neap::table {
 namespace {
 
 constexpr std::size_t kWindowsAhead = 2;
+// Of the file. So little of it is sent that nearly all of the cost is the round trip.
+constexpr std::size_t kSkimmedWindowBytes = 768 * kKiB;
 
 }  // namespace
 
@@ -22,46 +24,67 @@ Task<Result<>> Sweep::Open() {
   co_return {};
 }
 
-void Sweep::Start(std::size_t window_bytes) {
-  window_bytes_ = window_bytes;
+void Sweep::Start(std::size_t window_bytes, const std::vector<bool>& untouched) {
+  if (skimmer_ && std::ranges::count(untouched, true) > 0) PlanStrides(window_bytes, untouched);
+  const auto too_long = [](const Stride& stride) { return stride.size_bytes > kMaxSkimBytes; };
+  if (strides_.empty() || std::ranges::any_of(strides_, too_long)) {
+    skimmer_ = nullptr;
+    PlanStrides(window_bytes, std::vector<bool>(untouched.size()));
+  }
   FetchAhead();
+}
+
+// A window is skimmed all through, or not at all. The last runs on to the end of the file.
+void Sweep::PlanStrides(std::size_t window_bytes, const std::vector<bool>& skimmed) {
+  strides_ = {Stride{}};
+  for (std::size_t i = 0; i < skimmed.size(); ++i) {
+    const Stride& last = strides_.back();
+    const std::size_t full_bytes = skimmed[i] ? kSkimmedWindowBytes : window_bytes;
+    if (i > 0 && (skimmed[i] != skimmed[i - 1] || last.size_bytes >= full_bytes)) {
+      strides_.push_back({last.offset + last.size_bytes});
+    }
+    Stride& stride = strides_.back();
+    const Extent& page = sections()[i].extent;
+    stride.size_bytes = page.end() - stride.offset;
+    if (skimmed[i]) stride.pages.push_back(page);
+  }
+  strides_.back().size_bytes = source_->size_bytes() - strides_.back().offset;
 }
 
 void Sweep::FetchAhead() {
-  const std::span<const Child> sections = root_ ? root_->children() : std::span<const Child>();
-  while (fetching_.size() < kWindowsAhead && asked_bytes_ < source_->size_bytes()) {
-    const auto last = std::ranges::partition_point(sections, [this](const Child& section) {
-      return section.extent.end() < asked_bytes_ + window_bytes_;
-    });
-    // The last section's window runs on to the end of the file.
-    const std::uint64_t end =
-        sections.end() - last > 1 ? last->extent.end() : source_->size_bytes();
-    scope_.Spawn(Fetch(asked_bytes_, end - asked_bytes_, fetching_.emplace_back()));
-    asked_bytes_ = end;
+  for (; fetching_.size() < kWindowsAhead && !strides_.empty(); strides_.pop_front()) {
+    scope_.Spawn(Fulfil(Fetch(std::move(strides_.front())), fetching_.emplace_back()));
   }
 }
 
-Task<> Sweep::Fetch(std::uint64_t offset, std::size_t size, Promise<Result<Bytes>> fetched) {
-  fetched.Set(co_await ReadExactly(*source_, offset, size, io::Lane::kBulk));
+Task<Result<Sweep::Window>> Sweep::Fetch(Stride stride) {
+  const auto& [offset, size_bytes, pages] = stride;
+  Window window{offset, size_bytes, !pages.empty()};
+  if (!skimmer_) {
+    NEAP_CO_LET(window.bytes, co_await ReadExactly(*source_, offset, size_bytes, io::Lane::kBulk));
+    co_return window;
+  }
+  NEAP_CO_LET(window.bytes, co_await skimmer_(offset, size_bytes, pages));
+  std::size_t expected_bytes = window.skimmed ? 0 : size_bytes;
+  for (const Extent& page : pages) expected_bytes += page.size_bytes;
+  if (window.bytes.size() == expected_bytes) co_return window;
+  co_return Fail(ErrorKind::kInvalid, "a skim gave other bytes than were asked for");
 }
 
 Task<Result<Sweep::Window>> Sweep::Next() {
-  NEAP_CO_LET(Bytes bytes, co_await fetching_.front().Get());
+  NEAP_CO_LET(Window window, co_await fetching_.front().Get());
   fetching_.pop_front();
-  used_checksum_.Add(bytes.view());
-  co_await pace_(bytes.size());
+  if (!skimmer_) used_checksum_.Add(window.bytes.view());
+  co_await pace_(window.size_bytes);
   FetchAhead();
-  const std::uint64_t offset = std::exchange(used_bytes_, used_bytes_ + bytes.size());
-  co_return Window{offset, std::move(bytes)};
+  co_return window;
 }
 
 Task<Result<>> Sweep::Finish() {
   while (!fetching_.empty()) NEAP_CO_TRY(co_await Next());
-  if (used_checksum_.value() != checksum_) {
-    source_->ReportDamage();
-    co_return Fail(ErrorKind::kDamaged, "a run file does not have the checksum on record");
-  }
-  co_return {};
+  if (skimmer_ || used_checksum_.value() == checksum_) co_return {};
+  source_->ReportDamage();
+  co_return WrongChecksum();
 }
 
 SweepCursor::SweepCursor(Sweep& sweep)
@@ -107,7 +130,9 @@ std::optional<Bytes> SweepCursor::Verified() {
 }
 
 const Block* SweepCursor::Decoded() {
-  if (!block_) {
+  if (skimming()) {
+    Stop(Damaged("a block that belies its summary", offset_).value());
+  } else if (!block_) {
     auto decoded = Block::Decode(*line_, stored());
     if (decoded) {
       block_ = *std::move(decoded);
@@ -138,8 +163,8 @@ void SweepCursor::EnterSection() {
     return;
   }
   state_ = State::kBlocked;
-  if (section_->extent.end() > window_.offset + window_.bytes.size()) return;
-  auto index = Index::Decode(*section_, Part(section_->extent));
+  if (section_->extent.end() > window_.offset + window_.size_bytes) return;
+  auto index = Index::Decode(*section_, TakePage());
   if (!index) return Stop(index.error());
   index_ = *std::move(index);
   line_ = &index_->children().front();
@@ -160,6 +185,13 @@ void SweepCursor::EnterBlock() {
 void SweepCursor::Stop(Error error) {
   state_ = State::kBlocked;
   error_ = std::move(error);
+}
+
+Bytes SweepCursor::TakePage() {
+  if (!skimming()) return Part(section_->extent);
+  const Bytes pages = window_.bytes;
+  window_.bytes = pages.Share(pages.view().substr(section_->extent.size_bytes));
+  return pages.Share(pages.view().substr(0, section_->extent.size_bytes));
 }
 
 Bytes SweepCursor::Part(const Extent& extent) const {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,16 +28,22 @@ class Sweep {
 
   struct Window {
     std::uint64_t offset = 0;
-    Bytes bytes;
+    std::size_t size_bytes = 0;
+    bool skimmed = false;
+    Bytes bytes;  // If it is skimmed, only its index pages, end to end.
   };
 
-  // `checksum` is the Checksum() of all its bytes.
-  Sweep(std::shared_ptr<Source> source, std::uint64_t checksum, Pace pace)
-      : source_(std::move(source)), checksum_(checksum), pace_(std::move(pace)) {}
+  // `checksum` is the Checksum() of all its bytes. `skimmer` may be null.
+  Sweep(std::shared_ptr<Source> source, std::uint64_t checksum, Skimmer skimmer, Pace pace)
+      : source_(std::move(source)),
+        checksum_(checksum),
+        skimmer_(std::move(skimmer)),
+        pace_(std::move(pace)) {}
 
   // These two come first, in this order. It then holds up to three windows.
   Task<Result<>> Open();
-  void Start(std::size_t window_bytes);
+  // `untouched` tells, for each section, whether it may be skimmed.
+  void Start(std::size_t window_bytes, const std::vector<bool>& untouched);
 
   Task<Result<Window>> Next();
   // Reads the windows that were not needed, and checks the whole.
@@ -46,22 +53,32 @@ class Sweep {
   [[nodiscard]] const Outline& outline() const { return outline_; }
   // Null if the run has no entries.
   [[nodiscard]] const std::shared_ptr<const Index>& root() const { return root_; }
+  [[nodiscard]] std::span<const Child> sections() const {
+    return root_ ? root_->children() : std::span<const Child>();
+  }
 
  private:
+  // A window that is yet to be fetched.
+  struct Stride {
+    std::uint64_t offset = 0;
+    std::size_t size_bytes = 0;
+    std::vector<Extent> pages;  // If it is to be skimmed.
+  };
+
+  void PlanStrides(std::size_t window_bytes, const std::vector<bool>& skimmed);
   void FetchAhead();
-  Task<> Fetch(std::uint64_t offset, std::size_t size, Promise<Result<Bytes>> fetched);
+  Task<Result<Window>> Fetch(Stride stride);
 
   std::shared_ptr<Source> source_;
   std::uint64_t checksum_;
+  Skimmer skimmer_;  // From Start on, set only if it is used, and then for every window.
   Pace pace_;
   Outline outline_;
   std::shared_ptr<const Index> root_;
 
-  std::size_t window_bytes_ = 0;
-  std::uint64_t asked_bytes_ = 0;
-  std::uint64_t used_bytes_ = 0;
+  std::deque<Stride> strides_;
   RunningChecksum used_checksum_;
-  std::deque<Promise<Result<Bytes>>> fetching_;
+  std::deque<Promise<Result<Window>>> fetching_;
   Scope scope_;
 };
 
@@ -79,6 +96,8 @@ class SweepCursor final : public Cursor {
 
   // The present block, as it is in the file.
   [[nodiscard]] const Child& line() const { return *line_; }
+  // Whether it has only the line, and not the bytes that the next two give.
+  [[nodiscard]] bool skimming() const { return window_.skimmed; }
   [[nodiscard]] Bytes stored() const { return Part(line_->extent); }
   [[nodiscard]] std::optional<Bytes> Verified();
   void NextBlock();
@@ -99,6 +118,7 @@ class SweepCursor final : public Cursor {
   void EnterBlock();
   void CatchUp();
   void Stop(Error error);
+  [[nodiscard]] Bytes TakePage();
   [[nodiscard]] Bytes Part(const Extent& extent) const;
 
   Sweep& sweep_;

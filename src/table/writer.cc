@@ -49,11 +49,21 @@ std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to,
 
 void Writer::CopyWhole(const Child& line, std::string_view stored, Place place) {
   EndBlock();
-  Child moved = line;
-  moved.extent.offset = size_bytes();
   NoteLoan(loans_, ready_.size(), stored.size(), place);
   ready_.append(stored);
-  AddLine(moved);
+  AddMovedLine(line);
+}
+
+void Writer::LeaveHole(const Child& line, std::uint32_t input) {
+  EndBlock();
+  holes_.push_back({ready_.size(), input, line.extent});
+  hole_bytes_ += line.extent.size_bytes;
+  AddMovedLine(line);
+}
+
+void Writer::AddMovedLine(Child line) {
+  line.extent.offset = size_bytes() - line.extent.size_bytes;
+  AddLine(line);
 }
 
 bool Writer::ShouldJoin(std::size_t weight) const {
@@ -130,6 +140,11 @@ std::string Writer::Take() {
   taken_bytes_ += ready_.size();
   loans_.clear();
   return std::exchange(ready_, {});
+}
+
+std::vector<Hole> Writer::TakeHoles() {
+  taken_bytes_ += std::exchange(hole_bytes_, 0);
+  return std::exchange(holes_, {});
 }
 
 double Writer::lent_share() const {

@@ -34,6 +34,8 @@ class Writer {
   // Ends the block being filled, and adds another file's as it is, with the index line that it has
   // there. The caller has verified it.
   void CopyWhole(const Child& line, std::string_view stored, Place place);
+  // The same for a block that is not here.
+  void LeaveHole(const Child& line, std::uint32_t input);
   // Whether a block of this weight had better not be copied whole: it is short, or the one being
   // filled is, and they fit together. Short blocks compress badly, and would stay for good.
   [[nodiscard]] bool ShouldJoin(std::size_t weight) const;
@@ -50,16 +52,20 @@ class Writer {
   // The file's next bytes, whole or as a patch. They become ready a block at a time.
   [[nodiscard]] std::string Take();
   [[nodiscard]] Patch TakePatch();
+  // The holes among them, if any were left, must be taken first.
+  [[nodiscard]] std::vector<Hole> TakeHoles();
   [[nodiscard]] double lent_share() const;
   [[nodiscard]] std::string_view ready() const { return ready_; }
+  [[nodiscard]] std::size_t untaken_bytes() const { return ready_.size() + hole_bytes_; }
   // The file so far, taken or not, without the block being filled.
-  [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + ready_.size(); }
+  [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + untaken_bytes(); }
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
 
  private:
   [[nodiscard]] bool Fits(std::size_t weight) const {
     return block_.weight() + weight <= block_bytes_ * 3 / 2;
   }
+  void AddMovedLine(Child line);
   void AddLine(const Child& line);
   void EndSection();
   // Of the last `size` bytes written.
@@ -70,6 +76,8 @@ class Writer {
   BlockBuilder block_;
   std::string ready_;
   std::vector<Loan> loans_;  // Of `ready_`.
+  std::vector<Hole> holes_;
+  std::size_t hole_bytes_ = 0;
   std::uint64_t taken_bytes_ = 0;
 
   // A section is some blocks, then their index page.

@@ -208,6 +208,63 @@ TEST_F(PoolTest, AWorkerFromBeforePatchesGetsThePlainOffer) {
   EXPECT_EQ(offers, 2);
 }
 
+// The runs cover different parts of the keys, so that some sections are untouched and some not.
+TEST_F(PoolTest, MergesAndRewritesOfSkimmedRunsMatchTheModel) {
+  StartWorker(AddMachine());
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    std::vector<Model> models(1 + random.Below(4));
+    Job job{.claim = {kDb}, .plan = {table::Plan::Kind::kRewrite, table::kNow}, .slices = {{}}};
+    job.plan.slice_bytes = 8 * kMiB >> random.Below(9);
+    for (Model& model : models) {
+      model = table::RandomModel(random, 20'000);
+      if (random.Chance(0.7)) model.cells = table::Live(model.cells);
+      if (&model == &models.back()) model.cells["z"] = {table::Noise(random, 300 * kKiB)};
+      job.slices[0].push_back(
+          table::AsInput(table::Build(model, Compression::kLz4, kKiB << random.Below(3))));
+    }
+    Cells merged = table::Merged(models);
+    ASSERT_TRUE(Contents(Do(job)) == table::Live(merged));
+
+    job.plan.kind = table::Plan::Kind::kMerge;
+    for (auto& [key, cell] : merged) {
+      if (table::Gone(cell)) cell = table::kTombstone;
+    }
+    ASSERT_TRUE(Contents(Do(job)) == merged);
+  }
+}
+
+// Damage that a worker finds is reported in other words than these.
+TEST_F(PoolTest, AnUntouchedRunStaysOnItsHostWhichChecksAndCopiesIt) {
+  const Worker& worker = StartWorker(AddMachine());
+  Model model;
+  for (std::uint64_t i = 0; i < 30'000; ++i)
+    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
+  const Bytes file = table::Build(model);
+  const auto rewrite = [&](const Input& input) {
+    return Do({{kDb, schedule::Share::kRewrite}, {table::Plan::Kind::kRewrite}, {{input}}});
+  };
+  const auto expect_damaged = [&](const Input& input, std::string_view why) {
+    const Error error = rewrite(input).error();
+    EXPECT_EQ(error.kind, ErrorKind::kDamaged);
+    EXPECT_THAT(error.message, testing::HasSubstr(why));
+    EXPECT_TRUE(dynamic_cast<table::TestSource&>(*input.source).damaged);
+  };
+  EXPECT_EQ(rewrite(table::AsInput(file)).value().outputs.at(0).info.checksum,
+            Checksum(file.view()));
+  EXPECT_EQ(worker.stats().rewrite_input_bytes, file.size());
+
+  Input other = table::AsInput(file);
+  ++other.checksum;
+  expect_damaged(other, "the checksum on record");
+  // The checksum on record is that of the damaged bytes, so only the block's own can tell.
+  std::string flipped(file.view());
+  flipped[file.size() - (40 * kKiB)] ^= 1;
+  expect_damaged(table::AsInput(Bytes(flipped)), "a wrong checksum");
+  EXPECT_THAT(SettledPaths(), IsEmpty());
+}
+
 // It is sound only the first time that it is read.
 struct FickleSource final : table::MemorySource {
   using MemorySource::MemorySource;

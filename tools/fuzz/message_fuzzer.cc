@@ -139,7 +139,7 @@ void Fuzz(std::string_view input) {
     take_over = true;
     into(for_replicas)(message);
   });
-  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePatch>(
+  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePatch, pool::SkimInput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
