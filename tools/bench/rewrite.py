@@ -59,9 +59,13 @@ REWRITE_CASES = {
     "rewrite-100b-json": case("The same, with JSON values.", "--json"),
     "rewrite-100b-zstd": case("JSON under zstd.", "--keys 500000 --json --compression zstd"),
     "rewrite-1kb": case("1 KB values, a tenth changed at random.", KILOBYTE),
+    "rewrite-1kb-tls": case("The same, over TLS.", f"{KILOBYTE} --tls"),
     "rewrite-1kb-json": case("The same, with JSON values.", f"{KILOBYTE} --json"),
     "rewrite-quiet": case("100 B values, 1 key in 10,000 changed.", "--changed 0.0001"),
     "rewrite-contiguous": case("100 B values, a contiguous tenth changed.", "--contiguous"),
+    "rewrite-contiguous-tls": case("The same, over TLS.", "--contiguous --tls"),
+    "rewrite-idle": case("100 B values, none changed.", "--changed 0"),
     "rewrite-aging": case("30 rewrites of one slice, a tenth changed.", "--keys 300000", 30),
     "rewrite-small": case("Jobs of 100 KB.", "--keys 2000", 200),
+    "rewrite-small-tls": case("The same, over TLS.", "--keys 2000 --tls", 200),
 }
