@@ -78,4 +78,4 @@ put the oldest off again, and all that is missed is asked for at once. A dozen o
 pool too little time. The new rule stays flatter until the window ends, and its last lump is larger: 18 against 13.
 
 The longest wait stays 0.57. At 8 minutes that leaves 14 s for a job, where the converged drill's slowest took 7. A wait
-of 0.55 would leave 24 s, but lift the plateau to 1.82, and the 1,000-database drill already peaks at 1.98.
+of 0.55 would leave 24 s, but lift the plateau to 1.82, and the 1,000-database drill already peaks at 1.98 to 2.00.

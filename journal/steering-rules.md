@@ -152,6 +152,11 @@ fixed rule converges as flat as Neap's does. Given Neap's admission, every polic
 fleet on time with almost the ideal pool, because refusing early work turns it into none. The gain from
 the rule itself is in waste, and in what happens after an outage.
 
+The guess was that sizing the pool through each failure would show the factor of two that a converged fleet
+does not. [It does in one case of seven](../docs/scheduler.md#the-smallest-pool), and in one the rule loses by four.
+That loss follows from the bound on waste. For a wave on 30% to be on time on a 2x pool, its slices must spread
+over about 0.18 N, which wastes 9% of each. A slice can't tell a wave from a burst of its own, so every burst would pay that.
+
 ## The drill
 `python3 -m tools.drill`: 1,000 databases, three hosts, eight workers at 2x, on a machine whose 32 cores
 and one disk were oversubscribed by other work. All three runs read every key back.
