@@ -59,6 +59,13 @@ class PoolTest : public testing::Test {
     return worker;
   }
 
+  Model Incompressible(std::uint64_t keys) {
+    Model model;
+    for (std::uint64_t i = 0; i < keys; ++i)
+      model.cells[table::Key(i)] = {table::Noise(random_, 90)};
+    return model;
+  }
+
   // About 100 bytes for each key.
   Slice MakeSlice(std::uint64_t keys) {
     std::vector<Model> models(2);
@@ -166,10 +173,7 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
 // It knows only the messages of version 0.1.
 TEST_F(PoolTest, AHostFromBeforePatchesGetsWholeOutput) {
   StartWorker(AddMachine());
-  Model model;
-  for (std::uint64_t i = 0; i < 20'000; ++i)
-    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
-  const Bytes input = table::Build(model);
+  const Bytes input = table::Build(Incompressible(20'000));
   std::string output;
   rpc::Handlers handlers;
   handlers.On<Started>([](rpc::Channel&, Started) {});
@@ -235,13 +239,35 @@ TEST_F(PoolTest, MergesAndRewritesOfSkimmedRunsMatchTheModel) {
   }
 }
 
+TEST_F(PoolTest, ASectionIsTouchedAtItsVeryEdges) {
+  StartWorker(AddMachine());
+  const Model old = Incompressible(8000);
+  const std::string first = old.cells.begin()->first;
+  const std::string last = old.cells.rbegin()->first;
+  const auto rewrite = [&](const Model& newer, const Model& older) {
+    const Job job{{kDb},
+                  {table::Plan::Kind::kRewrite, table::kNow},
+                  {{table::AsInput(table::Build(newer)), table::AsInput(table::Build(older))}}};
+    EXPECT_TRUE(Contents(Do(job)) == table::Live(table::Merged({newer, older})));
+  };
+  for (const std::string& key : {first, last}) {
+    rewrite({{{key, table::kTombstone}}}, old);
+    for (const table::KeyRange& range :
+         {table::KeyRange{key, key + '\0'}, {"", key}, {key + '\0'}}) {
+      Model newer;
+      newer.deleted.Add(range);
+      rewrite(newer, old);
+    }
+    Model expiring = old;
+    expiring.cells[key].expiry = table::kNow;
+    rewrite({}, expiring);
+  }
+}
+
 // Damage that a worker finds is reported in other words than these.
 TEST_F(PoolTest, AnUntouchedRunStaysOnItsHostWhichChecksAndCopiesIt) {
   const Worker& worker = StartWorker(AddMachine());
-  Model model;
-  for (std::uint64_t i = 0; i < 30'000; ++i)
-    model.cells[table::Key(i)] = {table::Noise(random_, 90)};
-  const Bytes file = table::Build(model);
+  const Bytes file = table::Build(Incompressible(30'000));
   const auto rewrite = [&](const Input& input) {
     return Do({{kDb, schedule::Share::kRewrite}, {table::Plan::Kind::kRewrite}, {{input}}});
   };
