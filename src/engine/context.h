@@ -33,4 +33,10 @@ struct Context {
   Instant in_service{};  // When the engine was started.
 };
 
+[[nodiscard]] inline schedule::Steering SteeringOf(const Context& context, FamilyIndex family) {
+  const Settings& settings = context.settings;
+  return {settings.identity, settings.families[family], settings.interval,
+          context.manifest.schedule};
+}
+
 }  // namespace neap::engine

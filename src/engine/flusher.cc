@@ -9,6 +9,7 @@
 #include "base/rare.h"
 #include "engine/merge_policy.h"
 #include "engine/stacking.h"
+#include "engine/writes.h"
 #include "schedule/backoff.h"
 
 namespace neap::engine {
@@ -28,10 +29,30 @@ constexpr Duration kClearDelay = 100ms;
 constexpr Duration kJobPatience = 1s;
 constexpr Duration kJobPoll = 20ms;
 
+// A flush smaller than this share of a slice is no sign of a load, and begins no slice.
+constexpr std::uint64_t kFlushesToFillSlice = 64;
+
 void ForgetIn(Excerpt& excerpt, const RunFile& run, LogIndex index) {
   const table::Summary& summary = run.summary();
   if (summary.counts.entries > 0) excerpt.ForgetItems(index, summary.first_key, summary.last_key);
   excerpt.ForgetRanges(index);
+}
+
+// Keys that come in order would be merged in their slice and then split off it, so written three
+// times. Once the slice is large enough never to be joined again, they begin the next one instead.
+bool BeginsSlice(const Excerpt& excerpt, const LiveSlice& slice, std::uint64_t slice_bytes) {
+  if (excerpt.items.empty() || !excerpt.deleted.empty() || slice.reservation ||
+      SizeBytes(slice.runs) <= slice_bytes / 2) {
+    return false;
+  }
+  const std::string_view first = EntryOf(excerpt.items.front().write).key;
+  const auto ends_before = [first](const auto& run) { return run->summary().last_key < first; };
+  if (!std::ranges::all_of(slice.runs, ends_before)) return false;
+  std::uint64_t bytes = 0;
+  return std::ranges::any_of(excerpt.items, [&](const Excerpt::Item& item) {
+    bytes += item.write.size();
+    return bytes >= slice_bytes / kFlushesToFillSlice;
+  });
 }
 
 }  // namespace
@@ -187,7 +208,7 @@ Task<Result<>> Flusher::WriteAndShip(std::vector<Task<Result<>>> tasks,
     rest = rest.subspan(group.size());
     std::vector<FileInfo> files;
     for (; shipped < changes.size(); ++shipped) {
-      const Runs& runs = changes[shipped].after.front().runs;
+      const Runs& runs = changes[shipped].after.back().runs;
       if (!runs.empty()) files.push_back(runs.front()->record().file);
     }
     std::vector<Task<Result<>>> both;
@@ -218,7 +239,9 @@ Task<Result<>> Flusher::Distribute(FamilyIndex family, std::vector<Task<Result<>
     key = place.bounds.end ? all->FirstKeyFrom(*place.bounds.end) : std::nullopt;
     const auto cut = [all, bounds = place.bounds] { return all->Within(bounds); };
     Excerpt part = keys->keys() < kInlineCopiedKeys ? cut() : co_await io::Offload(runtime, cut);
-    tasks.push_back(FlushSlice(family, std::move(place), std::move(part), changes));
+    tasks.push_back(place.slice && BeginsSlice(part, *place.slice, context_.settings.slice_bytes)
+                        ? AddSlice(std::move(place.slice), std::move(part), changes)
+                        : FlushSlice(family, std::move(place), std::move(part), changes));
     if (tasks.size() % 64 == 0) co_await io::Yield(runtime);
   }
   co_return {};
@@ -253,6 +276,29 @@ Task<Result<>> Flusher::FlushSlice(FamilyIndex family, Place place, Excerpt exce
   if (place.slice && stack.runs == place.slice->runs) co_return {};
   change.after.push_back(std::move(stack));
   changes.push_back(std::move(change));
+  co_return {};
+}
+
+Task<Result<>> Flusher::AddSlice(SliceRef previous, Excerpt excerpt, std::vector<Change>& changes) {
+  // It is scheduled like the output of the split that it saves.
+  const FamilyIndex family = previous->family;
+  const Instant fresh =
+      std::max(memtables_.frozen()->oldest_time(), previous->state.purged_through);
+  const schedule::SliceState state =
+      SteeringOf(context_, family)
+          .Rewritten({&previous->state, 1}, fresh, schedule::Cause::kWrites, {});
+  NEAP_CO_LET(Runs runs,
+              co_await StackRun(context_, {std::move(excerpt)}, {}, state.purged_through));
+  if (runs.empty()) co_return {};
+
+  Rare<"engine: a flush began a slice">();
+  std::vector<std::uint32_t> taken;
+  for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state.number);
+  for (const Change& change : changes) {
+    if (change.family == family) taken.push_back(change.after.back().state.number);
+  }
+  Stack added{schedule::SplitOff(state, 1, taken).front(), std::move(runs)};
+  changes.push_back({family, {previous}, {static_cast<const Stack&>(*previous), std::move(added)}});
   co_return {};
 }
 

@@ -55,6 +55,8 @@ class Flusher {
                             std::vector<Change>& changes);
   Task<Result<>> FlushSlice(FamilyIndex family, Place place, Excerpt excerpt,
                             std::vector<Change>& changes);
+  // Makes the excerpt a slice of its own, after `previous`.
+  Task<Result<>> AddSlice(SliceRef previous, Excerpt excerpt, std::vector<Change>& changes);
   Task<Result<>> StoreReserved(LiveSlice& slice, Runs& runs, Excerpt& excerpt);
   [[nodiscard]] Snapshot Capture() const;
 

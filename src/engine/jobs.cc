@@ -29,12 +29,6 @@ std::vector<pool::Input> Inputs(const Runs& runs) {
 
 }  // namespace
 
-schedule::Steering SteeringOf(const Context& context, FamilyIndex family) {
-  const Settings& settings = context.settings;
-  return {settings.identity, settings.families[family], settings.interval,
-          context.manifest.schedule};
-}
-
 Jobs::Jobs(const Context& context, Memtables& memtables, Tree& tree, Flusher& flusher)
     : context_(context),
       memtables_(memtables),
@@ -139,6 +133,10 @@ Task<Result<std::optional<Jobs::Taken>>> Jobs::ReserveLocked(std::vector<SliceRe
   for (const SliceRef& slice : slices) NEAP_CO_TRY(co_await AwaitRepairs(slice->runs));
   const Semaphore::Permit lock = co_await context_.journal.LockManifest();
   std::erase_if(slices, [](const SliceRef& slice) { return slice->gone; });
+  if (!slices.empty() && slices.back()->position - slices.front()->position >= slices.size()) {
+    Rare<"engine: slice begun during a join">();
+    co_return Fail(ErrorKind::kUnavailable, "a flush began a slice between those being joined");
+  }
   const std::shared_ptr<Memtable> memtable = memtables_.active();
   std::vector<Place> places;
   if (memtable->keys(family) != nullptr) {

@@ -15,8 +15,6 @@
 
 namespace neap::engine {
 
-[[nodiscard]] schedule::Steering SteeringOf(const Context& context, FamilyIndex family);
-
 // The same for all of one job's attempts.
 struct Ask {
   Instant first{};

@@ -247,6 +247,42 @@ TEST(EngineTest, ARangeDeletedDuringAJoinSparesTheOtherSlice) {
   }
 }
 
+TEST(EngineTest, AJoinIsGivenUpIfAFlushBeginsASliceInItsMidst) {
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 100s, .slice_bytes = 64 * kKiB});
+  Load(rig, db, 2000);
+  const std::size_t slices = Slices(db).size();
+  const std::string value(2 * kKiB, 'v');
+  std::vector<std::string> between;
+  for (std::uint64_t end = 0; const Slice& slice : Slices(db)) {
+    end += slice.runs[0].counts.entries;
+    between.push_back(Key(end - 1) + "+");
+  }
+
+  // Once they are all overdue, a flush and then a join wait for the manifest.
+  rig.shared().pool_paused = true;
+  rig.world.RunFor(100s);
+  Semaphore::Permit lock = rig.world.Run(rig.copy(db).LockManifest());
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (const std::string& key : between) transaction.Put(0, key, value, std::nullopt);
+  }));
+  rig.host().Spawn(Succeed(rig.engine(db).Flush()));
+  rig.world.RunFor(10ms);
+  db.settings.slice_bytes = kMiB;
+  rig.shared().pool_paused = false;
+  rig.engine(db).OnSettings();
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+  db.settings.slice_bytes = 64 * kKiB;
+  const std::uint64_t given_up = RarePaths().at("engine: slice begun during a join");
+  lock.reset();
+  ASSERT_TRUE(rig.world.RunUntil([&] { return Slices(db).size() > slices; }));
+  rig.world.RunFor(100s);
+
+  EXPECT_GT(RarePaths().at("engine: slice begun during a join"), given_up);
+  for (const std::string& key : between) ASSERT_EQ(rig.Get(db, key).value(), value);
+  for (std::uint64_t key = 0; key < 2000; ++key) ASSERT_TRUE(rig.Get(db, Key(key)).value()) << key;
+}
+
 TEST(EngineTest, TheQuotaRefusesGrowthButNotDeletes) {
   Rig rig({});
   Stored& db = rig.Create({.max_bytes = 100 * kKiB});
