@@ -120,11 +120,18 @@ NodeName Router::WhomToTry(const catalog::Database& record, const replication::R
 // Thousands of requests that kept asking for their primaries would hold up the elections.
 Task<> Router::AwaitNews(DbId id, io::Patience& patience) {
   const Result<std::shared_ptr<replication::Replica>> replica = replicas_.Require(id);
-  if (replica && (*replica)->campaigning()) {
+  if (replica && (*replica)->campaigning() && !JustDialled((*replica)->record().config.primary)) {
     co_await io::WaitAtMost(context_.runtime, kElectionWait, (*replica)->led());
   } else {
     co_await patience.Pause();
   }
+}
+
+// Then all that is wrong may be that the link has yet to come up.
+bool Router::JustDialled(const NodeName& host) const {
+  const auto link = context_.links.all().find(host);
+  return link != context_.links.all().end() &&
+         context_.runtime.Now() - link->second->down_since() < replication::kTick;
 }
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out) {

@@ -56,6 +56,7 @@ class Router final : public redis::Backend {
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
+  [[nodiscard]] bool JustDialled(const NodeName& host) const;
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
