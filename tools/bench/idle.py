@@ -70,6 +70,9 @@ def idle(setting: Setting) -> Figures:
             load.take("touch")
             serving_s = time.monotonic() - started
             load.take("read_back")
+            load.take("disconnect")
+            time.sleep(1)
+            round_s = load.take("touch")["seconds"]
 
     figures = {
         "memory for a replica (KiB)": (full.memory_kib - empty.memory_kib) / DATABASES,
@@ -78,6 +81,7 @@ def idle(setting: Setting) -> Figures:
         "a host's CPU, with no replicas (ms a second)": empty.cpu_ms_per_s,
         "a host's CPU (ms a second)": full.cpu_ms_per_s,
         "from start until every family has answered (s)": serving_s,
+        "the clients' round again, with no restart (s)": round_s,
     }
     if not ROCKSDB:
         return figures
