@@ -1,8 +1,5 @@
 #include "table/block_builder.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -14,9 +11,6 @@
 
 namespace neap::table {
 namespace {
-
-// Checksum(), inlined: a call into the library costs more than hashing a key does.
-std::uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 EntryKind KindOf(const Entry& entry) {
   if (entry.tombstone) return EntryKind::kTombstone;

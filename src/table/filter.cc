@@ -1,5 +1,9 @@
 #include "table/filter.h"
 
+// A call into the shared library costs more than hashing a key does.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "table/keys.h"
 
 namespace neap::table {
@@ -28,6 +32,8 @@ struct Mark {
 };
 
 }  // namespace
+
+std::uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 void BuildFilter(std::span<const std::uint64_t> hashes, std::string& filter) {
   const std::size_t words = ((hashes.size() * kBitsPerKey) + 63) / 64;

@@ -10,7 +10,9 @@
 
 namespace neap::table {
 
-// From the Checksum() of each key. It replaces `filter`.
+[[nodiscard]] std::uint64_t HashKey(std::string_view key);
+
+// From the HashKey() of each key. It replaces `filter`.
 void BuildFilter(std::span<const std::uint64_t> hashes, std::string& filter);
 
 // Safe on any bytes.

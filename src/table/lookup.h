@@ -6,14 +6,14 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "base/checksum.h"
 #include "table/entry.h"
+#include "table/filter.h"
 
 namespace neap::table {
 
 // A key, hashed once for all the runs that are asked. It points to the key.
 struct Probe {
-  explicit Probe(std::string_view wanted) : key(wanted), hash(Checksum(wanted)) {}
+  explicit Probe(std::string_view wanted) : key(wanted), hash(HashKey(wanted)) {}
 
   std::string_view key;
   std::uint64_t hash;
