@@ -1,46 +1,145 @@
 # Write latency beside rewrites and floods
 
-Figures are from otherwise idle 32-vCPU VMs, a fresh one for each comparison. The same code ran up to a
-third slower on some than on others, so only large differences count. Profiles are from a busy machine.
+Tenants' write p99 should stay within 1.25 times of what it is with rewrites paused, also in a catch-up, and
+within 2 times beside a tenant that floods the host. It was 1.46, 6.9 and 2.18 times.
 
-## 1. A flood raised its neighbour's p99 tenfold
+Timings are from otherwise idle 32-vCPU VMs, a fresh one for each table, and the same code ran up to a third
+slower on some than on others. Traces are from a busy one. All have ext4 without a journal, mounted with
+`discard`, on one virtual disk that the three hosts share. Times are in ms.
 
-Turns were by connection, so 64 deep pipelines put 4,096 commands into each turn of the loop, and a
-neighbour's write needs several turns.
+## 1. Seeing the effect at all
 
-A cap on a tenant's commands in flight was not built: it would cut throughput in proportion to the disk's
-latency, and queue reads behind stalled writes. Instead (`host/turns.h`), a tenant that runs 64 commands
-in one turn rests for a multiple of the time that the turn took, but only while another is active.
+Three runs of `steady` gave ratios of 0.77, 2.42 and 1.46, and a first try at pacing the disk was dropped
+because it did not show above that. Each second's p99 told why: most lie within a third of each other, and now
+and then one to three of them are ten times worse, with rewrites paused too. Those decide a run's p99.
 
-| rest | write p99, x alone | read p99, x alone | the flood, of its rate alone |
+So the benchmarks also give the p99 of the median second. It would hide a real burst, so the p99 of the whole run
+stays beside it. Pausing and resuming the pool every few seconds was rejected without a trial: what a pause
+holds back comes afterwards, so neither kind of window would have the steady workload.
+
+Designs were compared within one run instead. A throwaway build read its settings from shared memory, and
+changed them every 0.6 s in random order, 14 or 16 times each. The tables in section 3 give the median of those
+windows' p99, and their quartiles.
+
+## 2. What a write waited for
+
+An earlier profile had only looked at the loop. `perf record` of the block layer's tracepoints gave what the
+device was doing during the slowest 2% of commits, in microseconds of each:
+
+| | rewrites running | paused |
+| --- | --- | --- |
+| the commit took | 1,119 | 778 |
+| discards, from removed and replaced files | 372 | 269 |
+| data of other files | 185 | 74 |
+| their inodes and folders | 123 | 89 |
+| cache flushes, of any origin | 190 | 133 |
+| commits, of this host and the others | 189 | 165 |
+
+The device was busy for 95% of that time. A host could give it 24 background operations at once, with writes
+of 1 MiB, which took up to 1.3 ms each. Journal commits, the first suspect, play no part here.
+
+The scheduler's tracepoints showed a second cause. In a catch-up, the threads that create and rename files used
+0.6 of a core, mostly spinning in the kernel on the folder's lock, while its holder searched for an inode that
+had not been freed lately. They ran for up to 14 ms without a break, and were what the loop, the commit thread
+and the clients most often queued behind, with two thirds of the cores idle.
+
+## 3. Background work in single file
+
+`os/pacer.h` lets a host's creates, writes, syncs, renames and removals through one at a time. Writes are
+256 KiB at most, and go to the device at once with `sync_file_range`.
+
+| | rewrites running | paused |
+| --- | --- | --- |
+| as it was | 5.28 (4.65 to 6.22) | 3.11 (2.79 to 4.28) |
+| single file | 3.49 (3.00 to 3.86) | 2.82 (2.63 to 4.33) |
+| and pieces of 64 KiB | 3.62 (3.06 to 4.15) | |
+| and `SCHED_BATCH` for background threads: **kept** | 2.97 (2.68 to 3.45) | |
+| or `SCHED_IDLE` | 2.91 (2.71 to 3.40) | |
+
+From the kept row, on another VM:
+
+| | rewrites running | paused |
+| --- | --- | --- |
+| nothing more | 3.33 (2.91 to 4.16) | 2.57 (2.18 to 3.59) |
+| a rest of 0.1 ms before each operation | 2.85 (2.65 to 3.10) | 2.53 (2.23 to 3.28) |
+| a rest of 0.3 ms: **kept**, as a rest as long as the operation | 2.55 (2.31 to 2.79) | |
+| the idle I/O class | 3.21 (2.82 to 3.38) | |
+| bulk reads in the file too | 3.18 (2.88 to 3.35) | |
+| a short scheduler slice for the commit thread | 2.92 (2.73 to 3.51) | |
+
+The idle classes gain little, and could starve a purge. A fixed single file could too, on a slow disk. So the
+pacer goes by its own queue: if something is waiting for over four fifths of the time, the rests shrink to
+nothing in a second, and then the number at once doubles each second. Its price is that on a host that is
+committing, a lone large transfer gets half of the disk's time, and a purge ends later. In the benchmark's fleet
+the least purged database was up to 20.8 s behind, flat out too, against 19.9 s before and a promise of 26.
+`main-job`'s throughput did not fall, in two runs of each on a busy machine.
+
+## 4. After a restart
+
+The first suspect was the table of descriptors: once a process has threads, Linux makes each doubling of it wait
+for an RCU grace period, 26 to 40 ms. Nodes now grow it early, but the p99 stayed at 23 to 78 ms.
+
+Each second's p99 showed that the stalls came in the first second or two. The control, a restart with the pool
+still paused, separated two causes. One run each, with the pacer on and off:
+
+| the first second's p99 | writes, off | reads, off | writes, on | reads, on |
+| --- | --- | --- | --- | --- |
+| restart, pool paused | 22.6 | 13.3 | 6.4 | 1.7 |
+| `catch-up` | 41.0 | 36.9 | 8.6 | 5.1 |
+| hosts down for a whole interval | 6.7 | 2.6 | 5.0 | 2.3 |
+
+**The restart's own cost** is a burst of small files: every database flushes its inherited writes within 0.025 N.
+Its trace shows the spinning of section 2, which holds up reads too. No traced run had a stall as long as the
+table's, so the best evidence that this is all of it is that the pacer ends them. Timing each turn of the loop cleared the
+other suspects. Turns of 5 to 25 ms do occur, for replay, logins and the opening of runs, but only until the first
+reads are answered. In the 3 s after that, no turn was over 4 ms.
+
+**The rewrites' cost** was a herd, and the last row gave it away: a real outage hurt less than the benchmark's.
+The benchmark makes slices overdue by pausing the pool. A database that had been logging writes took that for no
+outage, so it asked for everything at once: 101 MB/s, over five times the average. `neap pool resume` did the same
+to a running fleet. A pause now counts as an outage, and the workload is unchanged. The price is that after a long
+pause, the last slice waits 0.57 N even if the pool could have taken it sooner.
+
+| the 10 s after the restart; one run each | write p99 | paused | read p99 |
 | --- | --- | --- | --- |
-| none; one run | 10.7 | 18.8 | 93% |
-| twice the turn; one run, with the two changes of section 3 | 2.39 | 2.30 | 44% |
-| three times; three runs | 1.78 to 2.85 | 1.62 to 2.15 | 30% |
+| as it was | 29.6 | 4.0 | 20.0 |
+| single file, the herd as it was | 9.0 | 2.7 | 3.8 |
+| and `SCHED_BATCH`, and the herd spread out; another VM | 3.8 | 4.0, or 2.8 in the median second | 1.6 |
 
-The cost is in the last column, and it is paid even if the neighbour sends one request a second.
+The first two rows are of 8 s. The time of the resumption was at first a new field of the cluster's settings. Older
+nodes refuse a record with a field that they don't know, so it has a key of its own.
 
-## 3. Rewrites and write p99
+## 5. A flood
 
-The first run gave 1.29 times the p99 with none. A profile of the loop's long busy stretches had no part
-of a rewrite at its top, so the guess was the disk: one queue, shared by three hosts' logs. Two designs were
-tried, in the `catch-up` fleet, one run each. Write p99 in ms:
+Turns were at first by connection, so 64 deep pipelines put 4,096 commands into each turn of the loop, and the
+neighbour's write p99 rose 10.7 times. A cap on a tenant's commands in flight was not built: it would cut
+throughput in proportion to the disk's latency, and queue reads behind stalled writes. The first design (533bd65)
+ran 64 commands and then rested for three times as long, whenever another tenant had been active within a second.
 
-| | paused, two windows | catching up, from 5 to 10 s | the next 7 s |
+Three designs in one run, four windows of 3 s each. Alone, the quiet tenant's write p99 was 1.4 to 2.1, and the
+flood did 581,000 operations a second.
+
+| between slices of 64 commands | write p50 | write p99 | the flood |
 | --- | --- | --- | --- |
-| as it was | 3.5, 8.8 | 6.0 | 5.5 |
-| one background sync or removal at a time, unless 10 ms behind | 5.3, 4.1 | 6.1 | 8.9 |
-| that, and syncs and pieces of 256 KiB, not 1 MiB | 5.3, 3.9 | 5.3 | 5.2 |
+| always rest, three times the slice | 1.13 | 2.4 to 3.6 | 112,000 |
+| only look at the sockets, and send what they brought | 1.53 | 6.3 to 8.1 | 326,000 |
+| that, and wait for the neighbours' small writes, up to three times the slice: **kept** | 1.25 | 3.1 to 6.6 | 224,000 |
+| the same, up to ten times | 1.25 | 2.8 to 12.5 | 197,000 |
 
-Neither showed above the noise, so neither was kept. Three runs of `steady` then gave ratios of 0.77,
-2.42 and 1.46. Telling 1.25 from 1.5 needs a calmer machine, and a disk for each host.
+The last two rows also had the allocator setting below. The kept design costs the flood only in proportion to what
+its neighbours write.
 
-## 4. Stalls just after a restart
+The tail follows the flood's rate more than the order of service. Matching the quiet tenant's slowest writes to
+traces of all three hosts showed why. Of 28, 12 waited for a slow commit, and 12 for a long turn of a loop, most of
+them once in each of the flood's flushes of 64 MiB:
 
-In all three of those runs, the first 5 s after the restart had a p99 of about 50 ms, for reads too.
-Once a process has threads, Linux makes each doubling of its table of descriptors wait for an RCU grace
-period: 26, 32 and 40 ms at 256, 512 and 1,024, measured with `dup2`. A restarted host opens that many
-connections and files. So nodes now grow the table before they start a thread.
+| long turn | took | now |
+| --- | --- | --- |
+| freeing the flushed writes, on every replica | 2.4 to 4.1 | a few in each turn (`replication/reclaimer.h`) |
+| copying the sorted keys for each slice | 2 | on another thread |
+| doubling the memtable's hash table, mostly page faults | up to 3.4 | unchanged |
 
-I took that for the cause, and the commit says so. It was at most one of them: afterwards the first 10 s
-still had a p99 of 78, 38 and 23 ms.
+The primary's time in turns of over 1 ms fell from 11 to 4 ms a second, in one trace each.
+
+mimalloc gives freed pages back after 25 ms, which also shows in long turns. Keeping them for 5 s took the p99 from
+5.4 to 4.4 on one VM, did nothing on the next, and raised an idle replica's memory from 17 to 41 KiB. It was dropped.
