@@ -12,8 +12,10 @@ constexpr Duration kCommitsExpected = 1s;
 constexpr Duration kLongestRest = 2ms;
 
 constexpr Duration kStrainPerDoubling = 1s;
-// Just short of 64 at once. There are fewer threads than 32.
-constexpr Duration kMostStrain = (6 * kStrainPerDoubling) - 1us;
+// There are fewer threads than 32, so from here on a limit would only keep one line for all kinds
+// of work. Removals would wait in it behind every write, and fall ever further behind.
+constexpr Duration kUnpacedStrain = 5 * kStrainPerDoubling;
+constexpr Duration kMostStrain = kUnpacedStrain + kStrainPerDoubling;
 // So the pace is kept as long as nothing waits for a fifth of the time.
 constexpr int kReliefPerStrain = 4;
 
@@ -58,8 +60,8 @@ void Pacer::Adjust() {
   const Duration passed = now - std::exchange(adjusted_, now);
   strain_ += waiting_ > 0 ? passed : -kReliefPerStrain * passed;
   strain_ = std::clamp(strain_, Duration::zero(), kMostStrain);
-  running_.SetPermits(now < pace_until_ ? std::size_t{1} << (strain_ / kStrainPerDoubling)
-                                        : SIZE_MAX);
+  const bool paced = now < pace_until_ && strain_ < kUnpacedStrain;
+  running_.SetPermits(paced ? std::size_t{1} << (strain_ / kStrainPerDoubling) : SIZE_MAX);
   // An operation that hangs must not hold up the others for good.
   if (widen_.pending()) return;
   widen_.Set(kStrainPerDoubling, [this] {

@@ -3,7 +3,8 @@
 // A commit waits for whatever the device has been given before it. With one small operation at a
 // time, and a rest after each, that wait is short however much work there is. But work must also
 // get done on time, on any disk. So while some of it is nearly always waiting, the rests shrink to
-// nothing, and then the number at once doubles every second. With no commits, nothing waits.
+// nothing, and then the number at once doubles every second, until there is no limit. With no
+// commits, nothing waits.
 #pragma once
 
 #include <cstddef>

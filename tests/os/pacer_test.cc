@@ -77,6 +77,21 @@ TEST_F(Pacing, KeepsUpWithASlowDiskAndThenNarrowsAgain) {
   EXPECT_EQ(Offer(10, 10ms), 1);
 }
 
+// Files are removed two at a time. If each removal waited behind the writes, they would pile up.
+TEST_F(Pacing, QuickOperationsDoNotQueueBehindADiskThatCannotKeepUp) {
+  const auto repeat = [this](Duration length, char name) -> Task<> {
+    for (;;) co_await Operate(length, name);
+  };
+  commits_.Spawn(Commit());
+  Scope callers;
+  for (int writer = 0; writer < 200; ++writer) callers.Spawn(repeat(50ms, 'w'));
+  callers.Spawn(repeat(1ms, 'r'));
+  world_.RunFor(10s);
+  order_.clear();
+  world_.RunFor(10s);
+  EXPECT_NEAR(std::ranges::count(order_, 'r'), 2000, 100);  // Unpaced a fifth of the time.
+}
+
 TEST_F(Pacing, AnOperationThatHangsIsPassed) {
   commits_.Spawn(Commit());
   operations_.Spawn(Operate(1h, 'a'));
