@@ -10,9 +10,7 @@ namespace {
 
 using replication::kRequestLimit;
 
-// A rationed tenant may burst by this much of its rate, and then waits up to as long.
-constexpr Duration kRationWindow = 500ms;
-constexpr Duration kForwardLimit = kRequestLimit + 2 * kRationWindow;
+constexpr Duration kForwardLimit = kRequestLimit + 2 * Rations::kWindow;
 // A new primary may be able to serve this host's tenants, and yet not attach its replica.
 constexpr Duration kElectionWait = 250ms;
 
@@ -137,7 +135,9 @@ bool Router::JustDialled(const NodeName& host) const {
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out) {
   std::optional<Turns::RightOfWay> right_of_way;
   if (replicas_.PrimaryOf(id) != nullptr) {
-    NEAP_CO_LET(const Duration wait, Ration(replicas_.Find(id)->record(), batch.operations));
+    const std::uint64_t per_s = replicas_.Find(id)->record().settings.max_operations_per_s;
+    NEAP_CO_LET(const Duration wait,
+                rations_.Spend(id, per_s, batch.operations, context_.runtime.Now()));
     if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);
     const Turns::Work work{id, batch.operations, batch.commands.size()};
     if (!turns_.Admit(work)) {
@@ -185,23 +185,6 @@ Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& 
   NEAP_CO_LET(Forwarded forwarded, std::move(reply));
   out.append(forwarded.result.view());
   co_return std::move(forwarded.redirect);
-}
-
-// How long the operations must wait, to keep the database within its limit.
-Result<Duration> Router::Ration(const catalog::Database& record, std::uint32_t operations) {
-  const std::uint64_t per_s = record.settings.max_operations_per_s;
-  if (per_s == 0 || operations == 0) return Duration::zero();
-  const Uptime now = context_.runtime.Now();
-  auto& [limit, until] = rations_[record.id];
-  // A new limit forgives what was owed under the old one.
-  if (std::exchange(limit, per_s) != per_s) until = now - kRationWindow;
-  until = std::max(until, now - kRationWindow);
-  const Duration wait = until - now;
-  if (wait > kRationWindow) {
-    return Fail(ErrorKind::kUnavailable, "it is past its limit of {} operations a second", per_s);
-  }
-  until += Scale(1s, static_cast<double>(operations) / static_cast<double>(per_s));
-  return wait;
 }
 
 }  // namespace neap::host

@@ -3,12 +3,12 @@
 // It sends a write again only after hearing that it was not logged.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
 #include "catalog/password.h"
 #include "host/locator.h"
+#include "host/rations.h"
 #include "host/turns.h"
 #include "io/patience.h"
 #include "redis/backend.h"
@@ -60,18 +60,13 @@ class Router final : public redis::Backend {
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
-  [[nodiscard]] Result<Duration> Ration(const catalog::Database& record, std::uint32_t operations);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
   Locator locator_;
   catalog::PasswordChecker passwords_;
   Turns& turns_;
-  struct Spent {
-    std::uint64_t per_s = 0;
-    Uptime until;  // When the operations admitted so far will have been earned.
-  };
-  std::map<DbId, Spent> rations_;  // Of the databases that have a limit on operations.
+  Rations rations_;
 };
 
 }  // namespace neap::host

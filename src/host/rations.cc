@@ -1,0 +1,35 @@
+#include "host/rations.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kSweepEvery = 1min;
+
+}  // namespace
+
+Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
+                                Uptime now) {
+  if (per_s == 0 || operations == 0) return Duration::zero();
+  if (now >= next_sweep_) Sweep(now);
+  auto& [limit, until] = spent_[db];
+  // A new limit forgives what was owed under the old one.
+  if (std::exchange(limit, per_s) != per_s) until = now - kWindow;
+  until = std::max(until, now - kWindow);
+  const Duration wait = until - now;
+  if (wait > kWindow) {
+    return Fail(ErrorKind::kUnavailable, "it is past its limit of {} operations a second", per_s);
+  }
+  until += Scale(1s, static_cast<double>(operations) / static_cast<double>(per_s));
+  return wait;
+}
+
+// Forgets those that have earned a whole burst again, as one that was dropped or moved soon has.
+void Rations::Sweep(Uptime now) {
+  std::erase_if(spent_, [now](const auto& each) { return each.second.until <= now - kWindow; });
+  next_sweep_ = now + kSweepEvery;
+}
+
+}  // namespace neap::host

@@ -1,0 +1,36 @@
+// host/rations.h: keeps each database that has a limit on operations within it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace neap::host {
+
+class Rations {
+ public:
+  // A tenant may burst by this much of its rate, and then waits up to as long.
+  static constexpr Duration kWindow = 500ms;
+
+  // How long the operations must wait. Fails if that is too long. A `per_s` of 0 is no limit.
+  [[nodiscard]] Result<Duration> Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
+                                       Uptime now);
+
+  [[nodiscard]] std::size_t size() const { return spent_.size(); }
+
+ private:
+  struct Spent {
+    std::uint64_t per_s = 0;
+    Uptime until;  // When the operations admitted so far will have been earned.
+  };
+
+  void Sweep(Uptime now);
+
+  std::map<DbId, Spent> spent_;
+  Uptime next_sweep_{};
+};
+
+}  // namespace neap::host

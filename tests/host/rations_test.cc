@@ -1,0 +1,28 @@
+#include "host/rations.h"
+
+#include <gtest/gtest.h>
+
+namespace neap::host {
+namespace {
+
+constexpr DbId kDb{1};
+constexpr Uptime kStart{1h};
+
+TEST(Rations, ABurstGoesAtOnceAndTheNextWaitsAndTheRestIsRefused) {
+  Rations rations;
+  EXPECT_LE(rations.Spend(kDb, 100, 75, kStart).value(), 0s);
+  EXPECT_EQ(rations.Spend(kDb, 100, 50, kStart).value(), 250ms);
+  EXPECT_FALSE(rations.Spend(kDb, 100, 1, kStart));
+  EXPECT_LE(rations.Spend(kDb, 200, 1, kStart).value(), 0s);
+}
+
+TEST(Rations, IdleDatabasesAreForgottenButDebtsAreNot) {
+  Rations rations;
+  ASSERT_TRUE(rations.Spend(kDb, 1, 1000, kStart));
+  for (std::uint64_t id = 2; id < 100; ++id) ASSERT_TRUE(rations.Spend(DbId{id}, 10, 1, kStart));
+  EXPECT_FALSE(rations.Spend(kDb, 1, 1, kStart + 10min));
+  EXPECT_EQ(rations.size(), 1);
+}
+
+}  // namespace
+}  // namespace neap::host
