@@ -1,5 +1,9 @@
 #include "cli/command.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 #include <cstdio>
 
 namespace neap::cli {
@@ -14,6 +18,15 @@ void ExitIfFailed(const Result<>& result) {
 Result<std::string> ParsePath(std::string_view text) {
   if (text.empty()) return Fail(ErrorKind::kInvalid, "the path is empty");
   return std::string(text);
+}
+
+CLI::Option* AddList(CLI::App& command, const std::string& flag, std::vector<std::string>& target,
+                     const std::string& help) {
+  const auto store = [flag, &target](const std::vector<std::string>& given) {
+    target = absl::StrSplit(absl::StrJoin(given, ","), ',');
+    if (std::ranges::count(target, "") > 0) throw CLI::ValidationError(flag, "an item is empty");
+  };
+  return command.add_option_function<std::vector<std::string>>(flag, store, help);
 }
 
 CLI::App& AddGroup(CLI::App& parent, const std::string& name, const std::string& summary) {

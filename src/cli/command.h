@@ -77,6 +77,10 @@ CLI::Option* AddPath(CLI::App& command, const std::string& flag, Target& target,
   return AddParsed(command, flag, target, ParsePath, help)->type_name("PATH");
 }
 
+// Items with commas between them. An empty one is refused, for the same reason.
+CLI::Option* AddList(CLI::App& command, const std::string& flag, std::vector<std::string>& target,
+                     const std::string& help);
+
 template <class Target>
 CLI::Option* AddCount(CLI::App& command, const std::string& flag, Target& target, int least,
                       int most, const std::string& help) {

@@ -59,8 +59,7 @@ void AddCreate(CLI::App& db) {
   admin::CreateRequest& request = options.request;
   command.add_option("NAME", request.names, "One name or thousands")->required();
   CLI::Option* families =
-      command.add_option("--families", request.families, "Column families, in SELECT's order")
-          ->delimiter(',')
+      AddList(command, "--families", request.families, "Column families, in SELECT's order")
           ->allow_extra_args(false)
           ->type_name("A,B,C")
           ->default_str("default");

@@ -126,7 +126,7 @@ void AddInitCommand(CLI::App& neap) {
                  "Make credentials and config files for real machines, or for more of them", Init);
   AddPath(command, "--dir", options.dir, "Where to write them")->required();
   const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
-    command.add_option(flag, list, help)->type_name("MACHINE")->delimiter(',')->required();
+    AddList(command, flag, list, help)->type_name("MACHINE")->required();
   };
   add_list("--etcd", options.etcd, "The machine of each etcd member: three or five of them");
   add_list("--hosts", options.hosts, "The machine of each host, as MACHINE or MACHINE@ZONE");

@@ -125,12 +125,10 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
     AddPath(command, "--dir", config.dir, "Its data folder, created if need be");
     AddAddress(command, "--client", config.client, "Where its clients reach it");
   }
-  command.add_option("--etcd", config.access.etcd, "etcd's members, as https://HOST:PORT,...")
-      ->type_name("URL")
-      ->delimiter(',');
+  AddList(command, "--etcd", config.access.etcd, "etcd's members, as https://HOST:PORT,...")
+      ->type_name("URL");
   if (role == kEtcd) {
-    command.add_option("--members", config.members, "All members, as NAME=PEER_ADDRESS,...")
-        ->delimiter(',');
+    AddList(command, "--members", config.members, "All members, as NAME=PEER_ADDRESS,...");
     command.add_option("--token", config.token, "The same on all members, and new for a new etcd");
     return;
   }

@@ -71,6 +71,7 @@ def test_many_at_once_serve_with_their_own_passwords_and_are_spread_evenly(start
     (["fresh", "a/b"], "a/b"),
     (["fresh", "fresh"], "named twice"),
     (["fresh", "--families", "a,a"], "named twice"),
+    (["fresh", "--families", "a,,b"], "--families"),
     (["fresh", "--interval", "7"], "--interval"),
     (["fresh", "--interval", "0"], "interval"),
     (["fresh", "--slice-size", "1"], "slice size"),
