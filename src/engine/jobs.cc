@@ -185,7 +185,7 @@ schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {
 
 Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job) {
   Counters& counters = context_.shared.counters;
-  const Result<pool::Outcome> outcome = co_await context_.shared.pool.Run(std::move(job), {});
+  const Result<pool::Outcome> outcome = co_await context_.shared.pool.Run(std::move(job));
   if (!outcome) {
     Rare<"engine: job failed">();
     ++counters.jobs_failed;

@@ -84,9 +84,8 @@ struct Client::Line {
 // One job on one worker. The channel's tasks may outlive it, so they only wait for its own.
 class Client::Attempt {
  public:
-  Attempt(Client& client, Line& line, const Job& job, const std::function<void()>& on_start)
+  Attempt(Client& client, Line& line, const Job& job)
       : line_(line),
-        on_start_(on_start),
         inputs_(job),
         output_(client.store_, inputs_, job.claim.tenant, job.floor),
         runtime_(client.runtime_) {
@@ -112,9 +111,7 @@ class Client::Attempt {
 
   [[nodiscard]] bool started() const { return started_; }
 
-  void On(Started /*message*/) {
-    if (!std::exchange(started_, true) && on_start_) on_start_();
-  }
+  void On(Started /*message*/) { started_ = true; }
 
   void On(InputDamaged message) { inputs_.ReportDamage(message.input); }
 
@@ -153,7 +150,6 @@ class Client::Attempt {
   }
 
   Line& line_;
-  const std::function<void()>& on_start_;
   Inputs inputs_;
   OutputWriter output_;
   io::Runtime& runtime_;
@@ -193,7 +189,7 @@ Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& s
 
 Client::~Client() = default;
 
-Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
+Task<Result<Outcome>> Client::Run(Job job) {
   Result<Outcome> best = Fail(ErrorKind::kUnavailable, "the pool has no workers");
   const Semaphore::Permit turn =
       co_await (job.claim.share == schedule::Share::kMerge ? merges_ : rewrites_).Acquire();
@@ -209,7 +205,7 @@ Task<Result<Outcome>> Client::Run(Job job, std::function<void()> on_start) {
     }
     std::unique_ptr<Line> line = std::move(*taken);
     worker = line->worker;
-    auto attempt = std::make_unique<Attempt>(*this, *line, job, on_start);
+    auto attempt = std::make_unique<Attempt>(*this, *line, job);
     Result<Outcome> outcome = co_await attempt->Run(worker, offer);
     const bool started = attempt->started();
     attempt.reset();

@@ -26,14 +26,13 @@ class Client {
   Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store, Workers workers);
   ~Client();
 
-  // Offers the job to a couple of workers picked at random, one after the other. It calls
-  // `on_start`, if given, when one begins the work. Fails with
+  // Offers the job to a couple of workers picked at random, one after the other. Fails with
   // - kUnavailable if no worker could be reached, or the one that took the job died, stalled or
   //   was cut off;
   // - kDamaged if an input is, which its source has then been told;
   // - this host's own error if it could not read an input or store an output.
   // After a failure, a refusal or cancellation, no output is left.
-  Task<Result<Outcome>> Run(Job job, std::function<void()> on_start);
+  Task<Result<Outcome>> Run(Job job);
 
  private:
   class Attempt;

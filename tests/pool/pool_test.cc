@@ -21,10 +21,9 @@ constexpr DbId kDb{7};
 // A job that runs beside the test.
 struct Running {
   static Task<> Into(Running& running, Client& client, Job job) {
-    running.outcome = co_await client.Run(std::move(job), [&running] { running.started = true; });
+    running.outcome = co_await client.Run(std::move(job));
   }
 
-  bool started = false;
   std::optional<Result<Outcome>> outcome;
   Scope scope;
 };
@@ -144,7 +143,7 @@ TEST_F(PoolTest, AStreamOfJobsInALargePoolMakesFewConnections) {
   Client client(host_.runtime(), network, store_, [this]() -> const auto& { return addresses_; });
   const Slice slice = MakeSlice(10);
   const Duration start = world_.elapsed();
-  for (int i = 0; i < 300; ++i) ASSERT_FALSE(world_.Run(client.Run(slice.job, {})).value().refused);
+  for (int i = 0; i < 300; ++i) ASSERT_FALSE(world_.Run(client.Run(slice.job)).value().refused);
   EXPECT_LE(network.dials, 10 + (world_.elapsed() - start) / 1s);
 }
 
@@ -154,9 +153,7 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
   for (const std::uint64_t keys : {1, 1000, 60'000}) {
     Slice slice = MakeSlice(keys);
     slice.job.plan.slice_bytes = 2 * kMiB;
-    const auto running = Start(slice.job);
-    const Result<Outcome> outcome = Wait(*running);
-    EXPECT_TRUE(running->started);
+    const Result<Outcome> outcome = Do(slice.job);
     EXPECT_EQ(Contents(outcome), slice.live);
     EXPECT_THAT(outcome->outputs, SizeIs(keys > 1000 ? 3 : 1));
     expected.rewrite_input_bytes += slice.input_bytes;
@@ -346,8 +343,8 @@ TEST_F(PoolTest, AFullWorkerQueuesOneJobAndRefusesTheNext) {
   const Outcome third = Do(slice.job).value();
   EXPECT_TRUE(third.refused);
   EXPECT_GT(third.load.busy, 0);
-  EXPECT_TRUE(first->started);
-  EXPECT_FALSE(second->started);
+  EXPECT_EQ(worker.stats().running, 1);
+  EXPECT_EQ(worker.stats().queued, 1);
   EXPECT_EQ(worker.stats().jobs_refused, 1);
 
   EXPECT_EQ(Contents(Wait(*first)), slice.live);

@@ -147,7 +147,7 @@ class Hosts {
       job.slices[0].push_back(
           {std::make_shared<pool::StoredSource>(store(), kDb, file, info), info.checksum});
     }
-    NEAP_CO_LET(const pool::Outcome outcome, co_await client.Run(std::move(job), nullptr));
+    NEAP_CO_LET(const pool::Outcome outcome, co_await client.Run(std::move(job)));
     if (outcome.outputs.size() != 1) co_return Fail(ErrorKind::kInvalid, "the job gave no output");
     const pool::Output& output = outcome.outputs[0];
     for (Replica& replica : replicas_) {
