@@ -77,28 +77,87 @@ MB/s, four runs of each:
 
 Summing each input as it arrives, while it is still in cache, made no measurable difference either.
 
-## Where it stands (fe33dbc)
+At fe33dbc this machine gave 2.68x for 100 B, 1.42x for 1 KB and 5.43x for contiguous changes. A quiet
+but slower one gave 2.16x, 1.36x and 3.88x, and 1.6x for 100 B over TLS. A job with 1.07 GB of input
+took 0.92 s of CPU, and the worker's peak resident memory was 15 MB.
 
-Medians of three alternating runs, with the range of the ratio.
+## 4. Not sending back what the host has (7831843, 570d700)
 
-| case | Neap, MB per CPU-second | RocksDB | ratio | CPU for three copies, x three RocksDBs | size, x RocksDB's |
+From here on, ratios of old to new are from running both at once on the same six cores, at load
+averages of 13 to 30. One after the other, the noise was larger than most gains.
+
+The worker at 533bd65, in ms for 410 MB of 1 KB values:
+
+| | kernel | OpenSSL | XXH3 | LZ4 and the splicer | all |
 | --- | --- | --- | --- | --- | --- |
-| 100 B | 601 | 232 | 2.68 (2.35 to 3.10) | 0.35 | 0.99 |
-| the same, 30 rewrites in a row | 491 | 200 | 2.29 (2.26 to 2.46) | 0.41 | 0.99 |
-| the same, over TLS | 454 | 238 | 1.98 (1.89 to 2.68) | 0.51 | 0.99 |
-| 100 B JSON | 268 | 141 | 1.90 (1.73 to 2.06) | 0.36 | 1.04 |
-| 100 B JSON, zstd | 50 | 42 | 1.20 (1.03 to 1.31) | 0.33 | 0.98 |
-| 1 KB | 748 | 576 | 1.42 (1.29 to 1.48) | 0.96 | 1.01 |
-| 1 KB JSON | 296 | 219 | 1.33 (1.20 to 1.41) | 0.53 | 1.02 |
-| 1 key in 10,000 changed | 1,292 | 177 | 7.02 (6.91 to 9.56) | 0.27 | 0.99 |
-| a contiguous tenth changed | 913 | 176 | 5.43 (4.78 to 5.60) | 0.44 | 0.98 |
-| 100 KB jobs: 0.68 ms each | 154 | 49 | 3.13 (3.02 to 3.78) | 0.64 | 0.97 |
+| plain | 225 | 1 | 78 | 97 | 529 |
+| TLS | 185 | 262 | 61 | about 95 | 761 |
 
-Two cases lie on their targets and fall either side with the machine's load. Ten minutes earlier, 1 KB
-measured 1.67 and the contiguous case 4.49. After long matches were compared 32 bytes at a time,
-which is itself within the noise, five runs of 1 KB gave 1.69 (1.34 to 1.95).
+Half of the traffic was output, nearly all of it bytes that the host had sent a moment before. But
+the splicer encoded every sequence afresh, so nobody knew which. It now copies the stored sequences
+that refer to nothing outside their stretch, from every run and not just the largest, and notes where
+each came from. The worker sends those notes and the rest, and the host checks what it puts together
+against the worker's checksum. With the smaller changes below, the worker's CPU fell to 0.81 for
+100 B, 0.74 for 1 KB over TLS, and 0.67 to 0.74 for contiguous changes. I had expected 0.55 to 0.6: receiving,
+waking up and five passes of XXH3 all remain.
 
-JSON falls short because both sides must run the same LZ4 search. With 1 KB values three copies cost
-about what three compactions do: the hosts' share is four-fifths kernel, mostly filling the page cache.
+- At first the host read the excerpts again, and all nodes together used no less than before. It now
+  keeps what it served (56463db).
+- The worker first asked whether the host took patches. A second type of offer needs no round trip.
+- Half of the time for expanding keys was one stalled load, of a key just stored in two parts. Its first
+  32 bytes now stay in registers. That saved about a seventh of the function, not half.
+- A sixth of a small job was in mimalloc, mostly for buffers that grew by doubling (4224a4f).
 
-A job with 1.07 GB of input took 0.92 s of CPU, and the worker's peak resident memory was 15 MB.
+| also tried | the worker's CPU | kept |
+| --- | --- | --- |
+| reads of 1 MiB and 2 MiB | 0.99 to 1.07 | no |
+| `SO_RCVLOWAT` again, with a short read after each large message | 0.98 | no: liveness is judged by bytes received |
+| a small job's `Started` sent with its output, and its last write unanswered | 0.96 | no: not worth two special cases |
+| mimalloc never giving memory back | 0.94 to 0.99 | no |
+| OpenSSL 3.5, which has AES-GCM for AVX-512, in place of Debian's 3.0 | 0.79 over TLS | it comes with a newer Debian |
+
+JSON gains nothing (0.99 for 100 B; 0.94 to 1.10 for 1 KB): its matches are too dense to reuse, and
+two-thirds of its time is in LZ4.
+
+## 5. Not sending what cannot change (2891d56)
+
+With contiguous changes over TLS, the loop was still two-thirds of the worker, fetching blocks that it
+only verified. The runs' roots show which sections no other run reaches. For those the worker fetches
+the index page, and the host checks and copies the blocks. This is less work for the host too, which
+sums bytes where it used to encrypt and send them.
+
+| the worker's CPU, x 533bd65 | patches | and holes |
+| --- | --- | --- |
+| contiguous | 0.69 to 0.79 | 0.46 to 0.58 |
+| contiguous, TLS | 0.66 | 0.39 |
+| nothing changed | | 0.30 |
+
+The first version made all nodes together 1.6 times dearer. The worker now ran so far ahead of the disk
+that the 4 MiB the host kept had moved on, and each block was read again by a thread. It keeps 8 MiB,
+and rereads 256 KiB at a time.
+
+Scattered changes get no holes, since one section of the newer run spans them all. Nor does a run with
+a single expired entry. I did not try deciding by the newer runs' keys.
+
+## 6. Three copies of 1 KB values (d33ebcb)
+
+Here RocksDB's own compaction is cheap, and Neap's hosts do four to five times the worker's work.
+Pacing the disk for the sake of commits (72adeab) cut writes to 256 KiB, and all nodes' CPU went from
+0.86 of three RocksDBs' to 0.98. Two designs took some back:
+
+| | all nodes' CPU |
+| --- | --- |
+| backups write with `O_DIRECT` | 0.90 to 0.93 |
+| the primary serves cached chunks on its loop, not by a thread | 0.88, with the worker's reads served so too |
+
+Both are kept, the second for backups only: a weekly rewrite's inputs are seldom cached. The price of
+the first is a cold page cache after a failover. RocksDB does not gain from direct I/O: it took 1.3
+times the CPU, and 5 times with mapped reads.
+
+The hosts' profile with `O_DIRECT` alone, of about 4,000 ms for six rounds: waking threads and sleeping
+1,150; the kernel's copies 610; kicking the virtual disk 175; XXH3 190; `memmove` 180; the rest is TCP
+and ext4. Half of three RocksDBs is about 2,200 ms, of which the worker takes 900.
+
+Not built: sending the backups the patch. It would spare two transfers, but make each backup read its
+own cold copy from disk, and by my estimate reach only 0.58.
+
