@@ -26,10 +26,11 @@ def make_network(record: Record) -> Loopback:
         return Loopback()
 
 
-def passes(plan: Plan, parent: Path | None, port: int) -> bool:
+def passes(plan: Plan, parent: Path | None, port: int, earlier_build: Path | None) -> bool:
     record = Record()
     folder = Path(tempfile.mkdtemp(prefix=f"neap-faults-{plan.seed}-", dir=parent)).resolve()
-    record.attempt(Trial(plan, Cluster(plan.build, folder, make_network(record), port), record).run)
+    cluster = Cluster(plan.build, folder, make_network(record), port, earlier_build)
+    record.attempt(Trial(plan, cluster, record).run)
     for what, count in sorted(record.counts.items()):
         print(f"{count:9}  {what}")
     if record.failures:
@@ -52,11 +53,13 @@ def main() -> None:
     parser.add_argument("--interval", type=int, default=10, metavar="SECONDS",
                         help="the databases' rewrite interval (default: 10)")
     parser.add_argument("--build", type=Path, default=Path("build"), help="has neap and audit")
+    parser.add_argument("--upgrade-from", type=Path, metavar="BUILD",
+                        help="nodes start on this earlier build, until their third restart")
     parser.add_argument("--dir", type=Path, help="for the data (default: the temporary folder)")
     parser.add_argument("--port", type=int, default=7600, help="the first of 25 that are free")
     given = parser.parse_args()
     results = [passes(Plan(given.build.resolve(), seed, given.storm, given.gap, given.interval),
-                      given.dir, given.port) for seed in given.seeds]
+                      given.dir, given.port, given.upgrade_from) for seed in given.seeds]
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     sys.exit(0 if all(results) else 1)
 

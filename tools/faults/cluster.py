@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ ETCD = [f"etcd-{i}" for i in range(3)]
 NODES = HOSTS + WORKERS + ETCD
 
 PASSWORD = "fault-run"
+STARTS_BEFORE_UPGRADE = 3  # So that the two builds meet many faults together.
 CRASH = re.compile(r".*(Sanitizer|runtime error:|neap: bug at|terminate called).*")
 # Nothing outlives the thread that started it, even if the run is killed.
 MORTAL = ["setpriv", "--pdeathsig", "KILL"]
@@ -28,8 +30,11 @@ class CommandFailed(Exception):
 
 
 class Cluster:
-    def __init__(self, build: Path, folder: Path, network: Loopback, port: int) -> None:
+    def __init__(self, build: Path, folder: Path, network: Loopback, port: int,
+                 earlier_build: Path | None = None) -> None:
         self.program = str(build / "neap")
+        self.earlier_program = str((earlier_build or build) / "neap")
+        self.starts: Counter[str] = Counter()
         self.folder = folder
         self.network = network
         self.file = folder / "setup" / "cluster.json"
@@ -54,10 +59,13 @@ class Cluster:
 
     def start(self, node: str) -> None:
         self.reap(node)
+        self.starts[node] += 1
+        upgraded = self.starts[node] > STARTS_BEFORE_UPGRADE
+        program = self.program if upgraded else self.earlier_program
         config = self.file.parent / "machines" / self.machines[node] / f"{node}.toml"
         with self.log(node).open("ab") as log:
             self.processes[node] = subprocess.Popen(
-                [*self.network.prefix(node), *MORTAL, self.program, "serve", node.split("-")[0],
+                [*self.network.prefix(node), *MORTAL, program, "serve", node.split("-")[0],
                  "--config", str(config)], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                 start_new_session=True)  # Or a paused node gets SIGHUP when its shell exits.
 
