@@ -165,6 +165,7 @@ Task<> Replicas::Trace(DbId id) {
           named != by_name_.end() && named->second == id) {
         by_name_.erase(named);
       }
+      unseen_.erase(id);
       replicas_.erase(id);
     } else {
       co_await patience.Pause();
