@@ -16,6 +16,9 @@ using Json = EtcdGateway::Json;
 // With a choice of members, a silent one is soon passed over. The last is given longer.
 constexpr Duration kProbeLimit = 1s;
 constexpr Duration kCallLimit = 4s;
+// A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
+// nodes that had already hung up to try again.
+constexpr Duration kDialLimit = 8s;
 constexpr std::size_t kMaxIdleLines = 4;
 constexpr std::size_t kMaxReplyBytes = 256 * kMiB;
 // Parsing more than this on the loop would hold up heartbeats.
@@ -131,26 +134,49 @@ Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence
 }
 
 Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
-  std::erase_if(idle_, [](const Line& line) { return line.socket->closed(); });
-  if (!idle_.empty()) {
-    Line line = std::move(idle_.back());
-    idle_.pop_back();
-    co_return line;
-  }
   for (std::size_t left = endpoints_.size();; --left) {
-    const Endpoint& endpoint = endpoints_[current_];
-    Line line{std::make_unique<HttpSocket>(network_.DialServer(endpoint.address, endpoint.tls)),
-              current_};
-    const Duration limit =
-        left > 1 ? kProbeLimit : std::max(kProbeLimit, deadline - runtime_.Now());
-    const Result<> probed = co_await io::WithTimeout(runtime_, limit, Probe(line));
-    if (probed) co_return line;
-    Abandon(line.endpoint);
+    const std::size_t endpoint = current_;
+    const Uptime soon = runtime_.Now() + kProbeLimit;
+    Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? soon : std::max(soon, deadline));
+    if (line) co_return line;
+    Abandon(endpoint);
     if (left == 1 || runtime_.Now() >= deadline) {
-      co_return Fail(ErrorKind::kUnavailable, "cannot reach etcd at {}: {}", endpoint.address,
-                     probed.error().message);
+      co_return Fail(ErrorKind::kUnavailable, "cannot reach etcd at {}: {}",
+                     endpoints_[endpoint].address, line.error().message);
     }
   }
+}
+
+// Takes the first line to come free, to any member, and meanwhile has this one dialled.
+Task<Result<EtcdGateway::Line>> EtcdGateway::AwaitLine(std::size_t endpoint, Uptime until) {
+  for (std::shared_ptr<Result<>> dial;;) {
+    std::erase_if(idle_, [](const Line& line) { return line.socket->closed(); });
+    if (!idle_.empty()) {
+      Line line = std::move(idle_.back());
+      idle_.pop_back();
+      co_return line;
+    }
+    if (dial && !*dial) co_return Failure(dial->error());
+    if (runtime_.Now() >= until) co_return Fail(ErrorKind::kUnavailable, "no answer in time");
+    const auto [entry, is_new] = dials_.try_emplace(endpoint, std::make_shared<Result<>>());
+    dial = entry->second;
+    if (is_new) scope_.Spawn(Dial(endpoint, dial));
+    co_await io::WaitAtMost(runtime_, until - runtime_.Now(), lines_changed_);
+  }
+}
+
+Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome) {
+  const auto& [address, tls] = endpoints_[endpoint];
+  Line line{std::make_unique<HttpSocket>(network_.DialServer(address, tls)), endpoint};
+  *outcome = co_await io::WithTimeout(runtime_, kDialLimit, Probe(line));
+  dials_.erase(endpoint);
+  if (*outcome) Keep(std::move(line));
+  lines_changed_.NotifyAll();
+}
+
+void EtcdGateway::Keep(Line line) {
+  if (idle_.size() < kMaxIdleLines) idle_.push_back(std::move(line));
+  lines_changed_.NotifyAll();
 }
 
 // A linearizable read shows that the member has a quorum. It also tells, before anything is written
@@ -186,7 +212,7 @@ Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const J
   Result<Json> reply =
       co_await io::WithTimeout(runtime_, kCallLimit, Exchange(line, path, request));
   if (reply) {
-    if (line.endpoint == current_ && idle_.size() < kMaxIdleLines) idle_.push_back(std::move(line));
+    Keep(std::move(line));
     co_return reply;
   }
   if (reply.error().kind != ErrorKind::kInvalid) Abandon(line.endpoint);
@@ -227,9 +253,8 @@ void EtcdGateway::Send(Line& line, const std::string& path, const Json& request)
 
 // Calls that fail together move on by one member, not by one each.
 void EtcdGateway::Abandon(std::size_t endpoint) {
-  if (endpoint != current_) return;
-  current_ = (current_ + 1) % endpoints_.size();
-  idle_.clear();
+  std::erase_if(idle_, [endpoint](const Line& line) { return line.endpoint == endpoint; });
+  if (endpoint == current_) current_ = (current_ + 1) % endpoints_.size();
 }
 
 }  // namespace neap::os

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -57,6 +58,9 @@ class EtcdGateway {
   };
 
   Task<Result<Line>> Acquire(Uptime deadline);
+  Task<Result<Line>> AwaitLine(std::size_t endpoint, Uptime until);
+  Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
+  void Keep(Line line);
   Task<Result<>> Probe(Line& line);
   Task<Result<Json>> Call(Line line, const std::string& path, const Json& request);
   Task<Result<Json>> Exchange(Line& line, const std::string& path, const Json& request);
@@ -67,14 +71,17 @@ class EtcdGateway {
   io::Runtime& runtime_;
   Network& network_;
   const std::vector<Endpoint> endpoints_;
-  std::size_t current_;
-  std::vector<Line> idle_;  // All to the current endpoint.
+  std::size_t current_;  // The member to dial.
+  std::vector<Line> idle_;
+  std::map<std::size_t, std::shared_ptr<Result<>>> dials_;  // One to a member at most.
+  Signal lines_changed_;
 
   std::string cluster_;
   std::int64_t revision_ = 0;  // The highest that it has reported.
   std::size_t replacements_ = 0;
   std::string replaced_;  // How that showed, unless the catalog has been rebuilt since.
   std::int64_t rebuilt_at_ = 0;
+  Scope scope_;
 };
 
 }  // namespace neap::os

@@ -208,6 +208,25 @@ TEST_F(EtcdTest, ASwapThatGetsNoAnswerIsUnknown) {
   EXPECT_THAT(runtime().Run(Add("a", "1")), FailsWith(ErrorKind::kUnknown, "no answer"));
 }
 
+TEST_F(EtcdTest, ABusyMemberIsDialledOnceHoweverManyCallsGiveUp) {
+  StartCluster(1);
+  std::list<End> accepted;
+  std::vector<std::unique_ptr<io::Listener>> listeners;
+  std::vector<Endpoint> endpoints;
+  for (int member = 0; member < 3; ++member) {
+    endpoints.push_back({FreeAddress(), /*tls=*/false});
+    listeners.push_back(Must(environment->network().Listen(
+        endpoints.back().address, io::Audience::kTenants,
+        [&](std::unique_ptr<io::Stream> stream) { accepted.emplace_back(std::move(stream)); })));
+  }
+  Etcd busy(runtime(), environment->network(), endpoints);
+  std::vector<Task<Result<Etcd::Listing>>> calls;
+  for (int call = 0; call < 10; ++call) calls.push_back(busy.List("any"));
+  EXPECT_THAT(runtime().Run(WhenAll(std::move(calls))),
+              testing::Each(FailsWith(ErrorKind::kUnavailable, "no answer")));
+  EXPECT_EQ(accepted.size(), 3);
+}
+
 struct ReplacedTest : EtcdTest, testing::WithParamInterface<const char*> {};
 
 // With the first token again, the cluster id is the same, as after going back to a snapshot.
