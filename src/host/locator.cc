@@ -53,51 +53,60 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
 
 Task<Result<catalog::Database>> Locator::Look(std::string name) {
   io::Runtime& runtime = context_.runtime;
-  bool catalog_answered = false;
-  if (const Uptime asked = runtime.Now(); asked >= look_after_) {
+  bool absent = false;
+  if (runtime.Now() >= look_after_ || !CatalogGivenUp()) {
+    // It goes on if this stops waiting, since even a late answer shows that the catalog is there.
+    const Promise<Result<catalog::Database>> answer;
+    scope_.Spawn(Fulfil(AskCatalog(name), answer));
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
-    Result<catalog::Database> record =
-        co_await io::WithTimeout(runtime, limit, context_.catalog.FindLatest(name));
-    const bool absent = !record && record.error().kind == ErrorKind::kNotFound;
-    if (!record && !absent) look_after_ = runtime.Now() + kCatalogRest;
-    // A client that is told that its password is wrong does not try again.
-    catalog_answered = record || (absent && co_await CatalogIsWhole());
-    if (catalog_answered) {
-      failing_since_.reset();
-    } else if (!failing_since_ && context_.directory.ready()) {  // Else it is still starting.
-      failing_since_ = asked;
-    }
+    Result<catalog::Database> record = co_await io::WithTimeout(runtime, limit, answer.Get());
     if (record) co_return record;
+    absent = record.error().kind == ErrorKind::kNotFound;
+    if (!absent) look_after_ = runtime.Now() + kCatalogRest;
   }
 
-  // Even a catalog that answers may have been lost.
   if (const auto* replica = replicas_.Find(name)) co_return replica->record();
-  if (!catalog_answered) {
+  if (!absent) {
     if (Result<catalog::Database> record = co_await AskHosts(name)) co_return record;
   }
   if (const auto known = routes_.find(name); known != routes_.end()) {
     co_return known->second->record;
   }
-  if (!catalog_answered) {
-    co_return Fail(ErrorKind::kUnavailable,
-                   "the catalog is out of reach or was lost, and no other host gave the name");
-  }
-  co_return Fail(ErrorKind::kNotFound, "there is no such database");
+  if (absent) co_return Fail(ErrorKind::kNotFound, "there is no such database");
+  co_return Fail(ErrorKind::kUnavailable,
+                 "the catalog is out of reach or was lost, and no other host gave the name");
 }
 
-// How long the catalog must have failed before all hosts are asked. That dials every one of them,
+Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
+  // Until the directory is ready, the catalog may be on its way back from this host's own outage.
+  if (!unanswered_since_ && context_.directory.ready()) unanswered_since_ = context_.runtime.Now();
+  Result<catalog::Database> record = co_await context_.catalog.FindLatest(name);
+  if (!record) {
+    if (record.error().kind != ErrorKind::kNotFound) co_return record;
+    // A client that is told that its password is wrong does not try again.
+    if (!co_await CatalogIsWhole()) co_return Fail(ErrorKind::kUnavailable, "it may be lost");
+  }
+  unanswered_since_.reset();
+  co_return record;
+}
+
+// How long the catalog must be silent before all hosts are asked. That dials every one of them,
 // so if each host did it whenever the catalog was slow, a busy fleet would grow busier.
 Duration Locator::SearchPatience() const {
   const std::size_t nodes = std::max(context_.directory.nodes().size(), kHostsAtOnce);
   return static_cast<int>(nodes - kHostsAtOnce) * kPatiencePerNode;
 }
 
+bool Locator::CatalogGivenUp() const {
+  const Uptime now = context_.runtime.Now();
+  return now - unanswered_since_.value_or(now) >= SearchPatience();
+}
+
 std::vector<NodeName> Locator::WhomToAsk(const std::string& name) const {
   if (const auto known = routes_.find(name); known != routes_.end()) {
     return catalog::Members(known->second->record);
   }
-  const Uptime now = context_.runtime.Now();
-  if (now - failing_since_.value_or(now) < SearchPatience()) return {};
+  if (!CatalogGivenUp()) return {};
   std::vector<NodeName> hosts;
   for (const auto& [host, node] : context_.directory.nodes()) {
     if (node.role == catalog::Role::kHost) hosts.push_back(host);
@@ -109,8 +118,7 @@ std::vector<NodeName> Locator::WhomToAsk(const std::string& name) const {
 Task<bool> Locator::CatalogIsWhole() {
   const std::optional<DbId> held = replicas_.AnyMember();
   if (!held) co_return true;
-  co_return (co_await io::WithTimeout(context_.runtime, kLookupLimit, context_.catalog.Get(*held)))
-      .has_value();
+  co_return (co_await context_.catalog.Get(*held)).has_value();
 }
 
 Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
@@ -137,7 +145,7 @@ Task<> Locator::Refresh(Route& route) {
   const Result<catalog::Database> record =
       co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route.record.id));
   if (record) {
-    failing_since_.reset();
+    unanswered_since_.reset();
     route.Learn(*record);
   } else {
     refresh_after_ = runtime.Now() + kCatalogRest;

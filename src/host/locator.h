@@ -36,8 +36,10 @@ class Locator {
  private:
   Task<Result<catalog::Database>> Look(std::string name);
   [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record);
+  Task<Result<catalog::Database>> AskCatalog(std::string name);
   Task<bool> CatalogIsWhole();
   [[nodiscard]] Duration SearchPatience() const;
+  [[nodiscard]] bool CatalogGivenUp() const;
   [[nodiscard]] std::vector<NodeName> WhomToAsk(const std::string& name) const;
   Task<Result<catalog::Database>> AskHosts(std::string name);
 
@@ -47,9 +49,10 @@ class Locator {
   // After the catalog has failed one, requests do not wait for it for a while.
   Uptime look_after_{};
   Uptime refresh_after_{};
-  std::optional<Uptime> failing_since_;
+  std::optional<Uptime> unanswered_since_;
   // Anyone can ask for a name that does not exist, and every host would then be asked.
   Semaphore searches_{4};
+  Scope scope_;
 };
 
 }  // namespace neap::host

@@ -373,6 +373,16 @@ TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
   EXPECT_EQ(searches_, before);
 }
 
+TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
+  cluster_.machine(3).consensus().conditions().latency = {1100ms, 1200ms};
+  const std::uint64_t before = searches_;
+  for (int login = 0; login < 10; ++login) {
+    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
+    world_.RunFor(1s);
+  }
+  EXPECT_EQ(searches_, before);
+}
+
 TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
   world_.consensus().SetDown(true);
   cluster_.machine(3).Kill();
