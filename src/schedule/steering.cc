@@ -16,10 +16,15 @@ namespace {
 constexpr double kGoldenStep = 0.6180339887498949;
 
 // The share of its gap that a slice closes in one cycle. Closing more would crowd the pool when
-// steering begins. Drifting wastes half its fraction, which must stay under 2%.
+// steering begins.
 constexpr double kSteerFraction = 0.6;
 constexpr double kCrampedFraction = 0.45;
-constexpr double kDriftFraction = 0.03;
+
+// In intervals: what a drifting slice saves in each cycle, and the most that it keeps. Gaps average
+// a half, so it wastes half of what it spends. That must stay under 2%, even while bursts that have
+// just begun are using up a whole fleet's savings.
+constexpr double kSavedPerCycle = 0.03;
+constexpr double kMostSaved = 0.075;
 
 // In intervals: how long the pool must have been calm before a drifting slice steers again.
 // Steering home costs half a rewrite, which is 2% of the long patience.
@@ -116,16 +121,27 @@ Duration Steering::Gap(const SliceState& slice, Instant time) const {
   return gap < 0s ? gap + interval_ : gap;
 }
 
+// A burst may have hit many tenants at once, so the cycle after one is where spreading pays. In any
+// other it spends only what it could not keep.
+Duration Steering::Spending(const SliceState& slice) const {
+  const Duration most = Scale(interval_, kMostSaved);
+  if (slice.displaced == slice.purged_through) return std::min(slice.credit, most);
+  return std::clamp(slice.credit - most, Duration{}, Scale(interval_, kSavedPerCycle));
+}
+
 Instant Steering::Aim(const SliceState& slice) const {
   const Instant deadline = Deadline(slice);
   // A slice that resumes with only part of its cycle left steers by only that part, and more
   // gently: all that resumed with it are reaching back into the same short stretch.
   const double room =
       std::clamp(ToSeconds(deadline - database_.resumed) / ToSeconds(interval_), 0.0, 1.0);
-  const double fraction =
-      Drifts(slice) ? kDriftFraction : std::lerp(kCrampedFraction, kSteerFraction, room);
-  const Duration step = Scale(Gap(slice, slice.purged_through - slice.delay), fraction * room);
-  return deadline - (slice.delay + step) % interval_;
+  if (Drifts(slice)) {
+    const double fraction = ToSeconds(Spending(slice)) / ToSeconds(interval_);
+    return deadline - Scale(Gap(slice, slice.purged_through), fraction * room);
+  }
+  const double fraction = std::lerp(kCrampedFraction, kSteerFraction, room);
+  const Duration step = Scale(Gap(slice, slice.purged_through - slice.credit), fraction * room);
+  return deadline - (slice.credit + step) % interval_;
 }
 
 Instant Steering::Steered(const SliceState& slice) const {
@@ -159,9 +175,12 @@ Instant Steering::Trigger(const SliceState& slice) const {
 
 // The slice now lies at a time as good as any, and chasing its phase would be waste.
 SliceState Steering::Displaced(SliceState slice) const {
-  slice.delay = {};
   // But a fleet's first load comes all at once, and its slices must not stay together.
-  if (slice.purged_through - slice.family_created < interval_) return slice;
+  if (slice.purged_through - slice.family_created < interval_) {
+    slice.credit = {};
+    return slice;
+  }
+  if (!Drifts(slice)) slice.credit = Scale(interval_, kMostSaved);
   const Duration undisturbed = slice.purged_through - slice.displaced;
   if (undisturbed > interval_ || !Drifts(slice)) {
     slice.pace = undisturbed < Scale(interval_, kLongPatience) ? Pace::kRestless : Pace::kDrifting;
@@ -190,13 +209,16 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
       caught_up && std::ranges::any_of(database_.catch_ups,
                                        [&](const CatchUp& each) { return IsLongest(each); });
   if (long_outage || LeftInHerd(after, load)) after.pace = Pace::kSteering;
-  // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
-  if (Drifts(after) || inputs.size() > 1) {
-    after.delay = {};
+  if (Drifts(after)) {
+    const Duration kept = std::min(before.credit - Spending(before), Scale(interval_, kMostSaved));
+    after.credit = kept + Scale(interval_, kSavedPerCycle);
+  } else if (inputs.size() > 1) {
+    after.credit = {};
   } else if (caught_up || Drifts(before)) {
-    after.delay = Gap(after, purged_through);
+    // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
+    after.credit = Gap(after, purged_through);
   } else {
-    after.delay = purged_through - Aim(before);
+    after.credit = purged_through - Aim(before);
   }
   return after;
 }

@@ -19,7 +19,7 @@ namespace neap::schedule {
 
 enum class Pace : std::uint8_t {
   kSteering,  // It closes most of its gap in each cycle.
-  kDrifting,  // Writes displaced it and may again, so it closes very little.
+  kDrifting,  // Writes displaced it and may again, so it closes only what it has saved for.
   kRestless,  // They did so more than once. It drifts, and is slower to stop.
 };
 
@@ -28,9 +28,10 @@ struct SliceState {
   // Its place in the family's fan. Unique among the family's live slices, and reused afterwards.
   std::uint32_t number = 0;
   Instant purged_through{};
-  // How long after its aim the last rewrite came. The next trigger takes all of it back.
-  // Negative if the clock went back.
-  Duration delay{};
+  // Time that it may go early by. While it steers, this is how long after its aim the last rewrite
+  // came (negative if the clock went back), and the next trigger takes all of it back. While it
+  // drifts, this is what it has saved up.
+  Duration credit{};
   Pace pace = Pace::kSteering;
   Instant displaced{};  // When writes or an erasure last had it rewritten.
   Instant family_created{};
@@ -110,6 +111,8 @@ class Steering {
   }
   // From the last time that the slice's phase came round until `time`.
   [[nodiscard]] Duration Gap(const SliceState& slice, Instant time) const;
+  // What a drifting slice's next trigger takes from its savings.
+  [[nodiscard]] Duration Spending(const SliceState& slice) const;
   [[nodiscard]] Instant Aim(const SliceState& slice) const;
   [[nodiscard]] SliceState Displaced(SliceState slice) const;
   [[nodiscard]] bool LeftInHerd(const SliceState& slice, const Load& load) const;

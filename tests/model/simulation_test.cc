@@ -130,6 +130,22 @@ TEST(Simulation, BurstsWasteLittleWhetherScatteredOrInWaves) {
   }
 }
 
+TEST(Simulation, BurstsWasteLittleEvenAsTheyBeginOnAConvergedFleet) {
+  Scenario scenario = SmallFleet(10);
+  Random random(4);
+  AddScatteredBursts(scenario, 6, 1.5, 1, random);
+  EXPECT_LT(MeanWasteFrom(Simulate(scenario, {}), 7), 0.02);
+}
+
+TEST(Simulation, ABurstOn30PercentOfTheFleetFitsAPoolOfFourTimesTheLoad) {
+  Scenario scenario = SmallFleet(6);
+  scenario.headroom = 4;
+  for (std::uint32_t family = 0; family < scenario.families.size(); ++family) {
+    scenario.events.emplace(4, Burst{family, 0.3});
+  }
+  EXPECT_LT(Lateness(Simulate(scenario, {})), 0.05);
+}
+
 TEST(Simulation, TheHerdFromOneWaveBreaksUp) {
   Scenario scenario = SmallFleet(10);
   Random random(3);

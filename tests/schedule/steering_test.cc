@@ -169,6 +169,38 @@ TEST(Steering, ADisplacedSliceDriftsUntilItsFloodIsOver) {
   for (int cycle = 0; cycle < 20; ++cycle) EXPECT_LT(waste_after(again + N(0.5)), 0.03);
 }
 
+// The share of its gap that the first slice closes in its next cycle.
+double NextFraction(Family& family) {
+  const double gap = family.Gap(0);
+  family.Rewrite(0, family.Trigger(0));
+  return 1 - family.Gap(0) / gap;
+}
+
+TEST(Steering, ADriftingSliceSavesItsStepsForTheCycleAfterABurst) {
+  Family family = Converged(1);
+  const auto burst = [&] {
+    family.Rewrite(0, family.slices[0].purged_through + N(0.2), Cause::kWrites);
+  };
+  burst();
+  burst();
+  for (const double fraction : {0.075, 0.0, 0.0, 0.015, 0.03, 0.03}) {
+    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
+  }
+  for (const double fraction : {0.075, 0.06, 0.03, 0.03}) {
+    burst();
+    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
+  }
+}
+
+TEST(Steering, ASliceStoredWithNoSavingsBeginsToDrift) {
+  Family family = Converged(1);
+  family.Rewrite(0, family.Trigger(0) - N(0.1), Cause::kWrites);
+  family.slices[0].credit = {};
+  for (const double fraction : {0.0, 0.0, 0.0, 0.015, 0.03}) {
+    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
+  }
+}
+
 TEST(Steering, ANewFamilyKeepsSteeringThroughItsFirstLoad) {
   Family family(1);
   family.Rewrite(0, kStart + N(0.5), Cause::kWrites);

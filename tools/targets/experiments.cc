@@ -83,9 +83,19 @@ Json Capacity(double at, double factor, double lasts) {
   return {{"at", at}, {"kind", "pool_capacity"}, {"factor", factor}, {"for", lasts}};
 }
 
+Json Bursts(double from) {
+  return {{"at", from}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
+}
+
 Json Wave(double at) { return {{"at", at}, {"kind", "wave"}, {"tenants", 0.3}, {"share", 1}}; }
 
 Json Events(std::initializer_list<Json> events) { return {{"events", std::vector(events)}}; }
+
+// The pool does the rewrites that bursts cause, as a real one must.
+Json Charged(Json changes) {
+  changes["charge_bursts"] = true;
+  return changes;
+}
 
 Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
 
@@ -117,7 +127,6 @@ Experiment Sizing(std::string label, int intervals, Json changes, model::SizingG
 // share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
 // k.
 std::vector<Experiment> Experiments() {
-  const Json bursts = {{"at", 0}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
   const Json ample = Capacity(0, 2, 6);  // While a fleet converges.
   return {
@@ -128,9 +137,12 @@ std::vector<Experiment> Experiments() {
         {"lateness, quiet", 0.05, Lateness(0, 16)},
         {"switched on with ages spread: peak", 2, PeakOverIdeal(0, 4)}}},
       {12,
-       Events({bursts}),
+       Events({Bursts(0)}),
        {{"waste %, bursts every 1.5 intervals", 2, WastePercent(6, 12)},
         {"lateness, with those bursts", 0.05, Lateness(0, 12)}}},
+      {10,
+       Events({Bursts(6)}),
+       {{"waste %, as they begin on a converged fleet", 2, WastePercent(7, 10)}}},
       {12,
        Events({Wave(4.5), Wave(6), Wave(7.5), Wave(9), Wave(10.5)}),
        {{"waste %, bursts on 30% of tenants at once", 2, WastePercent(6, 12)}}},
@@ -164,10 +176,12 @@ std::vector<Experiment> Experiments() {
       {9,
        Events({ample}),
        {{"smallest pool for a converged fleet", 1.05, SmallestPool({.after = 6})}}},
-      Sizing("smallest pool, bursts every 1.5 intervals", 10, Events({ample, bursts}),
+      Sizing("smallest pool, bursts every 1.5 intervals", 10, Events({ample, Bursts(0)}),
              {.after = 6}),
       Sizing("smallest pool, bursts on 30% of tenants at once", 10,
              Events({ample, Wave(6), Wave(7.5)}), {.after = 6}),
+      Sizing("smallest pool, the same with the pool doing the bursts' rewrites", 10,
+             Charged(Events({ample, Wave(6), Wave(7.5)})), {.after = 6}),
       Sizing("smallest pool, switched on with ages spread", 4, Json::object(), {}),
       Sizing("smallest pool, switched on all new", 4, Aged(0), {}),
       Sizing("smallest pool, power loss of 0.1, for lateness 0.2", 8,
