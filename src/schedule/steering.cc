@@ -23,9 +23,8 @@ constexpr double kCrampedFraction = 0.45;
 // In intervals: what a drifting slice saves in each cycle, and the most that it keeps. Gaps average
 // a half, so it wastes half of what it spends. That must stay under 2%, even while bursts that have
 // just begun are using up a whole fleet's savings.
-constexpr double kSavedPerCycle = 0.036;
-constexpr double kMostSaved = 0.3;
-constexpr double kSpentOnBurst = 0.75;
+constexpr double kSavedPerCycle = 0.03;
+constexpr double kMostSaved = 0.075;
 
 // In intervals: how long the pool must have been calm before a drifting slice steers again.
 // Steering home costs half a rewrite, which is 2% of the long patience.
@@ -126,8 +125,7 @@ Duration Steering::Gap(const SliceState& slice, Instant time) const {
 // other it spends only what it could not keep.
 Duration Steering::Spending(const SliceState& slice) const {
   const Duration most = Scale(interval_, kMostSaved);
-  if (slice.displaced == slice.purged_through)
-    return Scale(std::min(slice.credit, most), kSpentOnBurst);
+  if (slice.displaced == slice.purged_through) return std::min(slice.credit, most);
   return std::clamp(slice.credit - most, Duration{}, Scale(interval_, kSavedPerCycle));
 }
 
@@ -182,11 +180,7 @@ SliceState Steering::Displaced(SliceState slice) const {
     slice.credit = {};
     return slice;
   }
-  if (!Drifts(slice)) {
-    const Duration rest = slice.purged_through - std::max(slice.displaced, slice.family_created);
-    slice.credit =
-        std::clamp(Scale(rest, kSavedPerCycle), Duration{}, Scale(interval_, kMostSaved));
-  }
+  if (!Drifts(slice)) slice.credit = Scale(interval_, kMostSaved);
   const Duration undisturbed = slice.purged_through - slice.displaced;
   if (undisturbed > interval_ || !Drifts(slice)) {
     slice.pace = undisturbed < Scale(interval_, kLongPatience) ? Pace::kRestless : Pace::kDrifting;
