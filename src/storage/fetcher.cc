@@ -68,7 +68,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
       why = fmt::format("{}: {}", source.address, pulled.error().message);
       const ErrorKind kind = pulled.error().kind;
       const bool silent = kind == ErrorKind::kUnknown || kind == ErrorKind::kUnavailable;
-      if (silent && source.patience < kLastPatience) {
+      if (silent && transfer.supply.patient && source.patience < kLastPatience) {
         sources.push_back({source.address, std::min(2 * source.patience, kLastPatience)});
       }
     } else if (transfer.writer->info() == transfer.info) {

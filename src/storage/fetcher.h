@@ -36,6 +36,7 @@ struct Supply {
   DbId db{};  // Whose it is there.
   std::vector<Address> peers;
   rpc::Channel* channel = nullptr;  // If set, the only peer is at the other end of this.
+  bool patient = true;              // If not, a silent peer is asked only once.
 };
 
 class Fetcher {

@@ -69,15 +69,18 @@ Task<Result<FileRef>> FileStore::Fetch(DbId db, FileInfo info, std::vector<Addre
 Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor) {
   FileRef file = co_await folder_.Claim(db, info.id, floor);
   if (Find(db, info.id) && file->size_bytes() != info.size_bytes) ReportDamage(db, info.id);
-  const Result<> fetched = co_await fetcher_.Fetch(file, info, std::move(supply));
-  if (fetched) co_return file;
-  // A passing read error on every host must not condemn all the copies.
-  if (FileFolder::IsDamaged(*file) && co_await Check(file, info)) {
-    Rare<"files: sound after all">();
-    folder_.MarkSound(*file, info.size_bytes);
-    co_return file;
+  // A passing read error on every host must not condemn all the copies. So a damaged file is read
+  // again if no peer has it, both before and after the long wait for one that may be dead.
+  for (supply.patient = !FileFolder::IsDamaged(*file);; supply.patient = true) {
+    const Result<> fetched = co_await fetcher_.Fetch(file, info, supply);
+    if (fetched) co_return file;
+    if (FileFolder::IsDamaged(*file) && co_await Check(file, info)) {
+      Rare<"files: sound after all">();
+      folder_.MarkSound(*file, info.size_bytes);
+      co_return file;
+    }
+    if (supply.patient) co_return Failure(fetched.error());
   }
-  co_return Failure(fetched.error());
 }
 
 Task<Result<>> FileStore::Verify(DbId db, FileInfo info) {

@@ -217,6 +217,16 @@ TEST_F(FileStoreTest, APassingReadErrorDoesNotCostTheOnlyCopy) {
   EXPECT_EQ(a.Read(world.Run(a.Fetch(written.info, {"b"})).value()), "bytes");
 }
 
+TEST_F(FileStoreTest, ACopyIsFoundSoundWithoutWaitingOutADeadPeer) {
+  const WrittenFile written = a.Put("bytes");
+  a.store->ReportDamage(kDb, written.info.id);
+  b.machine.runtime().Pause();
+  std::optional<Result<FileRef>> fetched;
+  a.machine.Spawn(Into(fetched, a.Fetch(written.info, {"b", "c"})));
+  ASSERT_TRUE(world.RunUntil([&] { return fetched.has_value(); }, 2s));
+  EXPECT_EQ(a.Read(fetched->value()), "bytes");
+}
+
 TEST_F(FileStoreTest, AFileWhoseCreationOutlastsItsWriterIsRemoved) {
   std::optional<Result<WrittenFile>> written;
   Scope work;
