@@ -77,5 +77,19 @@ Thirty random runs of two to five power losses, on 4,000 databases, were never m
 put the oldest off again, and all that is missed is asked for at once. A dozen outages of 0.01 in one catch-up leave the
 pool too little time. The new rule stays flatter until the window ends, and its last lump is larger: 18 against 13.
 
+Three cures for that lump were tried, on 6,000 databases at sigma 1.5. Each cell is the peak, after a power loss of 1 and then:
+
+| | 12 outages of 0.01, 0.03 apart | 0.05 apart | 5 of 0.05, 0.15 apart |
+| --- | --- | --- | --- |
+| **the end is put off twice at most** | 2.79 | 11.1 | 14.5 |
+| only by outages of over a tenth of what is left | 2.88 | 10.9 | 13.6 |
+| only by those of over a half | 2.89 | 11.0 | 13.6 |
+| after that, no window is under 0.03 | 2.78 | 4.7 | 5.6 |
+| the end is put off 12 times at most | 2.55 | 3.2 | 2.4 |
+
+None was kept. Saving the two delays for the outages that matter gains nothing. The other two work by putting the end off further, the first of them without
+limit, and the promise is that restarts can't keep doing so. Under any limit, an outage that covers the end of the window leaves all the rest due at once.
+The lump is in the asks: the pool refuses what it can't take, and does the oldest first.
+
 The longest wait stays 0.57. At 8 minutes that leaves 14 s for a job, where the converged drill's slowest took 7. A wait
 of 0.55 would leave 24 s, but lift the plateau to 1.82, and the 1,000-database drill already peaks at 1.98 to 2.00.

@@ -156,6 +156,7 @@ The guess was that sizing the pool through each failure would show the factor of
 does not. [It does in one case of seven](../docs/scheduler.md#the-smallest-pool), and in one the rule loses by four.
 That loss follows from the bound on waste. For a wave on 30% to be on time on a 2x pool, its slices must spread
 over about 0.18 N, which wastes 9% of each. A slice can't tell a wave from a burst of its own, so every burst would pay that.
+[Saving up the drift](mass-bursts.md) later cut the loss to two and a half.
 
 ## The drill
 `python3 -m tools.drill`: 1,000 databases, three hosts, eight workers at 2x, on a machine whose 32 cores
