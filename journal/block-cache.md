@@ -20,4 +20,4 @@ block prefetches its keys before the search (0da4275).
 | 1,000,000 keys, cached | 2,100 ns | 970 and 1,260 ns |
 | 1,000,000 keys, cache a tenth of the file | 4,000 ns | 4,300 and 4,400 ns |
 
-A miss checks and decodes a whole 16 KiB block, and got no faster. The machine was a busy, shared VM.
+A miss checks and decodes a whole 16 KiB block, and got no faster. The machine was a busy, shared VM. [Rows](requests.md) came later.

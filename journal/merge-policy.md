@@ -57,6 +57,18 @@ production with 8,000 slices, and the figure was 3.84, or 0.56 of RocksDB's. Fol
 Overwriting costs 0.34 to 0.38 of RocksDB's bytes. The price is nearly twice the runs for a lookup, and
 9 to 46% more space between periodic rewrites.
 
-Loading in key order is where Neap loses. RocksDB moves such files down without writing them, while Neap
-merges them and then splits the slice. Letting a flush start a new slice past the last key would save the
-split; it was not tried.
+## Loading in key order
+
+This is where Neap loses. RocksDB moves such files down without writing them, while Neap merged them and then split the slice.
+Now a large flush that lies past the last key of its slice begins a new one (95f2c90). The ordered case again, one run each:
+
+| a flush begins a slice after one of | written, loading | x RocksDB's 0.98 | written, overwriting | stored over live |
+| --- | --- | --- | --- | --- |
+| never | 2.78 | 2.8 | 1.24 | 1.24 |
+| over half the slice size | 1.81 | 1.8 | 1.05 | 1.28 |
+| over an eighth | 0.91 | 0.9 | 1.20 | 1.24 |
+
+An eighth also saves the merge. But such slices are small enough to be joined, which rewrites some of them early, and a tenant
+that only appends would waste that in every interval. So it is half. Loads at several places in one slice gain nothing.
+
+A slice can now appear between two that are about to be joined. The join then fails, and is tried again alone.

@@ -124,3 +124,10 @@ That has a test of its own; the seed was not replayed with it.
 
 Left as it is: a backup that restarted can't know whether it acknowledged an edit whose files it lacks. If
 the primary is gone for good and that backup has the longest log, the database needs `db accept-loss`.
+
+## Seed 1733, at ea354d0
+
+A database could not be read back. A passing read error had marked the only copy of a file as damaged, and its host would read
+it again only after waiting 30 s for a destroyed peer. My first guess, that peers who had lacked the file should be asked again,
+changed nothing. The host now also reads its copy again after asking each peer once (10841ea), and the file was back in 1 s.
+A read error that outlasts that second still costs the 30 s.
