@@ -1,8 +1,8 @@
-# Four storms of handshakes
+# Storms of handshakes
 
 The simulation has no CPU, and a cluster on loopback has no TLS. So all of this appeared only on separate
 one-core machines, each running five hosts and a worker. A mutual TLS handshake costs about 3.9 ms of CPU
-over both ends on the development machine. No answer was wrong at any point; the cluster only failed to
+over both ends on these machines. No answer was wrong at any point; the cluster only failed to
 come back.
 
 ## 1. Timeouts that dial again (10 machines)
@@ -48,7 +48,8 @@ in two minutes, and the overdue bytes hardly moved.
 | **ration handshakes** | one a second for a host; past that it picks among the workers that it is connected to |
 
 Only the last was built. With 1 GiB slices a host asks once in several minutes, so it always gets the
-workers that it picked, as the simulator assumes. [The drill](../docs/drill.md) has the result.
+workers that it picked, as the simulator assumes. The fleet then came back, but the last database served
+152 s after the last machine, against an aim of 60. Section 5 has the cause.
 
 ## 4. A controller that was always new (250 machines)
 
@@ -58,6 +59,44 @@ replaced by the next in line; the logs show 72 takeovers. Nothing was hurt but t
 three machines were destroyed: a controller's count of how long a host has been away starts when it takes
 office, so none lasted long enough to replace them. It now pings four times more slowly and asks 16 hosts at a
 time, and the patience with it grows with the fleet, to 37 s at this size.
+
+## 5. Every host asked every host (250 machines, found on 50)
+
+The first guess at those 152 s was that handshakes were simply too dear, and that certificates were their cost.
+Commit ea33770 had members use a TLS 1.3 pre-shared key. Over 2,000 handshakes on loopback, three times:
+
+| | ms of CPU, both ends |
+| --- | --- |
+| certificates | 4.24, 4.13, 4.40 |
+| a pre-shared key | 3.59, 3.47, 4.16 |
+
+The profile had 85% in the key exchange. OpenSSL on these machines is configured to prefer P-384, which takes
+0.63 ms where X25519 takes 0.03. That is an administrator's choice, and Neap does not override it. The key was reverted:
+it was a second way to prove membership, for a seventh of the cost.
+
+Arithmetic should have come first. A host has at most 24 peers, so its links cost a fraction of a CPU-second. On 50
+machines, one machine was opening 660 connections a second just after etcd returned, and held 1,900. A host
+that has no replica of a database looks the name up in etcd, and if that failed or took a second, it asked every
+other host. A failure also made it skip etcd for 2 s, so each host searched the fleet at the very moment that etcd came back.
+The cost grows with the square of the fleet.
+
+| option | why not, or why |
+| --- | --- |
+| ration the search's dials | with etcd really down, a first login among 1,200 hosts would take 20 s for as long as it lasted |
+| search only once the watch on etcd is lost | that takes 15 s in a small cluster too |
+| **give etcd 10 ms for each node past the 64th** | a small cluster searches at once, as before |
+
+The same return then peaked at 220 dials a second, and about 1,100 connections. It was not yet enough. With etcd
+sharing three of those one-core machines, 4,800 clients logged in at once. Every lookup was late, and the hosts took
+that for silence. In one run the clients gave up after a minute, and in another they got in after 30 to 45 s. A lookup now goes on
+after its login has been refused, and its late answer counts. They all got in within 13 s.
+
+## 6. Handshakes that etcd finished too late (50 machines)
+
+That fleet had at first not started at all. Four minutes on, each etcd member had two thirds of a core, 2,400 sockets in
+CLOSE_WAIT, and a log of connections rejected with EOF. Each call gave a new connection 1 s and then dialled the next member,
+so etcd only ever shook hands with nodes that had left. This is storm 1 again, in the one client that had not been mended.
+A dial now outlasts its callers, and a node has one at a time to each member. All 300 nodes were up in seconds, three times of three.
 
 ## What they share
 
