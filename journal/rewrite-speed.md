@@ -161,3 +161,24 @@ and ext4. Half of three RocksDBs is about 2,200 ms, of which the worker takes 90
 Not built: sending the backups the patch. It would spare two transfers, but make each backup read its
 own cold copy from disk, and by my estimate reach only 0.58.
 
+## Before and after
+
+Three alternating runs of 533bd65, today's code and RocksDB, on ext4 and six cores, at load averages of
+13 to 44. The quiet machine gave 533bd65 lower ratios than these, by a tenth for 1 KB and by 30% for
+contiguous changes, and 1.12 ms for a small job. Today's figures are in
+[performance](../docs/performance.md#rewrites).
+
+| case | 533bd65, x RocksDB | three copies | the worker does now, x then |
+| --- | --- | --- | --- |
+| 100 B | 2.53 (2.51 to 3.13) | 0.35 | 1.26 |
+| 100 B, TLS | 1.94 (1.79 to 2.09) | 0.51 | 1.20 |
+| 1 KB | 1.49 (1.32 to 1.55) | 0.92 | 1.21 |
+| 1 KB, TLS | 0.81 (0.79 to 1.03) | 1.67 | 1.27 |
+| contiguous | 5.51 (3.85 to 6.04) | 0.36 | 1.97 |
+| contiguous, TLS | 3.21 (2.72 to 3.26) | 0.52 | 2.89 |
+| 100 KB: 0.92 ms | 2.37 (1.94 to 2.39) | 0.96 | 1.41 |
+| 100 KB, TLS: 1.13 ms | 1.94 (1.70 to 2.01) | 1.04 | 1.37 |
+
+1 KB over TLS still misses. With patches its worker spent 27% in OpenSSL, 20% in the kernel, 11% in XXH3
+and 9% in `memmove`. Nearly every block has a change, so all of them must come in. Only a format that
+compresses each value apart would let them stay, and it would compress small values far worse.
