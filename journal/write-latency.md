@@ -74,6 +74,10 @@ committing, a lone large transfer gets half of the disk's time, and a purge ends
 the least purged database was up to 20.8 s behind, flat out too, against 19.9 s before and a promise of 26.
 `main-job`'s throughput did not fall, in two runs of each on a busy machine.
 
+The doubling at first stopped at 32, since there are fewer threads than that. But any limit keeps one line for all
+kinds of work, and files are removed only two at a time. In a simulated test with 200 writers of 50 ms, a caller
+with operations of 1 ms got 33 of them through in 10 s. Past 16 there is now no limit, and it gets 2,000.
+
 ## 4. After a restart
 
 The first suspect was the table of descriptors: once a process has threads, Linux makes each doubling of it wait

@@ -48,7 +48,6 @@ void Directory::OnChanged(const io::Consensus::Item& item) {
 Result<> Directory::Store(const std::string& key, const std::string& value) {
   if (key == layout::kSettings) {
     NEAP_LET(settings_, layout::FromValue<ClusterSettings>(key, value));
-
   } else if (key == layout::kPoolResumed) {
     NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {

@@ -18,12 +18,14 @@ struct Load {
   // For a record that comes or goes. It counts only if it wants `host`.
   void Add(const Database& record, const NodeName& host) { Count(record, host, 1); }
   void Remove(const Database& record, const NodeName& host) { Count(record, host, -1); }
-  void Count(const Database& record, const NodeName& host, int step);
 
   std::uint64_t replicas = 0;
   std::uint64_t primaries = 0;
   std::uint64_t bytes = 0;  // Of their files.
   std::vector<Peer> peers;
+
+ private:
+  void Count(const Database& record, const NodeName& host, int step);
 };
 
 }  // namespace neap::catalog
