@@ -1,7 +1,8 @@
 # Bursts on many tenants at once
 
 Sizing the pool through each failure left one bad row: two waves of writes, each on 30% of the tenants, took a pool of
-6.31x, against 1.50x under RocksDB's rule. The aim was 2x with waste still under 2%. It came to 3.75x.
+6.31x, against 1.50x under RocksDB's rule. The aim was 2x with waste still under 2%. It came to 3.75x on
+the same five seeds, and 4.03x on five new ones (`--first-seed 301`), where every target still held.
 
 Figures are from seed 1: 6,000 databases, sigma 1.5, 8 GiB slices. Times are in intervals.
 
