@@ -163,7 +163,8 @@ inputs are still live. At the default interval it takes a delay of 30 s, and dam
 Asking the backups once more would only narrow the gap. They should keep a file until the primary says that its
 edit was abandoned, which changes the protocol and the bound on leftover output. That was too much for a last change.
 Instead such a primary now asks a backup to take over, and the backup drops the edit, which it never acknowledged. The seed
-passes with that change, and a test fails without it.
+passes with that change, and a test fails without it. That still left a database stuck if the backup had restarted, so a primary
+now drops an edit of its own by starting a new epoch.
 
 The fault run was repeated after that fix, at **3fc77a3**, by someone who had written none of it. Seeds 121 and 122 ran once each,
 with faults for 100 s, and both passed with no override: 61 faults, 910,859 operations ok and linearizable, and 3,083 markers

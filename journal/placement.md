@@ -51,3 +51,13 @@ A database whose writes are blocked gets a new replica after 5 s. While a fleet 
 look like that, and moving them would only send their replicas away as they return. The controller can't
 tell by timing alone, since it has just started too. So each host reports which of its replicas stayed up,
 and only those count as a source.
+
+## Placing one database without listing them all
+Creating one database among 24,000 took 0.6 s: the command listed the catalog to see whether the name was free, and to add up each
+host's load. Asking the controller, which has that map, was not built. A new cluster has no controller for its first second, and a
+large one has none while the next reads the catalog. So each host keeps count of its replicas, bytes and peers as its records change,
+and the command asks them all. It now takes 0.05 s among 2,400 and among 24,000. A host of the first release is asked for its replicas instead.
+
+The listing had also found frozen databases, but only on hosts that answered. A rebuild now reserves their names in the catalog. That
+leaves one of which no host that answered knew, so it reserves every name if enough hosts were silent to hide one. Refusing all names
+whenever any host was silent would have been simpler, but among 1,200 hosts one usually is.

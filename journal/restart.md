@@ -86,3 +86,17 @@ Six times would be 0.37 s, which is what starting the processes and the clients'
 That round is 5,000 connections and 14,000 round trips, and costs the clients more CPU (0.57 s) than the hosts (0.43 s). Of a
 loop's share, about 37% is `send`, 25% accepting and closing sockets, and no function of ours is over 3%.
 RocksDB's side has no connections to make. The benchmark was left as it is.
+
+The idle CPU is mostly heartbeats' wake-ups, and four readings of each commit on the busy machine overlapped: 1.8 to 4.0 against 2.6 to 3.8.
+
+## 6. What it did to failovers
+
+On the busy machine, with the data on tmpfs. The longest write pause of each run:
+
+| | 533bd65 | now |
+| --- | --- | --- |
+| `freeze-3000`, s | 1.69, 3.16 | 1.79, 1.91, 1.94, 1.83, 1.91 |
+| `restart-3000`, ms | 76, 129, 88, 119, 124 | 171, 164, 89, 110, 151, 128 |
+
+A rolling restart may have got a little slower. Before the exception for a new link it was 191, 255, 121, 202 and 101. Alternating the
+builds in one cluster, the pauses followed the machine's load more than the build: 46 to 189 ms for 533bd65, and 90 to 218 now.
