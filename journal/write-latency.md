@@ -147,3 +147,33 @@ The primary's time in turns of over 1 ms fell from 11 to 4 ms a second, in one t
 
 mimalloc gives freed pages back after 25 ms, which also shows in long turns. Keeping them for 5 s took the p99 from
 5.4 to 4.4 on one VM, did nothing on the next, and raised an idle replica's memory from 17 to 41 KiB. It was dropped.
+
+## 6. Where it stands
+
+3af3ba7, from before all of this, against c403b2b, alternately on one VM: the median of three runs, and their range.
+The later commit also has other work on rewrites and serving.
+
+| | before | after |
+| --- | --- | --- |
+| `catch-up`: write p99 | 25.9 (24.8 to 39.5) | 4.4 (3.7 to 6.6) |
+| in its first second | 40 (40 to 60) | 5.0 (4.1 to 5.2) |
+| over paused | 7.3 (2.2 to 9.8) | 1.28 (0.97 to 1.62) |
+| over paused, in the median second | 1.52 (1.49 to 1.72) | 1.29 (1.21 to 1.40) |
+| read p99 | 15.5 (14.9 to 27.4) | 1.7 (1.6 to 1.8) |
+| MB rewritten in those 10 s | 455 (451 to 470) | 281 (276 to 281) |
+| paused: the median second's write p99 | 3.6 (3.3 to 3.7) | 2.5 (2.4 to 2.9) |
+| `flood`: the quiet tenant's write p99 | 3.6 (3.1 to 3.8) | 3.4 (3.2 to 3.7) |
+| its read p99 | 1.5 (1.4 to 1.8) | 1.8 (1.7 to 1.8) |
+| the flood's thousands a second | 162 (159 to 162) | 275 (266 to 276) |
+| the same, beside 10 requests a second | 168 (157 to 170) | 352 (342 to 395) |
+
+`steady` is at 1.28 in the median second. Pacing made the paused fleet faster too, which the ratio does not show: the
+p99 with rewrites running is now below what it was with none. The ratio of whole runs still ranges from 0.9 to 2.2, so
+only the median second can tell 1.25 from 1.5.
+
+On ten cores of a machine that was busy with other work, three runs gave worse for `catch-up`, 2.9 (2.0 to 5.0), and
+better for `steady`, 1.1 (0.4 to 1.5), and `flood`, 1.4 (1.2 to 2.0).
+
+On the idle one all three targets are missed. Rewrites raise the median write by 10 to 15%, on a disk that the three hosts'
+commits alone keep half busy, so a disk for each host is the next thing to measure. For the flood, the hash table's
+doubling and the slow commits are what is left.
