@@ -15,16 +15,16 @@ struct CloneOptions : OperatingOptions {
   std::string copy;
 };
 
-// `done` is for a copy that this run made or finished.
+// A copy from an earlier run is an error, or a script would take it for one of the present.
 Task<Result<Outcome>> Copied(admin::Cluster& cluster, admin::Created copy, std::string source,
                              std::string done) {
-  const std::string repeated = fmt::format(
-      "{} was already copied from {} at {}. Nothing was changed. For a fresh copy, drop it first.",
-      copy.record.name, source, FormatTime(copy.record.created));
-  NEAP_CO_LET(Outcome outcome,
-              co_await Done(cluster, std::move(copy.record), copy.existed ? repeated : done));
-  outcome.json["existed"] = copy.existed;
-  co_return outcome;
+  if (copy.existed) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}': a whole copy of {}, begun at {}. For a "
+                   "fresh one, drop it first",
+                   copy.record.name, source, FormatTime(copy.record.created));
+  }
+  co_return co_await Done(cluster, std::move(copy.record), std::move(done));
 }
 
 Task<Result<Outcome>> Clone(admin::Cluster& cluster, const CloneOptions& options) {

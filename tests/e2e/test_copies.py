@@ -30,7 +30,8 @@ def test_a_clone_is_one_moment_and_then_independent(shared_cluster):
     assert phases(shared_cluster, "clone") == phases(shared_cluster, "source")
 
     clone.set("only", "here")
-    assert shared_cluster.json("db", "clone", "source", "clone")["existed"]
+    assert "a whole copy of source" in refusal("db", "clone", "source", "clone",
+                                               "--cluster", shared_cluster.file)
     assert clone.get("only") == b"here"
     assert "already" in refusal("db", "clone", "clone", "source", "--cluster", shared_cluster.file)
     assert source.get("only") is None
@@ -65,7 +66,8 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
     assert before <= counter(restored) <= after
     assert holds(restored, data)
     assert phases(cluster, "elsewhere") == phases(shared_cluster, "saved")
-    assert cluster.json("db", "restore", "elsewhere", "--from", tmp_path)["existed"]
+    assert "a whole copy of" in refusal("db", "restore", "elsewhere", "--from", tmp_path,
+                                        "--cluster", cluster.file)
     assert "already" in refusal("db", "restore", "saved", "--from", tmp_path,
                                 "--cluster", shared_cluster.file)
     assert "'saved'" in refusal("db", "backup", "elsewhere", "--to", tmp_path,

@@ -221,7 +221,7 @@ TEST_F(EtcdTest, ABusyMemberIsDialledOnceHoweverManyCallsGiveUp) {
   }
   Etcd busy(runtime(), environment->network(), endpoints);
   std::vector<Task<Result<Etcd::Listing>>> calls;
-  for (int call = 0; call < 10; ++call) calls.push_back(busy.List("any"));
+  std::generate_n(std::back_inserter(calls), 10, [&] { return busy.List("any"); });
   EXPECT_THAT(runtime().Run(WhenAll(std::move(calls))),
               testing::Each(FailsWith(ErrorKind::kUnavailable, "no answer")));
   EXPECT_EQ(accepted.size(), 3);
