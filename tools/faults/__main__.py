@@ -52,13 +52,16 @@ def main() -> None:
                         help="the mean time between faults (default: 2)")
     parser.add_argument("--interval", type=int, default=10, metavar="SECONDS",
                         help="the databases' rewrite interval (default: 10)")
+    parser.add_argument("--large", action="store_true",
+                        help="compressed slices of 8 MiB, and two tenants with 40 MB of cold rows")
     parser.add_argument("--build", type=Path, default=Path("build"), help="has neap and audit")
     parser.add_argument("--upgrade-from", type=Path, metavar="BUILD",
                         help="nodes start on this earlier build, until their third restart")
     parser.add_argument("--dir", type=Path, help="for the data (default: the temporary folder)")
     parser.add_argument("--port", type=int, default=7600, help="the first of 25 that are free")
     given = parser.parse_args()
-    results = [passes(Plan(given.build.resolve(), seed, given.storm, given.gap, given.interval),
+    results = [passes(Plan(given.build.resolve(), seed, given.storm, given.gap, given.interval,
+                           given.large),
                       given.dir, given.port, given.upgrade_from) for seed in given.seeds]
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     sys.exit(0 if all(results) else 1)

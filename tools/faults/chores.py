@@ -32,11 +32,12 @@ class Copy:
 
 class Operator:
     def __init__(self, cluster: Cluster, record: Record, markers: Markers,
-                 rolled_back: dict[str, float]) -> None:
+                 rolled_back: dict[str, float], slice_kib: int) -> None:
         self.cluster = cluster
         self.record = record
         self.markers = markers
         self.rolled_back = rolled_back
+        self.slice_kib = slice_kib
         self.copies: list[Copy] = []
         self.numbers = itertools.count()
         self.deck: list[str] = []
@@ -84,7 +85,8 @@ class Operator:
     def change(self, chance: random.Random) -> None:
         # Not zstd, which would hide markers from the search.
         self.run(chance, "db", "set", chance.choice(TENANTS), "--compression",
-                 chance.choice(("none", "lz4")), "--slice-size", f"{32 << chance.randrange(4)}KiB")
+                 chance.choice(("none", "lz4")), "--slice-size",
+                 f"{self.slice_kib // 4 << chance.randrange(4)}KiB")
 
     def begin_copy(self, chance: random.Random) -> Copy:
         copy = Copy(chance.choice(COPIED), f"copy-{next(self.numbers)}", time.time())

@@ -7,7 +7,9 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
 from .cluster import NODES, PASSWORD, Cluster
 from .record import Record
@@ -90,14 +92,19 @@ class Markers:
                                        written, deleted))
 
     def search(self, markers: list[Marker]) -> list[Sighting]:
-        """In every node's folder and diagnostic log, and in removed files that it has open."""
+        """Of all nodes at once, since a marker that is late can leave during a slow search."""
         by_text = {marker.text: marker for marker in markers}
-        owners = {str(path): node for node in NODES for path in (
-            self.cluster.data(node), self.cluster.log(node), *self.cluster.unlinked_files(node))}
+        with ThreadPoolExecutor(len(NODES)) as pool:
+            found = pool.map(partial(self.search_node, by_text), NODES)
+            return [sighting for sightings in found for sighting in sightings]
+
+    def search_node(self, by_text: dict[str, Marker], node: str) -> list[Sighting]:
+        """In its folder and diagnostic log, and in removed files that it has open."""
+        roots = [self.cluster.data(node), self.cluster.log(node),
+                 *self.cluster.unlinked_files(node)]
         # Files come and go during the search, so its exit code says nothing.
-        lines = subprocess.run(["grep", "-rasoHF", "--file=-", *owners], input="\n".join(by_text),
+        lines = subprocess.run(["grep", "-rasoHF", "--file=-", *roots], input="\n".join(by_text),
                                env=os.environ | {"LC_ALL": "C"}, stdout=subprocess.PIPE,
                                text=True).stdout.splitlines()
         found = (line.rpartition(":") for line in lines)
-        return [Sighting(by_text[text], node, path) for path, _, text in found
-                for root, node in owners.items() if f"{path}/".startswith(f"{root}/")]
+        return [Sighting(by_text[text], node, path) for path, _, text in found]

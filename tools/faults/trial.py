@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from .chores import TENANTS, Operator
+from .chores import NOT_COPIED, TENANTS, Operator
 from .cluster import HOSTS, MORTAL, NODES, PASSWORD, Cluster, CommandFailed
+from .ledger import Ledger
 from .markers import Marker, Markers, session, word
 from .nemesis import Nemesis
 from .record import Broken, Record
@@ -34,6 +35,11 @@ class Plan:
     storm_s: float
     gap_s: float
     interval_s: int
+    large: bool
+
+    @property
+    def slice_kib(self) -> int:
+        return 8192 if self.large else 128
 
 
 def eventually(seconds: float, promise: str, objections: Callable[[], list[str]]) -> None:
@@ -57,7 +63,10 @@ class Trial:
         self.record = record
         self.nemesis = Nemesis(cluster, record, plan.seed)
         self.markers = Markers(cluster, record)
-        self.operator = Operator(cluster, record, self.markers, self.nemesis.rolled_back)
+        self.operator = Operator(cluster, record, self.markers, self.nemesis.rolled_back,
+                                 plan.slice_kib)
+        self.ledgers = [Ledger(cluster, record, self.markers, name)
+                        for name in NOT_COPIED[:2] if plan.large]
         self.history = cluster.folder / "history.jsonl"
         self.copies = cluster.folder / "copies.json"
         self.phases: dict[str, list[float]] = {}
@@ -78,6 +87,8 @@ class Trial:
                 self.record.attempt(self.rest)
             self.record.stop()
             self.record.attempt(partial(self.read_back, recorder))
+            for ledger in self.ledgers:
+                self.record.attempt(ledger.read_back)
             self.record.attempt(partial(self.cluster.check_alive, NODES))
             for check in (self.check_history, self.check_phases, self.check_files,
                           self.check_password, self.check_coverage, self.cluster.check_logs):
@@ -89,7 +100,8 @@ class Trial:
         # Slow enough that faults find jobs under way.
         self.cluster.neap("pool", "set", "--worker-rate", "16MiB")
         self.cluster.neap("cluster", "set", "--interval", f"{self.plan.interval_s}s",
-                          "--slice-size", "128KiB", "--compression", "none")
+                          "--slice-size", f"{self.plan.slice_kib}KiB",
+                          "--compression", "lz4" if self.plan.large else "none")
         self.cluster.neap("db", "create", *TENANTS, "--families", "a,b,c", "--password", PASSWORD)
         self.phases = {name: self.phases_of(name) for name in TENANTS}
 
@@ -104,7 +116,8 @@ class Trial:
     def storm(self) -> None:
         steps: list[Callable[[random.Random], None]] = [
             self.operator.work, self.operator.work, self.operator.show, self.churn,
-            *(partial(self.markers.plant, name) for name in TENANTS)]
+            *(partial(self.markers.plant, name) for name in TENANTS),
+            *(ledger.work for ledger in self.ledgers)]
         for number, step in enumerate(steps):
             self.record.repeat(partial(step, random.Random(f"{self.plan.seed} step {number}")))
         self.record.repeat(self.count_merges)
