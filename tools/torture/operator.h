@@ -23,6 +23,7 @@ class Operator {
   // Overrides for any database that waits because one of its two in-sync replicas was the victim's.
   // The other has every write, so nothing is lost.
   void AcceptLossIfStuck(const Node& victim);
+  Task<Result<>> SetPoolPaused(bool paused);
 
   // The first wrong thing that a command did or said.
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
@@ -44,7 +45,6 @@ class Operator {
   Task<Result<>> BackUpAndRestore(const Tenant& tenant);
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
-  Task<Result<>> SetPoolPaused(bool paused);
   Task<Result<>> RebuildCatalog();
   // Runs `command(Session&)` as a process of its own would, once or until it succeeds.
   template <class Command>

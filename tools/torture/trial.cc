@@ -105,7 +105,9 @@ class Trial {
       due = world_.WallTime() - interval - lateness;
       NEAP_TRY(markers_.CheckGone(due));
     }
-    NEAP_TRY(Eventually(interval, [this] { return CheckFiles(cluster_); }));
+    // With many slices, some job's files are on their way in or out at every moment.
+    NEAP_TRY(Await(operator_.SetPoolPaused(true)));
+    NEAP_TRY(Eventually(interval - kCheckGap, [this] { return CheckFiles(cluster_); }));
     return Await(workload_.ReadBack(kServeWithin));
   }
 
