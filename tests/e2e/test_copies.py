@@ -66,8 +66,10 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
     assert before <= counter(restored) <= after
     assert holds(restored, data)
     assert phases(cluster, "elsewhere") == phases(shared_cluster, "saved")
+    restored.set("only", "here")
     assert "a whole copy of" in refusal("db", "restore", "elsewhere", "--from", tmp_path,
                                         "--cluster", cluster.file)
+    assert restored.get("only") == b"here"
     assert "already" in refusal("db", "restore", "saved", "--from", tmp_path,
                                 "--cluster", shared_cluster.file)
     assert "'saved'" in refusal("db", "backup", "elsewhere", "--to", tmp_path,

@@ -383,18 +383,21 @@ TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
   EXPECT_EQ(searches_, before);
 }
 
+// The risk is a login just after the host has listed the nodes, so the outage's length varies.
 TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
-  world_.consensus().SetDown(true);
-  cluster_.machine(3).Kill();
-  cluster_.Start(3);
-  for (int second = 0; second < 20; ++second) {
-    world_.RunFor(1s);
-    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
+  for (int outage_s = 20; outage_s < 30; ++outage_s) {
+    world_.consensus().SetDown(true);
+    cluster_.machine(3).Kill();
+    cluster_.Start(3);
+    for (int second = 0; second < outage_s; ++second) {
+      world_.RunFor(1s);
+      EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
+    }
+    world_.consensus().SetDown(false);
+    const std::uint64_t before = searches_;
+    EXPECT_LT(Refusals(), 10) << outage_s;
+    EXPECT_EQ(searches_, before) << outage_s;
   }
-  world_.consensus().SetDown(false);
-  const std::uint64_t before = searches_;
-  EXPECT_LT(Refusals(), 10);
-  EXPECT_EQ(searches_, before);
 }
 
 TEST_F(LargeFleet, HostsAreAskedOnceTheCatalogHasStayedDown) {

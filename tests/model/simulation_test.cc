@@ -146,6 +146,21 @@ TEST(Simulation, ABurstOn30PercentOfTheFleetFitsAPoolOfFourTimesTheLoad) {
   EXPECT_LT(Lateness(Simulate(scenario, {})), 0.05);
 }
 
+// Tenants differ in size, so a wave on 30% of them can hit well over 30% of the bytes.
+TEST(Simulation, AWaveOnWholeTenantsFitsAPoolThatGrowsWithTheBytesItHits) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario scenario = SmallFleet(6);
+    Random random(seed);
+    AddWave(scenario, 4, 0.3, 1, random);
+    double hit = 0;
+    for (const auto& [at, event] : scenario.events) {
+      hit += scenario.families[std::get<Burst>(event).family].bytes / scenario.FleetBytes();
+    }
+    scenario.headroom = 4 * std::max(1.0, hit / 0.3);
+    EXPECT_LT(Lateness(Simulate(scenario, {})), 0.05) << seed;
+  }
+}
+
 TEST(Simulation, TheHerdFromOneWaveBreaksUp) {
   Scenario scenario = SmallFleet(10);
   Random random(3);

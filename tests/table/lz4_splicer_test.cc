@@ -123,13 +123,16 @@ TEST_F(Lz4SplicerTest, StretchesMayBeCutAnywhere) {
 }
 
 TEST_F(Lz4SplicerTest, KeepsToTheRulesForABlocksEnd) {
-  Lz4Splicer splicer;
-  const std::string old = std::string(300, 'x') + "abcdeabcde" + std::string(300, 'y');
-  for (std::size_t size = old.size(); size > 0; --size) {
-    SetOrigin(old);
-    stretches_ = {{&*origin_, 0, 0, size}};
-    EXPECT_LE(CompressedSize(splicer, old.substr(0, size)), 32);
-  }
+  const auto cut_short = [&](const std::string& old, std::size_t most_bytes) {
+    Lz4Splicer splicer;
+    for (std::size_t size = old.size(); size > 0; --size) {
+      SetOrigin(old);
+      stretches_ = {{&*origin_, 0, 0, size}};
+      EXPECT_LE(CompressedSize(splicer, old.substr(0, size)), most_bytes);
+    }
+  };
+  cut_short(std::string(600, 'x'), 16);
+  cut_short(std::string(300, 'x') + "abcdeabcde" + std::string(300, 'y'), 32);
 }
 
 }  // namespace
