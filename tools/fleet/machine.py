@@ -28,7 +28,7 @@ def start(configs: Path, data: Path, logs: Path, roles: list[str]) -> None:
         with (logs / f"{config.stem}.log").open("ab") as log:
             node = subprocess.Popen(["neap", "serve", role, "--config", str(config), *folder],
                                     stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        (logs / f"{config.stem}.pid").write_text(str(node.pid))
+        (logs / f"{config.stem}.pid").write_text(f"{node.pid}\n")
     print(json.dumps({"started": time.time()}))
 
 

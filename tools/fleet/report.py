@@ -67,7 +67,7 @@ def draw(file: Path, measures: dict[str, Any], p99s: dict[float, float]) -> None
                       color=colour, label=name, baseline=None)
     demand.axhline(simulated["headroom"], color="grey", linestyle="--", label="the pool's speed")
     demand.set(ylabel="demand / ideal load", ylim=0)
-    demand.legend(frameon=False, ncols=3)
+    demand.legend(frameon=False, ncols=3, loc="lower right")
     latency.plot(*zip(*p99s.items()), ".", color=BLUE, markersize=3)
     latency.set(ylabel="write p99, ms", yscale="log", xlim=(min(p99s), measures["intervals"]),
                 xlabel="intervals since the power returned (the outage is left out)")
