@@ -23,6 +23,13 @@ their limits are in [docs/promises.md](../docs/promises.md). `make faults` repea
 | copies are one moment; long commands can be repeated | the history, and commands killed | `InterruptionTest.*` |
 | no keys, values or passwords in logs | markers, and the password | nothing else checked the password |
 | tenants' limits; credentials | no | `test_tenant_limits.py`, `test_security.py` |
+| a flooding tenant takes turns with its neighbours | no | `TakingTurns.*` |
+| cached rows are never stale; a patched or skipped block loses and keeps nothing | the ledgers and their markers, with `--large` | `RunTest.*`, `tests/pool`, the `run` fuzzer |
+| old and new nodes work together, and old data opens | with `--upgrade-from` | `tests/e2e/stored.py` |
+| a pause of the pool counts as an outage; a slow return keeps the bounds | no | `Schedule.*`, `tests/model`, `tools/targets` |
+| a frozen database keeps its name | no | `FrozenNameTest.*` |
+| a large fleet waits for etcd before it asks every host for a name | no: five hosts never wait | `LargeFleet.*` |
+| a malformed entry is refused, and stops no host | no | the `message` fuzzer |
 
 ## Runs
 
@@ -188,3 +195,108 @@ and lateness of 0.6 N need a fleet that returns quickly.
 | The test of a primary that loses both backups has no spare host | yes: with the fix taken out, three of its four cases fail | |
 | Simulation: commands refuse a replaced etcd, and a swap in flight is lost with it | yes: the real client does the same, and the excuse for a stale record has gone | |
 | Simulation: three replicas get 20 s, not 60, after a host is destroyed | stricter | |
+
+## The third audit
+
+Made after the work on speed, restarts and the scheduler, by a model that had written none of it. The last seven rows of the
+first table are the promises that were added or changed since 533bd65. **The last check covered d2ef233.** No write was lost, no
+read was wrong and no purge was late. One simulation failed, through a fault in its own check.
+
+### What the fault run did not reach
+
+A build with counters showed that the usual run barely touches some of the new code, so `--large` was added. It has slices of
+8 MiB, and two tenants with a ledger each: 40,000 rows that are loaded in key order, seldom changed, and checked at every read.
+The counts are the most that one process reached in 90 s, rounded down to a power of two.
+
+| path | usual, seed 9107 | `--large`, seed 9108 |
+| --- | --- | --- |
+| a row is picked from a block and cached | 2,048 | 4,096 |
+| a patch copies bytes from an input | 8,192 | 4,096 |
+| LZ4 sequences are reused | 256 | 256 |
+| a section is never fetched | 128 | 256 |
+| a backup writes past the page cache | 0 | 256 |
+| a flush begins a slice | 0 | 1 |
+
+The last is still thin here. It ran 31 times in 6,000 simulations. In seeds 9104 to 9106 the ledger's keys sorted before some
+others, so it could not run at all.
+
+One search of all disks for markers took several seconds, and a marker that was late by less could have been missed. From
+seed 9108 on, the nodes are searched side by side. That shortens the blind spot, but does not close it.
+
+### Runs
+
+Each seed ran once, several side by side, at a load average of 20 to 70. All passed, and none needed an override.
+An upgrade starts from the source of 533bd65. Data was in memory unless the row says "disk".
+
+| commit | seed | kind | faults for | gap | interval | faults | operations ok | serves | in sync |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0e7bb38 | 9101 | | 150 s | 2 s | 10 s | 37 | 556,795 | 0.8 s | 4.5 s |
+| | 9102 | | 150 s | 0.7 s | 4 s | 62 | 365,740 | 0.8 s | 4.4 s |
+| | 9103 | upgrade | 240 s | 1.5 s | 10 s | 82 | 686,363 | 0.5 s | 2.7 s |
+| | 9104 | large, at 4 MiB | 120 s | 2 s | 10 s | 42 | 498,379 | 0.5 s | 8.1 s |
+| | 9105 | the same, upgrade | 150 s | 1.5 s | 10 s | 56 | 560,749 | 0.4 s | 3.6 s |
+| with counters | 9106 | large | 90 s | 2 s | 10 s | 32 | 496,777 | 0.4 s | 6.5 s |
+| | 9107 | | 90 s | 2 s | 10 s | 29 | 400,202 | 0.5 s | 3.6 s |
+| | 9108 | large | 90 s | 1 s | 10 s | 32 | 373,090 | 0.3 s | 4.3 s |
+| | 9109 | large | 120 s | 3 s | 30 s | 33 | 1,012,594 | 0.7 s | 3.3 s |
+| 9dae90e | 9110 | large, disk | 150 s | 2 s | 10 s | 50 | 495,132 | 0.5 s | 4.2 s |
+| | 9111 | disk | 150 s | 1 s | 5 s | 57 | 404,693 | 1.7 s | 5.5 s |
+| | 9112 | | 200 s | 0.5 s | 3 s | 80 | 608,319 | 0.7 s | 2.6 s |
+| **d2ef233** | 9121 | large, disk | 200 s | 1.5 s | 10 s | 63 | 390,317 | 1.0 s | 5.9 s |
+| | 9122 | disk | 200 s | 2 s | 10 s | 54 | 384,067 | 1.2 s | 6.0 s |
+| | 9123 | | 200 s | 0.7 s | 4 s | 80 | 459,676 | 1.6 s | 3.8 s |
+| | 9124 | large, upgrade | 200 s | 1 s | 10 s | 77 | 503,740 | 1.1 s | 2.0 s |
+| | 9125 | | 200 s | 3 s | 30 s | 53 | 635,090 | 0.9 s | 3.7 s |
+
+| commit | simulated seeds | faults | operations ok | failed |
+| --- | --- | --- | --- | --- |
+| 0e7bb38 | 9100001 to 9106000 | 104,248 | 20.0 million | **9103365** |
+| 9dae90e | 9200001 to 9208000 | 137,853 | 26.4 million | none |
+| **d2ef233** | 9300001 to 9310000 | 174,333 | 33.2 million | none |
+
+All 13 planted bugs were caught within 1,000 seeds. At 0e7bb38 the `message` fuzzer ran 10,731 inputs and the `run` fuzzer
+1,039,420, and found nothing. Promise by promise, at d2ef233:
+
+| promise | result |
+| --- | --- |
+| writes are saved, apply once, and are read back; a refusal is final | held: 2,372,890 operations linearizable, with 319 refused and 3,607 unknown; 491,200 ledger reads right; 10,000 simulations |
+| a job that is cut off loses, duplicates and leaves nothing; damage is not served | held, over 10,849 rewrites, and in simulation |
+| every database serves within 20 s, with no operator | held: 1.6 s |
+| purge deadlines, and so lateness | held: 11,407 markers, and 719,915 in simulation |
+| `purged_through`, `db purge --wait` and `db drop` claim no more than is so | held: 506 claims |
+| a copy is one moment; long commands can be repeated | held: 71 clones and 71 restores |
+| phases survive; no keys, values or passwords in logs; a rolling upgrade | held |
+| failover within 2 s | held, in one run each: 1.20 s for `kill-300`, and 1.28 s for `freeze-300` |
+| a move fails no request | held, in nine runs of `move` |
+| a move pauses writes for up to about 0.2 s | **exceeded twice**: 413 ms at a load average of 45, and 254 ms in one of eight runs on an otherwise idle machine. The other seven took 46 to 84 ms. The cause was not found. The promise now names the first |
+| peak, waste and lateness | in the scheduler's simulator, `targets --seeds 2 --first-seed 9301` met every target. With 6,000 databases, the peak on switching on was 2.09 against 2, as the promise allows in a first interval |
+| tenants' limits, credentials, a lost catalog, and the other new rows | not under the fault run. Their tests pass |
+
+Not checked: anything at the scale of [the drill](../docs/drill.md). The path by which a primary drops its own edit ran in none
+of the first 6,000 simulations, so only its tests cover it.
+
+### The seed that failed
+
+Seed 9103365 reported a leaked file. The check looked every 250 ms, for one interval, for a moment when no host had a file outside
+its manifests. This seed has 61 live files on that host, and an operator had changed the settings of the database that owned most of the extra ones.
+Over 33 looks at that host no extra file was seen twice. They were the files of jobs under way, and nothing had leaked.
+
+So the test was wrong. It now pauses the pool first, as the fault run does, and then applies the same check within the same time.
+With a leak planted (`leave-a-half-written-file`), the old and the new check failed the same 25 of seeds 1 to 300, 22 of them for
+a leaked file. The auditor wrote this change, so that comparison is its only check so far.
+
+### Changed tests
+
+| change | as strict? | now |
+| --- | --- | --- |
+| `InterruptionTest` no longer excuses "name taken" | stricter | |
+| `test_copies.py` let a repeat succeed. Since 91b7bb7 a repeat fails again, and says why | yes, but it never showed that a repeated restore changes nothing | it does |
+| The `message` fuzzer sends `TakeOver` beside forged entries, and then requires only that no node exits | yes. Such a `TakeOver` used to be dropped, and inputs without one still need the right answer | |
+| `acknowledge-before-fsync` has a new edit | stricter: the old one no longer fitted the source. 22 of 1,000 seeds catch it, where the docs said 38 | the docs have today's counts |
+| Two transcripts fill in descending order | yes. They still need the same merge and split, and ascending order has a case of its own | |
+| The cache's budget test allows the hot key a second miss | The budget is checked as before, for longer. The miss is by design, and the count is exact | |
+| `WrongHintsDoNoHarm` became `StretchesMayBeCutAnywhere` | It can't be: the splicer now trusts its stretches, so a wrong one would do harm. They come from the block builder alone, and the ledgers check the two together | |
+| With it, the test of a block's end went from 16 bytes to 32, on other data | no | both cases |
+| `ABurstOn30Percent…` hits 30% of every family, after a draft failed | It no longer hit whole tenants. Of 14 waves on 30% of the tenants, the three that hit 36 to 39% of the bytes were 0.051 to 0.057 late with a pool of 4; the rest passed. So the pool needed goes by bytes | a second test has eight such waves, and a pool of 4 for each 30% of the bytes |
+| `HostsAreNotAskedJustAfterTheCatalogReturns` waits a second before its first login | The wait is fair, but the test passed with its rule taken out | ten lengths of outage. It fails without the rule |
+| The drill's traffic is one continuous run | stricter: one stuck tenant used to stop everyone's load at the end of a window. Every answer is still checked, and every key read back | |
