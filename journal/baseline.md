@@ -23,8 +23,34 @@ answer, or a failed request while measuring, fails the run.
 
 ## The figures
 
-The baseline and 6196aa0, alternately, on a 32-vCPU AMD EPYC VM that ran nothing else. Every run is shown,
-in order. The VM's host had other tenants, which show most in the third pair.
+The baseline and d2ef233, alternately, on a 32-vCPU AMD EPYC VM that ran nothing else, though its host had
+other tenants. Every run is shown, in order.
+
+| | baseline | d2ef233 |
+| --- | --- | --- |
+| rewritten per worker CPU-second (MB) | 140, 132, 136 | 216, 215, 209 |
+| rewritten in an interval (MB) | 346, 340, 335 | 336, 336, 340 |
+| operations a second, rewrites running | 67,708, 58,112, 65,075 | 71,981, 64,557, 63,920 |
+| operations a second, paused | 61,116, 54,512, 67,106 | 77,172, 70,564, 71,641 |
+| write p50, running (ms) | 1.52, 2.21, 1.94 | 1.67, 1.77, 1.72 |
+| write p50, paused (ms) | 1.44, 1.54, 1.50 | 1.47, 1.43, 1.63 |
+| write p99, running (ms) | 6.9, 13.6, 7.5 | 5.8, 4.7, 4.4 |
+| write p99, paused (ms) | 6.6, 6.0, 5.2 | 4.1, 3.7, 3.7 |
+| write p99, running over paused | 1.06, 2.27, 1.44 | 1.43, 1.30, 1.20 |
+| the same for quiet tenants | 1.05, 2.41, 1.39 | 1.44, 1.29, 1.24 |
+| read p99, running (ms) | 2.2, 4.5, 2.9 | 1.9, 1.9, 1.9 |
+| read p99, paused (ms) | 1.6, 1.8, 2.0 | 1.4, 1.3, 1.5 |
+
+The workers do 1.5 to 1.6 times as much for their CPU. Every p99 is lower than in any of the baseline's runs,
+and operations a second with rewrites paused are higher. With rewrites running they are within the noise, as
+are the p50s and the ratios. The ratio misses its target of 1.25 in two runs of three. No answer was wrong and
+no measured request failed.
+
+## Earlier figures
+
+The baseline and 6196aa0, in the same way. The host's other tenants show most in the third pair. In the first
+two, 6196aa0's workers did more for their CPU than d2ef233's above, beside much the same baseline. Those two
+commits were not run against each other.
 
 | | baseline | 6196aa0 |
 | --- | --- | --- |

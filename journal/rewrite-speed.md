@@ -163,10 +163,33 @@ own cold copy from disk, and by my estimate reach only 0.58.
 
 ## Before and after
 
-Three alternating runs of 533bd65, today's code and RocksDB, on ext4 and six cores, at load averages of
-13 to 44. The quiet machine gave 533bd65 lower ratios than these, by a tenth for 1 KB and by 30% for
-contiguous changes, and 1.12 ms for a small job. Today's figures are in
+533bd65 and 0e7bb38, alternately, three runs each, on a 32-vCPU EPYC VM that ran nothing else, with ext4.
+RocksDB ran after each case, and each pair of runs had its own seed. 533bd65 lists only the first of the
+TLS cases, so its benchmark was given the others' flags. The new code's ratios to RocksDB are in
 [performance](../docs/performance.md#rewrites).
+
+| case | 533bd65, MB a CPU-second | 0e7bb38 | new, x old | 533bd65, x RocksDB | its three copies |
+| --- | --- | --- | --- | --- | --- |
+| 100 B | 378, 324, 326 | 420, 403, 396 | 1.21 (1.11 to 1.24) | 2.57 (2.44 to 2.78) | 0.31 (0.30 to 0.32) |
+| 100 B, TLS | 205, 192, 226 | 254, 270, 265 | 1.24 (1.17 to 1.41) | 1.57 (1.48 to 1.77) | 0.59 (0.52 to 0.59) |
+| 100 B JSON | 191, 181, 177 | 154, 166, 169 | 0.92 (0.81 to 0.95) | 2.10 (2.09 to 2.12) | 0.30 (0.29 to 0.30) |
+| 1 KB | 502, 557, 562 | 732, 790, 757 | 1.42 (1.35 to 1.46) | 1.26 (1.10 to 1.36) | 0.91 (0.81 to 0.97) |
+| 1 KB, TLS | 314, 247, 320 | 509, 488, 406 | 1.62 (1.27 to 1.97) | 0.70 (0.57 to 0.75) | 1.80 (1.71 to 2.12) |
+| 1 key in 10,000 | 936, 886, 895 | 1289, 1487, 1313 | 1.47 (1.38 to 1.68) | 7.24 (7.10 to 7.35) | 0.24 (0.22 to 0.24) |
+| contiguous | 591, 550, 587 | 1290, 1371, 1169 | 2.18 (1.99 to 2.49) | 4.40 (3.97 to 4.59) | 0.29 (0.27 to 0.31) |
+| contiguous, TLS | 348, 302, 343 | 1193, 1080, 1035 | 3.42 (3.02 to 3.57) | 2.48 (2.16 to 2.50) | 0.50 (0.49 to 0.55) |
+| 100 KB | 114, 124, 100 | 181, 190, 180 | 1.59 (1.53 to 1.80) | 1.98 (1.71 to 1.98) | 0.79 (0.73 to 0.90) |
+| 100 KB, TLS | 103, 87, 77 | 133, 144, 147 | 1.65 (1.29 to 1.91) | 1.45 (1.44 to 1.61) | 0.96 (0.91 to 0.98) |
+
+A job of 100 KB fell from 0.92 ms (0.85 to 1.05) to 0.58, and over TLS from 1.21 ms (1.02 to 1.36) to 0.74.
+
+JSON was slower in all three pairs. In the first, RocksDB beside it was slower by as much (74 MB a CPU-second
+against 90), so that was probably the machine. In the other two it was not, and the loss is 5% and 8%. It
+was not profiled.
+
+An earlier comparison ran on six cores of a busy VM, at load averages of 13 to 44. It flattered TLS: the new
+code had 2.39 times RocksDB for 100 B and 1.25 for 1 KB, where the quiet VM gives 2.03 and 1.05. The two
+also differ in CPU: only the busy one has AVX-512.
 
 | case | 533bd65, x RocksDB | three copies | the worker does now, x then |
 | --- | --- | --- | --- |
