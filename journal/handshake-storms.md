@@ -91,6 +91,10 @@ sharing three of those one-core machines, 4,800 clients logged in at once. Every
 that for silence. In one run the clients gave up after a minute, and in another they got in after 30 to 45 s. A lookup now goes on
 after its login has been refused, and its late answer counts. They all got in within 13 s.
 
+On 250 machines, with this and the next fix, the 152 s became at most 17, and the catch-up's retries fell from 1,663,450 to 34,826.
+The scheduler [changed too](slow-returns.md). Throughput for a host fell by 21% from 10 machines to 50 in the run whose logins
+took 30 to 45 s, and by 14% after the fix.
+
 ## 6. Handshakes that etcd finished too late (50 machines)
 
 That fleet had at first not started at all. Four minutes on, each etcd member had two thirds of a core, 2,400 sockets in

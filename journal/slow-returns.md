@@ -93,3 +93,9 @@ The lump is in the asks: the pool refuses what it can't take, and does the oldes
 
 The longest wait stays 0.57. At 8 minutes that leaves 14 s for a job, where the converged drill's slowest took 7. A wait
 of 0.55 would leave 24 s, but lift the plateau to 1.82, and the 1,000-database drill already peaks at 1.98 to 2.00.
+
+## On real machines
+
+The drill was run again with these changes, and with the [storms](handshake-storms.md) mended. The catch-up peaked at 1.83 and
+was 0.571 late; the simulator gave 1.79 and 0.571. Fifty machines gave 1.89 and 0.571 with the old rule and one storm mended,
+so most of the first drill's miss probably came from its saturated machines and their failovers.
