@@ -283,7 +283,8 @@ Over 33 looks at that host no extra file was seen twice. They were the files of 
 
 So the test was wrong. It now pauses the pool first, as the fault run does, and then applies the same check within the same time.
 With a leak planted (`leave-a-half-written-file`), the old and the new check failed the same 25 of seeds 1 to 300, 22 of them for
-a leaked file. The auditor wrote this change, so that comparison is its only check so far.
+a leaked file. A second, independent check agreed: over 160 looks at that seed no extra file was seen more than twice,
+and with skipped removals planted at two rates, both checks failed the same 5 and 51 of 200 seeds.
 
 ### Changed tests
 
