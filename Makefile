@@ -45,7 +45,7 @@ test: configure
 faults: configure
 	@$(NEED) test
 	cmake --build $(BUILD) -j $(JOBS) --target neap audit
-	$(PYTHON) -m tools.faults --build $(BUILD) $(FAULTS)
+	$(PYTHON) -m tools.check.faults --build $(BUILD) $(FAULTS)
 
 bench: configure
 	@$(NEED) test
@@ -59,7 +59,7 @@ style:
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
-	$(PYTHON) tools/torture/plant.py --check
+	$(PYTHON) tools/check/torture/plant.py --check
 
 tidy: configure
 	@$(NEED) lint

@@ -3,10 +3,11 @@
 # Builds the current folder as the library neap_NAME, and tests/NAME/*.cc as the program NAME_test.
 function(neap_part name)
   cmake_parse_arguments(arg "" "" "USES;TESTS_USE" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(neap_${name} STATIC ${sources})
-  target_include_directories(neap_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
+  target_include_directories(neap_${name} PUBLIC ${parent})
   target_link_libraries(neap_${name} PUBLIC ${arg_USES})
 
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)

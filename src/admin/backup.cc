@@ -8,7 +8,7 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "catalog/password.h"
-#include "storage/fetcher.h"
+#include "files/fetcher.h"
 
 namespace neap::admin {
 namespace {
@@ -80,7 +80,7 @@ class Download {
     if (!added && added.error().kind == ErrorKind::kSystem) co_return added;
     if (!added) {
       // If the primary's copy is at fault, this has it repaired.
-      (void)co_await channel.Call(storage::DoubtFile{id_, file}, kQuickCall);
+      (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
     present_.insert(file.id);
@@ -91,7 +91,7 @@ class Download {
 
   Task<Result<Bytes>> Chunk(rpc::Channel& channel, FileId file, std::uint64_t offset) {
     NEAP_CO_LET(Bytes chunk,
-                co_await channel.Call(storage::ReadChunk{id_, file, offset}, kChunkLimit));
+                co_await channel.Call(files::ReadChunk{id_, file, offset}, kChunkLimit));
     summary_.copied_bytes += chunk.size();
     cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
                                 FormatSize(summary_.bytes)));
@@ -126,10 +126,10 @@ class Upload {
         image_(std::move(image)),
         files_(engine::Files(image_.manifest)),
         total_(FormatSize(TotalBytes(files_))) {
-    handlers_.On<storage::ReadChunk>([this](rpc::Channel&, storage::ReadChunk request) {
-      sent_bytes_ += storage::kChunkBytes;
+    handlers_.On<files::ReadChunk>([this](rpc::Channel&, files::ReadChunk request) {
+      sent_bytes_ += files::kChunkBytes;
       cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
-      return folder_.Read(request.file, request.offset, storage::kChunkBytes);
+      return folder_.Read(request.file, request.offset, files::kChunkBytes);
     });
   }
 

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "storage/files.h"
+#include "files/common.h"
 
 namespace neap::admin {
 namespace {
@@ -19,7 +19,7 @@ struct Sealed {
 };
 
 std::string PathOf(FileId file) {
-  return fmt::format("{}/{}", kFiles, storage::NameOf<1>({static_cast<std::uint64_t>(file)}));
+  return fmt::format("{}/{}", kFiles, files::NameOf<1>({static_cast<std::uint64_t>(file)}));
 }
 
 Failure Damaged(std::string_view path, std::string_view how) {
@@ -76,19 +76,19 @@ Task<Result<Bytes>> BackupFolder::Read(FileId file, std::uint64_t offset, std::s
 }
 
 Task<Result<std::set<FileId>>> BackupFolder::Prepare() {
-  NEAP_CO_LET(const auto entries, co_await storage::OpenFolder(disk_, kFiles));
+  NEAP_CO_LET(const auto entries, co_await files::OpenFolder(disk_, kFiles));
   std::set<FileId> files;
   for (const io::FolderEntry& entry : entries) {
-    if (const auto id = storage::ParseName<1>(entry.name)) files.insert(FileId{id->front()});
+    if (const auto id = files::ParseName<1>(entry.name)) files.insert(FileId{id->front()});
   }
   co_return files;
 }
 
 Task<Result<>> BackupFolder::Add(FileInfo file, ReadChunk read_chunk) {
   const std::string path = PathOf(file.id);
-  const std::string draft = path + std::string(storage::kPartSuffix);
+  const std::string draft = path + std::string(files::kPartSuffix);
   NEAP_CO_LET(auto created, co_await disk_.Create(draft));
-  storage::Appender appender(std::move(created));
+  files::Appender appender(std::move(created));
   RunningChecksum checksum;
   while (appender.size_bytes() < file.size_bytes) {
     NEAP_CO_LET(Bytes chunk, co_await read_chunk(appender.size_bytes()));

@@ -29,7 +29,7 @@ struct Intent {
 // One moment of a database, all of it in files.
 struct Snapshot {
   Manifest manifest;
-  std::vector<storage::FileRef> files;  // They stay on disk while this lives.
+  std::vector<files::FileRef> files;  // They stay on disk while this lives.
 };
 
 // Cancel every task that is in one of its calls before destroying it.

@@ -31,8 +31,8 @@ Task<Result<>> RunFile::Open() {
 }
 
 Task<Result<>> RunFile::AwaitRepair() {
-  storage::FileStore& store = context_.shared.store;
-  if (storage::FileRef sound = store.Find(context_.db, id())) {
+  files::FileStore& store = context_.shared.store;
+  if (files::FileRef sound = store.Find(context_.db, id())) {
     file_ = std::move(sound);
     co_return {};
   }

@@ -9,8 +9,8 @@
 #include "base/task.h"
 #include "engine/context.h"
 #include "engine/manifest.h"
+#include "files/file_store.h"
 #include "pool/client.h"
-#include "storage/file_store.h"
 #include "table/run.h"
 
 namespace neap::engine {
@@ -23,7 +23,7 @@ class RunFile {
   [[nodiscard]] const Run& record() const { return record_; }
   [[nodiscard]] FileId id() const { return record_.file.id; }
   [[nodiscard]] std::uint64_t size_bytes() const { return record_.file.size_bytes; }
-  [[nodiscard]] const storage::FileRef& file() const { return file_; }
+  [[nodiscard]] const files::FileRef& file() const { return file_; }
 
   [[nodiscard]] bool is_open() const { return reader_ != nullptr; }
   Task<Result<>> Open();
@@ -42,7 +42,7 @@ class RunFile {
  private:
   const Context& context_;
   Run record_;
-  storage::FileRef file_;
+  files::FileRef file_;
   std::shared_ptr<table::Run> reader_;
 };
 

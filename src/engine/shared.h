@@ -7,10 +7,10 @@
 
 #include "base/ids.h"
 #include "engine/memory_budget.h"
+#include "files/file_store.h"
 #include "io/runtime.h"
 #include "pool/client.h"
 #include "schedule/measures.h"
-#include "storage/file_store.h"
 #include "table/cache.h"
 
 namespace neap::engine {
@@ -45,7 +45,7 @@ struct Counters {
 // It must outlive the engines.
 struct Shared {
   io::Runtime& runtime;
-  storage::FileStore& store;
+  files::FileStore& store;
   table::Cache& cache;
   pool::Client& pool;
   MemoryBudget memory{{}};

@@ -197,7 +197,7 @@ class RunOutput {
   }
 
   Task<Result<std::shared_ptr<RunFile>>> Finish(table::Counts counts) {
-    NEAP_CO_LET(const storage::WrittenFile written, co_await writer_->Finish());
+    NEAP_CO_LET(const files::WrittenFile written, co_await writer_->Finish());
     auto run = std::make_shared<RunFile>(context_, Run{written.info, counts});
     NEAP_CO_TRY(co_await run->Open());
     co_return run;
@@ -206,7 +206,7 @@ class RunOutput {
  private:
   const Context& context_;
   Instant floor_;
-  std::unique_ptr<storage::FileWriter> writer_;
+  std::unique_ptr<files::FileWriter> writer_;
 };
 
 }  // namespace

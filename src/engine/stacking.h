@@ -29,7 +29,7 @@ struct Newer {
 Task<Result<Bytes>> EncodeRun(const Context& context, Newer newer, Runs older);
 
 // This makes it a durable, open file, and returns it followed by the older runs. `floor` is as in
-// storage::FileStore.
+// files::FileStore.
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor);
 
 // Stores the result of EncodeRun.

@@ -12,11 +12,11 @@
 #include "engine/report.h"
 #include "engine/shared.h"
 #include "io/disk.h"
+#include "log/sync_times.h"
 #include "redis/server.h"
 #include "replication/counters.h"
 #include "replication/messages.h"
 #include "rpc/channel.h"
-#include "storage/sync_times.h"
 
 namespace neap::host {
 
@@ -37,7 +37,7 @@ struct HostReport {
   engine::Counters engines;
   replication::Counters replication;
   redis::Counters tenants;
-  storage::SyncTimes syncs;
+  log::SyncTimes syncs;
   std::optional<std::uint64_t> open_file_limit;
 };
 

@@ -59,7 +59,7 @@ class Host {
 
   catalog::Catalog catalog_;
   catalog::Directory directory_;
-  storage::FileStore files_;
+  files::FileStore files_;
   table::Cache cache_;
   pool::Client pool_;
   RewriteLog rewrites_;

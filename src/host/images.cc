@@ -8,24 +8,23 @@ constexpr Duration kReviewPause = 200ms;
 
 }  // namespace
 
-Task<Result<std::vector<storage::FileRef>>> CopyFiles(storage::FileStore& store,
-                                                      rpc::Channel& channel,
-                                                      const engine::Manifest& manifest, DbId from,
-                                                      DbId into) {
+Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc::Channel& channel,
+                                                    const engine::Manifest& manifest, DbId from,
+                                                    DbId into) {
   const Instant floor = engine::PurgedThrough(manifest).value_or(Instant{});
-  std::vector<Task<Result<storage::FileRef>>> fetches;
+  std::vector<Task<Result<files::FileRef>>> fetches;
   for (const FileInfo& file : engine::Files(manifest)) {
     fetches.push_back(store.FetchFrom(into, file, {from, {"the source"}, &channel}, floor));
   }
-  std::vector<storage::FileRef> files;
-  for (Result<storage::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
+  std::vector<files::FileRef> files;
+  for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
     NEAP_CO_LET(files.emplace_back(), std::move(fetched));
   }
   co_return files;
 }
 
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
-                                    storage::FileStore& store, Address primary, DbId from,
+                                    files::FileStore& store, Address primary, DbId from,
                                     DbId into) {
   const auto channel = std::make_shared<rpc::Channel>(
       runtime, network.Dial(primary, io::Audience::kMembers), nullptr);
@@ -36,7 +35,7 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
   co_return copy;
 }
 
-void Loans::Lend(rpc::Channel& borrower, std::vector<storage::FileRef> files, Duration idle_limit) {
+void Loans::Lend(rpc::Channel& borrower, std::vector<files::FileRef> files, Duration idle_limit) {
   loans_.push_back({borrower.weak_from_this(), std::move(files), idle_limit, runtime_.Now()});
   Review();
 }

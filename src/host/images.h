@@ -5,39 +5,37 @@
 #include <memory>
 #include <vector>
 
+#include "files/file_store.h"
 #include "host/api.h"
-#include "storage/file_store.h"
 
 namespace neap::host {
 
 struct CopiedImage {
   Image image;
-  std::vector<storage::FileRef> files;
+  std::vector<files::FileRef> files;
 };
 
 // Copies the files of `manifest` that `store` lacks, from the store at the other end of `channel`.
 // They belong to `from` there, and to `into` here.
-Task<Result<std::vector<storage::FileRef>>> CopyFiles(storage::FileStore& store,
-                                                      rpc::Channel& channel,
-                                                      const engine::Manifest& manifest, DbId from,
-                                                      DbId into);
+Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc::Channel& channel,
+                                                    const engine::Manifest& manifest, DbId from,
+                                                    DbId into);
 
 // Exports `from` at its primary's address, and copies the files.
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
-                                    storage::FileStore& store, Address primary, DbId from,
-                                    DbId into);
+                                    files::FileStore& store, Address primary, DbId from, DbId into);
 
 // The exporting side: keeps files on disk while a channel is busy copying them.
 class Loans {
  public:
   explicit Loans(io::Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
 
-  void Lend(rpc::Channel& borrower, std::vector<storage::FileRef> files, Duration idle_limit);
+  void Lend(rpc::Channel& borrower, std::vector<files::FileRef> files, Duration idle_limit);
 
  private:
   struct Loan {
     std::weak_ptr<rpc::Channel> borrower;
-    std::vector<storage::FileRef> files;
+    std::vector<files::FileRef> files;
     Duration idle_limit;
     Uptime heard;
     std::uint64_t received_bytes = 0;

@@ -15,7 +15,7 @@ using replication::Served;
 // A report on thousands of replicas lets tenants in between.
 constexpr std::size_t kReportsAtOnce = 128;
 
-ReplicaReport Describe(const Replica& replica, const storage::FileStore& files, bool with_record) {
+ReplicaReport Describe(const Replica& replica, const files::FileStore& files, bool with_record) {
   const replication::Store& store = replica.store();
   ReplicaReport report{.id = store.id(),
                        .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
@@ -46,7 +46,7 @@ std::uint64_t FileBytes(const Replica& replica) {
   return bytes;
 }
 
-Task<Verified> VerifyFiles(storage::FileStore& files, std::shared_ptr<Replica> replica,
+Task<Verified> VerifyFiles(files::FileStore& files, std::shared_ptr<Replica> replica,
                            Awaited awaited) {
   const replication::Store& store = replica->store();
   Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
@@ -139,7 +139,7 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
     Image& image = request.image;
     NEAP_CO_LET(
-        std::vector<storage::FileRef> files,
+        std::vector<files::FileRef> files,
         co_await CopyFiles(context_.files, channel, image.manifest, request.stored_as, request.id));
     co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
   };

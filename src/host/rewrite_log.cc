@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "storage/files.h"
+#include "files/common.h"
 
 namespace neap::host {
 namespace {
@@ -27,7 +27,7 @@ struct Batch {
 };
 
 std::string PathOf(std::uint64_t number) {
-  return fmt::format("{}/{}", kFolder, storage::NameOf<1>({number}));
+  return fmt::format("{}/{}", kFolder, files::NameOf<1>({number}));
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ Task<> RewriteLog::WriteSoon() {
 Task<> RewriteLog::SettleFolder() {
   settling_ = true;
   while (!co_await disk_.CreateFolder(kFolder) || !co_await disk_.SyncFolder(kFolder))
-    co_await io::Sleep(runtime_, storage::kDiskRetryDelay);
+    co_await io::Sleep(runtime_, files::kDiskRetryDelay);
   settling_ = false;
 }
 
@@ -73,9 +73,9 @@ Task<Result<>> RewriteLog::Write() {
 
 Task<Result<>> RewriteLog::Open() {
   if (opened_) co_return {};
-  NEAP_CO_LET(const auto entries, co_await storage::OpenFolder(disk_, kFolder));
+  NEAP_CO_LET(const auto entries, co_await files::OpenFolder(disk_, kFolder));
   for (const io::FolderEntry& entry : entries) {
-    if (const auto name = storage::ParseName<1>(entry.name)) sizes_[(*name)[0]] = entry.size_bytes;
+    if (const auto name = files::ParseName<1>(entry.name)) sizes_[(*name)[0]] = entry.size_bytes;
   }
   opened_ = true;
   co_return {};
@@ -92,7 +92,7 @@ Task<Result<>> RewriteLog::StartFile() {
     const std::uint64_t oldest = sizes_.begin()->first;
     const auto rows = co_await ReadFile(oldest);
     if (sizes_.size() < limits_.files && rows && std::ranges::any_of(*rows, wanted)) break;
-    NEAP_CO_TRY(co_await storage::RemoveIfThere(disk_, PathOf(oldest)));
+    NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, PathOf(oldest)));
     sizes_.erase(oldest);
   }
   NEAP_CO_LET(last_, co_await disk_.Create(PathOf(number)));

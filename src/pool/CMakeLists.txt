@@ -1,1 +1,1 @@
-neap_part(pool USES neap_table neap_rpc neap_schedule neap_storage TESTS_USE neap_sim)
+neap_part(pool USES neap_table neap_rpc neap_schedule neap_files TESTS_USE neap_sim)

@@ -177,8 +177,7 @@ Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
 }
 
-Client::Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store,
-               Workers workers)
+Client::Client(io::Runtime& runtime, io::Network& network, files::FileStore& store, Workers workers)
     : runtime_(runtime),
       network_(network),
       store_(store),

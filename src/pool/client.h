@@ -10,10 +10,10 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "files/file_store.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "pool/job.h"
-#include "storage/file_store.h"
 
 namespace neap::pool {
 
@@ -23,7 +23,7 @@ class Client {
   // The pool's addresses now.
   using Workers = std::function<const std::vector<Address>&()>;
 
-  Client(io::Runtime& runtime, io::Network& network, storage::FileStore& store, Workers workers);
+  Client(io::Runtime& runtime, io::Network& network, files::FileStore& store, Workers workers);
   ~Client();
 
   // Offers the job to a couple of workers picked at random, one after the other. Fails with
@@ -49,7 +49,7 @@ class Client {
 
   io::Runtime& runtime_;
   io::Network& network_;
-  storage::FileStore& store_;
+  files::FileStore& store_;
   Workers workers_;
   std::multimap<Address, std::unique_ptr<Line>> idle_lines_;
   // One dial to a worker at a time. More would only slow a worker that is slow to answer.

@@ -5,8 +5,8 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "files/file_store.h"
 #include "schedule/admission.h"
-#include "storage/file_store.h"
 #include "table/compaction.h"
 
 namespace neap::pool {
@@ -19,11 +19,11 @@ struct Job {
   table::Plan plan;
   // Each slice's runs, newest first. Only a rewrite may have several slices, in key order.
   std::vector<std::vector<Input>> slices;
-  Instant floor{};  // For the outputs; see storage::FileStore.
+  Instant floor{};  // For the outputs; see files::FileStore.
 };
 
 struct Output {
-  storage::FileRef file;  // Durable on this host.
+  files::FileRef file;  // Durable on this host.
   FileInfo info;
   table::Counts counts;
 };

@@ -45,7 +45,7 @@ Task<Result<>> OutputWriter::Store(table::Piece piece) {
   NEAP_CO_TRY(co_await file_->Append(std::move(bytes)));
   if (!piece.end) co_return {};
 
-  NEAP_CO_LET(storage::WrittenFile written, co_await file_->Finish());
+  NEAP_CO_LET(files::WrittenFile written, co_await file_->Finish());
   file_.reset();
   if (std::exchange(checksum_, {}).value() != piece.end->checksum) {
     co_return Fail(ErrorKind::kUnavailable, "a job's output was damaged on its way");

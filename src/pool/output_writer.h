@@ -7,16 +7,16 @@
 #include <vector>
 
 #include "base/sync.h"
+#include "files/file_store.h"
 #include "pool/inputs.h"
 #include "pool/job.h"
-#include "storage/file_store.h"
 
 namespace neap::pool {
 
 // Destroying it removes whatever Finish has not returned.
 class OutputWriter {
  public:
-  OutputWriter(storage::FileStore& store, Inputs& inputs, DbId db, Instant floor)
+  OutputWriter(files::FileStore& store, Inputs& inputs, DbId db, Instant floor)
       : store_(store), inputs_(inputs), db_(db), floor_(floor) {}
 
   // Queues the piece at once. The task only waits for it, and may outlive the writer.
@@ -30,7 +30,7 @@ class OutputWriter {
   Task<> TakeTurn(table::Piece piece, Promise<Result<>> written);
   Task<Result<>> Store(table::Piece piece);
 
-  storage::FileStore& store_;
+  files::FileStore& store_;
   Inputs& inputs_;
   DbId db_;
   Instant floor_;
@@ -39,7 +39,7 @@ class OutputWriter {
   std::size_t queued_ = 0;
   Signal dequeued_;
   Semaphore turn_{1};
-  std::unique_ptr<storage::FileWriter> file_;
+  std::unique_ptr<files::FileWriter> file_;
   RunningChecksum checksum_;  // Of the bytes of `file_` that the worker has seen.
   std::vector<Output> outputs_;
   Scope scope_;

@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "storage/file_store.h"
+#include "files/file_store.h"
 #include "table/source.h"
 
 namespace neap::pool {
@@ -12,7 +12,7 @@ namespace neap::pool {
 class StoredSource final : public table::Source {
  public:
   // `info` is the file as the manifest knows it.
-  StoredSource(storage::FileStore& store, DbId db, storage::FileRef file, const FileInfo& info)
+  StoredSource(files::FileStore& store, DbId db, files::FileRef file, const FileInfo& info)
       : store_(store), db_(db), file_(std::move(file)), info_(info) {}
 
   [[nodiscard]] std::uint64_t size_bytes() const override { return info_.size_bytes; }
@@ -25,9 +25,9 @@ class StoredSource final : public table::Source {
   void ReportDamage() override { store_.ReportDamage(db_, info_.id); }
 
  private:
-  storage::FileStore& store_;
+  files::FileStore& store_;
   DbId db_;
-  storage::FileRef file_;
+  files::FileRef file_;
   FileInfo info_;
 };
 

@@ -4,7 +4,7 @@
 
 namespace neap::replication {
 
-Context::Context(Services services, storage::Log& shared_log)
+Context::Context(Services services, log::Log& shared_log)
     : Services(std::move(services)),
       log(shared_log),
       started(runtime.Now()),

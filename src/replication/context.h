@@ -9,12 +9,12 @@
 #include "catalog/directory.h"
 #include "catalog/load.h"
 #include "engine/engine.h"
+#include "files/file_store.h"
+#include "log/log.h"
 #include "replication/counters.h"
 #include "replication/links.h"
 #include "replication/reclaimer.h"
 #include "rpc/dialer.h"
-#include "storage/file_store.h"
-#include "storage/log.h"
 
 namespace neap::replication {
 
@@ -22,7 +22,7 @@ namespace neap::replication {
 struct Seed {
   engine::Manifest manifest;
   Instant time{};
-  std::vector<storage::FileRef> files;
+  std::vector<files::FileRef> files;
 };
 
 // The parts of the host that replication is given.
@@ -30,7 +30,7 @@ struct Services {
   NodeName self;
   io::Runtime& runtime;
   io::Network& network;
-  storage::FileStore& files;
+  files::FileStore& files;
   catalog::Catalog& catalog;
   const catalog::Directory& directory;
   engine::Shared& engines;
@@ -39,7 +39,7 @@ struct Services {
 };
 
 struct Context : Services {
-  Context(Services services, storage::Log& shared_log);
+  Context(Services services, log::Log& shared_log);
 
   [[nodiscard]] bool stalled() const;
 
@@ -54,7 +54,7 @@ struct Context : Services {
   // One compare-and-swap. Returns the record as it then is, whether or not that applied.
   Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next);
 
-  storage::Log& log;
+  log::Log& log;
   Uptime started;
   Condition condition;
   Counters counters;

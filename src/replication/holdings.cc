@@ -22,7 +22,7 @@ void Holdings::Need(const std::vector<FileInfo>& files) {
     if (added) context_.load.bytes += info.size_bytes;
     Needed& needed = entry->second;
     if (needed.file) continue;
-    if (storage::FileRef file = context_.files.Find(record_.id, info.id)) {
+    if (files::FileRef file = context_.files.Find(record_.id, info.id)) {
       Adopt(needed, std::move(file));
     } else {
       absent_.insert(info.id);
@@ -35,14 +35,14 @@ void Holdings::Need(const std::vector<FileInfo>& files) {
   StartMending();
 }
 
-void Holdings::Adopt(Needed& needed, storage::FileRef file) {
+void Holdings::Adopt(Needed& needed, files::FileRef file) {
   file->set_floor(std::nullopt);  // The manifest speaks for it now.
   needed.file = std::move(file);
   absent_.erase(needed.info.id);
 }
 
-std::vector<storage::FileRef> Holdings::Release(const std::vector<FileId>& ids, Instant floor) {
-  std::vector<storage::FileRef> released;
+std::vector<files::FileRef> Holdings::Release(const std::vector<FileId>& ids, Instant floor) {
+  std::vector<files::FileRef> released;
   for (const FileId id : ids) {
     absent_.erase(id);
     damaged_.erase(id);
@@ -57,15 +57,14 @@ std::vector<storage::FileRef> Holdings::Release(const std::vector<FileId>& ids, 
   return released;
 }
 
-std::vector<storage::FileRef> Holdings::NeedOnly(const std::vector<FileInfo>& files,
-                                                 Instant floor) {
+std::vector<files::FileRef> Holdings::NeedOnly(const std::vector<FileInfo>& files, Instant floor) {
   std::set<FileId> kept;
   for (const FileInfo& info : files) kept.insert(info.id);
   std::vector<FileId> others;
   for (const auto& [id, needed] : needed_) {
     if (!kept.contains(id)) others.push_back(id);
   }
-  std::vector<storage::FileRef> released = Release(others, floor);
+  std::vector<files::FileRef> released = Release(others, floor);
   Need(files);
   return released;
 }
@@ -126,7 +125,7 @@ Task<Result<>> Holdings::AwaitRelease(FileId id) {
 }
 
 Task<Result<>> Holdings::Fetch(FileInfo info) {
-  NEAP_CO_LET(storage::FileRef file,
+  NEAP_CO_LET(files::FileRef file,
               co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}));
   if (damaged_.erase(info.id) > 0) {
     Rare<"replication: a damaged file was fetched from a peer">();
@@ -147,14 +146,14 @@ Task<Result<>> Holdings::Stock(std::vector<FileInfo> files, Instant floor) {
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "{} has no address for its primary", context_.self);
   }
-  std::vector<Task<Result<storage::FileRef>>> fetches;
+  std::vector<Task<Result<files::FileRef>>> fetches;
   fetches.reserve(files.size());
   for (const FileInfo& info : files) {
     fetches.push_back(context_.files.Fetch(record_.id, info, {primary->peer}, floor));
   }
   Spares spares;
-  for (Result<storage::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
-    NEAP_CO_LET(storage::FileRef file, std::move(fetched));
+  for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
+    NEAP_CO_LET(files::FileRef file, std::move(fetched));
     if (!needed_.contains(file->id())) spares.files.push_back(std::move(file));
   }
   spares.until = context_.runtime.Now() + std::min(record_.settings.interval / 4, kLongestSpare);

@@ -24,10 +24,9 @@ class Holdings {
   void Need(const std::vector<FileInfo>& files);
   // These return the last references, which the caller keeps until its log no longer needs them.
   // `floor` is a time before which nothing deleted is in those files.
-  [[nodiscard]] std::vector<storage::FileRef> Release(const std::vector<FileId>& ids,
-                                                      Instant floor);
-  [[nodiscard]] std::vector<storage::FileRef> NeedOnly(const std::vector<FileInfo>& files,
-                                                       Instant floor);
+  [[nodiscard]] std::vector<files::FileRef> Release(const std::vector<FileId>& ids, Instant floor);
+  [[nodiscard]] std::vector<files::FileRef> NeedOnly(const std::vector<FileInfo>& files,
+                                                     Instant floor);
 
   [[nodiscard]] bool complete() const { return absent_.empty(); }
   [[nodiscard]] bool needs(FileId id) const { return needed_.contains(id); }
@@ -42,7 +41,7 @@ class Holdings {
   // For an erasure request, which must not wait for the output of a job that was overtaken.
   void DropSpares() { spares_ = {}; }
   // Files found on disk. They may belong to entries that this replica lost and will get back.
-  void KeepUntilSound(std::vector<storage::FileRef> files) { found_ = std::move(files); }
+  void KeepUntilSound(std::vector<files::FileRef> files) { found_ = std::move(files); }
   void OnSound() { found_ = {}; }
 
   void Clear();
@@ -50,15 +49,15 @@ class Holdings {
  private:
   struct Needed {
     FileInfo info;
-    storage::FileRef file;
+    files::FileRef file;
   };
   struct Spares {
     Uptime until;
-    std::vector<storage::FileRef> files;
+    std::vector<files::FileRef> files;
   };
 
   [[nodiscard]] std::vector<Address> Peers() const;
-  void Adopt(Needed& needed, storage::FileRef file);
+  void Adopt(Needed& needed, files::FileRef file);
   void StartMending();
   Task<> Mend();
   Task<Result<>> AwaitRelease(FileId id);
@@ -74,7 +73,7 @@ class Holdings {
   std::set<FileId> damaged_;
   Signal released_;
 
-  std::vector<storage::FileRef> found_;
+  std::vector<files::FileRef> found_;
   std::vector<Spares> spares_;
   io::Timer expiry_;
   Scope mending_;

@@ -122,7 +122,7 @@ void Replicas::OnLost(std::optional<DbId> db) {
   for (const auto& [id, replica] : replicas_) replica->store().OnRecordsLost(false);
 }
 
-storage::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }
+log::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }
 
 void Replicas::OnDurable(DbId db) {
   if (Replica* replica = Find(db)) replica->store().OnDurable();

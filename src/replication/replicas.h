@@ -17,7 +17,7 @@
 namespace neap::replication {
 
 // Cancel the tasks that use it or its replicas before destroying it.
-class Replicas final : storage::Log::Owner {
+class Replicas final : log::Log::Owner {
  public:
   using Map = std::map<DbId, std::shared_ptr<Replica>>;
   struct Limits {
@@ -56,7 +56,7 @@ class Replicas final : storage::Log::Owner {
  private:
   void Replay(DbId db, Bytes record) override;
   void OnLost(std::optional<DbId> db) override;
-  storage::Summary Summarize(DbId db) override;
+  log::Summary Summarize(DbId db) override;
   void OnDurable(DbId db) override;
   void OnFailure(const Error& error) override { failure_.Set(error); }
 
@@ -72,7 +72,7 @@ class Replicas final : storage::Log::Owner {
   void RelieveMemory();
 
   Limits limits_;
-  storage::Log log_;
+  log::Log log_;
   Context context_;
   Sessions sessions_;
   Map replicas_;
@@ -86,7 +86,7 @@ class Replicas final : storage::Log::Owner {
   std::optional<Error> unreadable_;
   // Until the log says which are needed. Letting go would remove them, even if Open fails or is
   // cancelled.
-  std::map<DbId, std::vector<storage::FileRef>> found_files_;
+  std::map<DbId, std::vector<files::FileRef>> found_files_;
   Promise<Error> failure_;
   io::Timer relief_;
   Scope scope_;

@@ -50,7 +50,7 @@ void Store::OnRecordsLost(bool checkpoint_too) {
   if (checkpoint_too) history_ = History();
 }
 
-void Store::OnOpened(std::vector<storage::FileRef> files) {
+void Store::OnOpened(std::vector<files::FileRef> files) {
   member_ = IsMember(record_, context_.self);
   context_.load.Add(record_, context_.self);
   persisted_ = durable_ = history_.last().index;
@@ -59,7 +59,7 @@ void Store::OnOpened(std::vector<storage::FileRef> files) {
   CountMemory();
 }
 
-storage::Summary Store::Summarize() const {
+log::Summary Store::Summarize() const {
   const Record whole = Whole{record_, standing_ != Standing::kUnsound, history_.ToSnapshot()};
   return {Serialize(whole), OldestWrite(std::get<Whole>(whole).snapshot.entries)};
 }
@@ -165,7 +165,7 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
 
 void Store::Restore(Snapshot snapshot) {
   Replace(History(std::move(snapshot)));
-  const storage::Summary summary = Summarize();
+  const log::Summary summary = Summarize();
   Write(summary.record, summary.data_from);
 }
 
@@ -229,7 +229,7 @@ std::vector<FileInfo> Store::NeededFiles() const {
   return files;
 }
 
-void Store::Retire(std::vector<storage::FileRef> files) {
+void Store::Retire(std::vector<files::FileRef> files) {
   std::ranges::move(files, std::back_inserter(obsolete_));
 }
 

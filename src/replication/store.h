@@ -24,9 +24,9 @@ class Store {
   // While the host opens its log, in this order.
   [[nodiscard]] Result<> Replay(const Bytes& bytes);
   void OnRecordsLost(bool checkpoint_too);
-  void OnOpened(std::vector<storage::FileRef> files);
+  void OnOpened(std::vector<files::FileRef> files);
 
-  [[nodiscard]] storage::Summary Summarize() const;
+  [[nodiscard]] log::Summary Summarize() const;
   void OnDurable();
 
   [[nodiscard]] DbId id() const { return record_.id; }
@@ -84,9 +84,9 @@ class Store {
 
   // What may happen once a record is durable.
   struct Unsynced {
-    storage::Lsn lsn = 0;
+    log::Lsn lsn = 0;
     LogIndex last = 0;
-    std::vector<storage::FileRef> obsolete;
+    std::vector<files::FileRef> obsolete;
   };
 
   [[nodiscard]] static std::string Serialize(const Record& record);
@@ -95,7 +95,7 @@ class Store {
   [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
   [[nodiscard]] Instant ManifestFloor() const;
   [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
-  void Retire(std::vector<storage::FileRef> files);
+  void Retire(std::vector<files::FileRef> files);
   void CountMemory();
 
   Context& context_;
@@ -110,10 +110,10 @@ class Store {
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.
   LogIndex durable_ = 0;
-  storage::Lsn last_lsn_ = 0;
-  storage::Lsn witness_lsn_ = 0;
+  log::Lsn last_lsn_ = 0;
+  log::Lsn witness_lsn_ = 0;
   std::deque<Unsynced> unsynced_;
-  std::vector<storage::FileRef> obsolete_;  // Until the next Write.
+  std::vector<files::FileRef> obsolete_;  // Until the next Write.
   std::size_t counted_bytes_ = 0;
 };
 

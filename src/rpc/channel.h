@@ -20,7 +20,7 @@
 
 namespace neap::rpc {
 
-// Ranges: replication 1-19, storage 20-29, pool 30-49, host 50-79, control 80-99.
+// Ranges: replication 1-19, files 20-29, pool 30-49, host 50-79, control 80-99.
 using Type = std::uint8_t;
 
 // The reply to a call that has nothing to say.

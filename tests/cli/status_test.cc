@@ -1,7 +1,7 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
-#include "cli/insight_output.h"
+#include "cli/operate/insight_output.h"
 #include "tests/insight/fleet.h"
 
 namespace neap::cli {

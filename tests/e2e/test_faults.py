@@ -10,7 +10,7 @@ from harness import NEAP, ROOT
 
 def test_every_promise_holds_while_nodes_fail_under_load(tmp_path, port):
     done = subprocess.run(
-        [sys.executable, "-m", "tools.faults", "--seeds", "1", "--for", "25", "--gap", "1",
+        [sys.executable, "-m", "tools.check.faults", "--seeds", "1", "--for", "25", "--gap", "1",
          "--build", Path(NEAP).parent, "--dir", tmp_path, "--port", str(port)],
         cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=900)
     assert done.returncode == 0, done.stdout

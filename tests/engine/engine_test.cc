@@ -174,8 +174,8 @@ TEST(EngineTest, AReadOfADamagedFileWaitsForTheRepair) {
 
   sim::Machine& peer = rig.world.AddMachine("peer");
   peer.disk().Restore(rig.host().disk().TakeImage());
-  auto& store = peer.Start<storage::FileStore>(peer.runtime(), peer.disk(), peer.network(),
-                                               storage::FileStore::Options{});
+  auto& store = peer.Start<files::FileStore>(peer.runtime(), peer.disk(), peer.network(),
+                                             files::FileStore::Options{});
   const auto held = rig.world.Run(store.Open());
   auto& handlers = peer.Start<rpc::Handlers>();
   store.Serve(handlers);

@@ -60,7 +60,7 @@ class OneCopy final : public Journal {
   Shared& shared_;
   Stored& stored_;
   Instant now_;
-  std::map<FileId, storage::FileRef> files_;
+  std::map<FileId, files::FileRef> files_;
   Signal committed_;
   Semaphore lock_{1};
   io::Timer sync_;
@@ -113,7 +113,7 @@ class Rig {
   struct Process {
     Process(Rig& rig, sim::Machine& machine);
 
-    storage::FileStore store;
+    files::FileStore store;
     table::Cache cache;
     pool::Client pool;
     Shared shared;

@@ -1,4 +1,5 @@
-// The scheduler's promises, on a fleet small enough for a test. tools/targets measures Harbor's.
+// The scheduler's promises, on a fleet small enough for a test. tools/bench/programs/targets
+// measures Harbor's.
 #include "model/simulation.h"
 
 #include <gmock/gmock.h>

@@ -30,7 +30,7 @@ struct Running {
 
 // Two runs on the host's disk, and a rewrite of them.
 struct Slice {
-  std::vector<storage::WrittenFile> files;
+  std::vector<files::WrittenFile> files;
   Job job;
   std::uint64_t input_bytes = 0;
   Cells live;
@@ -115,7 +115,7 @@ class PoolTest : public testing::Test {
   sim::World world_;
   Random random_{1};
   sim::Machine& host_ = world_.AddMachine("host");
-  storage::FileStore store_{host_.runtime(), host_.disk(), host_.network(), {}};
+  files::FileStore store_{host_.runtime(), host_.disk(), host_.network(), {}};
   std::vector<Address> addresses_;
   Client client_{host_.runtime(), host_.network(), store_,
                  [this]() -> const std::vector<Address>& { return addresses_; }};

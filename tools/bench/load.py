@@ -1,4 +1,4 @@
-"""Drives neap-load (tools/load), which generates the requests and checks every answer."""
+"""Drives neap-load (programs/load), which generates the requests and checks every answer."""
 
 import contextlib
 import json

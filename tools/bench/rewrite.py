@@ -1,6 +1,6 @@
 """What a rewrite costs: Neap's worker, network included, against RocksDB's local compaction.
 
-Both rewrite the same fresh data and check their output (tools/rewrite_bench).
+Both rewrite the same fresh data and check their output (tools/bench/programs/rewrite).
 """
 
 import json

@@ -1,7 +1,7 @@
 """The bytes that Neap and levelled RocksDB write to files for each byte that they are sent.
 
-Both have the same memtable (tools/write_amp). Nothing is timed, so the workloads run side by side;
-together they need about 12 GB of memory.
+Both have the same memtable (tools/bench/programs/write_amp). Nothing is timed, so the workloads run
+side by side; together they need about 12 GB of memory.
 """
 
 import json

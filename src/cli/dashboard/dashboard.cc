@@ -1,0 +1,224 @@
+// cli/dashboard/dashboard.cc: `neap dashboard`, which serves the page in cli/dashboard/ and its
+// data.
+//
+// Everything lies under a secret path that only this command's user is told. Unlike a cookie, that
+// is never sent to another port of the same machine.
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+
+#include "cli/cluster_file.h"
+#include "cli/commands.h"
+#include "cli/dashboard/files.h"
+#include "cli/operate/insight_output.h"
+#include "insight/doctor.h"
+#include "os/address.h"
+#include "os/credentials.h"
+#include "os/http_server.h"
+
+namespace neap::cli {
+namespace {
+
+using admin::DatabaseView;
+
+constexpr std::size_t kTokenBytes = 16;
+constexpr std::size_t kMostListed = 12;
+// However many pages are open, the fleet is left alone for four fifths of the time.
+constexpr int kRestPerLook = 4;
+constexpr Duration kLeastRest = 1s;
+
+os::HttpResponse AsResponse(const Result<Json>& json) {
+  const unsigned failure = !json && json.error().kind == ErrorKind::kNotFound ? 404 : 503;
+  const Json body = json ? *json : Json{{"error", json.error().message}};
+  return {json ? 200 : failure, "application/json",
+          body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+Json PastJson(const insight::Past& past) {
+  Json steps = Json::array();
+  for (const schedule::Totals& step : past.review.steps) {
+    steps.push_back({{"rewrites", step.rewrites},
+                     {"bytes", step.bytes},
+                     {"waste", step.waste()},
+                     {"lateness_s", ToSeconds(step.lateness)},
+                     {"refusals", step.refusals}});
+  }
+  return {{"start", TimeJson(past.window.start)},
+          {"step_s", ToSeconds(past.window.interval / host::Review::kSteps)},
+          {"missing_hosts", past.missing_hosts},
+          {"demand", past.review.demand},
+          {"steps", std::move(steps)}};
+}
+
+Json HostsJson(const admin::Survey& survey) {
+  Json hosts = Json::array();
+  for (const auto& [node, report, exchange] : survey.hosts) {
+    Json& host = hosts.emplace_back(Json{{"name", node.name},
+                                         {"zone", node.zone},
+                                         {"up", report.has_value()},
+                                         {"draining", node.draining}});
+    if (!report) continue;
+    host.update({{"version", report->version},
+                 {"uptime_s", ToSeconds(report->uptime)},
+                 {"replicas", report->replicas},
+                 {"primaries", report->primaries},
+                 {"connections", report->tenants.connections},
+                 {"disk_free_bytes", report->disk.free_bytes},
+                 {"disk_bytes", report->disk.total_bytes},
+                 {"fsync_s", ToSeconds(report->syncs.recent)}});
+  }
+  return hosts;
+}
+
+// The worst first.
+enum class State : std::uint8_t { kUnavailable, kSlowed, kLate, kDegraded, kCatchingUp, kServing };
+constexpr std::array kStateNames = {"unavailable", "slowed",      "late",
+                                    "degraded",    "catching up", "serving"};
+
+State StateOf(const DatabaseView& view) {
+  const insight::Purge purge = insight::PurgeOf(view);
+  if (!view.serving()) return State::kUnavailable;
+  if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) return State::kSlowed;
+  if (purge == insight::Purge::kLate) return State::kLate;
+  if (view.LiveCopies() < view.record.wanted.size()) return State::kDegraded;
+  return purge == insight::Purge::kCatchingUp ? State::kCatchingUp : State::kServing;
+}
+
+class Dashboard {
+ public:
+  Dashboard(admin::Cluster& cluster, std::string root)
+      : cluster_(cluster), root_(std::move(root)) {}
+
+  Task<os::HttpResponse> Answer(os::HttpRequest request) {
+    const bool allowed = request.path.size() >= root_.size() &&
+                         CRYPTO_memcmp(request.path.data(), root_.data(), root_.size()) == 0;
+    if (!allowed)
+      co_return {.status = 403, .body = "Open the link that `neap dashboard` printed.\n"};
+    os::HttpResponse response =
+        co_await Route(request.path.substr(root_.size()), request.query["name"]);
+    response.headers = {
+        {"Cache-Control", "no-store"},
+        {"Referrer-Policy", "no-referrer"},
+        {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}};
+    co_return response;
+  }
+
+ private:
+  Task<os::HttpResponse> Route(std::string path, std::string name) {
+    for (const dashboard::File& file : dashboard::Files()) {
+      if (file.path == path)
+        co_return {.content_type = std::string(file.type), .body = std::string(file.text)};
+    }
+    if (path != "fleet" && path != "search" && path != "why")
+      co_return {.status = 404, .body = "No such page.\n"};
+    // A search is answered from the last look, so that typing never waits for the fleet.
+    if (path == "fleet" || !looked_) co_await Look();
+    if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
+    co_return AsResponse(path == "search" ? Search(name) : Why(name));
+  }
+
+  Task<> Look() {
+    const Semaphore::Permit alone = co_await looking_.Acquire();
+    const Uptime began = cluster_.runtime().Now();
+    if (began < next_look_) co_return;
+    admin::Survey survey = co_await admin::SurveyFleet(cluster_);
+    fleet_ = co_await Describe(survey);
+    survey_ = std::move(survey);
+    looked_ = true;
+    const Uptime now = cluster_.runtime().Now();
+    next_look_ = now + std::max(kLeastRest, kRestPerLook * (now - began));
+  }
+
+  Task<Result<Json>> Describe(const admin::Survey& survey) {
+    NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+    const insight::Health health = insight::Assess(survey);
+    const insight::Forecast forecast =
+        co_await insight::LookAhead(cluster_, survey, health.interval);
+    const insight::Past past = co_await insight::LookBack(cluster_, survey, health.interval);
+    co_return Json{{"status", HealthJson(health)},
+                   {"headlines", Headlines(health)},
+                   {"findings", FindingsJson(insight::Diagnose(survey, health))},
+                   {"forecast", ForecastJson(forecast, health)},
+                   {"past", PastJson(past)},
+                   {"hosts", HostsJson(survey)}};
+  }
+
+  // An exact match comes first, then those in trouble, then the largest.
+  [[nodiscard]] Result<Json> Search(const std::string& text) const {
+    const std::string part = absl::AsciiStrToLower(text);
+    std::vector<std::tuple<bool, State, std::int64_t, const DatabaseView*>> matches;
+    for (const DatabaseView& view : survey_.databases) {
+      const std::string name = absl::AsciiStrToLower(view.record.name);
+      if (view.record.dropped || name.find(part) == std::string::npos) continue;
+      matches.emplace_back(name != part, StateOf(view), -static_cast<std::int64_t>(view.Bytes()),
+                           &view);
+    }
+    Json json = {{"matches", matches.size()}, {"databases", Json::array()}};
+    std::ranges::sort(matches);
+    matches.resize(std::min(matches.size(), kMostListed));
+    for (const auto& [inexact, state, order, view] : matches) {
+      json["databases"].push_back(
+          {{"name", view->record.name},
+           {"state", kStateNames.at(static_cast<std::size_t>(state))},
+           {"primary", view->record.config.primary},
+           {"bytes", view->Bytes()},
+           {"purge_age_s",
+            ToSeconds(view->asked - std::max(view->PurgedThrough(), view->record.created))}});
+    }
+    return json;
+  }
+
+  [[nodiscard]] Result<Json> Why(const std::string& name) const {
+    for (const DatabaseView& view : survey_.databases) {
+      if (view.record.name == name && !view.record.dropped)
+        return WhyOf(view, insight::AssessPool(survey_)).json;
+    }
+    return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
+  }
+
+  admin::Cluster& cluster_;
+  const std::string root_;
+  Semaphore looking_{1};
+  bool looked_ = false;
+  Uptime next_look_{};
+  admin::Survey survey_;
+  Result<Json> fleet_;
+};
+
+struct DashboardOptions : OperatingOptions {
+  Address listen = "127.0.0.1:7399";
+};
+
+Task<Result<Outcome>> Serve(admin::Cluster& cluster, const DashboardOptions& options) {
+  NEAP_CO_LET(const ClusterFile file, ReadClusterFile(options.cluster_file));
+  const std::string root = "/" + absl::BytesToHexString(os::SecureRandomBytes(kTokenBytes)) + "/";
+  Dashboard dashboard(cluster, root);
+  os::HttpServer http(cluster.runtime(), [&](os::HttpRequest request) {
+    return dashboard.Answer(std::move(request));
+  });
+  NEAP_CO_TRY(http.Listen(cluster.network(), options.listen));
+
+  const bool tls = file.access.client_tls.value_or(!os::IsLoopback(options.listen));
+  const std::string url = fmt::format("{}://{}{}", tls ? "https" : "http", options.listen, root);
+  if (options.json) {
+    fmt::print("{}\n", Json{{"url", url}}.dump());
+  } else {
+    fmt::print("{}\nAnyone with this link can look, until you stop this with Ctrl-C.\n", url);
+  }
+  (void)std::fflush(stdout);
+  for (Signal never;;) co_await never.Wait();
+}
+
+}  // namespace
+
+void AddDashboardCommand(CLI::App& neap) {
+  auto [command, options] = AddOperation(neap, "dashboard", "Serve a web page that shows the fleet",
+                                         Serve, Needs::kNothing);
+  command.add_option("--listen", options.listen, "Its address; off loopback it uses TLS")
+      ->capture_default_str()
+      ->type_name("HOST:PORT");
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,111 @@
+// cli/operate/cluster.cc: `neap cluster`, for cluster-wide settings, and `neap catalog rebuild`.
+#include "admin/recovery.h"
+#include "cli/commands.h"
+#include "cli/operate/operating.h"
+
+namespace neap::cli {
+namespace {
+
+using catalog::ClusterSettings;
+
+constexpr std::uint32_t kMostReplicas = 7;
+
+Outcome Describe(const ClusterSettings& settings) {
+  const engine::Settings& defaults = settings.defaults;
+  Outcome outcome{{{"replace_after_s", ToSeconds(settings.replace_after)},
+                   {"replicas", settings.replicas},
+                   {"interval_s", ToSeconds(defaults.interval)},
+                   {"slice_bytes", defaults.slice_bytes},
+                   {"compression", FormatCompression(defaults.compression)},
+                   {"max_bytes", defaults.max_bytes},
+                   {"max_ops", defaults.max_operations_per_s}}};
+  Table table({"replace after", FormatDuration(settings.replace_after)});
+  table.Add({"replicas", std::to_string(settings.replicas)});
+  AddSettingsRows(table, defaults);
+  outcome.text = table.Text();
+  return outcome;
+}
+
+Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
+  co_return Describe(cluster.directory().settings());
+}
+
+struct SetOptions : OperatingOptions {
+  std::optional<Duration> replace_after;
+  std::optional<std::uint32_t> replicas;
+  admin::SettingsChange defaults;
+};
+
+Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
+  const auto change = [&](ClusterSettings& settings) {
+    settings.replace_after = options.replace_after.value_or(settings.replace_after);
+    settings.replicas = options.replicas.value_or(settings.replicas);
+    return Apply(options.defaults, settings.defaults);
+  };
+  co_return (co_await ChangeSettings(cluster, change)).map(Describe);
+}
+
+struct RebuildOptions : OperatingOptions {
+  bool accept_loss = false;
+  bool yes = false;
+};
+
+Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& options) {
+  if (options.accept_loss) {
+    NEAP_CO_TRY(
+        Confirm("put back databases whose in-sync replicas have not all answered. Writes that only "
+                "those replicas have may be lost",
+                options.yes));
+  }
+  NEAP_CO_LET(const admin::Rebuilt rebuilt,
+              co_await admin::RebuildCatalog(cluster, options.accept_loss));
+  Outcome outcome{{{"nodes", rebuilt.nodes},
+                   {"databases", rebuilt.databases},
+                   {"present", rebuilt.present},
+                   {"frozen", Json::array()},
+                   {"unheard", rebuilt.unheard}},
+                  fmt::format("Put back {} and {}. The catalog already had {}.\n",
+                              Count(rebuilt.databases, "database"), Count(rebuilt.nodes, "node"),
+                              Count(rebuilt.present, "database"))};
+  for (const auto& [name, why] : rebuilt.frozen) {
+    outcome.json["frozen"].push_back({{"name", name}, {"why", why}});
+    outcome.text += fmt::format("{} stays frozen: {}\n", name, why);
+  }
+  if (!rebuilt.unheard.empty()) {
+    outcome.text += fmt::format(
+        "There may be more on {}. No database can be created until this is run again, with them "
+        "back or with --accept-loss.\n",
+        Join(rebuilt.unheard));
+  }
+  if (!rebuilt.frozen.empty()) {
+    outcome.result =
+        Fail(ErrorKind::kUnavailable,
+             "left out {}. Bring the hosts back and run this again, or add --accept-loss",
+             Count(rebuilt.frozen.size(), "database"));
+  }
+  co_return outcome;
+}
+
+}  // namespace
+
+void AddClusterCommands(CLI::App& neap) {
+  CLI::App& cluster =
+      AddGroup(neap, "cluster", "The replacement delay, and defaults for new databases");
+  AddOperation(cluster, "show", "Show the cluster-wide settings", Show);
+  auto set = AddOperation(cluster, "set", "Change them; existing databases keep their own", Set);
+  AddDuration(set.command, "--replace-after", set.options.replace_after,
+              "How long a host may be away and keep its replicas");
+  set.command.add_option("--replicas", set.options.replicas, "Copies of each new database")
+      ->check(CLI::Range(2U, kMostReplicas));
+  AddSettingsFlags(set.command, set.options.defaults);
+
+  CLI::App& catalog = AddGroup(neap, "catalog", "Recover from the loss of etcd's data");
+  auto rebuild = AddOperation(catalog, "rebuild",
+                              "Fill an empty catalog from the hosts' own records", Rebuild);
+  rebuild.command.add_flag("--accept-loss", rebuild.options.accept_loss,
+                           "Include databases whose in-sync replicas have not all answered");
+  AddYesFlag(rebuild.command, rebuild.options.yes);
+  AddTimeoutFlag(rebuild.command, rebuild.options);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,249 @@
+// cli/operate/db.cc: the `neap db` commands that create, change and erase databases.
+#include "admin/creating.h"
+#include "admin/erasing.h"
+#include "admin/placing.h"
+#include "admin/recovery.h"
+#include "admin/verify.h"
+#include "cli/commands.h"
+#include "cli/operate/operating.h"
+
+namespace neap::cli {
+namespace {
+
+struct NamedOptions : OperatingOptions {
+  std::string name;
+};
+
+// A command that takes one database's name, and waits for the cluster.
+template <class Options>
+Declared<Options> AddNamed(CLI::App& db, const std::string& name, const std::string& summary,
+                           Task<Result<Outcome>> (*run)(admin::Cluster&, const Options&)) {
+  Declared<Options> declared = AddOperation(db, name, summary, run);
+  declared.command.add_option("NAME", declared.options.name, "The database")->required();
+  AddTimeoutFlag(declared.command, declared.options);
+  return declared;
+}
+
+struct CreateOptions : OperatingOptions {
+  admin::CreateRequest request;
+};
+
+Task<Result<Outcome>> Create(admin::Cluster& cluster, const CreateOptions& options) {
+  std::vector<admin::Created> created;
+  const Result<> result = co_await admin::CreateDatabases(cluster, options.request, created);
+  if (created.empty()) NEAP_CO_TRY(result);
+  std::ranges::sort(created, {},
+                    [](const admin::Created& one) -> auto& { return one.record.name; });
+
+  Json json = Json::array();
+  Table table({"NAME", "PRIMARY", "CLIENT ADDRESS", "PASSWORD"});
+  for (const auto& [record, generated, existed] : created) {
+    const NodeName& primary =
+        record.config.primary.empty() ? record.wanted.front() : record.config.primary;
+    const Address client = cluster.FindHost(primary).value_or(catalog::Node{}).client;
+    json.push_back({{"name", record.name},
+                    {"password", generated.empty() ? Json() : Json(generated)},
+                    {"existed", existed},
+                    {"primary", primary},
+                    {"client", client},
+                    {"replicas", record.wanted}});
+    const char* otherwise = existed ? "(it existed already)" : "(as given)";
+    table.Add({record.name, primary, client, generated.empty() ? otherwise : generated});
+  }
+  co_return Outcome{std::move(json), table.Text(), result};
+}
+
+void AddCreate(CLI::App& db) {
+  auto [command, options] =
+      AddOperation(db, "create", "Create databases, and wait until they serve", Create);
+  admin::CreateRequest& request = options.request;
+  command.add_option("NAME", request.names, "One name or thousands")->required();
+  CLI::Option* families =
+      AddList(command, "--families", request.families, "Column families, in SELECT's order")
+          ->allow_extra_args(false)
+          ->type_name("A,B,C")
+          ->default_str("default");
+  command
+      .add_option("--from", request.from,
+                  "Start with this database's data, but phases of their own")
+      ->type_name("TEMPLATE")
+      ->excludes(families);
+  command.add_option("--password", request.password,
+                     "Otherwise each gets a generated one, shown once");
+  AddSettingsFlags(command, request.settings);
+  command.add_flag("--if-not-exists", request.if_not_exists, "Skip names that are taken");
+  AddTimeoutFlag(command, options);
+}
+
+struct SetOptions : NamedOptions {
+  admin::DatabaseChange change;
+  std::optional<std::string> password;
+  bool generate_password = false;
+};
+
+Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
+  admin::DatabaseChange change = options.change;
+  admin::Password password;
+  if (options.password || options.generate_password) {
+    NEAP_CO_LET(password, admin::MakePassword(options.password, cluster.runtime().random()));
+    change.password = password.hash;
+  } else if (change.overlap > 0s) {
+    co_return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
+  } else if (change.settings == admin::SettingsChange{} && !change.unpin) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "name something to set. `neap db set --help` lists the flags");
+  }
+  NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
+  NEAP_CO_LET(Outcome outcome,
+              co_await Done(cluster, std::move(record), fmt::format("Changed {}.", options.name)));
+  if (options.generate_password) {
+    outcome.json["password"] = password.generated;
+    outcome.text += fmt::format("Its password is now {}\n", password.generated);
+  }
+  co_return outcome;
+}
+
+void AddSet(CLI::App& db) {
+  auto [command, options] =
+      AddNamed(db, "set", "Change a database's settings or password while it runs", Set);
+  AddSettingsFlags(command, options.change.settings);
+  CLI::Option* password = command.add_option("--password", options.password, "A new password");
+  command.add_flag("--generate-password", options.generate_password, "A new, generated password")
+      ->excludes(password);
+  AddDuration(command, "--overlap", options.change.overlap,
+              "How long the old password keeps working")
+      ->default_str("0s");
+  command.add_flag("--unpin", options.change.unpin, "Let balancing undo an earlier `db move`");
+}
+
+struct MoveOptions : NamedOptions {
+  NodeName host;
+};
+
+Task<Result<Outcome>> Move(admin::Cluster& cluster, const MoveOptions& options) {
+  NEAP_CO_LET(auto record, co_await admin::MoveDatabase(cluster, options.name, options.host));
+  co_return co_await Done(cluster, record,
+                          fmt::format("{} is the primary of {}, whose replicas are on {}.",
+                                      options.host, options.name, Join(record.wanted)));
+}
+
+struct PurgeOptions : NamedOptions {
+  bool wait = false;
+};
+
+Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options) {
+  NEAP_CO_LET(const admin::Purge purge,
+              co_await admin::PurgeDatabase(cluster, options.name, options.wait));
+  const bool done = purge.view.PurgedThrough() >= purge.requested;
+  const std::string time = FormatTime(purge.requested);
+  co_return Outcome{
+      {{"name", options.name},
+       {"requested", TimeJson(purge.requested)},
+       {"purged_through", TimeJson(purge.view.PurgedThrough())},
+       {"done", done}},
+      done ? fmt::format("Whatever {} deleted before {} has left every copy.\n", options.name, time)
+           : fmt::format("Purging {}. It is done when `neap db show` has it purged through {}.\n",
+                         options.name, time)};
+}
+
+struct DropOptions : NamedOptions {
+  bool yes = false;
+};
+
+Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) {
+  NEAP_CO_LET(const catalog::Database record, co_await cluster.FindLatest(options.name));
+  if (!record.dropped) {
+    NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
+                        options.yes));
+  }
+  NEAP_CO_LET(const admin::DatabaseView view, co_await admin::DropDatabase(cluster, record.id));
+  std::string text =
+      fmt::format("{} {}.\n", record.dropped ? "Already dropped" : "Dropped", options.name);
+  if (!view.away.empty())
+    text +=
+        fmt::format("Its data stays on {} until that returns or is removed.\n", Join(view.away));
+  co_return Outcome{{{"name", options.name}, {"still_held_by", view.away}}, text};
+}
+
+Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {
+  NEAP_CO_LET(const auto verification, co_await admin::VerifyDatabase(cluster, options.name));
+  const std::vector<std::string>& problems = verification.problems;
+  Outcome outcome{{{"name", options.name},
+                   {"ok", problems.empty()},
+                   {"problems", problems},
+                   {"replicas", Json::array()}}};
+  Table table({"HOST", "FILES", "BYTES", "DAMAGED"});
+  for (const auto& [host, verified] : verification.replicas) {
+    outcome.json["replicas"].push_back({{"host", host},
+                                        {"files", verified.files},
+                                        {"bytes", verified.bytes},
+                                        {"damaged", verified.problems.size()}});
+    table.Add({host, std::to_string(verified.files), FormatSize(verified.bytes),
+               std::to_string(verified.problems.size())});
+  }
+  outcome.text = table.Text();
+  for (const std::string& problem : problems) outcome.text += problem + "\n";
+  if (!problems.empty()) {
+    outcome.result =
+        Fail(ErrorKind::kDamaged,
+             "'{}' has {}. A damaged file is now being fetched from a peer, so verify again soon",
+             options.name, Count(problems.size(), "problem"));
+  }
+  co_return outcome;
+}
+
+struct AcceptLossOptions : NamedOptions {
+  std::optional<NodeName> host;
+  bool yes = false;
+};
+
+Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOptions& options) {
+  NEAP_CO_LET(catalog::Database record, co_await cluster.Find(options.name));
+  const admin::DatabaseView before = co_await admin::View(cluster, std::move(record));
+  NEAP_CO_LET(const NodeName host, admin::ChooseSurvivor(before, options.host));
+  NEAP_CO_TRY(
+      Confirm(fmt::format("let {} lead '{}' with whatever it has ({} of files, {} log entries). "
+                          "Acknowledged writes "
+                          "that it lacks will be lost for good, even if the other replicas return",
+                          host, options.name, FormatSize(before.replicas.at(host).bytes),
+                          before.replicas.at(host).last.index),
+              options.yes));
+  NEAP_CO_LET(const admin::DatabaseView view,
+              co_await admin::AcceptLoss(cluster, before.record.id, host));
+  std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n",
+                                 view.record.config.primary, options.name);
+  if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
+  co_return Outcome{DatabaseJson(view), text};
+}
+
+}  // namespace
+
+void AddDbCommands(CLI::App& neap) {
+  CLI::App& db = AddGroup(neap, "db", "Create, inspect, copy, move and erase databases");
+  AddCreate(db);
+  AddDbViewCommands(db);
+  AddSet(db);
+  AddDbCopyCommands(db);
+
+  auto move =
+      AddNamed(db, "move", "Make a host the primary, copying the data there if need be", Move);
+  move.command.add_option("--to", move.options.host, "The host")->required()->type_name("HOST");
+
+  AddNamed(db, "verify", "Read and check every file of every replica", Verify);
+
+  auto purge = AddNamed(db, "purge", "Rewrite now, for an erasure request", Purge);
+  purge.command.add_flag("--wait", purge.options.wait,
+                         "Return when deleted data has left every disk, logs included");
+
+  auto drop = AddNamed(db, "drop", "Erase a database", Drop);
+  AddYesFlag(drop.command, drop.options.yes);
+
+  auto loss = AddNamed(db, "accept-loss",
+                       "Bring back a database from a replica that may lack writes", AcceptLoss);
+  loss.command
+      .add_option("--on", loss.options.host, "The replica to keep; by default, the most recent")
+      ->type_name("HOST");
+  AddYesFlag(loss.command, loss.options.yes);
+}
+
+}  // namespace neap::cli

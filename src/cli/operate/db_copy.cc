@@ -1,0 +1,101 @@
+// cli/operate/db_copy.cc: `neap db clone`, `backup` and `restore`.
+#include <filesystem>
+
+#include "admin/backup.h"
+#include "admin/creating.h"
+#include "cli/commands.h"
+#include "cli/operate/operating.h"
+#include "os/disk.h"
+
+namespace neap::cli {
+namespace {
+
+struct CloneOptions : OperatingOptions {
+  std::string source;
+  std::string copy;
+};
+
+// A copy from an earlier run is an error, or a script would take it for one of the present.
+Task<Result<Outcome>> Copied(admin::Cluster& cluster, admin::Created copy, std::string source,
+                             std::string done) {
+  if (copy.existed) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}': a whole copy of {}, begun at {}. For a "
+                   "fresh one, drop it first",
+                   copy.record.name, source, FormatTime(copy.record.created));
+  }
+  co_return co_await Done(cluster, std::move(copy.record), std::move(done));
+}
+
+Task<Result<Outcome>> Clone(admin::Cluster& cluster, const CloneOptions& options) {
+  NEAP_CO_LET(auto copy, co_await admin::CloneDatabase(cluster, options.source, options.copy));
+  co_return co_await Copied(cluster, std::move(copy), options.source,
+                            fmt::format("Cloned {} as {}, with the same phases and password.",
+                                        options.source, options.copy));
+}
+
+struct FolderOptions : OperatingOptions {
+  std::string name;
+  std::string folder;
+  std::optional<std::string> password;
+};
+
+Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std::string& folder) {
+  return os::OpenDisk(dynamic_cast<os::Runtime&>(cluster.runtime()), folder);
+}
+
+Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& options) {
+  NEAP_CO_TRY(co_await cluster.Find(options.name));  // So that a mistyped name leaves no folder.
+  NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
+  NEAP_CO_LET(const admin::BackupSummary backup,
+              co_await admin::BackUp(cluster, options.name, *folder));
+  co_return Outcome{
+      {{"name", options.name},
+       {"moment", TimeJson(backup.moment)},
+       {"files", backup.files},
+       {"bytes", backup.bytes},
+       {"copied_files", backup.copied_files},
+       {"copied_bytes", backup.copied_bytes}},
+      fmt::format("Backed up {} as of {}: {} in {}. Copied {} in {}.\n", options.name,
+                  FormatTime(backup.moment), FormatSize(backup.bytes), Count(backup.files, "file"),
+                  FormatSize(backup.copied_bytes), Count(backup.copied_files, "new file"))};
+}
+
+Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& options) {
+  if (std::error_code error; !std::filesystem::is_directory(options.folder, error)) {
+    co_return Fail(ErrorKind::kNotFound, "there is no folder {}", options.folder);
+  }
+  NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
+  NEAP_CO_LET(auto copy, co_await admin::Restore(cluster, options.name, *folder, options.password));
+  co_return co_await Copied(cluster, std::move(copy), options.folder,
+                            fmt::format("Restored {} from {}.", options.name, options.folder));
+}
+
+}  // namespace
+
+void AddDbCopyCommands(CLI::App& db) {
+  auto clone = AddOperation(
+      db, "clone", "Make an independent copy, with the source's phases and password", Clone);
+  clone.command.add_option("SOURCE", clone.options.source, "The database to copy")->required();
+  clone.command.add_option("COPY", clone.options.copy, "The copy's name")->required();
+  AddTimeoutFlag(clone.command, clone.options);
+
+  auto backup = AddOperation(db, "backup", "Copy one moment of a database to a folder", BackUp);
+  backup.command.add_option("NAME", backup.options.name, "The database")->required();
+  AddPath(backup.command, "--to", backup.options.folder,
+          "A folder for this database alone; a repeat copies only new files")
+      ->required()
+      ->type_name("DIR");
+  AddTimeoutFlag(backup.command, backup.options);
+
+  auto restore = AddOperation(db, "restore", "Create a database from a backup", Restore);
+  restore.command.add_option("NAME", restore.options.name, "A name that is not in use")->required();
+  AddPath(restore.command, "--from", restore.options.folder, "The backup's folder")
+      ->required()
+      ->type_name("DIR");
+  restore.command.add_option("--password", restore.options.password,
+                             "Instead of the one in the backup");
+  AddTimeoutFlag(restore.command, restore.options);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,170 @@
+// cli/operate/db_view.cc: `neap db list` and `neap db show`.
+#include "admin/erasing.h"
+#include "admin/survey.h"
+#include "admin/waiting.h"
+#include "cli/commands.h"
+#include "cli/operate/operating.h"
+#include "schedule/steering.h"
+
+namespace neap::cli {
+namespace {
+
+using admin::DatabaseView;
+
+// Only a primary knows more than the names and phases.
+std::vector<engine::FamilyReport> Families(const DatabaseView& view) {
+  if (view.engine() != nullptr) return view.engine()->families;
+  std::vector<engine::FamilyReport> families;
+  const engine::Settings& settings = view.record.settings;
+  families.reserve(settings.families.size());
+  for (const std::string& name : settings.families) {
+    families.push_back({.name = name, .phase = schedule::Phase(settings.identity, name)});
+  }
+  return families;
+}
+
+std::string State(const DatabaseView& view) {
+  if (!view.serving()) return "unavailable";
+  if (view.LiveCopies() < view.record.wanted.size()) return "degraded";
+  return Settled(view.record) ? "serving" : "moving";
+}
+
+std::string RoleOf(const DatabaseView& view, const NodeName& host) {
+  if (std::ranges::count(view.away, host) > 0) return "away";
+  if (!IsMember(view.record, host)) return "erasing";
+  if (host == view.record.config.primary) return "primary";
+  return std::ranges::count(view.record.config.in_sync, host) > 0 ? "backup" : "catching up";
+}
+
+std::string SummaryText(const DatabaseView& view) {
+  const catalog::Database& record = view.record;
+  const std::string outstanding = admin::Outstanding(view);
+  Table table({"name", record.name});
+  table.Add({"state", State(view) + (outstanding.empty() ? "" : ": " + outstanding)});
+  if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
+    table.Add({"writes", view.engine()->why_slowed});
+  }
+  table.Add({"primary", fmt::format("{} (epoch {}{})",
+                                    record.config.primary.empty() ? "-" : record.config.primary,
+                                    record.config.epoch, record.pinned ? ", pinned" : "")});
+  table.Add({"purged through", TimeText(view.PurgedThrough(), view.asked)});
+  if (view.Overdue() > Duration::zero()) {
+    table.Add(
+        {"late by", fmt::format("{}: {}", FormatDuration(view.Overdue()), view.WhyOverdue())});
+  }
+  AddSettingsRows(table, record.settings);
+  return table.Text();
+}
+
+std::string FamiliesText(const DatabaseView& view) {
+  Table table({"FAMILY", "SELECT", "PHASE", "BYTES", "SLICES", "NEXT REWRITE"});
+  std::size_t number = 0;
+  for (const engine::FamilyReport& family : Families(view)) {
+    Table::Row row{family.name, std::to_string(number++), fmt::format("{:.4f}", family.phase)};
+    if (view.engine() != nullptr) {
+      row.insert(row.end(), {FormatSize(family.bytes), std::to_string(family.slices),
+                             TimeText(family.next_rewrite, view.asked)});
+    }
+    table.Add(std::move(row));
+  }
+  return table.Text();
+}
+
+std::string HoldersText(const DatabaseView& view) {
+  Table table({"HOST", "ROLE", "PURGED THROUGH"});
+  for (const catalog::Holder& holder : view.record.holders) {
+    table.Add(
+        {holder.host, RoleOf(view, holder.host), TimeText(view.PurgedThrough(holder), view.asked)});
+  }
+  return table.Text();
+}
+
+struct ShowOptions : OperatingOptions {
+  std::string name;
+};
+
+Task<Result<Outcome>> Show(admin::Cluster& cluster, const ShowOptions& options) {
+  NEAP_CO_LET(const DatabaseView view, co_await admin::SurveyDatabase(cluster, options.name));
+  co_await admin::RecordPurgedThrough(cluster, view);
+  co_return Outcome{DatabaseJson(view), fmt::format("{}\n{}\n{}", SummaryText(view),
+                                                    FamiliesText(view), HoldersText(view))};
+}
+
+Json BriefJson(const DatabaseView& view) {
+  const catalog::Config& config = view.record.config;
+  return {{"name", view.record.name},
+          {"state", State(view)},
+          {"primary", config.primary.empty() ? Json() : Json(config.primary)},
+          {"replicas", Members(view.record)},
+          {"in_sync", config.in_sync},
+          {"bytes", view.Bytes()},
+          {"interval_s", ToSeconds(view.record.settings.interval)},
+          {"purged_through", TimeJson(view.PurgedThrough())}};
+}
+
+Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& options) {
+  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  Json json = Json::array();
+  Table table({"NAME", "STATE", "PRIMARY", "IN SYNC", "BYTES", "INTERVAL"});
+  for (const DatabaseView& view : survey.databases) {
+    const catalog::Database& record = view.record;
+    if (record.dropped) continue;
+    if (options.json) {
+      json.push_back(BriefJson(view));
+    } else {
+      table.Add({record.name, State(view), record.config.primary, Join(record.config.in_sync),
+                 FormatSize(view.Bytes()), FormatDuration(record.settings.interval)});
+    }
+  }
+  co_return Outcome{std::move(json), table.Text()};
+}
+
+}  // namespace
+
+Json DatabaseJson(const DatabaseView& view) {
+  const engine::Settings& settings = view.record.settings;
+  Json json = BriefJson(view);
+  json.update({{"why_unavailable", view.serving() ? Json() : Json(view.WhyNotServing())},
+               {"epoch", view.record.config.epoch},
+               {"wanted", view.record.wanted},
+               {"pinned", view.record.pinned},
+               {"created", TimeJson(view.record.created)},
+               {"slice_bytes", settings.slice_bytes},
+               {"compression", FormatCompression(settings.compression)},
+               {"max_bytes", settings.max_bytes},
+               {"max_ops", settings.max_operations_per_s}});
+  for (const engine::FamilyReport& family : Families(view)) {
+    const auto if_known = [&](std::uint64_t value) {
+      return view.engine() != nullptr ? Json(value) : Json();
+    };
+    json["families"].push_back({{"name", family.name},
+                                {"phase", family.phase},
+                                {"bytes", if_known(family.bytes)},
+                                {"slices", if_known(family.slices)},
+                                {"runs", if_known(family.runs)},
+                                {"next_rewrite", TimeJson(family.next_rewrite)}});
+  }
+  json["holders"] = Json::array();
+  for (const catalog::Holder& holder : view.record.holders) {
+    json["holders"].push_back({{"host", holder.host},
+                               {"role", RoleOf(view, holder.host)},
+                               {"purged_through", TimeJson(view.PurgedThrough(holder))}});
+  }
+  return json;
+}
+
+Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record,
+                           std::string sentence) {
+  co_return Outcome{DatabaseJson(co_await admin::View(cluster, std::move(record))),
+                    sentence + "\n"};
+}
+
+void AddDbViewCommands(CLI::App& db) {
+  AddOperation(db, "list", "List the databases", List, Needs::kNothing);
+  auto [show, options] = AddOperation(
+      db, "show", "Show a database's replicas, families and purge state", Show, Needs::kNothing);
+  show.add_option("NAME", options.name, "The database")->required();
+}
+
+}  // namespace neap::cli

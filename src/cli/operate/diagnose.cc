@@ -1,0 +1,130 @@
+// cli/operate/diagnose.cc: `neap why` and `neap doctor`, which say what is wrong and what to do.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "cli/commands.h"
+#include "cli/operate/insight_output.h"
+#include "insight/doctor.h"
+#include "insight/why.h"
+
+namespace neap::cli {
+namespace {
+
+using insight::Finding;
+using insight::Severity;
+
+std::string Name(Severity severity) {
+  constexpr std::array kNames = {"note", "warning", "problem"};
+  return kNames.at(static_cast<std::size_t>(severity));
+}
+
+struct WhyOptions : OperatingOptions {
+  std::string name;
+};
+
+Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
+  NEAP_CO_LET(const admin::DatabaseView view,
+              co_await admin::SurveyDatabase(cluster, options.name));
+  co_return WhyOf(view, insight::AssessPool(co_await admin::SurveyNodes(cluster)));
+}
+
+Task<Result<Outcome>> Doctor(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
+  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  const insight::Health health = insight::Assess(survey);
+  const std::vector<Finding> findings = insight::Diagnose(survey, health);
+  const std::size_t hosts = health.hosts - health.hosts_down.size();
+  const std::size_t problems = std::ranges::count(findings, Severity::kProblem, &Finding::severity);
+
+  Outcome outcome{
+      {{"time", TimeJson(survey.taken)},
+       {"checked",
+        {{"hosts", hosts}, {"workers", health.pool.up}, {"databases", health.databases}}},
+       {"findings", FindingsJson(findings)}},
+      FindingsText(findings)};
+  outcome.text += fmt::format("{}Checked {}, {} and {}: {}, {}.\n", findings.empty() ? "" : "\n",
+                              Count(hosts, "host"), Count(health.pool.up, "worker"),
+                              Count(health.databases, "database"), Count(problems, "problem"),
+                              Count(findings.size() - problems, "warning"));
+  if (!health.pool.capacity)
+    outcome.text +=
+        "The pool's size was not checked: it has no cap, and has done too little to measure.\n";
+  if (problems > 0)
+    outcome.result = Fail(ErrorKind::kUnavailable, "found {}", Count(problems, "problem"));
+  co_return outcome;
+}
+
+}  // namespace
+
+std::string SomeOf(const std::vector<std::string>& names) {
+  constexpr std::size_t kMostNamed = 3;
+  const std::span named(names.data(), std::min(names.size(), kMostNamed));
+  const std::size_t rest = names.size() - named.size();
+  return fmt::format("{}{}", fmt::join(named, ", "),
+                     rest > 0 ? fmt::format(" and {} more", rest) : "");
+}
+
+Json FindingsJson(const std::vector<Finding>& findings) {
+  Json json = Json::array();
+  for (const auto& [severity, topic, what, remedy, names] : findings) {
+    json.push_back({{"severity", Name(severity)},
+                    {"topic", topic},
+                    {"what", what},
+                    {"remedy", remedy},
+                    {"names", names}});
+  }
+  return json;
+}
+
+std::string FindingsText(const std::vector<Finding>& findings) {
+  Table table;
+  for (const auto& [severity, topic, what, remedy, names] : findings) {
+    table.Add({Name(severity), what});
+    if (names.size() > 1)
+      table.Add({"", fmt::format("Likewise {}.", SomeOf({names.begin() + 1, names.end()}))});
+    if (!remedy.empty()) table.Add({"", "-> " + remedy});
+  }
+  return table.Text();
+}
+
+Outcome WhyOf(const admin::DatabaseView& view, const insight::PoolHealth& pool) {
+  const insight::Explanation explanation = insight::Explain(view, pool);
+  const Duration interval = view.record.settings.interval;
+  Outcome outcome{
+      {{"name", view.record.name},
+       {"time", TimeJson(view.asked)},
+       {"primary", view.record.config.primary},
+       {"interval_s", ToSeconds(interval)},
+       {"purged_through", TimeJson(view.PurgedThrough())},
+       {"findings", FindingsJson(explanation.findings)},
+       {"families", Json::array()}},
+      fmt::format("{}\n{} is rewritten every {}, and purged through {}.\n",
+                  FindingsText(explanation.findings), view.record.name, FormatDuration(interval),
+                  TimeText(view.PurgedThrough(), view.asked))};
+  Table table({"FAMILY", "SLICES", "NEXT REWRITE", "WHY THEN"});
+  for (const auto& [family, why] : explanation.rewrites) {
+    table.Add({family.name, std::to_string(family.slices),
+               TimeText(family.next_rewrite, view.asked), why});
+    outcome.json["families"].push_back({{"name", family.name},
+                                        {"bytes", family.bytes},
+                                        {"slices", family.slices},
+                                        {"phase", family.phase},
+                                        {"next_rewrite", TimeJson(family.next_rewrite)},
+                                        {"deadline", TimeJson(family.next_deadline)},
+                                        {"why", why}});
+  }
+  if (!explanation.rewrites.empty()) outcome.text += "\n" + table.Text();
+  return outcome;
+}
+
+void AddDiagnoseCommands(CLI::App& neap) {
+  auto [why, options] = AddOperation(
+      neap, "why", "Explain a database's next rewrite, or its trouble", Why, Needs::kNothing);
+  why.add_option("name", options.name, "The database")->required();
+  AddOperation(neap, "doctor", "Check clocks, disks, limits, the pool, placement and versions",
+               Doctor, Needs::kNothing);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,128 @@
+// cli/operate/hosts.cc: `neap host`.
+#include "admin/placing.h"
+#include "admin/survey.h"
+#include "admin/waiting.h"
+#include "cli/commands.h"
+#include "cli/operate/operating.h"
+
+namespace neap::cli {
+namespace {
+
+struct Load {
+  std::size_t replicas = 0;
+  std::size_t primaries = 0;
+  std::uint64_t bytes = 0;
+  std::size_t unerased = 0;  // Databases that it has left, or that were dropped.
+};
+
+std::map<NodeName, Load> Loads(const admin::Survey& survey) {
+  std::map<NodeName, Load> loads;
+  for (const admin::DatabaseView& view : survey.databases) {
+    const std::vector<NodeName> members = Members(view.record);
+    for (const catalog::Holder& holder : view.record.holders) {
+      Load& load = loads[holder.host];
+      if (std::ranges::count(members, holder.host) == 0) {
+        ++load.unerased;
+        continue;
+      }
+      ++load.replicas;
+      load.bytes += view.Bytes();
+      if (holder.host == view.record.config.primary) ++load.primaries;
+    }
+  }
+  return loads;
+}
+
+std::string State(const admin::HostView& host, const Load& load) {
+  if (!host.report) return "down";
+  if (host.node.draining) return load.replicas + load.unerased == 0 ? "drained" : "draining";
+  return "up";
+}
+
+Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
+  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  std::map<NodeName, Load> loads = Loads(survey);
+  Json json = Json::array();
+  Table table(
+      {"NAME", "STATE", "ZONE", "CLIENT ADDRESS", "REPLICAS", "PRIMARIES", "BYTES", "DISK FREE"});
+  for (const admin::HostView& host : survey.hosts) {
+    const catalog::Node& node = host.node;
+    const Load& load = loads[node.name];
+    json.push_back({{"name", node.name},
+                    {"state", State(host, load)},
+                    {"draining", node.draining},
+                    {"zone", node.zone},
+                    {"client", node.client},
+                    {"http", node.http},
+                    {"replicas", load.replicas},
+                    {"primaries", load.primaries},
+                    {"bytes", load.bytes},
+                    {"unerased", load.unerased},
+                    {"disk_free_bytes", host.report ? Json(host.report->disk.free_bytes) : Json()},
+                    {"version", host.report ? Json(host.report->version) : Json()}});
+    table.Add({node.name, State(host, load), node.zone.empty() ? "-" : node.zone, node.client,
+               std::to_string(load.replicas), std::to_string(load.primaries),
+               FormatSize(load.bytes),
+               host.report ? FormatSize(host.report->disk.free_bytes) : "-"});
+  }
+  co_return Outcome{std::move(json), table.Text()};
+}
+
+struct HostOptions : OperatingOptions {
+  NodeName name;
+  bool yes = false;
+};
+
+Outcome Now(const NodeName& name, const std::string& state, std::string_view advice) {
+  return {{{"name", name}, {"state", state}}, fmt::format("{} is {}. {}\n", name, state, advice)};
+}
+
+Task<Result<Outcome>> Drain(admin::Cluster& cluster, const HostOptions& options) {
+  NEAP_CO_TRY(co_await admin::Drain(cluster, options.name));
+  co_return Now(options.name, "drained", "It takes no replicas until `neap host undrain`.");
+}
+
+Task<Result<Outcome>> Undrain(admin::Cluster& cluster, const HostOptions& options) {
+  NEAP_CO_TRY(co_await admin::Undrain(cluster, options.name));
+  co_return Now(options.name, "open", "It will be given its share of replicas.");
+}
+
+Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options) {
+  if (const Result<catalog::Node> host = cluster.FindHost(options.name); !host) {
+    if (!cluster.directory().Knows(options.name)) NEAP_CO_TRY(host);
+    NEAP_CO_TRY(Confirm(fmt::format("take {} out of the cluster", options.name), options.yes));
+  } else if (co_await admin::Answers(cluster, options.name)) {
+    NEAP_CO_TRY(
+        Confirm(fmt::format("drain {} and take it out of the cluster", options.name), options.yes));
+  } else {
+    NEAP_CO_TRY(Confirm(fmt::format("take {} out of the cluster while it is down. Its data will "
+                                    "count as purged, so you must wipe or destroy its disk",
+                                    options.name),
+                        options.yes));
+  }
+  NEAP_CO_TRY(co_await admin::RemoveNode(cluster, options.name));
+  co_return Now(options.name, "removed",
+                "Stop its process: if `neap serve` runs it again, it rejoins.");
+}
+
+void AddForHost(CLI::App& group, const std::string& name, const std::string& summary,
+                Task<Result<Outcome>> (*run)(admin::Cluster&, const HostOptions&)) {
+  auto [command, options] = AddOperation(group, name, summary, run);
+  command.add_option("HOST", options.name, "The host's name")->required();
+  AddTimeoutFlag(command, options);
+  AddYesFlag(command, options.yes);
+}
+
+}  // namespace
+
+void AddHostCommands(CLI::App& neap) {
+  CLI::App& host = AddGroup(neap, "host", "List, drain and remove hosts");
+  AddOperation(host, "list", "List the hosts and their load", List, Needs::kNothing);
+  AddForHost(host, "drain", "Move every replica off a host, and keep new ones away", Drain);
+  AddForHost(host, "undrain", "Let a drained host take replicas again", Undrain);
+  AddForHost(host, "remove", "Drain a host and take it out of the cluster; or take out a worker",
+             Remove);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,114 @@
+#include "cli/operate/operating.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_file.h"
+#include "os/environment.h"
+
+namespace neap::cli {
+namespace {
+
+// Long enough for etcd to elect a leader.
+constexpr Duration kEtcdGrace = 4s;
+
+std::vector<catalog::Node> Seeds(const ClusterFile& file) {
+  std::vector<catalog::Node> seeds;
+  for (const ClusterFile::Node& node : file.nodes) {
+    if (node.role == "etcd") continue;
+    seeds.push_back({.name = node.name,
+                     .role = node.role == "host" ? catalog::Role::kHost : catalog::Role::kWorker,
+                     .peer = node.peer,
+                     .client = node.client,
+                     .http = node.http});
+  }
+  return seeds;
+}
+
+Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
+  if (needs == Needs::kCatalog) NEAP_CO_TRY(co_await cluster.Connect(kEtcdGrace));
+  co_return co_await operation(cluster);
+}
+
+}  // namespace
+
+Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& operation) {
+  if (options.cluster_file.empty()) {
+    return Fail(ErrorKind::kInvalid,
+                "name the cluster's cluster.json with --cluster or NEAP_CLUSTER");
+  }
+  spdlog::set_level(spdlog::level::off);
+  NEAP_LET(const ClusterFile file, ReadClusterFile(options.cluster_file));
+  NEAP_LET(const auto environment, os::Environment::Open(file.access));
+  ProgressLine progress;
+  admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
+                         {.seeds = Seeds(file),
+                          .patience = options.patience,
+                          .progress = [&](std::string_view text) { progress.Show(text); }});
+  NEAP_LET(const Outcome outcome, environment->runtime().Run(Run(cluster, needs, operation)));
+  progress.Clear();
+  if (options.json) {
+    PrintJson(outcome.json);
+  } else {
+    fmt::print("{}", outcome.text);
+  }
+  return outcome.result;
+}
+
+void AddOperatingFlags(CLI::App& command, OperatingOptions& options) {
+  command.add_option("--cluster", options.cluster_file, "The cluster's cluster.json")
+      ->envname("NEAP_CLUSTER")
+      ->type_name("FILE");
+  command.add_flag("--json", options.json, "Print the result as JSON");
+}
+
+void AddTimeoutFlag(CLI::App& command, OperatingOptions& options) {
+  AddDuration(command, "--timeout", options.patience,
+              "Stop waiting after this long with no progress")
+      ->default_str(FormatDuration(options.patience));
+}
+
+void AddYesFlag(CLI::App& command, bool& yes) {
+  command.add_flag("-y,--yes", yes, "Don't ask first");
+}
+
+void AddSettingsFlags(CLI::App& command, admin::SettingsChange& change) {
+  AddDuration(command, "--interval", change.interval, "How often every file is rewritten");
+  AddSize(command, "--slice-size", change.slice_bytes, "The size at which a slice splits");
+  AddCompression(command, change.compression);
+  AddSize(command, "--max-bytes", change.max_bytes, "A limit on stored bytes; 0 for none");
+  command
+      .add_option("--max-ops", change.max_operations_per_s,
+                  "A limit on operations a second; 0 for none")
+      ->check(CLI::Range(0, 1'000'000'000).description(""));
+}
+
+Task<Result<catalog::ClusterSettings>> ChangeSettings(
+    admin::Cluster& cluster, catalog::Catalog::Change<catalog::ClusterSettings> change) {
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().UpdateSettings(change); });
+}
+
+void AddSettingsRows(Table& table, const engine::Settings& settings) {
+  const std::uint64_t max_ops = settings.max_operations_per_s;
+  table.Add({"interval", FormatDuration(settings.interval)});
+  table.Add({"slice size", FormatSize(settings.slice_bytes)});
+  table.Add({"compression", std::string(FormatCompression(settings.compression))});
+  table.Add({"max bytes", settings.max_bytes == 0 ? "none" : FormatSize(settings.max_bytes)});
+  table.Add({"max ops", max_ops == 0 ? "none" : fmt::format("{}/s", max_ops)});
+}
+
+Json TimeJson(std::optional<Instant> time) { return time ? Json(ToUnixSeconds(*time)) : Json(); }
+
+std::string TimeText(std::optional<Instant> time, Instant now) {
+  if (!time) return "-";
+  if (*time == Instant{}) return "unknown";
+  const auto gap = std::chrono::round<std::chrono::seconds>(*time - now);
+  return gap > 0s ? fmt::format("{} (in {})", FormatTime(*time), FormatDuration(gap))
+                  : fmt::format("{} ({} ago)", FormatTime(*time), FormatDuration(-gap));
+}
+
+std::string Join(const std::vector<std::string>& words) {
+  return words.empty() ? "-" : fmt::format("{}", fmt::join(words, ","));
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,74 @@
+// cli/operate/operating.h: what the commands that operate a running cluster have in common.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "admin/cluster.h"
+#include "admin/database_view.h"
+#include "admin/settings.h"
+#include "cli/command.h"
+#include "cli/output.h"
+
+namespace neap::cli {
+
+// Each such command's options derive from these.
+struct OperatingOptions {
+  std::string cluster_file;
+  bool json = false;
+  Duration patience = admin::Cluster::Options{}.patience;
+};
+
+// What a command has to say, in both forms.
+struct Outcome {
+  Json json;
+  std::string text;
+  // For a command that has something to print and has failed all the same.
+  Result<> result;
+};
+
+enum class Needs : std::uint8_t { kCatalog, kNothing };
+
+using Operation = std::function<Task<Result<Outcome>>(admin::Cluster&)>;
+
+// Connects, runs the operation with a progress line, and prints its outcome.
+Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& operation);
+
+void AddOperatingFlags(CLI::App& command, OperatingOptions& options);
+// For commands that wait for the cluster.
+void AddTimeoutFlag(CLI::App& command, OperatingOptions& options);
+void AddYesFlag(CLI::App& command, bool& yes);
+void AddSettingsFlags(CLI::App& command, admin::SettingsChange& change);
+
+template <class Options>
+Declared<Options> AddOperation(CLI::App& parent, const std::string& name,
+                               const std::string& summary,
+                               Task<Result<Outcome>> (*run)(admin::Cluster&, const Options&),
+                               Needs needs = Needs::kCatalog) {
+  auto options = std::make_shared<Options>();
+  CLI::App* command = parent.add_subcommand(name, summary);
+  AddOperatingFlags(*command, *options);
+  command->callback([options, run, needs] {
+    ExitIfFailed(Operate(*options, needs, [&](auto& cluster) { return run(cluster, *options); }));
+  });
+  return {*command, *options};
+}
+
+// For an operation whose result is the database: `db show`'s JSON, or one sentence.
+Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record, std::string sentence);
+[[nodiscard]] Json DatabaseJson(const admin::DatabaseView& view);
+
+void AddSettingsRows(Table& table, const engine::Settings& settings);
+
+// Changes the cluster-wide settings, and returns the new ones.
+Task<Result<catalog::ClusterSettings>> ChangeSettings(
+    admin::Cluster& cluster, catalog::Catalog::Change<catalog::ClusterSettings> change);
+
+// Unix seconds, or null.
+[[nodiscard]] Json TimeJson(std::optional<Instant> time);
+// "2027-01-04T23:04:26Z (3m ago)"
+[[nodiscard]] std::string TimeText(std::optional<Instant> time, Instant now);
+[[nodiscard]] std::string Join(const std::vector<std::string>& words);
+
+}  // namespace neap::cli

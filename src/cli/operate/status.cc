@@ -1,0 +1,201 @@
+// cli/operate/status.cc: `neap status`, the whole fleet on one screen.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cli/commands.h"
+#include "cli/operate/insight_output.h"
+#include "insight/doctor.h"
+
+namespace neap::cli {
+namespace {
+
+using insight::Health;
+using insight::Purge;
+using insight::Trouble;
+
+constexpr std::size_t kMostReasons = 2;
+constexpr Duration kWatchPause = 2s;
+
+std::string DatabasesClause(const Health& health) {
+  if (health.databases == 0) return health.complete ? "none yet" : "unknown";
+  return fmt::format(
+      "{} of {} serving{}{}; {}", health.serving(), health.databases,
+      health.complete ? "" : ", and others may be out of sight",
+      health.degraded > 0 ? fmt::format(", {} short of a copy", health.degraded) : "",
+      FormatSize(health.bytes));
+}
+
+std::string PurgeClause(const Health& health) {
+  if (health.purge == Purge::kKept)
+    return health.databases == 0 ? "no deadlines yet" : "every deadline is being kept";
+  if (health.purge == Purge::kAtRisk) return "at risk: " + health.why_at_risk;
+  std::vector<std::string> counts;
+  if (!health.late.empty()) counts.push_back(fmt::format("{} late", health.late.size()));
+  if (health.catching_up > 0)
+    counts.push_back(fmt::format("{} catching up after an outage", health.catching_up));
+  return fmt::format("{}; up to {} past the deadline", fmt::join(counts, ", "),
+                     FormatDuration(health.most_overdue));
+}
+
+std::string BacklogClause(const Health& health) {
+  const insight::Backlog& backlog = health.backlog;
+  const std::string overdue = FormatSize(backlog.bytes) + " overdue";
+  if (!backlog.ends) return fmt::format("{}; no end in sight: {}", overdue, backlog.why_endless);
+  if (*backlog.ends < health.time + 1s) return overdue + "; ending now";
+  return fmt::format("{}; ends about {}", overdue, TimeText(backlog.ends, health.time));
+}
+
+std::string PoolClause(const Health& health) {
+  const insight::PoolHealth& pool = health.pool;
+  const std::string need = fmt::format("rewrites need {}/s", FormatSize(health.load));
+  if (pool.up == 0) return "no worker is up; " + need;
+  const std::string paused = pool.paused ? "paused; " : "";
+  if (!health.fullness()) return paused + need + "; its speed is not yet measured";
+  return fmt::format("{}{:.0f}% full: {} of {}/s", paused, 100 * *health.fullness(), need,
+                     FormatSize(*pool.capacity));
+}
+
+Json TroublesJson(const std::vector<Trouble>& troubles) {
+  Json json = Json::array();
+  for (const auto& [name, why] : troubles) json.push_back({{"name", name}, {"why", why}});
+  return json;
+}
+
+// Thousands of databases usually share a few reasons. The commonest come first.
+void AddTroubles(Table& table, std::string heading, const std::vector<Trouble>& troubles) {
+  std::map<std::string, std::vector<std::string>> by_reason;
+  for (const auto& [name, why] : troubles) by_reason[why].push_back(name);
+  std::vector<std::pair<std::string, std::vector<std::string>>> groups(by_reason.begin(),
+                                                                       by_reason.end());
+  std::ranges::sort(groups, {}, [](const auto& group) {
+    return std::pair(-std::ssize(group.second), group.first);
+  });
+  std::vector<std::string> others;
+  for (std::size_t i = 0; i < groups.size(); ++i) {
+    const auto& [why, names] = groups[i];
+    if (i < kMostReasons) {
+      table.Add({std::exchange(heading, ""), fmt::format("{}: {}", SomeOf(names), why)});
+    } else {
+      others.insert(others.end(), names.begin(), names.end());
+    }
+  }
+  if (!others.empty()) table.Add({"", "also " + SomeOf(others)});
+}
+
+// The rest of the screen already tells of the other topics.
+std::vector<std::string> DoctorsTopics(const admin::Survey& survey, const Health& health) {
+  std::vector<std::string> topics;
+  for (const insight::Finding& finding : insight::Diagnose(survey, health)) {
+    const std::string& topic = finding.topic;
+    if (topic == "catalog" || topic == "down" || topic == "paused") continue;
+    if (std::ranges::count(topics, topic) == 0) topics.push_back(topic);
+  }
+  return topics;
+}
+
+struct StatusOptions : OperatingOptions {
+  bool watch = false;
+};
+
+Task<Result<Outcome>> Status(admin::Cluster& cluster, const StatusOptions& options) {
+  while (true) {
+    const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+    const Result<Outcome> outcome = StatusOf(survey);
+    if (!options.watch) co_return outcome;
+    if (options.json) {
+      const Json json =
+          outcome ? outcome->json
+                  : Json{{"time", TimeJson(survey.taken)}, {"error", outcome.error().message}};
+      fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+    } else {
+      fmt::print("{}{}\n{}", isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n",
+                 FormatTime(survey.taken),
+                 outcome ? outcome->text : outcome.error().message + "\n");
+    }
+    (void)std::fflush(stdout);
+    co_await io::Sleep(cluster.runtime(), kWatchPause);
+  }
+}
+
+}  // namespace
+
+std::vector<Table::Row> Headlines(const Health& health) {
+  const insight::PoolHealth& pool = health.pool;
+  std::vector<Table::Row> rows = {{"Databases", DatabasesClause(health)},
+                                  {"Purge", PurgeClause(health)}};
+  if (health.backlog.bytes > 0) rows.push_back({"Catch-up", BacklogClause(health)});
+  rows.push_back({"Pool", PoolClause(health)});
+  rows.push_back({"Workers", fmt::format("{} of {} up; {} of {} slots busy, {} queued; {} due",
+                                         pool.up, pool.workers, pool.running, pool.slots,
+                                         pool.queued, FormatSize(health.due_bytes))});
+  rows.push_back(
+      {"Hosts", fmt::format("{} of {} up", health.hosts - health.hosts_down.size(), health.hosts)});
+  rows.push_back({"Catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble});
+  return rows;
+}
+
+Json HealthJson(const Health& health) {
+  constexpr std::array kPurgeStates = {"kept", "at risk", "catching up", "late"};
+  const insight::PoolHealth& pool = health.pool;
+  return {{"time", TimeJson(health.time)},
+          {"databases",
+           {{"total", health.databases},
+            {"complete", health.complete},
+            {"serving", health.serving()},
+            {"degraded", health.degraded},
+            {"bytes", health.bytes},
+            {"unavailable", TroublesJson(health.unavailable)},
+            {"slowed", TroublesJson(health.slowed)}}},
+          {"purge",
+           {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
+            {"late", TroublesJson(health.late)},
+            {"catching_up", health.catching_up},
+            {"most_late_s", ToSeconds(health.most_overdue)},
+            {"due_bytes", health.due_bytes},
+            {"overdue_bytes", health.backlog.bytes},
+            {"catch_up_ends", TimeJson(health.backlog.ends)}}},
+          {"pool",
+           {{"workers", pool.workers},
+            {"up", pool.up},
+            {"slots", pool.slots},
+            {"running", pool.running},
+            {"queued", pool.queued},
+            {"paused", pool.paused},
+            {"load_bytes_per_s", health.load},
+            {"capacity_bytes_per_s", OrNull(pool.capacity)},
+            {"fullness", OrNull(health.fullness())}}},
+          {"hosts",
+           {{"total", health.hosts},
+            {"up", health.hosts - health.hosts_down.size()},
+            {"down", TroublesJson(health.hosts_down)}}},
+          {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
+}
+
+Result<Outcome> StatusOf(const admin::Survey& survey) {
+  NEAP_TRY(admin::CheckAnyAnswer(survey));
+  const Health health = insight::Assess(survey);
+  Table table;
+  for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
+  if (const auto topics = DoctorsTopics(survey, health); !topics.empty()) {
+    table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
+  }
+  Table troubles;
+  AddTroubles(troubles, "Not serving", health.unavailable);
+  AddTroubles(troubles, "Slowed", health.slowed);
+  AddTroubles(troubles, "Late", health.late);
+  AddTroubles(troubles, "Hosts down", health.hosts_down);
+  const std::string details = troubles.Text();
+  return Outcome{HealthJson(health), table.Text() + (details.empty() ? "" : "\n" + details)};
+}
+
+void AddStatusCommand(CLI::App& neap) {
+  auto [command, options] =
+      AddOperation(neap, "status", "Show whether databases serve and deadlines are kept", Status,
+                   Needs::kNothing);
+  command.add_flag("--watch", options.watch, "Keep updating it");
+}
+
+}  // namespace neap::cli

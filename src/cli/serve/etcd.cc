@@ -1,0 +1,117 @@
+// cli/serve/etcd.cc: etcd with the cluster's credentials, and with settings that suit the catalog.
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
+#include <cstdlib>
+
+#include "cli/serve/layout.h"
+#include "cli/serve/service.h"
+#include "os/credentials.h"
+#include "os/etcd.h"
+#include "os/files.h"
+#include "os/network.h"
+#include "os/process.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcd refuses to change its members until they have been connected for five seconds.
+constexpr Duration kRejoinLimit = 20s;
+constexpr Duration kQuorumProbeLimit = 1500ms;
+
+// A member that has lost its folder has also lost its votes, so it may only return as a new member.
+// Returns false if the others have no quorum, as when all are starting for the first time.
+Task<Result<bool>> Rejoin(os::Environment& environment, Address peer) {
+  io::Runtime& runtime = environment.runtime();
+  if (!co_await io::WithTimeout(runtime, kQuorumProbeLimit, environment.consensus().Get("/"))) {
+    co_return false;
+  }
+  for (const Uptime deadline = runtime.Now() + kRejoinLimit;; co_await io::Sleep(runtime, 250ms)) {
+    const Result<> replaced = co_await environment.etcd().ReplaceMember("https://" + peer);
+    if (replaced) co_return true;
+    if (runtime.Now() > deadline) co_return Failure(replaced.error());
+  }
+}
+
+Result<bool> JoinsOthers(const NodeConfig& config) {
+  NEAP_LET(const auto environment, os::Environment::Open(config.access));
+  if (config.members.size() == 1 || HasEtcdData(config.dir)) return false;
+  return environment->runtime().Run(Rejoin(*environment, config.peer));
+}
+
+// etcd listens only on IP addresses.
+std::string ListenUrl(const Address& address) {
+  os::HostPort parts = os::SplitAddress(address).value();
+  if (!os::IsIpAddress(parts.host)) parts.host = os::IsLoopback(address) ? "127.0.0.1" : "0.0.0.0";
+  return "https://" + os::JoinAddress(parts);
+}
+
+std::vector<std::string> Command(const fs::path& program, const NodeConfig& config, bool joins) {
+  std::vector<std::string> words{program};
+  const auto set = [&](const std::string& flag, const auto& value) {
+    words.push_back(fmt::format("--{}={}", flag, value));
+  };
+  const bool alone = config.members.size() == 1;
+  set("name", config.name);
+  set("data-dir", config.dir.native());
+  set("listen-client-urls", ListenUrl(config.client));
+  set("advertise-client-urls", "https://" + config.client);
+  set("listen-peer-urls", ListenUrl(config.peer));
+  set("initial-advertise-peer-urls", "https://" + config.peer);
+  set("initial-cluster",
+      absl::StrReplaceAll(absl::StrJoin(config.members, ","), {{"=", "=https://"}}));
+  set("initial-cluster-state", joins ? "existing" : "new");
+  // A lone member that lost its folder is a new cluster, and must not pass for the old one.
+  set("initial-cluster-token", alone ? NewEtcdToken() : config.token);
+
+  for (const std::string link : {"", "peer-"}) {
+    set(link + "cert-file", (config.access.credentials / os::kCertificateFile).native());
+    set(link + "key-file", (config.access.credentials / os::kKeyFile).native());
+    set(link + "trusted-ca-file", (config.access.credentials / os::kAuthorityFile).native());
+    set(link + "client-cert-auth", true);
+  }
+  set("experimental-peer-skip-client-san-verification", true);
+
+  set("auto-compaction-retention", "5m");  // Longer than a watch is away, unless its node is.
+  set("quota-backend-bytes", 8 * kGiB);    // The most that etcd advises.
+  set("snapshot-count", 10'000);           // Entries are batches, and it keeps this many in memory.
+  set("experimental-watch-progress-notify-interval",
+      fmt::format("{}s", os::kWatchProgressInterval.count()));
+  set("pre-vote", true);
+  if (alone) {  // It waits out an election even with nobody to ask.
+    set("heartbeat-interval", 50);
+    set("election-timeout", 250);
+  }
+  set("logger", "zap");
+  set("log-level", "warn");
+  return words;
+}
+
+}  // namespace
+
+Result<> RunEtcd(const NodeConfig& config) {
+  NEAP_LET(const fs::path program, FindEtcd());
+  NEAP_TRY(os::CheckCanListen(config.client));
+  NEAP_TRY(os::CheckCanListen(config.peer));
+  NEAP_LET(const bool joins, JoinsOthers(config));
+  NEAP_TRY(os::CreatePrivateFolder(config.dir));
+  // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
+  setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
+  return os::Execute(Command(program, config, joins));
+}
+
+Result<fs::path> FindEtcd() {
+  if (auto program = os::FindProgram("etcd")) return *program;
+  return Fail(ErrorKind::kNotFound,
+              "etcd is not installed, or not on PATH. On Debian or Ubuntu: sudo apt install "
+              "etcd-server");
+}
+
+bool HasEtcdData(const fs::path& dir) {
+  std::error_code ignored;
+  return fs::exists(dir / "member" / "wal", ignored);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,73 @@
+// cli/serve/host.cc: a host on a real disk.
+#include "host/host.h"
+#include "cli/serve/host_metrics.h"
+#include "cli/serve/service.h"
+#include "host/figures.h"
+#include "os/disk.h"
+#include "os/limits.h"
+
+namespace neap::cli {
+namespace {
+
+// Anyone may scrape, and that must not turn into load on etcd.
+constexpr Duration kProbePause = 5s;
+constexpr Duration kProbeLimit = 1s;
+
+host::Options OptionsFor(const NodeConfig& config) {
+  return {.self = {.name = config.name,
+                   .zone = config.zone,
+                   .peer = config.peer,
+                   .client = config.client,
+                   .http = config.http},
+          .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
+          .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
+          .open_file_limit = os::OpenFileLimit()};
+}
+
+class HostService final : public Service {
+ public:
+  HostService(os::Environment& environment, std::unique_ptr<io::Disk> disk,
+              const NodeConfig& config)
+      : disk_(std::move(disk)),
+        host_(environment.runtime(), *disk_, environment.network(), environment.consensus(),
+              OptionsFor(config)) {}
+
+  Task<Result<>> Run() override { return host_.Run(); }
+  Task<> HandOver() override { return host_.HandOver(); }
+
+  [[nodiscard]] bool ready() override {
+    const replication::Context& context = host_.replicas().context();
+    return host_.replicas().listed() && context.directory.Find(context.self) != nullptr &&
+           !context.condition.leaving;
+  }
+
+  Task<std::string> ReportMetrics() override {
+    co_await ProbeCatalog();
+    const host::Census census = co_await host::TakeCensus(host_.replicas());
+    co_return HostMetrics(host_.Report(), census, catalog_reachable_);
+  }
+
+ private:
+  Task<> ProbeCatalog() {
+    const replication::Context& context = host_.replicas().context();
+    if (context.runtime.Now() < next_probe_) co_return;
+    next_probe_ = context.runtime.Now() + kProbePause;
+    const auto probe =
+        co_await io::WithTimeout(context.runtime, kProbeLimit, context.catalog.Get(DbId{}));
+    catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
+  }
+
+  std::unique_ptr<io::Disk> disk_;
+  host::Host host_;
+  Uptime next_probe_{};
+  bool catalog_reachable_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
+  NEAP_LET(auto disk, os::OpenDisk(environment.runtime(), config.dir));
+  return std::make_unique<HostService>(environment, std::move(disk), config);
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,13 @@
+// cli/serve/host_metrics.h: what a host serves at /metrics. docs/monitoring.md lists them.
+#pragma once
+
+#include <string>
+
+#include "host/figures.h"
+
+namespace neap::cli {
+
+[[nodiscard]] std::string HostMetrics(const host::HostReport& report, const host::Census& census,
+                                      bool catalog_reachable);
+
+}  // namespace neap::cli

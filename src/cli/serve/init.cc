@@ -1,0 +1,142 @@
+// cli/serve/init.cc: `neap init`, which makes the credentials and config files for real machines.
+#include <map>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/serve/layout.h"
+#include "os/address.h"
+#include "os/credentials.h"
+#include "os/files.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct InitOptions {
+  std::string dir;
+  std::vector<std::string> etcd;
+  std::vector<std::string> hosts;  // "MACHINE" or "MACHINE@ZONE".
+  std::vector<std::string> workers;
+  int port = kFirstPort;
+  std::string data = "/var/lib/neap";
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint64_t> cache_bytes;
+  bool no_tls = false;
+  bool no_client_tls = false;
+};
+
+std::string MachineIn(const std::string& entry) { return entry.substr(0, entry.find('@')); }
+
+// Without a zone of its own, a machine is one: its hosts then never share a database.
+std::string ZoneIn(const std::string& entry) {
+  std::string zone = entry.substr(entry.find('@') + 1);
+  std::erase(zone, ':');  // From an IPv6 address.
+  return zone;
+}
+
+Result<> AddMachines(ClusterFile& cluster, const std::string& role,
+                     const std::vector<std::string>& entries, int port) {
+  std::vector<std::string> machines;
+  for (const std::string& entry : entries) {
+    const std::string& machine = machines.emplace_back(role == kHost ? MachineIn(entry) : entry);
+    NEAP_TRY(CheckReachable(machine));
+    if ((os::IsHostName(machine) || os::IsIpAddress(machine)) && os::IsHostName(ZoneIn(entry))) {
+      continue;
+    }
+    return Fail(ErrorKind::kInvalid, "'{}' is not a machine's name or IP address{}", entry,
+                role == kHost ? ", or one followed by @ZONE" : "");
+  }
+  return AddNodes(cluster, role, machines, port);
+}
+
+Result<ClusterFile> Plan(const InitOptions& options) {
+  ClusterFile cluster;
+  if (const fs::path file = fs::path(options.dir) / "cluster.json"; fs::exists(file)) {
+    NEAP_LET(cluster, ReadClusterFile(file));
+    if ((options.no_tls && cluster.access.tls != false) ||
+        (options.no_client_tls && cluster.access.client_tls != false)) {
+      return Fail(ErrorKind::kInvalid, "the cluster in {} was set up with TLS", options.dir);
+    }
+  }
+  if (options.no_tls) cluster.access.tls = false;
+  if (options.no_client_tls) cluster.access.client_tls = false;
+  cluster.access.credentials = "credentials";
+  NEAP_TRY(AddMachines(cluster, kHost, options.hosts, options.port));
+  NEAP_TRY(AddMachines(cluster, kWorker, options.workers, options.port));
+  NEAP_TRY(AddMachines(cluster, kEtcd, options.etcd, options.port));
+  return cluster;
+}
+
+// A folder from which commands can reach the cluster.
+Result<> WriteMember(const fs::path& authority, const fs::path& folder, const ClusterFile& cluster,
+                     const std::vector<std::string>& machine_names) {
+  const fs::path credentials = folder / cluster.access.credentials;
+  if (!fs::exists(credentials / os::kCertificateFile)) {
+    NEAP_TRY(os::IssueCredentials(authority, credentials, machine_names));
+  }
+  return WriteClusterFile(folder / "cluster.json", cluster);
+}
+
+Result<> Init(const InitOptions& options) {
+  NEAP_LET(const ClusterFile cluster, Plan(options));
+  const fs::path dir = options.dir;
+  const fs::path authority = dir / "authority";
+  NEAP_TRY(os::CreateAuthority(authority));
+
+  const std::string etcd_token = NewEtcdToken();
+  std::map<std::string, std::string> nodes_on;
+  std::size_t hosts = 0;
+  for (const ClusterFile::Node& node : cluster.nodes) {
+    const std::string machine = MachineOf(node);
+    const fs::path folder = dir / "machines" / machine;
+    if (!nodes_on.contains(machine)) NEAP_TRY(WriteMember(authority, folder, cluster, {machine}));
+    nodes_on[machine] += node.name + " ";
+
+    NodeConfig config = ConfigFor(cluster, node, etcd_token);
+    if (node.role != kWorker) config.dir = fs::path(options.data) / node.name;
+    if (node.role == kHost) {
+      config.zone = ZoneIn(options.hosts[hosts++]);
+      config.memory_bytes = options.memory_bytes;
+      config.cache_bytes = options.cache_bytes;
+    }
+    const fs::path file = folder / (node.name + ".toml");
+    if (node.role == kEtcd || !fs::exists(file)) NEAP_TRY(WriteNodeConfig(file, config));
+  }
+  NEAP_TRY(WriteMember(authority, dir, cluster, {}));
+
+  Table table({"MACHINE", "NODES"});
+  for (const auto& [machine, nodes] : nodes_on) table.Add({machine, nodes});
+  table.Print();
+  fmt::print(
+      "\nCopy the contents of {0}/machines/MACHINE to /etc/neap on each machine, and start each "
+      "of\n"
+      "its nodes there: for host-0, `systemctl enable --now neap-host@0`. To operate from here:\n"
+      "  export NEAP_CLUSTER={0}/cluster.json\n"
+      "Keep {0}/authority private. It is needed only to add machines.\n",
+      fs::canonical(dir).native());
+  return {};
+}
+
+}  // namespace
+
+void AddInitCommand(CLI::App& neap) {
+  auto [command, options] =
+      AddCommand(neap, "init",
+                 "Make credentials and config files for real machines, or for more of them", Init);
+  AddPath(command, "--dir", options.dir, "Where to write them")->required();
+  const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
+    AddList(command, flag, list, help)->type_name("MACHINE")->required();
+  };
+  add_list("--etcd", options.etcd, "The machine of each etcd member: three or five of them");
+  add_list("--hosts", options.hosts, "The machine of each host, as MACHINE or MACHINE@ZONE");
+  add_list("--workers", options.workers, "The machine of each worker");
+  AddCount(command, "--port", options.port, 1, UINT16_MAX,
+           "The first port on each machine (default: 7400)");
+  AddPath(command, "--data", options.data, "Where nodes keep data (default: /var/lib/neap)");
+  AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);
+  command.add_flag("--no-tls", options.no_tls, "Do not encrypt between hosts and workers");
+  command.add_flag("--no-client-tls", options.no_client_tls, "Do not encrypt for tenants or HTTP");
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,32 @@
+// cli/serve/layout.h: names, ports and settings for a cluster's nodes, as `up` and `init` assign
+// them.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/cluster_file.h"
+#include "cli/serve/node_config.h"
+
+namespace neap::cli {
+
+inline constexpr int kFirstPort = 7400;
+
+[[nodiscard]] std::string MachineOf(const ClusterFile::Node& node);
+[[nodiscard]] std::size_t CountNodes(const ClusterFile& cluster, std::string_view role);
+
+// Makes the n-th node of `role` lie on the n-th of `machines`. Nodes that exist stay as they are.
+// New ones take the next ports on their machine, from `first_port` up.
+Result<> AddNodes(ClusterFile& cluster, const std::string& role,
+                  const std::vector<std::string>& machines, int first_port);
+
+// All but its folders and its share of the machine. `etcd_token` is one from NewEtcdToken.
+[[nodiscard]] NodeConfig ConfigFor(const ClusterFile& cluster, const ClusterFile::Node& node,
+                                   const std::string& etcd_token);
+
+// etcd derives its cluster id from this. Each set-up makes a new one, so that nodes can tell an
+// etcd that started afresh from the one they knew. Members that have their data ignore it.
+[[nodiscard]] std::string NewEtcdToken();
+
+}  // namespace neap::cli

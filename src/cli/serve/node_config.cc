@@ -1,0 +1,200 @@
+#include "cli/serve/node_config.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "catalog/records.h"
+#include "os/address.h"
+#include "os/files.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kNeeded = "Settings that are needed, here or in the file";
+constexpr const char* kOptional = "Other settings";
+
+Result<Address> ParseAddress(std::string_view text) {
+  NEAP_LET(const os::HostPort parts, os::SplitAddress(text));
+  NEAP_TRY(CheckReachable(parts.host));
+  return Address(text);
+}
+
+Result<NodeName> ParseName(std::string_view text) {
+  NEAP_TRY(catalog::CheckName("node", text));
+  return NodeName(text);
+}
+
+Result<std::string> ParseZone(std::string_view text) {
+  if (os::IsHostName(text)) return std::string(text);
+  return Fail(ErrorKind::kInvalid, "'{}' must be made of letters, digits, '.', '-' and '_'", text);
+}
+
+Result<std::uint64_t> ParseMemory(std::string_view text) {
+  NEAP_LET(const std::uint64_t bytes, ParseSize(text));
+  if (bytes >= kMiB) return bytes;
+  return Fail(ErrorKind::kInvalid, "'{}' is less than 1MiB", text);
+}
+
+void AddAddress(CLI::App& command, const std::string& flag, Address& target, const char* help) {
+  AddParsed(command, flag, target, ParseAddress, help)->type_name("ADDRESS")->group(kNeeded);
+}
+
+// A key's value, as it would be typed after its flag.
+Result<std::vector<std::string>> Words(const toml::node& value) {
+  if (const auto* text = value.as_string()) return std::vector{text->get()};
+  if (const auto* number = value.as_integer()) return std::vector{std::to_string(number->get())};
+  if (const auto* flag = value.as_boolean()) return std::vector{fmt::format("{}", flag->get())};
+  const auto* list = value.as_array();
+  if (list == nullptr || !list->is_homogeneous(toml::node_type::string)) {
+    return Fail(ErrorKind::kInvalid,
+                "expected text, a whole number, true, false or a list of text");
+  }
+  std::vector<std::string> words;
+  for (const toml::node& item : *list) words.push_back(item.as_string()->get());
+  return words;
+}
+
+Result<> Apply(CLI::App& command, std::string key, const toml::node& value,
+               const fs::path& folder) {
+  std::ranges::replace(key, '_', '-');
+  CLI::Option* option = command.get_option_no_throw("--" + key);
+  if (option == nullptr || (option->get_group() != kNeeded && option->get_group() != kOptional)) {
+    return Fail(ErrorKind::kInvalid, "there is no such setting. See 'neap serve {} --help'",
+                command.get_name());
+  }
+  if (option->count() > 0) return {};
+  NEAP_LET(std::vector<std::string> words, Words(value));
+  if (option->get_type_name() == "PATH" && !words[0].empty()) {
+    words[0] = (folder / words[0]).lexically_normal();
+  }
+  try {
+    option->add_result(words)->run_callback();
+  } catch (const CLI::Error& error) {
+    return Fail(ErrorKind::kInvalid, "{}", error.what());
+  }
+  return {};
+}
+
+Result<> ApplyFile(CLI::App& command, const fs::path& file) {
+  NEAP_LET(const std::string text, os::ReadFile(file));
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return Fail(ErrorKind::kInvalid, "{}, line {}: not valid TOML in UTF-8: {}", file.native(),
+                error.source().begin.line, error.description());
+  }
+  for (const auto& [key, value] : table) {
+    const Result<> applied =
+        Apply(command, std::string(key.str()), value, fs::absolute(file).parent_path());
+    if (applied) continue;
+    return Fail(ErrorKind::kInvalid, "{}, line {}, key '{}': {}", file.native(),
+                key.source().begin.line, key.str(), applied.error().message);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> CheckReachable(std::string_view machine) {
+  if (machine != "0.0.0.0" && machine != "::") return {};
+  return Fail(ErrorKind::kInvalid, "others cannot reach a node at '{}', so name the machine",
+              machine);
+}
+
+void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
+                    std::optional<std::uint64_t>& cache_bytes) {
+  AddParsed(command, "--memory", memory_bytes, ParseMemory,
+            "A host's memory for unflushed writes (default: an eighth of what it has)")
+      ->type_name("SIZE");
+  AddParsed(command, "--cache", cache_bytes, ParseMemory,
+            "A host's memory for blocks of files (default: a quarter)")
+      ->type_name("SIZE");
+}
+
+void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) {
+  command.option_defaults()->group(kNeeded);
+  AddParsed(command, "--name", config.name, ParseName, "Unique in the cluster")->type_name("NAME");
+  AddAddress(command, "--peer", config.peer, "Where other nodes reach it");
+  AddPath(command, "--credentials", config.access.credentials, "A folder made by `neap init`");
+  if (role != kWorker) {
+    AddPath(command, "--dir", config.dir, "Its data folder, created if need be");
+    AddAddress(command, "--client", config.client, "Where its clients reach it");
+  }
+  AddList(command, "--etcd", config.access.etcd, "etcd's members, as https://HOST:PORT,...")
+      ->type_name("URL");
+  if (role == kEtcd) {
+    AddList(command, "--members", config.members, "All members, as NAME=PEER_ADDRESS,...");
+    command.add_option("--token", config.token, "The same on all members, and new for a new etcd");
+    return;
+  }
+  AddAddress(command, "--http", config.http, "Where it serves /metrics and /ready");
+
+  command.option_defaults()->group(kOptional);
+  AddParsed(command, "--zone", config.zone, ParseZone, "Replicas are kept in different zones")
+      ->type_name("NAME");
+  command.add_option("--tls", config.access.tls,
+                     "TLS between nodes (default: on, except on loopback)");
+  command.add_option("--client-tls", config.access.client_tls,
+                     "TLS for tenants and HTTP (default: on, except on loopback)");
+  command.add_option("--log-level", config.log_level, "The least to log (default: info)")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  if (role == kHost) {
+    AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
+  } else {
+    AddCount(command, "--slots", config.slots, 1, 1024,
+             "Jobs to run at once (default: one for each core)");
+  }
+}
+
+Result<> CompleteNodeFlags(CLI::App& command, const std::optional<fs::path>& file) {
+  if (file) NEAP_TRY(ApplyFile(command, *file));
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_group() != kNeeded || option->count() > 0) continue;
+    return Fail(ErrorKind::kInvalid, "'{0}' is not set. Give --{0}, or put it in {1}",
+                option->get_single_name(), file ? file->native() : "a file named by --config");
+  }
+  return {};
+}
+
+Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
+  toml::table table;
+  const auto text = [&](const char* key, const std::string& value) {
+    if (!value.empty()) table.insert(key, value);
+  };
+  const auto list = [&](const char* key, const std::vector<std::string>& values) {
+    toml::array array;
+    array.insert(array.end(), values.begin(), values.end());
+    if (!values.empty()) table.insert(key, std::move(array));
+  };
+  const auto size = [&](const char* key, std::optional<std::uint64_t> bytes) {
+    if (!bytes) return;
+    const std::string rounded = FormatSize(*bytes);
+    text(key, ParseSize(rounded).value_or(0) == *bytes ? rounded : std::to_string(*bytes));
+  };
+  text("name", config.name);
+  text("zone", config.zone);
+  text("dir", config.dir);
+  text("peer", config.peer);
+  text("client", config.client);
+  text("http", config.http);
+  text("credentials", config.access.credentials);
+  text("token", config.token);
+  list("etcd", config.access.etcd);
+  list("members", config.members);
+  if (config.access.tls) table.insert("tls", *config.access.tls);
+  if (config.access.client_tls) table.insert("client_tls", *config.access.client_tls);
+  size("memory", config.memory_bytes);
+  size("cache", config.cache_bytes);
+  if (config.slots) table.insert("slots", static_cast<std::int64_t>(*config.slots));
+
+  std::ostringstream out;
+  out << toml::toml_formatter(table, toml::format_flags::indentation) << '\n';
+  return os::WritePrivateFile(file, out.view());
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,61 @@
+// cli/serve/node_config.h: one node's settings. Each is both a key of its TOML file (`client_tls`)
+// and a flag of `neap serve` (`--client-tls`), and the flag wins.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "os/access.h"
+
+namespace neap::cli {
+
+inline constexpr const char* kHost = "host";
+inline constexpr const char* kWorker = "worker";
+inline constexpr const char* kEtcd = "etcd";
+
+struct NodeConfig {
+  NodeName name;
+  Address peer;
+  os::Access access;
+  std::string log_level = "info";
+
+  // Hosts and workers.
+  std::string zone;
+  Address http;
+  // Hosts and etcd.
+  std::filesystem::path dir;
+  Address client;
+  // Hosts.
+  std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint64_t> cache_bytes;
+  // Workers.
+  std::optional<std::size_t> slots;
+  // etcd.
+  std::vector<std::string> members;  // "etcd-0=10.0.0.5:7401", by peer address.
+  std::string token;
+};
+
+// For a host that has this much memory to itself. The rest is for the kernel's cache of its files.
+constexpr std::uint64_t DefaultMemoryBytes(std::uint64_t available) { return available / 8; }
+constexpr std::uint64_t DefaultCacheBytes(std::uint64_t available) { return available / 4; }
+
+// Refuses the wildcard addresses: a node listens on the address that it gives to others.
+Result<> CheckReachable(std::string_view machine);
+
+void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
+                    std::optional<std::uint64_t>& cache_bytes);
+
+// Declares the settings of a role as flags.
+void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config);
+
+// After parsing: takes the settings that no flag gave from `file`, if there is one, and checks that
+// none is missing. Paths in the file are relative to its folder.
+Result<> CompleteNodeFlags(CLI::App& command, const std::optional<std::filesystem::path>& file);
+
+Result<> WriteNodeConfig(const std::filesystem::path& file, const NodeConfig& config);
+
+}  // namespace neap::cli

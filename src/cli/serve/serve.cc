@@ -1,0 +1,122 @@
+// cli/serve/serve.cc: `neap serve`, which runs one node in this process.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <fmt/chrono.h>
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/serve/service.h"
+#include "os/http_server.h"
+#include "os/network.h"
+#include "os/signals.h"
+
+namespace neap::cli {
+namespace {
+
+// For the last replies of a hand-over to leave.
+constexpr Duration kLastWords = 20ms;
+
+struct ServeOptions {
+  CLI::App* command = nullptr;
+  std::optional<std::string> file;
+  NodeConfig config;
+};
+
+// One JSON object to a line.
+class JsonLogFormat final : public spdlog::formatter {
+ public:
+  explicit JsonLogFormat(NodeName node) : node_(std::move(node)) {}
+
+  void format(const spdlog::details::log_msg& entry, spdlog::memory_buf_t& out) override {
+    const auto time = entry.time.time_since_epoch();
+    const Json line = {
+        {"time", fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(time / 1s), time % 1s / 1ms)},
+        {"level", fmt::to_string(spdlog::level::to_string_view(entry.level))},
+        {"node", node_},
+        {"message", fmt::to_string(entry.payload)}};
+    out.append(line.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
+  }
+
+  [[nodiscard]] std::unique_ptr<formatter> clone() const override {
+    return std::make_unique<JsonLogFormat>(node_);
+  }
+
+ private:
+  NodeName node_;
+};
+
+void StartLogging(const NodeConfig& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_formatter(std::make_unique<JsonLogFormat>(config.name));
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+}
+
+Task<os::HttpResponse> Answer(Service& service, os::HttpRequest request) {
+  if (request.path == "/metrics") {
+    co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+               .body = co_await service.ReportMetrics()};
+  }
+  if (request.path != "/ready") co_return {.status = 404, .body = "Try /metrics or /ready\n"};
+  if (service.ready()) co_return {.body = "ready\n"};
+  co_return {.status = 503, .body = "not ready\n"};
+}
+
+// Stopping at once is as safe as a crash, and is what a cluster that is stopping whole wants.
+Task<Result<>> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Service& service) {
+  if (co_await signals.Wait() == SIGTERM) {
+    spdlog::info("handing over");
+    co_await service.HandOver();
+    co_await io::Sleep(runtime, kLastWords);
+  }
+  spdlog::info("stopped");
+  co_return {};
+}
+
+Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
+  StartLogging(config);
+  // A closed log pipe or a limit on file sizes should fail one call, not end the process.
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);
+
+  NEAP_LET(const auto environment, os::Environment::Open(config.access));
+  os::Runtime& runtime = environment->runtime();
+  os::StopSignals signals(runtime);
+  // A host listens only after replaying its log, which is late to learn of a port in use.
+  for (const Address& address : {config.peer, config.client}) {
+    if (!address.empty()) NEAP_TRY(os::CheckCanListen(address));
+  }
+  NEAP_LET(const std::unique_ptr<Service> service, make(*environment, config));
+  os::HttpServer http(
+      runtime, [&](os::HttpRequest request) { return Answer(*service, std::move(request)); });
+  NEAP_TRY(http.Listen(environment->network(), config.http));
+  spdlog::info("started; peer address {}", config.peer);
+
+  return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
+}
+
+Result<> Serve(const ServeOptions& options) {
+  NEAP_TRY(CompleteNodeFlags(*options.command, options.file));
+  const std::string& role = options.command->get_name();
+  if (role == kEtcd) return RunEtcd(options.config);
+  return RunNode(options.config, role == kHost ? MakeHost : MakeWorker);
+}
+
+}  // namespace
+
+void AddServeCommands(CLI::App& neap) {
+  CLI::App& serve = AddGroup(neap, "serve", "Run one node in this process");
+  for (const auto& [role, summary] :
+       {std::pair(kHost, "Hold replicas and serve tenants"),
+        std::pair(kWorker, "Run merges and rewrites for the pool"),
+        std::pair(kEtcd, "Run one member of etcd, set up for Neap")}) {
+    auto [command, options] = AddCommand(serve, role, summary, Serve);
+    options.command = &command;
+    AddPath(command, "--config", options.file, "A TOML file of settings; flags override it")
+        ->type_name("FILE");
+    AddNodeFlags(command, role, options.config);
+  }
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,35 @@
+// cli/serve/service.h: what `neap serve` runs.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "cli/serve/node_config.h"
+#include "os/environment.h"
+
+namespace neap::cli {
+
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Returns only on a fatal error.
+  virtual Task<Result<>> Run() = 0;
+  // Passes its work to other nodes, in a bounded time.
+  virtual Task<> HandOver() = 0;
+
+  [[nodiscard]] virtual bool ready() = 0;
+  // In Prometheus's text format.
+  virtual Task<std::string> ReportMetrics() = 0;
+};
+
+Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config);
+Result<std::unique_ptr<Service>> MakeWorker(os::Environment& environment, const NodeConfig& config);
+
+// Replaces this process with etcd.
+Result<> RunEtcd(const NodeConfig& config);
+Result<std::filesystem::path> FindEtcd();
+[[nodiscard]] bool HasEtcdData(const std::filesystem::path& dir);
+
+}  // namespace neap::cli

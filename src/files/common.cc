@@ -1,0 +1,90 @@
+#include "files/common.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+
+namespace neap::files {
+namespace {
+
+constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
+// A commit may have to wait for one write, or for the device to save what is in its cache.
+constexpr std::size_t kMostWriteBytes = 256 * kKiB;
+constexpr std::size_t kMostUnsyncedBytes = 4 * kMiB;
+constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
+
+// The log gives up a damaged file for good, so an error that passes must not count. After a power
+// loss, a storage network that is slow to return could fail a read on every replica at once.
+constexpr int kReadTries = 20;
+constexpr Duration kReadRetryDelay = 100ms;
+
+}  // namespace
+
+Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path) {
+  const Result<> removed = co_await disk.Remove(std::move(path));
+  if (!removed && removed.error().kind == ErrorKind::kNotFound) co_return {};
+  co_return removed;
+}
+
+Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder) {
+  NEAP_CO_TRY(co_await disk.CreateFolder(folder));
+  NEAP_CO_LET(std::vector<io::FolderEntry> entries, co_await disk.List(folder));
+  const auto half_written = [](const io::FolderEntry& entry) {
+    return entry.name.ends_with(kPartSuffix);
+  };
+  for (const io::FolderEntry& entry : entries) {
+    if (half_written(entry)) NEAP_CO_TRY(co_await RemoveIfThere(disk, folder + "/" + entry.name));
+  }
+  std::erase_if(entries, half_written);
+  NEAP_CO_TRY(co_await disk.SyncFolder(folder));
+  co_return entries;
+}
+
+Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
+                              std::uint64_t size_bytes) {
+  const Result<std::shared_ptr<io::File>> file = co_await disk.Open(path);
+  if (!file) {
+    // Running out of descriptors, or lacking permission, says nothing about the file.
+    if (file.error().kind != ErrorKind::kNotFound) co_return Failure(file.error());
+    co_return Fail(ErrorKind::kDamaged, "{} is missing", path);
+  }
+  if (size_bytes <= kMostReadOnLoopBytes) {
+    if (std::optional<Bytes> cached = (*file)->ReadCached(0, size_bytes)) co_return *cached;
+  }
+  for (int tries = 1;; ++tries) {
+    Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
+    if (bytes) co_return bytes;
+    if (tries == kReadTries) co_return Failure(Error{ErrorKind::kDamaged, bytes.error().message});
+    Rare<"log: read retried">();
+    co_await io::Sleep(runtime, kReadRetryDelay);
+  }
+}
+
+Task<Result<>> Appender::Append(Bytes bytes) {
+  if (held_.size() + bytes.size() < kLeastWriteBytes) {
+    held_.append(bytes.view());
+    co_return {};
+  }
+  if (!held_.empty()) NEAP_CO_TRY(co_await Write(Bytes(std::exchange(held_, {}))));
+  for (std::size_t at = 0; at < bytes.size(); at += kMostWriteBytes) {
+    NEAP_CO_TRY(co_await Write(bytes.Share(bytes.view().substr(at, kMostWriteBytes))));
+  }
+  co_return {};
+}
+
+Task<Result<>> Appender::Write(Bytes bytes) {
+  const std::uint64_t offset = std::exchange(written_bytes_, written_bytes_ + bytes.size());
+  if (written_bytes_ - synced_bytes_ < kMostUnsyncedBytes) {
+    return file_->Write(offset, std::move(bytes), lane_);
+  }
+  synced_bytes_ = written_bytes_;
+  return file_->WriteAndSync(offset, std::move(bytes), lane_);
+}
+
+Task<Result<>> Appender::Finish() {
+  const std::shared_ptr<io::File> file = std::move(file_);
+  const std::uint64_t offset = std::exchange(written_bytes_, size_bytes());
+  co_return co_await file->WriteAndSync(offset, Bytes(std::exchange(held_, {})), io::Lane::kBulk);
+}
+
+}  // namespace neap::files

@@ -1,0 +1,273 @@
+#include "files/file_folder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "files/common.h"
+
+namespace neap::files {
+namespace {
+
+// A file is closed once it has gone unread for between one and two of these.
+constexpr Duration kIdleLimit = 5s;
+
+constexpr std::size_t kRemovalsAtOnce = 2;
+
+// Nobody waits for a removal as they wait for a new file, so it waits for that one's folder sync.
+constexpr Duration kRemovalSyncDelay = 20ms;
+
+}  // namespace
+
+FileFolder::FileFolder(io::Runtime& runtime, io::Disk& disk, std::string path,
+                       std::size_t max_open_files)
+    : runtime_(runtime),
+      disk_(disk),
+      path_(std::move(path)),
+      max_open_files_(max_open_files),
+      close_idle_(runtime),
+      removing_(kRemovalsAtOnce) {}
+
+FileFolder::~FileFolder() {
+  while (!open_.empty()) Close(open_.front());
+  for (const auto& [key, file] : files_) file->folder_ = nullptr;
+}
+
+Task<Result<std::vector<FileRef>>> FileFolder::Open() {
+  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await OpenFolder(disk_, path_));
+  std::vector<FileRef> found;
+  for (const io::FolderEntry& entry : entries) {
+    const auto name = ParseName<2>(entry.name);
+    if (!name) continue;
+    found.push_back(Add(DbId{name->front()}, FileId{name->back()}, Instant{}));
+    found.back()->copies_ = 1;
+    MarkSound(*found.back(), entry.size_bytes);
+  }
+  co_return found;
+}
+
+std::string FileFolder::PathOf(DbId db, FileId id) const {
+  return path_ + "/" + NameOf<2>({static_cast<std::uint64_t>(db), static_cast<std::uint64_t>(id)});
+}
+
+FileRef FileFolder::Find(DbId db, FileId id) const {
+  const auto found = files_.find({db, id});
+  if (found == files_.end() || found->second->state_ != StoredFile::State::kSound) return nullptr;
+  return found->second->ref_.lock();
+}
+
+Task<FileRef> FileFolder::Claim(DbId db, FileId id, Instant floor) {
+  for (;;) {
+    const auto found = files_.find({db, id});
+    if (found == files_.end()) co_return Add(db, id, floor);
+    if (FileRef file = found->second->ref_.lock()) co_return file;
+    Rare<"files: wanted while being removed">();
+    co_await removed_.Wait();
+  }
+}
+
+// The folder owns the StoredFile until it is off the disk. Refs have a count of their own.
+FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
+  auto file = std::make_shared<StoredFile>(*this, db, id, floor);
+  files_.emplace(Key(db, id), file);
+  FileRef ref(file.get(), [owned = file](StoredFile* released) mutable {
+    if (released->folder_ != nullptr) released->folder_->Release(*released);
+    owned.reset();  // The file's weak pointer keeps this deleter alive.
+  });
+  file->ref_ = ref;
+  return ref;
+}
+
+std::optional<Instant> FileFolder::Floor(DbId db) const {
+  std::optional<Instant> floor;
+  for (auto at = files_.lower_bound({db, FileId{}}); at != files_.end() && at->first.first == db;
+       ++at) {
+    floor = Earlier(floor, at->second->floor_);
+  }
+  return floor;
+}
+
+std::size_t FileFolder::CountSound(DbId db) const {
+  return std::count_if(
+      files_.lower_bound({db, FileId{}}), files_.upper_bound({db, FileId{UINT64_MAX}}),
+      [](const auto& entry) { return entry.second->state_ == StoredFile::State::kSound; });
+}
+
+void FileFolder::Release(StoredFile& file) {
+  Close(file);
+  ++removals_[file.db_];
+  scope_.Spawn(RemoveFile({file.db_, file.id_}));
+}
+
+Task<> FileFolder::RemoveFile(Key key) {
+  if (files_.at(key)->copies_ > 0) co_await RemoveDurably(PathOf(key.first, key.second));
+  while (files_.at(key)->InUse()) {
+    Rare<"files: removed but still in use">();
+    co_await io::Sleep(runtime_, kRemovalSyncDelay);
+  }
+  files_.erase(key);
+  EndRemoval(key.first);
+}
+
+void FileFolder::Drop(std::shared_ptr<Draft> draft) {
+  FileFolder* folder = draft->file->folder_;
+  if (folder == nullptr || !draft->started || draft->named) return;
+  ++folder->removals_[draft->file->db_];
+  folder->scope_.Spawn(folder->RemoveDraft(std::move(draft)));
+}
+
+Task<> FileFolder::RemoveDraft(std::shared_ptr<Draft> draft) {
+  Rare<"files: abandoned">();
+  while (draft->busy) co_await draft->idle.Wait();
+  draft->descriptor.reset();
+  if (!draft->named) co_await RemoveDurably(draft->path);
+  const DbId db = draft->file->db_;
+  draft->file.reset();  // First, in case it starts another removal.
+  EndRemoval(db);
+}
+
+Task<> FileFolder::RemoveDurably(std::string path) {
+  for (;;) {
+    Semaphore::Permit permit = co_await removing_.Acquire();
+    Result<> removed = co_await RemoveIfThere(disk_, path);
+    permit.reset();
+    if (removed) {
+      const std::uint64_t needed = syncs_begun_ + 1;
+      co_await io::Sleep(runtime_, kRemovalSyncDelay);
+      if (last_good_sync_ < needed) removed = co_await Sync();
+    }
+    if (removed) co_return;
+    Rare<"files: removal retried">();
+    spdlog::warn("cannot remove {} yet: {}", path, removed.error().message);
+    co_await io::Sleep(runtime_, kDiskRetryDelay);
+  }
+}
+
+void FileFolder::EndRemoval(DbId db) {
+  if (--removals_.at(db) == 0) removals_.erase(db);
+  removed_.NotifyAll();
+}
+
+Task<> FileFolder::WaitRemoved(DbId db) {
+  while (removals_.contains(db)) co_await removed_.Wait();
+}
+
+// One sync serves everybody who asked before it began.
+Task<Result<>> FileFolder::Sync() {
+  const std::uint64_t needed = syncs_begun_ + 1;
+  const Semaphore::Permit permit = co_await syncing_.Acquire();
+  if (last_good_sync_ >= needed) co_return {};
+  ++syncs_begun_;
+  NEAP_CO_TRY(co_await disk_.SyncFolder(path_));
+  last_good_sync_ = syncs_begun_;
+  co_return {};
+}
+
+std::shared_ptr<FileFolder::Draft> FileFolder::NewDraft(FileRef file) {
+  auto draft = std::make_shared<Draft>();
+  draft->path = fmt::format("{}-{}{}", PathOf(file->db_, file->id_),
+                            NameOf<1>({runtime_.random().Next()}), kPartSuffix);
+  draft->file = std::move(file);
+  return draft;
+}
+
+Task<Result<>> FileFolder::Create(std::shared_ptr<Draft> draft) {
+  Task<Result<>> work = CreateDraft(*draft);
+  return Shield(std::move(draft), std::move(work));
+}
+
+Task<Result<>> FileFolder::Name(std::shared_ptr<Draft> draft, std::uint64_t size_bytes) {
+  Task<Result<>> work = NameDraft(*draft, size_bytes);
+  return Shield(std::move(draft), std::move(work));
+}
+
+// `work` runs to its end even if the caller is cancelled.
+Task<Result<>> FileFolder::Shield(std::shared_ptr<Draft> draft, Task<Result<>> work) {
+  const auto run = [](std::shared_ptr<Draft> kept, Task<Result<>> task,
+                      Promise<Result<>> promise) -> Task<> {
+    promise.Set(co_await task);
+    kept->busy = false;
+    kept->idle.NotifyAll();
+  };
+  const Promise<Result<>> outcome;
+  draft->busy = draft->started = true;
+  scope_.Spawn(run(std::move(draft), std::move(work), outcome));
+  co_return co_await outcome.Get();
+}
+
+Task<Result<>> FileFolder::CreateDraft(Draft& draft) {
+  NEAP_CO_LET(draft.descriptor, co_await disk_.Create(draft.path));
+  draft.file->Track(draft.descriptor);
+  co_return {};
+}
+
+Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
+  StoredFile& file = *draft.file;
+  const Result<> renamed = co_await disk_.Rename(draft.path, PathOf(file.db_, file.id_));
+  ++file.copies_;
+  Close(file);  // It may be open on a damaged copy.
+  NEAP_CO_TRY(renamed);
+  NEAP_CO_TRY(co_await Sync());
+  draft.named = true;
+  MarkSound(file, size_bytes);
+  co_return {};
+}
+
+void FileFolder::MarkSound(StoredFile& file, std::uint64_t size_bytes) {
+  file.size_bytes_ = size_bytes;
+  file.state_ = StoredFile::State::kSound;
+  repaired_.NotifyAll();
+}
+
+bool FileFolder::IsDamaged(const StoredFile& file) {
+  return file.state_ == StoredFile::State::kDamaged;
+}
+
+void FileFolder::ReportDamage(DbId db, FileId id) {
+  if (const FileRef file = Find(db, id)) {
+    spdlog::error("{} is damaged", PathOf(db, id));
+    file->state_ = StoredFile::State::kDamaged;
+  }
+  scope_.Spawn(TellDamage(db, id));
+}
+
+Task<> FileFolder::TellDamage(DbId db, FileId id) {
+  if (on_damage_) on_damage_(db, id);
+  co_return;
+}
+
+Task<Result<std::shared_ptr<io::File>>> FileFolder::Descriptor(StoredFile& file) {
+  while (!file.descriptor_) {
+    const std::uint32_t copy = file.copies_;
+    NEAP_CO_LET(std::shared_ptr<io::File> opened, co_await disk_.Open(PathOf(file.db_, file.id_)));
+    // Meanwhile another read may have opened it, or a repair replaced it.
+    if (file.descriptor_ || file.copies_ != copy) continue;
+    if (open_count_ == max_open_files_) Close(open_.front());
+    file.Track(opened);
+    file.descriptor_ = std::move(opened);
+    ++open_count_;
+    if (!close_idle_.pending()) close_idle_.Set(kIdleLimit, [this] { CloseIdle(); });
+  }
+  Touch(file);
+  co_return file.descriptor_;
+}
+
+void FileFolder::Touch(StoredFile& file) {
+  file.unlink();
+  open_.push_back(file);
+  file.read_lately_ = true;
+}
+
+void FileFolder::Close(StoredFile& file) {
+  if (!file.descriptor_) return;
+  file.descriptor_.reset();
+  file.unlink();
+  --open_count_;
+}
+
+void FileFolder::CloseIdle() {
+  while (!open_.empty() && !open_.front().read_lately_) Close(open_.front());
+  for (StoredFile& file : open_) file.read_lately_ = false;
+  if (!open_.empty()) close_idle_.Set(kIdleLimit, [this] { CloseIdle(); });
+}
+
+}  // namespace neap::files

@@ -1,0 +1,80 @@
+// files/file_store.h: a host's immutable files, and their transfer between hosts.
+//
+// A file is removed from disk once no FileRef names it. Destroying the store removes nothing, and
+// refs and writers may outlive it, though tasks that use them may not.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "files/fetcher.h"
+#include "files/file_folder.h"
+#include "files/file_writer.h"
+#include "files/stored_file.h"
+#include "io/disk.h"
+#include "io/network.h"
+#include "io/runtime.h"
+#include "rpc/channel.h"
+
+namespace neap::files {
+
+class FileStore {
+ public:
+  struct Options {
+    std::string folder = "files";
+    std::size_t max_open_files = 512;
+  };
+
+  FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
+
+  // Comes first. Returns what is on disk, with the floor Instant{}. Half-written files go.
+  Task<Result<std::map<DbId, std::vector<FileRef>>>> Open();
+  // Lets peers fetch.
+  void Serve(rpc::Handlers& handlers);
+
+  // Null unless the file is complete, durable and not known to be damaged.
+  [[nodiscard]] FileRef Find(DbId db, FileId id);
+  [[nodiscard]] std::size_t CountSound(DbId db) const { return folder_.CountSound(db); }
+  Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor);
+  // Copies the file from the first of `peers` that can give it, unless it is here and sound. A
+  // damaged copy is replaced in place, so its refs stay good. A file that was here keeps its floor.
+  // Calls for one file share one transfer; if its caller is cancelled, the next starts again.
+  Task<Result<FileRef>> Fetch(DbId db, FileInfo info, std::vector<Address> peers, Instant floor);
+  // The same, perhaps from another database, or over a channel that outlives the call.
+  Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor);
+  // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
+  // kDamaged, which it also reports.
+  Task<Result<>> Verify(DbId db, FileInfo info);
+
+  // Hides the file until Fetch has repaired it, and calls back, later, from the loop.
+  void ReportDamage(DbId db, FileId id);
+  void OnDamage(std::function<void(DbId, FileId)> callback);
+  // Waits until Find has the file. Fails with kUnavailable after `limit`.
+  Task<Result<FileRef>> WaitRepaired(DbId db, FileId id, Duration limit);
+
+  // The least floor of the database's files that are on disk in any state, from before their
+  // first byte is written until their removal is durable.
+  [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
+  // Waits until the database's files that nothing refers to are durably gone.
+  Task<> WaitRemoved(DbId db);
+
+ private:
+  Task<Result<Bytes>> ServeChunk(ReadChunk request);
+  Task<> Recheck(DbId db, FileInfo info);
+  Task<Result<>> Check(FileRef file, FileInfo info);
+
+  io::Runtime& runtime_;
+  FileFolder folder_;
+  Fetcher fetcher_;
+  Uptime verify_after_;
+  std::set<std::pair<DbId, FileId>> rechecking_;
+  Scope scope_;
+};
+
+}  // namespace neap::files

@@ -1,0 +1,44 @@
+#include "files/stored_file.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/rare.h"
+#include "files/file_folder.h"
+
+namespace neap::files {
+
+Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io::Lane lane) {
+  if (offset >= size_bytes_) co_return Bytes();
+  size = std::min(size, size_bytes_ - offset);
+
+  const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
+  if (!descriptor && descriptor.error().kind != ErrorKind::kNotFound) {
+    co_return Failure(descriptor.error());  // Out of descriptors, say: no fault of the file's.
+  }
+  Result<Bytes> bytes = Fail(ErrorKind::kNotFound, "it is missing");
+  if (descriptor) bytes = co_await (*descriptor)->Read(offset, size, lane);
+  if (bytes && bytes->size() == size) co_return bytes;
+
+  Rare<"files: unreadable">();
+  folder_->ReportDamage(db_, id_);
+  co_return Fail(ErrorKind::kDamaged, "cannot read {}: {}", folder_->PathOf(db_, id_),
+                 bytes ? "it is too short" : bytes.error().message);
+}
+
+void StoredFile::Track(const std::shared_ptr<io::File>& descriptor) {
+  std::erase_if(descriptors_, std::mem_fn(&std::weak_ptr<io::File>::expired));
+  descriptors_.push_back(descriptor);
+}
+
+bool StoredFile::InUse() const {
+  return !std::ranges::all_of(descriptors_, &std::weak_ptr<io::File>::expired);
+}
+
+std::optional<Bytes> StoredFile::ReadCached(std::uint64_t offset, std::size_t size) {
+  if (!descriptor_) return std::nullopt;
+  folder_->Touch(*this);
+  return descriptor_->ReadCached(offset, size);
+}
+
+}  // namespace neap::files

@@ -1,0 +1,59 @@
+// files/stored_file.h: one immutable file of a FileStore.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/sync.h"
+#include "base/time.h"
+#include "io/disk.h"
+
+namespace neap::files {
+
+class FileFolder;
+
+class StoredFile : public internal::Linked {
+ public:
+  StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
+      : folder_(&folder), db_(db), id_(id), floor_(floor) {}
+
+  [[nodiscard]] DbId db() const { return db_; }
+  [[nodiscard]] FileId id() const { return id_; }
+  [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+
+  // Returns fewer bytes only at size_bytes(). If the file is missing, short or unreadable, this
+  // reports the damage and fails with kDamaged. Keep a ref until it returns.
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane);
+  // All the bytes, if the file is open and they can be had without waiting.
+  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size);
+
+  // Says that nothing deleted before this time is in the file. See FileStore::Floor.
+  void set_floor(std::optional<Instant> floor) { floor_ = floor; }
+
+ private:
+  friend class FileFolder;
+
+  enum class State : std::uint8_t { kAbsent, kSound, kDamaged };
+
+  void Track(const std::shared_ptr<io::File>& descriptor);
+  [[nodiscard]] bool InUse() const;
+
+  FileFolder* folder_;  // Null once the store is gone.
+  DbId db_;
+  FileId id_;
+  std::uint64_t size_bytes_ = 0;
+  std::optional<Instant> floor_;
+  std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.
+  std::shared_ptr<io::File> descriptor_;  // While the folder lists it as open.
+  // All that may still be open: an operation whose caller was cancelled keeps one until it ends.
+  std::vector<std::weak_ptr<io::File>> descriptors_;
+  std::uint32_t copies_ = 0;  // How often a file may have taken its name.
+  State state_ = State::kAbsent;
+  bool read_lately_ = false;
+};
+
+using FileRef = std::shared_ptr<StoredFile>;
+
+}  // namespace neap::files

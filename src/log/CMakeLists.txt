@@ -1,0 +1,1 @@
+neap_part(log USES neap_files TESTS_USE neap_sim)

@@ -1,0 +1,96 @@
+// log/log_format.h: the names and bytes of the log's files, as in docs/formats/log.md.
+// Parsing is safe on any input.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace neap::log {
+
+// A record's place in the host's log. The first is 1.
+using Lsn = std::uint64_t;
+// No log gets near these. A record past the first is damage, since counting on could wrap around.
+// So that no new record can pass for damage, a log that is past the second does not open.
+inline constexpr Lsn kMaxLsn = Lsn{1} << 62;
+inline constexpr Lsn kMaxLsnAtOpen = kMaxLsn / 2;
+
+inline constexpr const char* kLogFolder = "log";
+inline constexpr const char* kCheckpointFolder = "checkpoints";
+
+// Which segments there should be. It is the name of an empty file, so it changes by a rename.
+struct Span {
+  std::uint64_t first_segment = 1;
+  std::uint64_t last_segment = 0;
+  Lsn first_lsn = 1;  // No earlier record is needed.
+};
+
+[[nodiscard]] std::string SpanPath(const Span& span);
+[[nodiscard]] std::string SegmentPath(std::uint64_t number);
+[[nodiscard]] std::string CheckpointPath(DbId db);
+
+struct Record {
+  DbId db{};
+  Lsn previous = 0;  // The database's record before this one; zero if it starts from nothing.
+  std::optional<Instant> data_from;
+  std::string_view bytes;
+};
+
+// The records that one write and one sync make durable.
+struct Batch {
+  Lsn first_lsn = 0;
+  Instant written;
+  Duration keep_at_most = Duration::max();
+  std::vector<Record> records;  // They point into the segment.
+};
+
+class BatchBuilder {
+ public:
+  BatchBuilder(Lsn first_lsn, Instant written);
+
+  void Add(const Record& record, Duration keep_at_most);
+  [[nodiscard]] std::size_t size_bytes() const { return bytes_.size(); }
+  [[nodiscard]] Lsn last_lsn() const { return next_lsn_ - 1; }
+  // The result is valid only at `offset` in the segment that has `salt`.
+  [[nodiscard]] Bytes Finish(std::uint64_t salt, std::uint64_t offset) &&;
+
+ private:
+  Lsn first_lsn_;
+  Lsn next_lsn_;
+  Instant written_;
+  Duration keep_at_most_ = Duration::max();
+  std::string bytes_;
+};
+
+// `salt` is random. Each of the segment's batches starts with it.
+[[nodiscard]] std::string SegmentHeader(std::uint64_t salt);
+
+struct SegmentContents {
+  Bytes bytes;
+  std::vector<Batch> batches;    // The sound ones.
+  bool has_stray_bytes = false;  // Something else is there too: a torn write, or damage.
+};
+
+// Fails with kDamaged if the header is, and with kInvalid if a later version wrote it.
+[[nodiscard]] Result<SegmentContents> ParseSegment(Bytes bytes);
+
+struct Checkpoint {
+  DbId db{};
+  Lsn last = 0;         // It stands for the database's records up to this one.
+  bool erased = false;  // They amount to nothing.
+  std::optional<Instant> data_from;
+  Bytes summary;
+};
+
+[[nodiscard]] std::string EncodeCheckpoint(const Checkpoint& checkpoint);
+// Fails as ParseSegment does.
+[[nodiscard]] Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db);
+
+}  // namespace neap::log

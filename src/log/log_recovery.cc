@@ -1,0 +1,179 @@
+// Log::Open: replays checkpoints and segments, and finds out what is missing from them.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+#include "base/rare.h"
+#include "files/common.h"
+#include "log/log.h"
+
+namespace neap::log {
+namespace {
+
+constexpr std::size_t kReadsAtOnce = 32;
+// Most checkpoints are this small, and are read several at a time.
+constexpr std::uint64_t kSmallBytes = 16 * kKiB;
+constexpr std::size_t kSmallPerRead = 32;
+
+// Each start adds a segment, however little is logged.
+constexpr std::size_t kMostSegments = 100;
+
+// Bounds what is read from disk, so that arithmetic on it cannot overflow.
+constexpr Duration kLongest = std::chrono::years(100);
+
+}  // namespace
+
+class Log::Recovery {
+ public:
+  explicit Recovery(Log& log) : log_(log) {}
+
+  Task<Result<>> Run() {
+    NEAP_CO_TRY(co_await ReadCheckpoints());
+    NEAP_CO_LET(FoundSegments found,
+                co_await ReadSegments(log_.runtime_, log_.disk_, !log_.databases_.empty(),
+                                      [this](const Batch& batch) { Replay(batch); }));
+    if (found.next_lsn <= checkpointed_) {
+      Rare<"log: checkpoint past the end">();
+      spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
+      found.lost = true;
+      found.next_lsn = checkpointed_ + 1;
+    }
+    if (found.next_lsn > kMaxLsnAtOpen) {
+      co_return Fail(ErrorKind::kDamaged, "the log ends at an impossible record, {}",
+                     found.next_lsn);
+    }
+    if (found.has_stray_bytes && !found.lost) Rare<"log: torn tail">();
+    log_.has_stray_bytes_ = found.has_stray_bytes;
+    if (found.has_stray_bytes || found.sizes_bytes.size() >= kMostSegments) log_.WantRound();
+
+    const bool lost_any = found.lost;
+    NEAP_CO_TRY(co_await log_.segments_.Start(std::move(found)));
+    if (!lost_any && broken_.empty()) co_return {};
+    ReportLosses(lost_any);
+    co_return co_await log_.AdvanceRound();
+  }
+
+ private:
+  Task<Result<>> ReadCheckpoints() {
+    NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
+                co_await files::OpenFolder(log_.disk_, kCheckpointFolder));
+    std::vector<io::FolderEntry> small;
+    std::vector<io::FolderEntry> singly;
+    for (const io::FolderEntry& entry : entries) {
+      if (files::ParseName<1>(entry.name))
+        (entry.size_bytes <= kSmallBytes ? small : singly).push_back(entry);
+    }
+    const std::size_t reads = (small.size() + kSmallPerRead - 1) / kSmallPerRead;
+    NEAP_CO_TRY(co_await ForEach(reads, kReadsAtOnce, [&](std::size_t i) {
+      const std::span rest = std::span(small).subspan(i * kSmallPerRead);
+      return ReadTogether(rest.first(std::min(rest.size(), kSmallPerRead)), singly);
+    }));
+    co_return co_await ForEach(singly.size(), kReadsAtOnce,
+                               [&](std::size_t i) { return ReadCheckpoint(singly[i]); });
+  }
+
+  static DbId OwnerOf(const io::FolderEntry& entry) {
+    return DbId{files::ParseName<1>(entry.name)->front()};
+  }
+
+  // Any that gives trouble is left to ReadCheckpoint, which tells damage from a passing error.
+  Task<Result<>> ReadTogether(std::span<const io::FolderEntry> entries,
+                              std::vector<io::FolderEntry>& left) {
+    std::vector<std::string> paths;
+    for (const io::FolderEntry& entry : entries) paths.push_back(CheckpointPath(OwnerOf(entry)));
+    std::vector<Result<std::string>> contents = co_await log_.disk_.ReadFiles(std::move(paths));
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      const Result<Checkpoint> checkpoint = std::move(contents[i]).and_then([&](std::string bytes) {
+        return ParseCheckpoint(Bytes(std::move(bytes)), OwnerOf(entries[i]));
+      });
+      checkpoint ? Replay(*checkpoint) : left.push_back(entries[i]);
+    }
+    co_return {};
+  }
+
+  Task<Result<>> ReadCheckpoint(const io::FolderEntry& entry) {
+    const DbId db = OwnerOf(entry);
+    const std::string path = CheckpointPath(db);
+    const Result<Checkpoint> checkpoint =
+        (co_await files::ReadWhole(log_.runtime_, log_.disk_, path, entry.size_bytes))
+            .and_then([db](const Bytes& bytes) { return ParseCheckpoint(bytes, db); });
+    if (checkpoint) {
+      Replay(*checkpoint);
+    } else if (checkpoint.error().kind == ErrorKind::kDamaged) {
+      Rare<"log: damaged checkpoint">();
+      spdlog::error("{} is damaged: {}", path, checkpoint.error().message);
+      log_.Track(db);
+      broken_.insert(db);
+    } else {
+      co_return Fail(checkpoint.error().kind, "cannot read {}: {}", path,
+                     checkpoint.error().message);
+    }
+    co_return {};
+  }
+
+  void Replay(const Checkpoint& checkpoint) {
+    Database& database = log_.Track(checkpoint.db);
+    database.last = checkpoint.last;
+    database.erased = checkpoint.erased;
+    database.in_checkpoint = checkpoint.data_from;
+    checkpointed_ = std::max(checkpointed_, checkpoint.last);
+    if (checkpoint.erased) {
+      Rare<"log: erasure resumed">();
+      log_.WantRound();
+    } else {
+      log_.owner_.Replay(checkpoint.db, checkpoint.summary);
+    }
+  }
+
+  void Replay(const Batch& batch) {
+    const Instant now = log_.runtime_.WallTime();
+    const Duration age = now - std::clamp(batch.written, now - kLongest, now);
+    if (batch.keep_at_most <= kLongest) {
+      log_.KeepAtMost(log_.runtime_.Now() - age, std::max(batch.keep_at_most, Duration::zero()));
+    }
+    Lsn lsn = batch.first_lsn;
+    for (const Record& record : batch.records) Replay(lsn++, record);
+  }
+
+  void Replay(Lsn lsn, const Record& record) {
+    Database& database = log_.Track(record.db);
+    database.in_segments = files::Earlier(database.in_segments, record.data_from);
+    if (lsn <= database.last) return;  // Its checkpoint stands for this one.
+    if (record.previous != database.previous() && broken_.insert(record.db).second) {
+      Rare<"log: broken chain">();
+      spdlog::error("{} and the log lack record {}", CheckpointPath(record.db), record.previous);
+    }
+    database.last = lsn;
+    database.erased = false;
+    database.changed = true;
+    if (!broken_.contains(record.db)) {
+      log_.owner_.Replay(record.db, Bytes(std::string(record.bytes)));
+    }
+  }
+
+  void ReportLosses(bool lost_any) {
+    for (const DbId db : broken_) {
+      log_.Track(db).changed = true;
+      log_.owner_.OnLost(db);
+    }
+    if (!lost_any) return;
+    for (auto& [id, database] : log_.databases_) database.changed = true;
+    log_.owner_.OnLost(std::nullopt);
+  }
+
+  Log& log_;
+  Lsn checkpointed_ = 0;   // The latest record that any checkpoint stands for.
+  std::set<DbId> broken_;  // No more of their records can be replayed.
+};
+
+Task<Result<>> Log::Open() {
+  Recovery recovery(*this);
+  NEAP_CO_TRY(co_await recovery.Run());
+  scope_.Spawn(Announce());
+  scope_.Spawn(RunRounds());
+  co_return {};
+}
+
+}  // namespace neap::log

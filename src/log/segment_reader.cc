@@ -1,0 +1,147 @@
+#include "log/segment_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "files/common.h"
+
+namespace neap::log {
+namespace {
+
+constexpr std::size_t kRecordsPerTurn = 4096;
+
+class SegmentReader {
+ public:
+  SegmentReader(io::Runtime& runtime, io::Disk& disk, std::function<void(const Batch&)> visit)
+      : runtime_(runtime), disk_(disk), visit_(std::move(visit)) {}
+
+  Task<Result<FoundSegments>> Read(bool expected) {
+    NEAP_CO_TRY(co_await FindSegments(expected));
+    NEAP_CO_TRY(co_await RemoveLeftovers());
+    const Span& span = found_.span;
+    found_.next_lsn = span.first_lsn;
+    if (found_.sizes_bytes.size() != span.last_segment + 1 - span.first_segment) {
+      Rare<"log: missing segment">();
+      Lose("a segment is missing");
+    }
+    for (const auto& [number, size_bytes] : found_.sizes_bytes) {
+      NEAP_CO_TRY(co_await ReadSegment(SegmentPath(number), size_bytes));
+    }
+    co_await VisitHeld();
+    KeepLastBatch();
+    co_return std::move(found_);
+  }
+
+ private:
+  Task<Result<>> FindSegments(bool expected) {
+    NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
+                co_await files::OpenFolder(disk_, kLogFolder));
+    std::optional<Span> span;
+    for (const io::FolderEntry& entry : entries) {
+      if (const auto segment = files::ParseName<1>(entry.name)) {
+        found_.sizes_bytes[segment->front()] = entry.size_bytes;
+      } else if (const auto numbers = files::ParseName<3>(entry.name)) {
+        if (span) NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SpanPath(*span)));
+        span = Span{(*numbers)[0], (*numbers)[1], (*numbers)[2]};
+      }
+    }
+    if (span) {
+      found_.span = *span;
+      co_return {};
+    }
+    // There is never a segment 0, so this span goes on showing the loss until it is dealt with.
+    if (expected || !found_.sizes_bytes.empty()) found_.span.first_segment = 0;
+    if (!found_.sizes_bytes.empty()) found_.span.last_segment = found_.sizes_bytes.rbegin()->first;
+    NEAP_CO_LET(const auto file, co_await disk_.Create(SpanPath(found_.span)));
+    NEAP_CO_TRY(co_await files::Appender(file).Finish());
+    co_return co_await disk_.SyncFolder(kLogFolder);
+  }
+
+  // Segments before the span were being freed, and one after it was being prepared.
+  Task<Result<>> RemoveLeftovers() {
+    const std::size_t listed = found_.sizes_bytes.size();
+    for (auto segment = found_.sizes_bytes.begin(); segment != found_.sizes_bytes.end();) {
+      const std::uint64_t number = segment->first;
+      if (number >= found_.span.first_segment && number <= found_.span.last_segment) {
+        ++segment;
+        continue;
+      }
+      Rare<"log: leftover segment">();
+      NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SegmentPath(number)));
+      segment = found_.sizes_bytes.erase(segment);
+    }
+    if (found_.sizes_bytes.size() == listed) co_return {};
+    co_return co_await disk_.SyncFolder(kLogFolder);
+  }
+
+  Task<Result<>> ReadSegment(std::string path, std::uint64_t size_bytes) {
+    Result<SegmentContents> contents =
+        (co_await files::ReadWhole(runtime_, disk_, path, size_bytes)).and_then(ParseSegment);
+    if (!contents) {
+      const std::string why = fmt::format("cannot read {}: {}", path, contents.error().message);
+      if (contents.error().kind != ErrorKind::kDamaged) {
+        co_return Failure(Error{contents.error().kind, why});
+      }
+      Lose(why);
+      co_return {};
+    }
+    found_.has_stray_bytes |= contents->has_stray_bytes;
+    if (contents->batches.empty()) co_return {};
+
+    // After a restart the log goes on from a copy of its last batch. That settles where the older
+    // segment ends, whatever became of its unsynced bytes since.
+    const Lsn resumes_at = contents->batches.front().first_lsn;
+    std::erase_if(held_.batches, [=](const Batch& batch) { return batch.first_lsn >= resumes_at; });
+    co_await VisitHeld();
+    held_ = std::move(*contents);
+    co_return {};
+  }
+
+  Task<> VisitHeld() {
+    std::size_t records = 0;
+    for (const Batch& batch : held_.batches) {
+      if (batch.first_lsn != found_.next_lsn) {
+        Rare<"log: damaged batch">();
+        Lose(fmt::format("record {} comes where {} should", batch.first_lsn, found_.next_lsn));
+        // Going back would leave records that lie after the log's end, and are never durable.
+        if (batch.first_lsn < found_.next_lsn) continue;
+      }
+      visit_(batch);
+      found_.next_lsn = batch.first_lsn + batch.records.size();
+      records += batch.records.size();
+      if (records >= kRecordsPerTurn) {
+        records = 0;
+        co_await io::Yield(runtime_);
+      }
+    }
+  }
+
+  void KeepLastBatch() {
+    if (held_.batches.empty()) return;
+    const Batch& last = held_.batches.back();
+    if (last.first_lsn + last.records.size() != found_.next_lsn) return;
+    BatchBuilder& copy = found_.last_batch.emplace(last.first_lsn, last.written);
+    for (const Record& record : last.records) copy.Add(record, last.keep_at_most);
+  }
+
+  void Lose(std::string_view why) {
+    spdlog::error("the log is damaged: {}", why);
+    found_.lost = true;
+  }
+
+  io::Runtime& runtime_;
+  io::Disk& disk_;
+  std::function<void(const Batch&)> visit_;
+  FoundSegments found_;
+  SegmentContents held_;  // The latest with any batches. They have yet to be visited.
+};
+
+}  // namespace
+
+Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
+                                         std::function<void(const Batch&)> visit) {
+  SegmentReader reader(runtime, disk, std::move(visit));
+  co_return co_await reader.Read(expected);
+}
+
+}  // namespace neap::log

@@ -1,0 +1,30 @@
+// log/segment_reader.h: reads the log's segments at start-up, and judges whether they are
+// whole.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "io/disk.h"
+#include "io/runtime.h"
+#include "log/log_format.h"
+
+namespace neap::log {
+
+struct FoundSegments {
+  Span span;
+  std::map<std::uint64_t, std::uint64_t> sizes_bytes;  // By number.
+  Lsn next_lsn = 1;
+  // Its sync may never have succeeded. Each earlier batch's did, or there would be no later one.
+  std::optional<BatchBuilder> last_batch;
+  bool lost = false;             // Records that were once durable are missing.
+  bool has_stray_bytes = false;  // They may be any tenant's.
+};
+
+// Shows `visit` each sound batch, in order. It removes files that a crash left behind, and nothing
+// that shows a loss. `expected` says that something else on the disk proves that there was a log.
+Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
+                                         std::function<void(const Batch&)> visit);
+
+}  // namespace neap::log

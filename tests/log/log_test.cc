@@ -1,0 +1,230 @@
+#include "log/log.h"
+
+#include <gmock/gmock.h>
+
+#include <cstring>
+
+#include "base/checksum.h"
+#include "tests/log/logged_host.h"
+
+namespace neap::log {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr DbId kA{1};
+constexpr DbId kB{2};
+
+class LogTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(host.Open()); }
+
+  // Stops the host, and starts it on a disk that `edit` has changed.
+  template <class Edit>
+  Result<> RebootWith(Edit edit) {
+    host.machine.LosePower();
+    sim::Disk::Image image = host.disk.TakeImage();
+    edit(image.files);
+    host.disk.Restore(image);
+    return host.Open();
+  }
+
+  std::string SegmentWith(std::string_view text) { return host.disk.Search(text).at(0); }
+
+  LoggedHost host;
+};
+
+TEST_F(LogTest, OneSyncCommitsATurnAndOneMoreCommitsWhatCameDuringIt) {
+  const std::uint64_t before = host.disk.file_syncs();
+  for (int i = 0; i < 50; ++i) host.Append(i % 2 == 0 ? kA : kB, "first");
+  Lsn last = 0;
+  for (int i = 0; i < 5; ++i) {
+    host.world.RunFor(10us);
+    last = host.Append(kA, "second");
+  }
+  EXPECT_EQ(host.log->stalled_for(), 50us);
+  host.world.Run(host.log->WaitDurable(last));
+  EXPECT_EQ(host.disk.file_syncs() - before, 2);
+  EXPECT_EQ(host.durable_calls, (std::map<DbId, int>{{kA, 2}, {kB, 1}}));
+  EXPECT_EQ(host.log->stalled_for(), 0us);
+}
+
+TEST_F(LogTest, OldValuesLeaveTheDiskInTimeAndThenNothingHappens) {
+  host.Commit(kA, "secret", 100s);
+  const Instant written = *host.log->OldestData(kA);
+  host.world.RunFor(100s);
+  EXPECT_THAT(host.disk.Search("secret"), ElementsAre(HasSubstr("checkpoints/")));
+  EXPECT_EQ(host.log->OldestData(kA), written);
+
+  host.Flush(kA, 100s);
+  host.world.RunFor(100s);
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+  EXPECT_EQ(host.log->OldestData(kA), std::nullopt);
+  EXPECT_LT(host.disk.UsedBytes(), 64 * kKiB);
+
+  const std::uint64_t events = host.world.timeline().events_run();
+  host.world.RunFor(1000h);
+  EXPECT_EQ(host.world.timeline().events_run(), events);
+}
+
+TEST_F(LogTest, APassingReadErrorAtStartLosesNothing) {
+  host.Commit(kA, "checkpointed");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kA, "logged");
+  host.disk.conditions().read_error_chance = 1;
+  host.world.timeline().After(1s, [&] { host.disk.conditions().read_error_chance = 0; });
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_THAT(host.disk.Search("checkpointed"), Not(IsEmpty()));
+  EXPECT_THAT(host.disk.Search("logged"), Not(IsEmpty()));
+}
+
+TEST_F(LogTest, RestartsDoNotPutOffFreeing) {
+  host.Commit(kA, "secret", 100s);
+  host.Flush(kA, 100s);
+  for (int i = 0; i < 10; ++i) {
+    ASSERT_TRUE(host.Reboot());
+    host.world.RunFor(10s);
+  }
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+}
+
+TEST_F(LogTest, AShorterIntervalAppliesToWhatIsLogged) {
+  host.Commit(kA, "secret");
+  host.Flush(kA, 24h);
+  host.world.RunFor(1min);
+  ASSERT_THAT(host.disk.Search("secret"), Not(IsEmpty()));
+  host.log->ShortenKeep(5s);
+  host.world.RunFor(1s);
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+}
+
+TEST(Log, StaysWithinItsSize) {
+  LoggedHost host(1, {.max_bytes = kMiB});
+  ASSERT_TRUE(host.Open());
+  for (int i = 0; i < 1000; ++i) {
+    host.Commit(kA, std::string(20 * kKiB, 'x'));
+    host.Flush(kA, 24h);
+    ASSERT_LT(host.disk.UsedBytes(), 8 * kMiB);
+  }
+}
+
+TEST_F(LogTest, ErasingLeavesNothingAndTheDatabaseCanStartAgain) {
+  host.Commit(kA, "checkpointed");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kB, "kept");
+  host.Append(kA, "unsynced");
+  ASSERT_TRUE(host.world.Run(host.log->Erase(kA)));
+  EXPECT_THAT(host.disk.Search("checkpointed"), IsEmpty());
+  EXPECT_THAT(host.disk.Search("unsynced"), IsEmpty());
+  EXPECT_THAT(host.disk.Paths(), Not(testing::Contains(CheckpointPath(kA))));
+
+  host.Commit(kA, "again");
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records, (std::map<DbId, Records>{{kA, {"again"}}, {kB, {"kept"}}}));
+  EXPECT_THAT(host.lost, IsEmpty());
+}
+
+TEST_F(LogTest, ErasingADatabaseThatIsInNoSegmentCheckpointsNoOther) {
+  host.Commit(kA, "idle");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kB, "busy");
+  ASSERT_TRUE(host.world.Run(host.log->Erase(kA)));
+  EXPECT_THAT(host.disk.Search("idle"), IsEmpty());
+  EXPECT_THAT(host.disk.Paths(), Not(testing::Contains(CheckpointPath(kB))));
+
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records, (std::map<DbId, Records>{{kB, {"busy"}}}));
+  EXPECT_THAT(host.lost, IsEmpty());
+  EXPECT_FALSE(host.lost_any);
+}
+
+TEST_F(LogTest, AFullDiskOnlyDelaysCheckpoints) {
+  for (int i = 0; i < 20; ++i) host.Commit(kA, std::string(10 * kKiB, 'x'));
+  host.world.RunFor(1s);
+  host.disk.conditions().capacity_bytes = host.disk.UsedBytes() + (100 * kKiB);
+  EXPECT_EQ(host.world.Run(host.log->Scour(kA)).error().kind, ErrorKind::kSystem);
+  host.world.RunFor(10s);
+  host.Commit(kA, "while full");
+  EXPECT_FALSE(host.failed);
+
+  host.disk.conditions().capacity_bytes = kGiB;
+  host.world.RunFor(10s);
+  EXPECT_THAT(host.disk.Search("xxx"), ElementsAre(HasSubstr("checkpoints/")));
+  const auto before = host.records;
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records, before);
+}
+
+TEST_F(LogTest, NothingBecomesDurableAfterAFailedSync) {
+  host.Commit(kA, "good");
+  host.disk.conditions().sync_error_chance = 1;
+  host.Append(kA, "failed");
+  host.world.RunFor(1s);
+  host.disk.conditions().sync_error_chance = 0;
+  host.Append(kA, "later");
+  host.world.RunFor(1s);
+  EXPECT_TRUE(host.failed);
+  EXPECT_EQ(host.log->durable(), 1);
+}
+
+TEST_F(LogTest, ATornTailIsNoLossAndItsBytesGo) {
+  host.Commit(kA, "whole");
+  host.Commit(kA, "torn secret");
+  const std::string segment = SegmentWith("torn");
+  ASSERT_TRUE(RebootWith([&](auto& files) { files[segment][files[segment].find("torn")] = 0; }));
+  EXPECT_FALSE(host.lost_any);
+  EXPECT_THAT(host.records[kA], ElementsAre("whole"));
+  EXPECT_EQ(host.log->OldestData(kB), Instant{});
+  host.world.RunFor(1s);
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+  EXPECT_EQ(host.log->OldestData(kB), std::nullopt);
+}
+
+TEST_F(LogTest, AValueCannotPoseAsABatch) {
+  host.Commit(kA, "real");
+  // A tenant who knew even the salt could not know where its value would lie.
+  const std::string segment = SegmentWith("real");
+  std::uint64_t salt = 0;
+  std::memcpy(&salt, &host.disk.Contents(segment)[32], sizeof(salt));
+  BatchBuilder forged(2, host.world.WallTime());
+  const std::string record = Encode(Records{"forged"});
+  forged.Add({kB, 0, std::nullopt, record}, 1h);
+  const Bytes bytes = std::move(forged).Finish(salt, 0);
+  host.Commit(kA, "torn" + std::string(bytes.view()));
+  ASSERT_TRUE(RebootWith([&](auto& files) { files[segment][files[segment].find("torn")] = 0; }));
+  EXPECT_EQ(host.records, (std::map<DbId, Records>{{kA, {"real"}}}));
+  EXPECT_FALSE(host.lost_any);
+}
+
+TEST_F(LogTest, ADamagedCheckpointCostsOneDatabaseOnce) {
+  host.Commit(kA, "a1");
+  host.Commit(kB, "b1");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  host.Commit(kA, "a2");
+  ASSERT_TRUE(RebootWith([](auto& files) { files[CheckpointPath(kA)].back() ^= 1; }));
+  EXPECT_THAT(host.lost, ElementsAre(kA));
+  EXPECT_FALSE(host.lost_any);
+  EXPECT_EQ(host.records, (std::map<DbId, Records>{{kA, {}}, {kB, {"b1"}}}));
+
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_THAT(host.lost, IsEmpty());
+}
+
+TEST_F(LogTest, ALaterVersionsFileIsRefusedAndLeftAlone) {
+  host.Commit(kA, "a");
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  const Result<> opened = RebootWith([](auto& files) {
+    std::string& file = files[CheckpointPath(kA)];
+    file[8] = 2;
+    const std::uint64_t checksum = Checksum(file.substr(32), 2);
+    file.replace(24, 8, reinterpret_cast<const char*>(&checksum), 8);
+  });
+  EXPECT_THAT(opened.error().message, HasSubstr("it has format 2"));
+  EXPECT_EQ(host.disk.Contents(CheckpointPath(kA))[8], 2);
+}
+
+}  // namespace
+}  // namespace neap::log

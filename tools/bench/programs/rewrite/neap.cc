@@ -1,0 +1,199 @@
+// Neap's side of the rewrite benchmark. The worker is a process of its own. This one holds three
+// hosts' file stores; the first sends the jobs, and the others fetch its output. All of them talk
+// over loopback sockets.
+#include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+
+#include "os/credentials.h"
+#include "os/disk.h"
+#include "os/network.h"
+#include "pool/client.h"
+#include "pool/stored_source.h"
+#include "pool/worker.h"
+#include "rpc/dialer.h"
+#include "table/run.h"
+#include "table/writer.h"
+#include "workload.h"
+
+namespace neap::rewrite_bench {
+namespace {
+
+constexpr DbId kDb{1};
+
+template <class T>
+T Must(Result<T> result) {
+  if (!result) Die(result.error().message);
+  if constexpr (!std::is_void_v<T>) return *std::move(result);
+}
+
+Address FreeAddress() {
+  const os::Descriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  if (bind(probe.get(), generic, size) != 0 || getsockname(probe.get(), generic, &size) != 0) {
+    Die("cannot find a free port");
+  }
+  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
+
+struct Process {
+  explicit Process(const os::Access& access) : network(Must(os::Network::Open(runtime, access))) {}
+
+  os::Runtime runtime;
+  std::unique_ptr<os::Network> network;
+};
+
+// Call it before any thread starts. The worker ends when this process does.
+pid_t ForkWorker(const os::Access& access, const Address& address) {
+  const pid_t pid = fork();
+  if (pid < 0) Die("cannot start the worker");
+  if (pid > 0) return pid;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, "worker");
+  Process process(access);
+  pool::Worker worker(process.runtime, *process.network, {address});
+  Die(process.runtime.Run(worker.Run()).error().message);
+}
+
+struct Replica {
+  Replica(Process& process, const std::filesystem::path& folder)
+      : disk(Must(os::OpenDisk(process.runtime, folder))),
+        store(process.runtime, *disk, *process.network, {}),
+        server(process.runtime, handlers) {
+    Must(process.runtime.Run(store.Open()));
+    store.Serve(handlers);
+    Must(server.Listen(*process.network, address));
+  }
+
+  Address address = FreeAddress();
+  std::unique_ptr<io::Disk> disk;
+  files::FileStore store;
+  rpc::Handlers handlers;
+  rpc::Server server;
+  files::FileRef run;
+};
+
+class Hosts {
+ public:
+  Hosts(const Workload& workload, Process& process, const Address& worker)
+      : workload_(workload), process_(process), workers_{worker} {
+    for (const char* name : {"a", "b", "c"}) {
+      replicas_.emplace_back(process, workload.folder / name);
+    }
+  }
+
+  Task<Result<Totals>> Measure(clockid_t worker_clock) {
+    pool::Client client(process_.runtime, *process_.network, store(),
+                        [this]() -> const std::vector<Address>& { return workers_; });
+    NEAP_CO_LET(files::WrittenFile base, co_await Flush(0));
+    NEAP_CO_TRY(co_await WaitForWorker());
+    Totals totals;
+    for (int round = 1; round <= workload_.rounds; ++round) {
+      NEAP_CO_LET(files::WrittenFile changes, co_await Flush(round));
+      totals.input_bytes += changes.info.size_bytes + base.info.size_bytes;
+      const double worker_start_s = CpuSeconds(worker_clock);
+      const double hosts_start_s = CpuSeconds();
+      NEAP_CO_LET(base, co_await Rewrite(client, std::move(changes), std::move(base)));
+      for (Replica& replica : replicas_) co_await replica.store.WaitRemoved(kDb);
+      totals.three_copies_cpu_s += CpuSeconds() - hosts_start_s;
+      totals.rewriter_cpu_s += CpuSeconds(worker_clock) - worker_start_s;
+    }
+    totals.three_copies_cpu_s += totals.rewriter_cpu_s;
+    totals.last_output_bytes = base.info.size_bytes;
+    NEAP_CO_TRY(co_await Check(replicas_.back(), base.info));
+    co_return totals;
+  }
+
+ private:
+  files::FileStore& store() { return replicas_.front().store; }
+
+  Task<Result<>> WaitForWorker() {
+    rpc::Dialer dialer(process_.runtime, *process_.network);
+    for (int tries = 1;; ++tries) {
+      const auto stats = co_await dialer.Call(workers_[0], pool::GetStats{}, 5s);
+      if (stats) co_return {};
+      if (tries == 100) co_return Failure(stats.error());
+      co_await io::Sleep(process_.runtime, 50ms);
+    }
+  }
+
+  Task<Result<files::WrittenFile>> Flush(int round) {
+    table::Writer writer(workload_.compression);
+    std::vector<Bytes> pieces;
+    workload_.Changes(round, [&](std::string_view key, std::optional<std::string_view> value) {
+      writer.Add(value ? table::Entry{key, *value} : table::Entry::Tombstone(key));
+      if (writer.ready().size() >= kMiB) pieces.emplace_back(writer.Take());
+    });
+    writer.Finish();
+    pieces.emplace_back(writer.Take());
+    NEAP_CO_LET(const auto file, co_await store().Create(kDb, {}));
+    for (const Bytes& piece : pieces) NEAP_CO_TRY(co_await file->Append(piece));
+    co_return co_await file->Finish();
+  }
+
+  // Ends with the output durable on all three, and the inputs let go.
+  Task<Result<files::WrittenFile>> Rewrite(pool::Client& client, files::WrittenFile changes,
+                                           files::WrittenFile base) {
+    pool::Job job{{kDb, schedule::Share::kRewrite},
+                  {table::Plan::Kind::kRewrite, {}, workload_.compression, 64 * kGiB},
+                  {{}}};
+    for (const auto& [file, info] : {changes, base}) {
+      job.slices[0].push_back(
+          {std::make_shared<pool::StoredSource>(store(), kDb, file, info), info.checksum});
+    }
+    NEAP_CO_LET(const pool::Outcome outcome, co_await client.Run(std::move(job)));
+    if (outcome.outputs.size() != 1) co_return Fail(ErrorKind::kInvalid, "the job gave no output");
+    const pool::Output& output = outcome.outputs[0];
+    for (Replica& replica : replicas_) {
+      NEAP_CO_LET(replica.run,
+                  co_await replica.store.Fetch(kDb, output.info, {replicas_[0].address}, {}));
+    }
+    co_return files::WrittenFile{output.file, output.info};
+  }
+
+  Task<Result<>> Check(Replica& replica, FileInfo info) {
+    table::Cache cache(64 * kMiB);
+    auto source = std::make_shared<pool::StoredSource>(replica.store, kDb, replica.run, info);
+    NEAP_CO_LET(const auto run, co_await table::Run::Open(std::move(source), cache));
+    Digest digest;
+    for (const auto cursor = run->Scan();; cursor->Next()) {
+      if (cursor->blocked()) NEAP_CO_TRY(co_await cursor->Load());
+      if (cursor->done()) break;
+      digest.Add(cursor->entry().key, cursor->entry().value);
+    }
+    digest.Check(workload_);
+    co_return {};
+  }
+
+  const Workload& workload_;
+  Process& process_;
+  std::vector<Address> workers_;
+  std::deque<Replica> replicas_;
+};
+
+void Measure(const Workload& workload) {
+  const os::Access access{.credentials = workload.folder / "credentials", .tls = workload.tls};
+  Must(os::CreateAuthority(workload.folder / "authority"));
+  Must(os::IssueCredentials(workload.folder / "authority", access.credentials, {"127.0.0.1"}));
+  const Address worker = FreeAddress();
+  clockid_t worker_clock{};
+  if (clock_getcpuclockid(ForkWorker(access, worker), &worker_clock) != 0)
+    Die("the worker is gone");
+
+  Process process(access);
+  Hosts hosts(workload, process, worker);
+  Must(process.runtime.Run(hosts.Measure(worker_clock))).Print();
+}
+
+}  // namespace
+}  // namespace neap::rewrite_bench
+
+int main(int argc, char** argv) {
+  neap::rewrite_bench::Measure(neap::rewrite_bench::Workload::FromFlags(argc, argv));
+}

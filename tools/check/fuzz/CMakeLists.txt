@@ -1,0 +1,23 @@
+# libFuzzer targets: see README.md. Each *_fuzzer.cc is a program, and a short test.
+if(NOT NEAP_TESTS OR NOT NEAP_SANITIZE MATCHES "address")
+  return()
+endif()
+
+add_custom_target(fuzzers)
+function(neap_fuzzer name runs)
+  add_executable(${name}_fuzzer ${name}_fuzzer.cc driver.cc blind_checksum.cc)
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(${name}_fuzzer ${ARGN} neap_sim)
+  add_dependencies(fuzzers ${name}_fuzzer)
+  add_test(NAME fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=${runs} -len_control=0)
+endfunction()
+
+neap_fuzzer(resp 20000 neap_redis)
+neap_fuzzer(command 3000 neap_redis)
+neap_fuzzer(batch 5000 neap_redis)
+neap_fuzzer(log 2000 neap_log)
+neap_fuzzer(run 3000 neap_table)
+neap_fuzzer(message 300 neap_host GTest::gtest)
+target_sources(message_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests/host/cluster.cc)

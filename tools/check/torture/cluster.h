@@ -1,0 +1,86 @@
+// tools/check/torture/cluster.h: the shipped hosts and workers, each on a simulated machine.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "audit/plan.h"
+#include "host/host.h"
+#include "pool/worker.h"
+#include "sim/world.h"
+#include "torture/setup.h"
+
+namespace neap::torture {
+
+struct Tenant : audit::Tenant {
+  DbId id{};
+};
+
+struct Node {
+  [[nodiscard]] const NodeName& name() const { return record.name; }
+  // Null unless it is a running host that has a replica of the database.
+  [[nodiscard]] const replication::Replica* Find(DbId id) const {
+    return host == nullptr ? nullptr : host->replicas().Find(id);
+  }
+
+  sim::Machine& machine;
+  catalog::Node record;
+  // One of them is set while its process runs.
+  host::Host* host = nullptr;
+  pool::Worker* worker = nullptr;
+  bool enabled = false;  // If its process exits, it is started again.
+  bool destroyed = false;
+  bool rolled_back = false;  // Its disk has brought back data that no promise covers.
+};
+
+class Cluster {
+ public:
+  // Starts the nodes, and creates the databases.
+  Cluster(sim::World& world, Setup setup);
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+
+  [[nodiscard]] sim::World& world() { return world_; }
+  [[nodiscard]] const Setup& setup() const { return setup_; }
+  // Where clients and operators are.
+  [[nodiscard]] sim::Machine& outside() { return outside_; }
+  [[nodiscard]] catalog::Catalog& catalog() { return catalog_; }
+
+  [[nodiscard]] const std::vector<Node*>& hosts() const { return hosts_; }
+  [[nodiscard]] const std::vector<Node*>& workers() const { return workers_; }
+  [[nodiscard]] Node& Host(const NodeName& name) const;
+  [[nodiscard]] Node& AnyHost() { return *hosts_[world_.random().Below(hosts_.size())]; }
+  [[nodiscard]] std::vector<Address> ClientAddresses() const;
+  [[nodiscard]] const std::vector<Tenant>& tenants() const { return tenants_; }
+  // What the catalog holds now, whether or not anyone can reach it.
+  [[nodiscard]] std::vector<catalog::Database> Records() const;
+  [[nodiscard]] Result<catalog::Database> Record(DbId id) const;
+
+  void Start(Node& node);
+  void Stop(Node& node, bool power_lost);
+  // As SIGTERM does.
+  void Terminate(Node& node);
+
+  bool clock_has_stepped = false;
+  int catalog_losses = 0;
+  bool catalog_lost = false;  // And not yet wholly rebuilt.
+
+ private:
+  Node& AddNode(catalog::Role role, std::size_t number);
+  void CreateDatabase(std::size_t number);
+  Task<> RunHost(Node& node);
+  Task<> RunWorker(Node& node);
+  Task<> Wind(Node& node);
+  void Exit(Node& node);
+
+  sim::World& world_;
+  Setup setup_;
+  sim::Machine& outside_;
+  catalog::Catalog catalog_;
+  std::deque<Node> nodes_;
+  std::vector<Node*> hosts_;
+  std::vector<Node*> workers_;
+  std::vector<Tenant> tenants_;
+};
+
+}  // namespace neap::torture

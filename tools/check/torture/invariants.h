@@ -1,0 +1,38 @@
+// tools/check/torture/invariants.h: checks that look inside the hosts.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "torture/cluster.h"
+
+namespace neap::torture {
+
+// No two replicas, at any two times, have different committed entries or manifests at one index.
+class Agreement {
+ public:
+  // Compares what the running hosts have now with all that earlier calls saw.
+  [[nodiscard]] Result<> Check(const Cluster& cluster);
+
+ private:
+  using Place = std::pair<DbId, LogIndex>;
+
+  [[nodiscard]] Result<> Check(const Node& host, const replication::Store& store);
+
+  std::map<Place, replication::Entry> entries_;
+  std::map<Place, engine::Manifest> manifests_;
+  std::map<std::pair<DbId, NodeName>, LogIndex> compared_through_;
+};
+
+// No primary holds a lease once a later one has begun to serve.
+[[nodiscard]] Result<> CheckLeases(const Cluster& cluster);
+
+// Every database is served by its wanted primary, and its wanted replicas, and no others, are in
+// sync and have all their files.
+[[nodiscard]] Result<> CheckSettled(const Cluster& cluster);
+
+// Each host has the files of its replicas' manifests, undamaged, and no other files of data.
+[[nodiscard]] Result<> CheckFiles(const Cluster& cluster);
+
+}  // namespace neap::torture

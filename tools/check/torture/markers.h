@@ -1,0 +1,55 @@
+// tools/check/torture/markers.h: unique bytes that are written, deleted in each way, and then
+// looked for on every disk.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "torture/cluster.h"
+
+namespace neap::torture {
+
+class Markers {
+ public:
+  explicit Markers(Cluster& cluster) : cluster_(cluster), runtime_(cluster.outside().runtime()) {}
+
+  // Each database has one more family than `tenant.families`, which only FLUSHDB's markers use.
+  void Start(const Tenant& tenant) { planters_.Spawn(Plant(tenant)); }
+  void Stop() { planters_.Cancel(); }
+
+  // A copy of a database may keep whatever is deleted from its source from now on.
+  void OnCopyBegun() { first_copy_ = std::min(first_copy_, cluster_.world().WallTime()); }
+
+  // Fails, blaming `claim`, if the database has anything on disk that was deleted before `time`.
+  [[nodiscard]] Result<> CheckClaim(DbId database, Instant time, std::string_view claim) const;
+  // Fails if a running host has anything that was deleted before its purged_through.
+  [[nodiscard]] Result<> CheckHostsClaims();
+  // Fails if any disk has anything that was deleted before `time`.
+  [[nodiscard]] Result<> CheckGone(Instant time);
+  [[nodiscard]] std::size_t purged() const { return purged_; }
+
+ private:
+  struct Deleted {
+    DbId database;
+    std::string bytes;
+    std::string what;
+    Instant when;                   // No earlier than the deletion.
+    std::set<const Node*> vouched;  // The hosts that have claimed, rightly, to be rid of it.
+  };
+
+  Task<> Plant(Tenant tenant);
+  Task<Result<>> PlantOne(const Tenant& tenant);
+  std::string RandomWord();
+  static Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
+                              std::string_view promise);
+
+  Cluster& cluster_;
+  io::Runtime& runtime_;
+  std::vector<Deleted> deleted_;
+  std::size_t purged_ = 0;
+  Instant first_copy_ = Instant::max();
+  Scope planters_;
+};
+
+}  // namespace neap::torture

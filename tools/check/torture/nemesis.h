@@ -1,0 +1,92 @@
+// tools/check/torture/nemesis.h: inflicts faults, within the fault model, and undoes each after a
+// while.
+//
+// Any number of nodes may crash, pause, be cut off or have disks that stall or refuse. But only one
+// host at a time, or else the catalog, has lost data, and only one wall clock is far off.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "torture/cluster.h"
+
+namespace neap::torture {
+
+class Nemesis {
+ public:
+  explicit Nemesis(Cluster& cluster);
+
+  // Runs the world up to a telling moment, and inflicts one fault.
+  void Strike();
+  // Undoes all that can be undone, and returns how long a stall may yet hold a disk operation.
+  [[nodiscard]] Duration Relent();
+
+  [[nodiscard]] std::uint64_t faults() const { return faults_; }
+  // The host that has lost data and may not have caught up.
+  [[nodiscard]] Node* victim() const { return victim_; }
+
+ private:
+  using Fault = void (Nemesis::*)(Node&);
+  struct Flip {
+    std::string path;
+    std::size_t offset = 0;
+    char byte = 0;
+  };
+
+  void Kill(Node& host);
+  void CutPower(Node& host);
+  void CutAllPower(Node& host);
+  void KillPrimaryAndAnother(Node& host);
+  void StopGracefully(Node& host);
+  void Pause(Node& host);
+  void HarmWorker(Node& host);
+
+  void CutOneWay(Node& host);
+  void CutFromHosts(Node& host);
+  void Isolate(Node& host);
+  void Delay(Node& host);
+  void BreakConnections(Node& host);
+
+  void StopConsensus(Node& host);
+  void CutFromConsensus(Node& host);
+  void UpsetConsensus(Node& host);
+  void LoseCatalog(Node& host);
+
+  void StallDisk(Node& host);
+  void FailDisk(Node& host);
+  void FillDisk(Node& host);
+  void EmptyDisk(Node& host);
+  void DestroyHost(Node& host);
+  void RollBackDisk(Node& host);
+  void FlipBit(Node& host);
+
+  void StepClock(Node& host);
+
+  Node& Target();
+  Node& AnyWorker() { return *cluster_.workers()[random_.Below(cluster_.workers().size())]; }
+  void AwaitMoment(Node& host);
+  // Logs the fault, and calls `undo` when it has lasted long enough.
+  void Inflict(const std::string& what, std::function<void()> undo);
+  void Crash(Node& node, bool power_lost);
+  [[nodiscard]] bool MayDamage(Node& host);
+  [[nodiscard]] bool VictimRecovered() const;
+
+  Cluster& cluster_;
+  sim::World& world_;
+  Random& random_;
+  std::vector<Fault> repertoire_;
+  std::uint64_t faults_ = 0;
+  std::map<std::uint64_t, std::function<void()>> undos_;
+
+  bool established_ = false;  // Every database has reached all of its replicas.
+  Node* victim_ = nullptr;
+  std::vector<Flip> flips_;
+  std::map<NodeName, sim::Disk::Image> images_;
+  Node* wrong_clock_ = nullptr;
+  Duration stalls_end_{};
+};
+
+}  // namespace neap::torture

@@ -1,0 +1,69 @@
+// tools/check/torture/operator.h: runs operators' commands while the faults go on, and checks what
+// they claim. A command may fail, or be cut off and run again, but may not be wrong.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "audit/workload.h"
+#include "torture/markers.h"
+
+namespace neap::torture {
+
+class Operator {
+ public:
+  Operator(Cluster& cluster, audit::Workload& workload, Markers& markers);
+
+  void Start();
+  // Stops giving commands, and undoes or finishes what they and the faults left: a lost catalog,
+  // drained and destroyed hosts, a paused pool, half-made copies.
+  Task<Result<>> TidyUp();
+  // Overrides for any database that waits because one of its two in-sync replicas was the victim's.
+  // The other has every write, so nothing is lost.
+  void AcceptLossIfStuck(const Node& victim);
+  Task<Result<>> SetPoolPaused(bool paused);
+
+  // The first wrong thing that a command did or said.
+  [[nodiscard]] const Result<>& verdict() const { return verdict_; }
+
+ private:
+  using Session = admin::Cluster;
+  using Chore = Task<Result<>> (Operator::*)(const Tenant&);
+
+  Task<> Work();
+  Task<> WatchCatalog();
+
+  Task<Result<>> Move(const Tenant& tenant);
+  Task<Result<>> Drain(const Tenant& tenant);
+  Task<Result<>> Purge(const Tenant& tenant);
+  Task<Result<>> Show(const Tenant& tenant);
+  Task<Result<>> ChangeSettings(const Tenant& tenant);
+  Task<Result<>> PausePool(const Tenant& tenant);
+  Task<Result<>> Clone(const Tenant& tenant);
+  Task<Result<>> BackUpAndRestore(const Tenant& tenant);
+
+  Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
+  Task<Result<>> RebuildCatalog();
+  // Runs `command(Session&)` as a process of its own would, once or until it succeeds.
+  template <class Command>
+  std::invoke_result_t<Command&, Session&> Run(std::string what, Command command);
+  template <class Command>
+  std::invoke_result_t<Command&, Session&> Insist(std::string what, Command command);
+  void Note(Result<> result);
+
+  Cluster& cluster_;
+  audit::Workload& workload_;
+  Markers& markers_;
+  sim::Machine& machine_;
+  Random& random_;
+  std::vector<Chore> repertoire_;
+  int copies_ = 0;
+  std::set<std::string> kept_;    // Copies that were finished, and not dropped.
+  std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
+  Result<> verdict_;
+  Scope scope_;
+};
+
+}  // namespace neap::torture

@@ -1,0 +1,43 @@
+// tools/check/torture/setup.h: the cluster, load and faults of one trial, all drawn from its seed.
+//
+// Each trial leaves out many kinds of fault altogether. That way the rest come thick enough to
+// pile up, and no kind hides another.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "base/random.h"
+#include "catalog/records.h"
+
+namespace neap::torture {
+
+// No right clock is further than this from the truth.
+inline constexpr Duration kClockError = 20ms;
+
+struct Setup {
+  static Setup Draw(Random& random);
+  [[nodiscard]] std::string Describe() const;
+
+  std::size_t hosts = 0;
+  std::size_t workers = 0;
+  std::size_t databases = 0;
+  std::uint32_t families = 0;  // Not counting the one for FLUSHDB.
+  catalog::ClusterSettings cluster;
+  std::size_t memory_bytes = 0;
+  std::size_t cache_bytes = 0;
+
+  std::size_t clients = 0;
+  std::size_t chasers = 0;
+  std::size_t keys = 0;
+  std::size_t value_bytes = 0;
+  Duration think{};
+
+  Duration storm{};  // How long the faults go on.
+  Duration fault_gap{};
+  double fault_share = 0;  // The chance that each kind of fault is in use.
+  double chore_share = 0;  // And each of the operators' commands.
+};
+
+}  // namespace neap::torture

@@ -1,0 +1,188 @@
+// neap-fleet: the tenants' side of the fleet drill (docs/drill.md). Each step prints JSON lines.
+#include <iostream>
+
+#include "admin/survey.h"
+#include "cli/cluster_file.h"
+#include "cli/command.h"
+#include "cli/operate/operating.h"
+#include "cli/output.h"
+#include "load/driver.h"
+#include "load/search.h"
+#include "os/environment.h"
+#include "os/signals.h"
+#include "rounds.h"
+
+namespace neap::fleet {
+namespace {
+
+using cli::Json;
+
+// Live traffic has keys of its own, so that the rest can be checked without remembering anything.
+constexpr std::uint64_t kFirstLiveKey = 500'000'000'000;
+constexpr Duration kWindow = 5s;
+constexpr std::size_t kFlushesAtOnce = 4096;
+
+struct Options {
+  std::string cluster;
+  std::string password;
+  load::Shape shape{.families = 3};
+  std::size_t part = 0;
+  std::size_t parts = 1;
+  std::size_t at_once = 64;
+  Duration limit = 10min;
+  double rate = 1000;
+  std::string folder;
+};
+
+// What one of several machines needs, to act as its share of the tenants.
+struct Share {
+  std::unique_ptr<os::Environment> environment;
+  load::Target target;
+  std::vector<load::Stripe> stripes;
+};
+
+Result<Share> OpenShare(const Options& options) {
+  NEAP_LET(const cli::ClusterFile cluster, cli::ReadClusterFile(options.cluster));
+  Share share{.target = {.password = options.password, .sentinel = true},
+              .stripes = load::Stripes(options.shape)};
+  NEAP_LET(share.environment, os::Environment::Open(cluster.access));
+  for (const cli::ClusterFile::Node& node : cluster.nodes) {
+    if (node.role == "host") share.target.addresses.push_back(node.client);
+  }
+  std::erase_if(share.stripes, [&](const load::Stripe& stripe) {
+    return stripe.tenant % options.parts != options.part;
+  });
+  return share;
+}
+
+void Print(const Json& json) { std::cout << json << '\n' << std::flush; }
+
+template <Round kRound>
+Result<> MakeRound(const Options& options) {
+  NEAP_LET(Share share, OpenShare(options));
+  os::Runtime& runtime = share.environment->runtime();
+  const std::size_t tenants = share.stripes.size() / options.shape.families;
+  Rounds rounds(runtime, share.environment->network(), std::move(share.target), options.shape,
+                std::move(share.stripes));
+  const Instant started = runtime.WallTime();
+  NEAP_TRY(runtime.Run(rounds.Make(kRound, options.at_once, options.limit)));
+  Print({{"tenants", tenants},
+         {"started", ToUnixSeconds(started)},
+         {"finished", ToUnixSeconds(runtime.WallTime())},
+         {"retries", rounds.retries()}});
+  return {};
+}
+
+// Returns how many answers were wrong.
+std::uint64_t PrintWindow(Instant end, load::Tally tally) {
+  const auto ms = [](Duration latency) { return ToSeconds(latency) * 1000; };
+  Print({{"time", ToUnixSeconds(end)},
+         {"reads", tally.reads.count()},
+         {"writes", tally.writes.count()},
+         {"write_p50_ms", ms(tally.writes.Percentile(0.5))},
+         {"write_p99_ms", ms(tally.writes.Percentile(0.99))},
+         {"failed", tally.failed},
+         {"wrong", tally.wrong},
+         {"first_failed", tally.first_failed},
+         {"first_wrong", tally.first_wrong}});
+  return tally.wrong;
+}
+
+Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, double rate) {
+  const os::StopSignals stop(runtime);
+  NEAP_CO_TRY(co_await driver.Connect());
+  std::uint64_t wrong = 0;
+  // One run, so that a tenant that is stuck holds up no other's load.
+  const auto report = [&]() -> Task<> {
+    while (!stop.received()) {
+      co_await io::Sleep(runtime, kWindow);
+      wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
+    }
+    driver.Stop();
+  };
+  Scope reporting;
+  reporting.Spawn(report());
+  co_await driver.Run({.duration = std::chrono::years(1), .rate = rate});
+  NEAP_CO_TRY(co_await driver.ReadBack());
+  wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
+  if (wrong > 0) co_return Fail(ErrorKind::kDamaged, "{} answers were wrong", wrong);
+  co_return {};
+}
+
+Result<> RunTraffic(const Options& options) {
+  NEAP_LET(Share share, OpenShare(options));
+  for (load::Stripe& stripe : share.stripes) stripe.first_key += kFirstLiveKey;
+  os::Runtime& runtime = share.environment->runtime();
+  load::Driver driver(runtime, share.environment->network(), share.target, options.shape,
+                      share.stripes);
+  return runtime.Run(Drive(runtime, driver, options.rate));
+}
+
+Result<> SearchFolder(const Options& options) {
+  NEAP_LET(const load::Findings found, load::Search(options.folder, DoomedMarkers(options.shape)));
+  Print({{"markers", found.markers},
+         {"files", found.files_searched},
+         {"bytes", found.bytes_searched}});
+  return {};
+}
+
+Task<Result<cli::Outcome>> FlushAll(admin::Cluster& cluster, const cli::OperatingOptions&) {
+  NEAP_CO_LET(const auto records, co_await cluster.catalog().List());
+  const auto flush = [&](std::size_t i) -> Task<Result<>> {
+    const catalog::Database& record = records[i];
+    NEAP_CO_TRY(co_await cluster.Call(record.config.primary, host::Scour{record.id}, 2min));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await ForEach(records.size(), kFlushesAtOnce, flush));
+  co_return cli::Outcome{};
+}
+
+cli::Declared<Options> AddStep(CLI::App& app, const char* name, const char* summary,
+                               Result<> (*run)(const Options&)) {
+  auto [command, options] = cli::AddCommand(app, name, summary, run);
+  command.add_option("--tenants", options.shape.tenants)->check(CLI::PositiveNumber);
+  command.add_option("--families", options.shape.families)->check(CLI::PositiveNumber);
+  cli::AddSize(command, "--size", options.shape.bytes, "Of all the values");
+  command.add_option("--value-bytes", options.shape.value_bytes)
+      ->check(CLI::Range(load::kLeastValueBytes, kMiB));
+  command.add_option("--skew", options.shape.skew, "The n-th tenant's share goes as 1 / n^skew");
+  return {command, options};
+}
+
+cli::Declared<Options> AddClientStep(CLI::App& app, const char* name, const char* summary,
+                                     Result<> (*run)(const Options&)) {
+  auto [command, options] = AddStep(app, name, summary, run);
+  command.add_option("--cluster", options.cluster)->envname("NEAP_CLUSTER")->required();
+  command.add_option("--password", options.password, "Of every tenant")->required();
+  command.add_option("--part", options.part, "Which share of the tenants is this machine's");
+  command.add_option("--parts", options.parts, "How many shares")->check(CLI::PositiveNumber);
+  command.add_option("--at-once", options.at_once, "Tenants being visited");
+  cli::AddDuration(command, "--within", options.limit, "How long to keep trying");
+  return {command, options};
+}
+
+int Main(int argc, char** argv) {
+  CLI::App app("The tenants' side of the fleet drill.", "neap-fleet");
+  app.require_subcommand(1);
+  AddClientStep(app, "fill", "Write every key", MakeRound<Round::kFill>);
+  AddClientStep(app, "delete", "Delete a marked value in each family", MakeRound<Round::kDelete>);
+  AddClientStep(app, "probe", "Check a read and a write of each family", MakeRound<Round::kProbe>);
+  AddClientStep(app, "verify", "Check every key", MakeRound<Round::kVerify>);
+  cli::AddOperation(app, "flush", "Have each primary move its writes into files", FlushAll);
+  auto traffic =
+      AddClientStep(app, "traffic", "Read and write until SIGTERM; check all", RunTraffic);
+  traffic.command.add_option("--rate", traffic.options.rate,
+                             "A second, over all shares; 0 is flat out");
+  auto search = AddStep(app, "search", "Look for the marked values on disk", SearchFolder);
+  search.command.add_option("FOLDER", search.options.folder)->required();
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}
+
+}  // namespace
+}  // namespace neap::fleet
+
+int main(int argc,
+         char** argv) {  // NOLINT(bugprone-exception-escape): only CLI11 throws, for our bugs.
+  return neap::fleet::Main(argc, argv);
+}
