@@ -3,6 +3,16 @@
 // A struct is its number of fields and then each field, so a later version may add fields at the
 // end and still read what an earlier one wrote. Integers are varints. Strings and vectors start
 // with their length; optionals and variants with a tag. Decoding is safe on any input.
+//
+// A struct that has grown since format 1 says how many fields it had then:
+//
+//   static constexpr std::size_t kFieldsInV1 = 3;
+//
+// Later fields are left out while they are at their defaults, so format 1 can read the struct until
+// one is set. Setting one and encoding for format 1 is a bug, and aborts. A report or a hint, whose
+// reader can do without them, has them dropped instead if it also says:
+//
+//   static constexpr bool kAdvisory = true;
 #pragma once
 
 #include <bit>
@@ -18,6 +28,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/check.h"
+#include "base/format.h"
 #include "base/result.h"
 
 namespace neap {
@@ -33,8 +45,9 @@ class Encoder {
     Bytes bytes;
   };
 
-  explicit Encoder(std::string& out, std::vector<Insert>* inserts = nullptr)
-      : out_(out), inserts_(inserts) {}
+  explicit Encoder(std::string& out, Format format = kNewestFormat,
+                   std::vector<Insert>* inserts = nullptr)
+      : out_(out), format_(format), inserts_(inserts) {}
 
   template <std::unsigned_integral T>
   void Put(T number) {
@@ -87,15 +100,55 @@ class Encoder {
   }
   template <PlainStruct T>
   void Put(const T& record) {
-    Put(boost::pfr::tuple_size_v<T>);
-    boost::pfr::for_each_field(record, [this](const auto& field) { this->Put(field); });
+    const std::size_t fields = CountFields(record);
+    Put(fields);
+    boost::pfr::for_each_field(record, [&](const auto& field, std::size_t index) {
+      if (index < fields) this->Put(field);
+    });
   }
 
  private:
+  template <PlainStruct T>
+  [[nodiscard]] std::size_t CountFields(const T& record) const {
+    if constexpr (requires { T::kFieldsInV1; }) {
+      if (format_ == Format::kV1 && requires { T::kAdvisory; }) return T::kFieldsInV1;
+      static const T kDefault{};
+      const std::size_t fields = EndOfChanges<T::kFieldsInV1>(record, kDefault);
+      NEAP_CHECK(format_ > Format::kV1 || fields == T::kFieldsInV1);
+      return fields;
+    }
+    return boost::pfr::tuple_size_v<T>;
+  }
+
+  // The index after the last field from `First` on that differs from the default, or else `First`.
+  template <std::size_t First, class T, std::size_t End = boost::pfr::tuple_size_v<T>>
+  static std::size_t EndOfChanges(const T& record, const T& unset) {
+    if constexpr (End > First) {
+      if (IsDefault(boost::pfr::get<End - 1>(record), boost::pfr::get<End - 1>(unset))) {
+        return EndOfChanges<First, T, End - 1>(record, unset);
+      }
+    }
+    return End;
+  }
+
+  template <class T>
+  static bool IsDefault(const T& value, const T& unset) {
+    if constexpr (PlainStruct<T>) {
+      return EndOfChanges<0>(value, unset) == 0;
+    } else if constexpr (requires { value.empty(); }) {
+      return value.empty() && unset.empty();
+    } else if constexpr (requires { value.has_value(); }) {
+      return !value && !unset;
+    } else {
+      return value == unset;
+    }
+  }
+
   // Fewer are quicker to copy than to send by themselves.
   static constexpr std::size_t kLeastInsertBytes = std::size_t{256} << 10;
 
   std::string& out_;
+  Format format_;
   std::vector<Insert>* inserts_;
 };
 
@@ -205,9 +258,9 @@ class Decoder {
 };
 
 template <class T>
-[[nodiscard]] std::string Encode(const T& value) {
+[[nodiscard]] std::string Encode(const T& value, Format format = kNewestFormat) {
   std::string out;
-  Encoder(out).Put(value);
+  Encoder(out, format).Put(value);
   return out;
 }
 

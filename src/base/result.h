@@ -18,6 +18,7 @@ enum class ErrorKind : std::uint8_t {
   kUnknown,      // No answer came. It may have been done, or may yet be.
   kDamaged,      // Stored or received bytes are wrong. Get another copy.
   kSystem,       // The operating system refused: a full or failing disk, a port in use.
+  kTooNew,       // A later release wrote it. It is not damaged: leave it alone.
 };
 
 struct Error {

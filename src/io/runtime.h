@@ -13,6 +13,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/format.h"
 #include "base/random.h"
 #include "base/result.h"
 #include "base/sync.h"
@@ -42,6 +43,14 @@ class Runtime {
 
   // Runs `work` on a background thread, then `done` on the loop. Both are destroyed on the loop.
   virtual void Compute(Callback work, Callback done) = 0;
+
+  // What this node may store and send: its cluster's format, as far as it knows. A peer may learn
+  // of a rise a moment earlier or later, so accept whatever arrives in any format.
+  [[nodiscard]] Format format() const { return format_; }
+  void set_format(Format format) { format_ = format; }
+
+ private:
+  Format format_ = kNewestFormat;
 };
 
 // Calls back once after a delay, unless it is set again or destroyed first.

@@ -108,7 +108,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     if (closed()) return;
     const std::size_t start = BeginFrame(header);
     std::vector<Encoder::Insert> inserts;
-    Encoder(out_, &inserts).Put(body);
+    Encoder(out_, runtime_.format(), &inserts).Put(body);
     inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
 

@@ -32,6 +32,21 @@ struct Earlier {
   bool flag = false;
 };
 
+struct Grown {
+  static constexpr std::size_t kFieldsInV1 = 1;
+  bool flag = false;
+  std::vector<Earlier> list;
+  Earlier nested;
+  int rounds = 1;
+};
+
+struct GrownReport {
+  static constexpr std::size_t kFieldsInV1 = 1;
+  static constexpr bool kAdvisory = true;
+  bool flag = false;
+  int count = 0;
+};
+
 Everything Sample() {
   return {true,
           std::numeric_limits<std::int64_t>::min(),
@@ -58,6 +73,20 @@ TEST(Codec, RejectsEveryTruncation) {
 TEST(Codec, ReadsAnEarlierVersionButNotALaterOne) {
   EXPECT_TRUE(Decode<Everything>(Bytes(Encode(Earlier{true}))).value() == Everything{.flag = true});
   EXPECT_FALSE(Decode<Earlier>(Bytes(Encode(Sample()))));
+}
+
+TEST(Codec, AGrownStructKeepsItsOldBytesUntilANewFieldIsSet) {
+  EXPECT_EQ(Encode(Grown{true}), Encode(Earlier{true}));
+  EXPECT_EQ(Encode(Grown{true}, Format::kV1), Encode(Earlier{true}));
+  EXPECT_EQ(Decode<Grown>(Bytes(Encode(Grown{.list = {{}}}))).value().list.size(), 1);
+  EXPECT_TRUE(Decode<Grown>(Bytes(Encode(Grown{.nested = {true}}))).value().nested.flag);
+  EXPECT_EQ(Decode<Grown>(Bytes(Encode(Grown{.rounds = 0}))).value().rounds, 0);
+}
+
+TEST(Codec, FormatOneDropsOnlyWhatIsAdvisory) {
+  EXPECT_EQ(Encode(GrownReport{true, 7}, Format::kV1), Encode(Earlier{true}));
+  EXPECT_EQ(Decode<GrownReport>(Bytes(Encode(GrownReport{true, 7}))).value().count, 7);
+  EXPECT_DEATH((void)Encode(Grown{.rounds = 2}, Format::kV1), "kFieldsInV1");
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+// base/format.h: one number that says what a cluster's nodes may store and send.
+//
+// A node reads every format up to kNewestFormat. It writes only the cluster's, which rises when an
+// operator finishes an upgrade. So until then any node can go back to the release before.
+#pragma once
+
+#include <cstdint>
+
+namespace neap {
+
+enum class Format : std::uint8_t { kV1 = 1, kV2 = 2 };
+
+inline constexpr Format kNewestFormat = Format::kV2;
+
+}  // namespace neap
