@@ -43,6 +43,7 @@ Task<Result<>> Cluster::Connect(Duration keep_trying) {
     }
     co_await io::Sleep(runtime_, kLongestPause);
   }
+  NEAP_CO_TRY(catalog::CheckReadable(directory_.format()));
   std::erase_if(hearsay_, [&](const auto& entry) { return directory_.Knows(entry.first); });
   directory_complete_ = hearsay_.empty();
   hearsay_.insert(directory_.nodes().begin(), directory_.nodes().end());

@@ -76,6 +76,8 @@ Task<Result<>> PutBackDirectory(Cluster& cluster, host::ClusterReport recalled, 
   NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
     return cluster.Persevere([&, i] { return cluster.catalog().Register(nodes[i]); });
   }));
+  NEAP_CO_TRY(
+      co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(recalled.format); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] {
     return cluster.catalog().UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
       if (settings == catalog::ClusterSettings{}) settings = recalled.settings;

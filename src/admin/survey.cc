@@ -62,6 +62,7 @@ Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
     unasked.erase(first, unasked.end());
     for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeCluster{})) {
       if (!report) continue;
+      recalled.format = std::max(recalled.format, report->format);
       for (const catalog::Node& node : report->nodes) nodes[node.name] = node;
       // One that has restarted since the catalog was lost knows only the defaults.
       if (recalled.settings == catalog::ClusterSettings{}) recalled.settings = report->settings;
@@ -83,6 +84,10 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   asking.push_back(AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts));
   asking.push_back(AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers));
   (void)co_await AllSucceed(std::move(asking));
+  survey.format = cluster.directory().format();
+  for (const HostView& host : survey.hosts) {
+    if (host.report) survey.format = std::max(survey.format, host.report->format);
+  }
   co_return survey;
 }
 

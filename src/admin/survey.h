@@ -35,6 +35,7 @@ struct Survey {
   Instant taken{};
   Result<> catalog;  // Whether it could be read.
   catalog::ClusterSettings settings;
+  Format format = kNewestFormat;
   std::vector<HostView> hosts;
   std::vector<WorkerView> workers;
   // By name. A dropped one is here while some host still holds it.

@@ -9,8 +9,8 @@
 //   static constexpr std::size_t kFieldsInV1 = 3;
 //
 // Later fields are left out while they are at their defaults, so format 1 can read the struct until
-// one is set. Setting one and encoding for format 1 is a bug, and aborts. A report or a hint, whose
-// reader can do without them, has them dropped instead if it also says:
+// one is set. Set one only when the cluster is at format 2. A report or a hint, whose reader can do
+// without them, may always set them, and has them dropped from format 1 if it also says:
 //
 //   static constexpr bool kAdvisory = true;
 #pragma once
@@ -28,8 +28,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/check.h"
 #include "base/format.h"
+#include "base/rare.h"
 #include "base/result.h"
 
 namespace neap {
@@ -114,7 +114,8 @@ class Encoder {
       if (format_ == Format::kV1 && requires { T::kAdvisory; }) return T::kFieldsInV1;
       static const T kDefault{};
       const std::size_t fields = EndOfChanges<T::kFieldsInV1>(record, kDefault);
-      NEAP_CHECK(format_ > Format::kV1 || fields == T::kFieldsInV1);
+      // This node was passed the field by a peer that heard first of the rise to format 2.
+      if (format_ == Format::kV1 && fields > T::kFieldsInV1) Rare<"codec: ahead of the format">();
       return fields;
     }
     return boost::pfr::tuple_size_v<T>;
@@ -160,6 +161,8 @@ class Decoder {
   explicit Decoder(Bytes&&) = delete;
 
   [[nodiscard]] bool failed() const { return failed_; }
+  // It failed at a field or an alternative that it does not know.
+  [[nodiscard]] bool too_new() const { return too_new_; }
   [[nodiscard]] std::string_view rest() const { return rest_; }
 
   template <std::unsigned_integral T>
@@ -208,12 +211,13 @@ class Decoder {
   void Get(std::variant<T...>& choice) {
     const std::uint64_t tag = Varint();
     std::uint64_t index = 0;
+    if (tag >= sizeof...(T)) too_new_ = true;
     Require(((index++ == tag && (choice = Take<T>(), true)) || ...));
   }
   template <PlainStruct T>
   void Get(T& record) {
     const std::uint64_t fields = Varint();
-    Require(fields <= boost::pfr::tuple_size_v<T>);
+    if (!Require(fields <= boost::pfr::tuple_size_v<T>)) too_new_ = true;
     boost::pfr::for_each_field(record, [&](auto& field, std::size_t index) {
       if (index < fields) this->Get(field);
     });
@@ -255,6 +259,7 @@ class Decoder {
   const Bytes& input_;
   std::string_view rest_;
   bool failed_ = false;
+  bool too_new_ = false;
 };
 
 template <class T>
@@ -271,6 +276,17 @@ template <class T>
   if (decoder.failed() || !decoder.rest().empty()) {
     return Fail(ErrorKind::kDamaged, "a record is malformed, or from a later version of Neap");
   }
+  return value;
+}
+
+// For bytes that passed a checksum, in which what can't be understood is therefore not damage.
+template <class T>
+[[nodiscard]] Result<T> DecodeSound(const Bytes& input) {
+  Result<T> value = Decode<T>(input);
+  if (value) return value;
+  Decoder decoder(input);
+  (void)decoder.Take<T>();
+  if (decoder.too_new()) return Fail(ErrorKind::kTooNew, "a later version of Neap wrote it");
   return value;
 }
 

@@ -12,4 +12,6 @@ enum class Format : std::uint8_t { kV1 = 1, kV2 = 2 };
 
 inline constexpr Format kNewestFormat = Format::kV2;
 
+constexpr int NumberOf(Format format) { return static_cast<int>(format); }
+
 }  // namespace neap

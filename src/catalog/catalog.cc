@@ -183,6 +183,7 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
 
 Task<Result<>> Catalog::Register(Node node) {
   NEAP_CO_TRY(CheckName("node", node.name));
+  NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
   co_return co_await Edit<std::optional<Node>>(layout::NodeKey(node.name),
                                                [&](auto& stored) -> Result<> {
                                                  if (stored) node.draining = stored->draining;
@@ -204,6 +205,13 @@ Task<Result<>> Catalog::Unregister(NodeName name) {
   return Edit<std::optional<Node>>(layout::NodeKey(name), [](auto& stored) -> Result<> {
     stored.reset();
     return {};
+  });
+}
+
+Task<Result<>> Catalog::RaiseFormat(Format format) {
+  return Edit<Format>(layout::kFormat, [format](Format& stored) -> Result<> {
+    stored = std::max(stored, format);
+    return CheckReadable(stored);
   });
 }
 

@@ -65,11 +65,15 @@ class Catalog {
   // The same for every database.
   Task<> FollowAll(Changed changed, std::function<void()> listed);
 
-  // Adds the node or renews its addresses. Whether it is draining stays as it was.
+  // Adds the node or renews its addresses. Whether it is draining stays as it was. It first raises
+  // the cluster's format to this process's, which is how a new catalog gets one.
   Task<Result<>> Register(Node node);
   Task<Result<>> SetDraining(NodeName name, bool draining);
   // Leaves a tombstone, because a node that is merely missing was lost with the catalog.
   Task<Result<>> Unregister(NodeName name);
+
+  // Never lowers it. Fails with kTooNew if the cluster is past what this program can read.
+  Task<Result<>> RaiseFormat(Format format);
 
   // Starts from the defaults if no settings were stored. Returns the new ones.
   Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);

@@ -7,7 +7,7 @@
 
 namespace neap::catalog {
 
-Directory::Directory(io::Runtime& runtime, io::Consensus& consensus) {
+Directory::Directory(io::Runtime& runtime, io::Consensus& consensus) : runtime_(runtime) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
                       {.listing = [this] { controller_.clear(); },
                        .changed = [this](const auto& item) { OnChanged(item); },
@@ -48,6 +48,11 @@ void Directory::OnChanged(const io::Consensus::Item& item) {
 Result<> Directory::Store(const std::string& key, const std::string& value) {
   if (key == layout::kSettings) {
     NEAP_LET(settings_, layout::FromValue<ClusterSettings>(key, value));
+  } else if (key == layout::kFormat) {
+    NEAP_LET(const auto format, layout::FromValue<Format>(key, value));
+    format_ = std::max(format_, format);
+    NEAP_TRY(CheckReadable(format_));
+    runtime_.set_format(std::max(runtime_.format(), format_));
   } else if (key == layout::kPoolResumed) {
     NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {

@@ -18,7 +18,7 @@ namespace neap::catalog {
 // Pointers and references that it returns last until the caller next waits.
 class Directory {
  public:
-  // Starts following the store.
+  // Starts following the store, and raises the runtime's format whenever the cluster's rises.
   Directory(io::Runtime& runtime, io::Consensus& consensus);
 
   // Until the store has been read once, it is empty and has the default settings.
@@ -42,6 +42,7 @@ class Directory {
   // The peer addresses of the workers.
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
+  [[nodiscard]] Format format() const { return format_; }
   // When the pool last stopped being paused.
   [[nodiscard]] Instant pool_resumed() const { return pool_resumed_; }
   // The host that does placement and repair. Empty if there is none.
@@ -51,11 +52,13 @@ class Directory {
   void OnChanged(const io::Consensus::Item& item);
   Result<> Store(const std::string& key, const std::string& value);
 
+  io::Runtime& runtime_;
   std::uint64_t listings_ = 0;
   std::map<NodeName, Node> nodes_;
   std::set<NodeName> removed_;
   mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.
   ClusterSettings settings_;
+  Format format_ = Format::kV1;
   Instant pool_resumed_;
   NodeName controller_;
 

@@ -15,6 +15,7 @@ inline constexpr const char* kDatabases = "neap/db/";
 inline constexpr const char* kDirectory = "neap/directory/";
 inline constexpr const char* kNodes = "neap/directory/node/";
 inline constexpr const char* kSettings = "neap/directory/settings";
+inline constexpr const char* kFormat = "neap/directory/format";
 inline constexpr const char* kPoolResumed = "neap/directory/pool-resumed";
 inline constexpr const char* kController = "neap/directory/controller";
 inline constexpr const char* kReserved = "neap/reserved/";
@@ -41,11 +42,13 @@ template <class T>
 template <class T>
 [[nodiscard]] Result<T> FromValue(std::string_view key, std::string_view value) {
   if (value.starts_with(kMagicAndVersion)) {
-    Result<T> record = Decode<T>(Bytes(std::string(value.substr(kMagicAndVersion.size()))));
+    Result<T> record = DecodeSound<T>(Bytes(std::string(value.substr(kMagicAndVersion.size()))));
     if (record) return record;
+    if (record.error().kind == ErrorKind::kTooNew) {
+      return Fail(ErrorKind::kTooNew, "catalog key {} is from a later version of Neap", key);
+    }
   }
-  return Fail(ErrorKind::kDamaged, "catalog key {} is malformed, or from a later version of Neap",
-              key);
+  return Fail(ErrorKind::kDamaged, "catalog key {} is malformed", key);
 }
 
 }  // namespace neap::catalog::layout

@@ -47,6 +47,13 @@ Result<> CheckName(std::string_view what, std::string_view name) {
   return {};
 }
 
+Result<> CheckReadable(Format format) {
+  if (format <= kNewestFormat) return {};
+  return Fail(ErrorKind::kTooNew,
+              "the cluster is at format {}, and this version of Neap reads only up to {}",
+              NumberOf(format), NumberOf(kNewestFormat));
+}
+
 std::string MachineOf(const Node& node) { return node.peer.substr(0, node.peer.rfind(':')); }
 
 }  // namespace neap::catalog

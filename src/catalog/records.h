@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -82,6 +83,9 @@ struct Database {
 
 // For databases, column families and nodes. `what` names the kind in the error.
 [[nodiscard]] Result<> CheckName(std::string_view what, std::string_view name);
+
+// Fails with kTooNew for a cluster's format that this program does not know.
+[[nodiscard]] Result<> CheckReadable(Format format);
 
 enum class Role : std::uint8_t { kHost, kWorker };
 

@@ -12,6 +12,7 @@ ClusterFile FromJson(const Json& json, const std::filesystem::path& folder) {
   cluster.access.credentials = folder / json.at("credentials").get<std::string>();
   if (json.contains("tls")) cluster.access.tls = json["tls"].get<bool>();
   if (json.contains("client_tls")) cluster.access.client_tls = json["client_tls"].get<bool>();
+  cluster.first_format = json.value("first_format", Format::kV1);
   for (const Json& node : json.value("nodes", Json::array())) {
     cluster.nodes.push_back({.name = node.at("name"),
                              .role = node.at("role"),
@@ -52,6 +53,7 @@ Result<> WriteClusterFile(const std::filesystem::path& path, const ClusterFile& 
                {"etcd", cluster.access.etcd},
                {"credentials", cluster.access.credentials.native()}};
   for (const ClusterFile::Node& node : cluster.nodes) json["nodes"].push_back(ToJson(node));
+  if (cluster.first_format > Format::kV1) json["first_format"] = cluster.first_format;
   if (cluster.access.tls) json["tls"] = *cluster.access.tls;
   if (cluster.access.client_tls) json["client_tls"] = *cluster.access.client_tls;
   try {

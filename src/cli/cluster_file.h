@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "os/access.h"
@@ -26,6 +27,7 @@ struct ClusterFile {
   };
 
   os::Access access;
+  Format first_format = kNewestFormat;  // The cluster's, when it was set up.
   // As of set-up. The catalog knows better, but this list still works while etcd is down.
   std::vector<Node> nodes;
 };

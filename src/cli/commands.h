@@ -23,6 +23,7 @@ void AddDashboardCommand(CLI::App& neap);
 void AddRewritesCommand(CLI::App& neap);
 void AddPurgesCommand(CLI::App& neap);
 void AddClusterCommands(CLI::App& neap);
+void AddUpgradeCommand(CLI::App& neap);
 
 // The simulator and the demo.
 void AddSimulateCommand(CLI::App& neap);

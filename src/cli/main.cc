@@ -28,6 +28,7 @@ void AddCommands(CLI::App& neap) {
   AddRewritesCommand(neap);
   AddPurgesCommand(neap);
   AddClusterCommands(neap);
+  AddUpgradeCommand(neap);
 
   // The simulator and the demo.
   AddSimulateCommand(neap);

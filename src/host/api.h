@@ -21,6 +21,9 @@
 namespace neap::host {
 
 struct HostReport {
+  static constexpr std::size_t kFieldsInV1 = 18;
+  static constexpr bool kAdvisory = true;
+
   NodeName name;
   std::string version;
   Instant wall_time{};
@@ -39,6 +42,7 @@ struct HostReport {
   redis::Counters tenants;
   log::SyncTimes syncs;
   std::optional<std::uint64_t> open_file_limit;
+  Format format = Format::kV1;  // That it writes.
 };
 
 struct DescribeHost {
@@ -48,8 +52,11 @@ struct DescribeHost {
 
 // A host's copy of the directory, which outlasts the catalog.
 struct ClusterReport {
+  static constexpr std::size_t kFieldsInV1 = 2;
+
   std::vector<catalog::Node> nodes;
   catalog::ClusterSettings settings;
+  Format format = Format::kV1;
 };
 
 struct DescribeCluster {

@@ -188,7 +188,7 @@ Task<> Host::HandOver() {
 }
 
 ClusterReport Host::RecallCluster() const {
-  ClusterReport report{.settings = directory_.settings()};
+  ClusterReport report{.settings = directory_.settings(), .format = runtime_.format()};
   for (const auto& [name, node] : directory_.nodes()) report.nodes.push_back(node);
   // The catalog may have been lost between its registering and anyone's hearing of that.
   if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);
@@ -222,7 +222,8 @@ HostReport Host::Report() {
                     .replication = context.counters,
                     .tenants = tenants_.counters(),
                     .syncs = context.log.sync_times(),
-                    .open_file_limit = options_.open_file_limit};
+                    .open_file_limit = options_.open_file_limit,
+                    .format = runtime_.format()};
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() != nullptr) ++report.primaries;

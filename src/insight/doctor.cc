@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "admin/upgrade.h"
 #include "base/units.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
@@ -244,6 +245,20 @@ void CheckVersions(const Survey& survey, Findings& findings) {
   odd.Report(findings, "versions", "Finish the upgrade, one node at a time.");
 }
 
+void CheckUpgrade(const Survey& survey, Findings& findings) {
+  const admin::Upgrade upgrade = admin::UpgradeOf(survey);
+  if (upgrade.finished() || !survey.catalog) return;
+  Suspects unfinished;
+  unfinished.Add("the cluster", 0, Severity::kWarning,
+                 fmt::format("The upgrade is not finished, so the cluster still writes format {} "
+                             "and lacks the fixes that need format {}.",
+                             NumberOf(upgrade.format), NumberOf(kNewestFormat)));
+  unfinished.Report(findings, "upgrade",
+                    upgrade.stragglers.empty()
+                        ? "Every node is ready: run `neap upgrade --finish`."
+                        : "`neap upgrade` lists the nodes that it waits for.");
+}
+
 // Each family's first slice steers to the same phase in every clone, and no scheduler may part
 // them.
 void CheckHerds(const Survey& survey, const Health& health, Findings& findings) {
@@ -291,6 +306,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckPool(health, findings);
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
+  CheckUpgrade(survey, findings);
   CheckHerds(survey, health, findings);
   std::ranges::sort(findings, Precedes);
   return findings;

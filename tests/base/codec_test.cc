@@ -86,7 +86,13 @@ TEST(Codec, AGrownStructKeepsItsOldBytesUntilANewFieldIsSet) {
 TEST(Codec, FormatOneDropsOnlyWhatIsAdvisory) {
   EXPECT_EQ(Encode(GrownReport{true, 7}, Format::kV1), Encode(Earlier{true}));
   EXPECT_EQ(Decode<GrownReport>(Bytes(Encode(GrownReport{true, 7}))).value().count, 7);
-  EXPECT_DEATH((void)Encode(Grown{.rounds = 2}, Format::kV1), "kFieldsInV1");
+  EXPECT_EQ(Encode(Grown{.rounds = 2}, Format::kV1), Encode(Grown{.rounds = 2}));
+}
+
+TEST(Codec, TellsALaterVersionFromDamage) {
+  const std::string whole = Encode(Sample());
+  EXPECT_EQ(DecodeSound<Earlier>(Bytes(whole)).error().kind, ErrorKind::kTooNew);
+  EXPECT_EQ(DecodeSound<Everything>(Bytes(whole.substr(0, 5))).error().kind, ErrorKind::kDamaged);
 }
 
 }  // namespace

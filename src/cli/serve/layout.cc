@@ -69,7 +69,10 @@ NodeConfig ConfigFor(const ClusterFile& cluster, const ClusterFile::Node& node,
                     .access = cluster.access,
                     .http = node.http,
                     .client = node.client};
-  if (node.role != kEtcd) return config;
+  if (node.role != kEtcd) {
+    config.first_format = cluster.first_format;
+    return config;
+  }
   config.access.tls = config.access.client_tls = std::nullopt;  // It always uses TLS.
   config.token = etcd_token;
   for (const ClusterFile::Node& member : cluster.nodes) {

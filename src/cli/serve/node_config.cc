@@ -141,6 +141,11 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
                      "TLS between nodes (default: on, except on loopback)");
   command.add_option("--client-tls", config.access.client_tls,
                      "TLS for tenants and HTTP (default: on, except on loopback)");
+  command
+      .add_option("--first-format", config.first_format,
+                  "The format that the cluster began at, as `neap init` set it (default: 1)")
+      ->type_name("N")
+      ->check(CLI::Range(1, NumberOf(kNewestFormat)).description(""));
   command.add_option("--log-level", config.log_level, "The least to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
   if (role == kHost) {
@@ -188,6 +193,8 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   list("members", config.members);
   if (config.access.tls) table.insert("tls", *config.access.tls);
   if (config.access.client_tls) table.insert("client_tls", *config.access.client_tls);
+  if (config.first_format > Format::kV1)
+    table.insert("first_format", NumberOf(config.first_format));
   size("memory", config.memory_bytes);
   size("cache", config.cache_bytes);
   if (config.slots) table.insert("slots", static_cast<std::int64_t>(*config.slots));

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/format.h"
 #include "cli/command.h"
 #include "os/access.h"
 
@@ -26,6 +27,7 @@ struct NodeConfig {
   // Hosts and workers.
   std::string zone;
   Address http;
+  Format first_format = Format::kV1;
   // Hosts and etcd.
   std::filesystem::path dir;
   Address client;

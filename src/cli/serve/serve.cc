@@ -82,6 +82,7 @@ Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
 
   NEAP_LET(const auto environment, os::Environment::Open(config.access));
   os::Runtime& runtime = environment->runtime();
+  runtime.set_format(config.first_format);
   os::StopSignals signals(runtime);
   // A host listens only after replaying its log, which is late to learn of a port in use.
   for (const Address& address : {config.peer, config.client}) {

@@ -1,0 +1,74 @@
+#include "admin/upgrade.h"
+
+#include <fmt/format.h>
+
+#include "base/version.h"
+
+namespace neap::admin {
+namespace {
+
+constexpr std::size_t kStragglersNamed = 5;
+
+Task<Result<>> CheckHostsRose(Cluster& cluster) {
+  const Survey survey = co_await SurveyNodes(cluster);
+  for (const HostView& host : survey.hosts) {
+    if (host.report && host.report->format < kNewestFormat) {
+      co_return NotYet("{} has yet to hear of the new format", host.node.name);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Upgrade UpgradeOf(const Survey& survey) {
+  Upgrade upgrade{survey.format};
+  if (upgrade.finished()) return upgrade;
+  const auto consider = [&](const catalog::Node& node, const auto& report) {
+    if (report && NewestFormatOf(report->version) == kNewestFormat) return;
+    upgrade.stragglers.push_back({node.name, report ? report->version : ""});
+  };
+  for (const HostView& host : survey.hosts) consider(host.node, host.report);
+  for (const WorkerView& worker : survey.workers) consider(worker.node, worker.stats);
+  return upgrade;
+}
+
+std::string DescribeStragglers(const Upgrade& upgrade) {
+  std::vector<std::string> parts;
+  for (const auto& [name, version] : upgrade.stragglers) {
+    if (parts.size() == kStragglersNamed) {
+      parts.push_back(fmt::format("and {} more", upgrade.stragglers.size() - parts.size()));
+      break;
+    }
+    parts.push_back(version.empty() ? name + " does not answer"
+                                    : fmt::format("{} runs {}", name, version));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
+  const Survey survey = co_await SurveyNodes(cluster);
+  NEAP_CO_TRY(survey.catalog);
+  if (!cluster.directory_complete()) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "the catalog does not know every node, so some may be old. Start those that "
+                   "have never run, or run `neap catalog rebuild` if it was lost");
+  }
+  if (const Upgrade upgrade = UpgradeOf(survey); !upgrade.stragglers.empty()) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "the upgrade can't be finished: {}. Start each on version {}, or remove it",
+                   DescribeStragglers(upgrade), Version());
+  }
+  NEAP_CO_TRY(
+      co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHostsRose(cluster); }));
+  co_return Upgrade{kNewestFormat};
+}
+
+Result<> RequireNewestFormat(Cluster& cluster, std::string_view what) {
+  if (cluster.runtime().format() == kNewestFormat) return {};
+  return Fail(ErrorKind::kInvalid, "{} needs format {}. Run `neap upgrade --finish` first", what,
+              NumberOf(kNewestFormat));
+}
+
+}  // namespace neap::admin
