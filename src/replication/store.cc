@@ -94,16 +94,15 @@ bool Store::sound() const {
          witness_lsn_ <= context_.log.durable();
 }
 
-std::optional<Instant> Store::PurgedThrough() const {
+purge::Places Store::Places() const {
+  using enum purge::Place;
   // The log no longer speaks for the files of its uncommitted edits, and they have yet to go.
-  if (erasing_) return Instant{};
-  std::optional<Instant> least;
-  for (const std::optional<Instant>& floor :
-       {engine::PurgedThrough(history_.manifest()), context_.files.Floor(id()),
-        context_.log.OldestData(id())}) {
-    if (floor) least = std::min(*floor, least.value_or(*floor));
-  }
-  return least;
+  if (erasing_) return {{kDisk, purge::kUnknown}};
+  purge::Places places;
+  purge::Add(places, kSlices, engine::PurgedThrough(history_.manifest()));
+  purge::Add(places, kLooseFiles, context_.files.Floor(id()));
+  purge::Add(places, kLog, context_.log.OldestData(id()));
+  return places;
 }
 
 void Store::SetRecord(catalog::Database record) {

@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "purge/places.h"
 #include "replication/context.h"
 #include "replication/history.h"
 #include "replication/holdings.h"
@@ -47,9 +48,11 @@ class Store {
   [[nodiscard]] LogIndex held() const { return std::min(durable_, furnished()); }
   // It is current, has all of its files, and would come back from a crash as a witness.
   [[nodiscard]] bool sound() const;
+  // Where this host has any of the tenant's bytes, and how far each place is purged.
+  [[nodiscard]] purge::Places Places() const;
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
   // has none of the tenant's data.
-  [[nodiscard]] std::optional<Instant> PurgedThrough() const;
+  [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
 
   void SetRecord(catalog::Database record);
   // These two are written by the next Persist, so that many entries make one record.

@@ -1,0 +1,1 @@
+neap_part(purge USES neap_catalog)
