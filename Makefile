@@ -36,6 +36,7 @@ demo: neap
 test: configure
 	@$(NEED) test package
 	@packaging/install-node $(NODE)
+	@packaging/build-release build/release
 	cmake --build $(BUILD) -j $(JOBS)
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))

@@ -114,8 +114,9 @@ class Encoder {
       if (format_ == Format::kV1 && requires { T::kAdvisory; }) return T::kFieldsInV1;
       static const T kDefault{};
       const std::size_t fields = EndOfChanges<T::kFieldsInV1>(record, kDefault);
-      // This node was passed the field by a peer that heard first of the rise to format 2.
-      if (format_ == Format::kV1 && fields > T::kFieldsInV1) Rare<"codec: ahead of the format">();
+      // Even for format 1: a peer that heard first of the rise may have passed the field on. The
+      // simulation checks that there is no other cause.
+      if (fields > T::kFieldsInV1) Rare<"codec: a field of format 2">();
       return fields;
     }
     return boost::pfr::tuple_size_v<T>;

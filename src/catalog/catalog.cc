@@ -183,7 +183,7 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
 
 Task<Result<>> Catalog::Register(Node node) {
   NEAP_CO_TRY(CheckName("node", node.name));
-  NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
+  if (runtime_.format() > Format::kV1) NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
   co_return co_await Edit<std::optional<Node>>(layout::NodeKey(node.name),
                                                [&](auto& stored) -> Result<> {
                                                  if (stored) node.draining = stored->draining;

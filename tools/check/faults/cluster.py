@@ -42,7 +42,8 @@ class Cluster:
         self.machines = {node: network.add(node) for node in NODES}
         (folder / "logs").mkdir()
         # So little memory that flushes pile up runs, and the pool has merges to do.
-        subprocess.run([self.program, "init", "--dir", str(self.file.parent), "--port", str(port),
+        subprocess.run([self.earlier_program, "init", "--dir", str(self.file.parent),
+                        "--port", str(port),
                         "--hosts", ",".join(f"{self.machines[host]}@{host}" for host in HOSTS),
                         "--workers", ",".join(self.machines[node] for node in WORKERS),
                         "--etcd", ",".join(self.machines[node] for node in ETCD),
@@ -57,11 +58,11 @@ class Cluster:
     def log(self, node: str) -> Path:
         return self.folder / "logs" / f"{node}.log"
 
-    def start(self, node: str) -> None:
+    def start(self, node: str, program: str | None = None) -> None:
         self.reap(node)
         self.starts[node] += 1
         upgraded = self.starts[node] > STARTS_BEFORE_UPGRADE
-        program = self.program if upgraded else self.earlier_program
+        program = program or (self.program if upgraded else self.earlier_program)
         config = self.file.parent / "machines" / self.machines[node] / f"{node}.toml"
         with self.log(node).open("ab") as log:
             self.processes[node] = subprocess.Popen(

@@ -21,6 +21,8 @@ Cluster::Cluster(sim::World& world, Setup setup)
       setup_(std::move(setup)),
       outside_(world.AddMachine("outside")),
       catalog_(outside_.runtime(), outside_.consensus()) {
+  format = setup_.first_format;
+  outside_.runtime().set_format(format);
   NEAP_CHECK(world_.Run(catalog_.UpdateSettings([this](auto& settings) -> Result<> {
     settings = setup_.cluster;
     return {};
@@ -94,6 +96,7 @@ Result<catalog::Database> Cluster::Record(DbId id) const {
 void Cluster::Start(Node& node) {
   node.enabled = true;
   if (node.machine.running() || node.destroyed) return;
+  node.machine.runtime().set_format(setup_.first_format);
   node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
 }
 

@@ -63,7 +63,8 @@ class Cluster {
 
   bool clock_has_stepped = false;
   int catalog_losses = 0;
-  bool catalog_lost = false;  // And not yet wholly rebuilt.
+  bool catalog_lost = false;      // And not yet wholly rebuilt.
+  Format format = kNewestFormat;  // The latest that any node may have heard of.
 
  private:
   Node& AddNode(catalog::Role role, std::size_t number);

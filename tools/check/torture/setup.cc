@@ -50,6 +50,10 @@ Setup Setup::Draw(Random& random) {
     setup.keys = 300;
     setup.value_bytes = 40 * kKiB;
   }
+  if (random.Chance(0.2)) {
+    setup.first_format = Format::kV1;
+    if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
+  }
   return setup;
 }
 
@@ -57,11 +61,11 @@ std::string Setup::Describe() const {
   return fmt::format(
       "{} hosts with {} KiB, {} workers; {} databases of {} families and {} replicas, interval {} "
       "s, slices of {} KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for "
-      "{} s, {} s apart",
+      "{} s, {} s apart; format {}",
       hosts, memory_bytes / kKiB, workers, databases, families, cluster.replicas,
       ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
       ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
-      ToSeconds(fault_gap));
+      ToSeconds(fault_gap), NumberOf(first_format));
 }
 
 }  // namespace neap::torture

@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/random.h"
@@ -25,6 +26,8 @@ struct Setup {
   std::size_t databases = 0;
   std::uint32_t families = 0;  // Not counting the one for FLUSHDB.
   catalog::ClusterSettings cluster;
+  Format first_format = kNewestFormat;
+  std::optional<Duration> upgrade_after;
   std::size_t memory_bytes = 0;
   std::size_t cache_bytes = 0;
 

@@ -11,6 +11,7 @@
 #include "torture/nemesis.h"
 #include "torture/operator.h"
 #include "torture/tracer.h"
+#include "torture/upgrader.h"
 
 namespace neap::torture {
 namespace {
@@ -44,6 +45,7 @@ class Trial {
         workload_(cluster_.outside().runtime(), cluster_.outside().network(), LoadOn(cluster_)),
         markers_(cluster_),
         operator_(cluster_, workload_, markers_),
+        upgrader_(cluster_),
         nemesis_(cluster_) {}
 
   Result<Totals> Run() {
@@ -129,6 +131,7 @@ class Trial {
       NEAP_TRY(CheckLeases(cluster_));
       NEAP_TRY(markers_.CheckHostsClaims());
       NEAP_TRY(operator_.verdict());
+      NEAP_TRY(upgrader_.Check());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
     return {};
@@ -146,6 +149,7 @@ class Trial {
   audit::Workload workload_;
   Markers markers_;
   Operator operator_;
+  Upgrader upgrader_;
   Agreement agreement_;
   bool calm_ = false;
   Nemesis nemesis_;

@@ -1,0 +1,125 @@
+"""A running cluster of the last release is upgraded, taken back and upgraded again, under load."""
+
+import contextlib
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+import redis
+
+from harness import NEAP, PASSWORD, ROOT, split_address
+from tools.check.faults.cluster import HOSTS, NODES, WORKERS, Cluster, CommandFailed
+from tools.check.faults.network import Loopback
+from tools.local_cluster import wait_until
+
+RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
+BUILD = Path(NEAP).parent
+TENANTS = ("acme", "bolt", "cork")
+COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
+
+pytestmark = pytest.mark.skipif(not (RELEASE / "neap").exists(),
+                                reason="packaging/build-release has not built the last release")
+
+
+def answer(cluster, *words):
+    with contextlib.suppress(CommandFailed):
+        return cluster.neap(*words)
+
+
+def settle(cluster):
+    def whole():
+        status = answer(cluster, "status")
+        return (status and status["hosts"]["up"] == len(HOSTS)
+                and len(answer(cluster, "pool", "show")["workers"]) == len(WORKERS)
+                and not cluster.unsettled())
+
+    wait_until(whole, 120, every=0.2)
+
+
+def restart(cluster, node, program):
+    cluster.send(node, signal.SIGTERM)
+    cluster.processes[node].wait(60)
+    cluster.start(node, program)
+    settle(cluster)
+
+
+def cold_client(cluster):
+    return redis.Redis(*split_address(cluster.clients[0]), username="cold", password=PASSWORD,
+                       socket_timeout=60)
+
+
+def purge_and_read(cluster, cold, changed):
+    """Every replica gets new files, from whichever worker, and all of them are read."""
+    with cold_client(cluster) as client:
+        cold.update({key: os.urandom(120) for key in list(cold)[changed::10]})
+        client.mset({key: cold[key] for key in list(cold)[changed::10]})
+        cluster.neap("db", "purge", "cold", "--wait")
+        assert client.mget(list(cold)) == list(cold.values())
+    for name in ("cold", *TENANTS):
+        cluster.neap("db", "verify", name)
+
+
+@pytest.fixture
+def old_cluster(tmp_path, port):
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASE)
+    with contextlib.ExitStack() as running:
+        for node in NODES:
+            cluster.start(node)
+            running.callback(cluster.reap, node)
+        settle(cluster)
+        yield cluster
+    cluster.check_logs()
+
+
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
+    cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
+    old, new = cluster.earlier_program, cluster.program
+    cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
+    cluster.neap("db", "create", *TENANTS, "--families", "a,b", "--password", PASSWORD)
+    cluster.neap("db", "create", "cold", "--interval", "1h", "--password", PASSWORD)
+    with cold_client(cluster) as client:
+        client.mset(cold)
+    phases = [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
+    load = [BUILD / "audit", "record", history, "--cluster", cluster.file, "--db", *TENANTS,
+            "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h"]
+    with subprocess.Popen(load) as recorder:
+        try:
+            first = [*HOSTS[:3], WORKERS[0]]
+            for node in first:
+                restart(cluster, node, new)
+            purge_and_read(cluster, cold, 0)
+            waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
+            assert waiting == {*HOSTS[3:], WORKERS[1]}
+            with pytest.raises(CommandFailed, match="host-3 runs 0.1.0"):
+                cluster.neap("upgrade", "--finish")
+
+            for node in first:
+                restart(cluster, node, old)
+            purge_and_read(cluster, cold, 1)
+
+            for node in (*WORKERS, *HOSTS):
+                restart(cluster, node, new)
+            assert "neap upgrade --finish" in subprocess.run(
+                [new, "doctor", "--cluster", cluster.file], capture_output=True, text=True).stdout
+            cluster.reap("worker-1")
+            with pytest.raises(CommandFailed, match="worker-1 does not answer"):
+                cluster.neap("upgrade", "--finish")
+            cluster.start("worker-1", new)
+            wait_until(lambda: not cluster.neap("upgrade")["waiting_for"])
+            assert cluster.neap("upgrade", "--finish")["format"] == 2
+            purge_and_read(cluster, cold, 2)
+            restart(cluster, "host-0", new)
+            purge_and_read(cluster, cold, 3)
+        finally:
+            recorder.terminate()
+    assert recorder.returncode == 0
+    subprocess.run([BUILD / "audit", "check", history], check=True)
+    assert phases == [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
+
+
+def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):
+    assert shared_cluster.json("upgrade") == {
+        "format": 2, "newest_format": 2, "finished": True, "waiting_for": []}
+    assert shared_cluster.json("upgrade", "--finish")["finished"]

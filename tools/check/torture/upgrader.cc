@@ -1,0 +1,34 @@
+#include "torture/upgrader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+
+namespace neap::torture {
+namespace {
+
+std::uint64_t CountLaterFields() { return rare_count<"codec: a field of format 2">; }
+
+}  // namespace
+
+Upgrader::Upgrader(Cluster& cluster) : cluster_(cluster), later_fields_(CountLaterFields()) {
+  if (const std::optional<Duration> delay = cluster.setup().upgrade_after) {
+    scope_.Spawn(FinishAfter(*delay));
+  }
+}
+
+Result<> Upgrader::Check() const {
+  if (cluster_.format > Format::kV1 || CountLaterFields() == later_fields_) return {};
+  return Fail(ErrorKind::kInvalid, "a field of format 2 was written before the upgrade");
+}
+
+Task<> Upgrader::FinishAfter(Duration delay) {
+  sim::Machine& machine = cluster_.outside();
+  co_await io::Sleep(machine.runtime(), delay);
+  catalog::Catalog catalog(machine.runtime(), machine.consensus());
+  spdlog::info("OPERATOR upgrade --finish");
+  cluster_.format = kNewestFormat;
+  while (!co_await catalog.RaiseFormat(kNewestFormat)) co_await io::Sleep(machine.runtime(), 1s);
+}
+
+}  // namespace neap::torture
