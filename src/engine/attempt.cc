@@ -23,10 +23,12 @@ constexpr std::size_t kGetsPerGlance = 32;  // At the clock. A usual pipeline ne
 
 }  // namespace
 
-Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree)
+Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
+                 Watchlist& watchlist)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
+      watchlist_(watchlist),
       now_(context.journal.Now()),
       start_(context.journal.last()) {}
 
@@ -149,14 +151,27 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
   co_return tally;
 }
 
+// The mark has committed by the time it is told, so every later primary's log has it too.
+Mark Attempt::Watch(FamilyIndex family, std::string_view key) {
+  const KeyHistory history = HistoryOf(family, key);
+  watchlist_.Add(family, key, history);
+  observed_index_ = std::max(observed_index_, history.known_after);
+  return {start_.epoch,
+          std::max({context_.journal.committed(), history.known_after, history.written})};
+}
+
 std::optional<bool> Attempt::WrittenSince(FamilyIndex family, std::string_view key, Mark mark) {
-  if (mark.epoch != start_.epoch) return std::nullopt;
-  const std::shared_ptr<Memtable>* holder = nullptr;
-  if (const auto hit = FindLogged(family, memtables_.Hash(key), holder)) {
-    return hit->index > mark.index;
-  }
-  if (memtables_.forgotten_index() > mark.index) return std::nullopt;
-  return false;
+  // An operator has accepted the loss of that part of the log.
+  if (mark.index > start_.index) return std::nullopt;
+  return HistoryOf(family, key).WrittenSince(mark.index);
+}
+
+KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
+  key_reads_.push_back({family, memtables_.Hash(key).hash});
+  const KeyHistory history =
+      watchlist_.Find(family, key).value_or(memtables_.HistoryOf(family, key));
+  observed_index_ = std::max(observed_index_, history.written);
+  return history;
 }
 
 void Attempt::Put(FamilyIndex family, std::string_view key, std::string_view value,

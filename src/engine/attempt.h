@@ -16,20 +16,21 @@
 #include "engine/transaction.h"
 #include "engine/tree.h"
 #include "engine/view.h"
+#include "engine/watchlist.h"
 
 namespace neap::engine {
 
 class Attempt final : public Transaction {
  public:
-  Attempt(const Context& context, const Memtables& memtables, Tree& tree);
+  Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist);
 
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
-  [[nodiscard]] Mark mark() const override { return start_; }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
   Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) override;
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
+  Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
@@ -62,6 +63,7 @@ class Attempt final : public Transaction {
   // Looks in memory. `holder` is set to the memtable that has the answer.
   std::optional<FamilyKeys::Hit> FindLogged(FamilyIndex family, const HashedKey& key,
                                             const std::shared_ptr<Memtable>*& holder);
+  KeyHistory HistoryOf(FamilyIndex family, std::string_view key);
   // Counts work that is about to be done. If true, the caller yields first.
   bool TurnIsOver(std::size_t gets);
   // Whether a value with this expiry is still there.
@@ -72,6 +74,7 @@ class Attempt final : public Transaction {
   const Context& context_;
   const Memtables& memtables_;
   Tree& tree_;
+  Watchlist& watchlist_;
   Instant now_;
   Mark start_;
 

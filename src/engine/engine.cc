@@ -12,6 +12,7 @@
 #include "engine/memtable.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
+#include "engine/watchlist.h"
 
 namespace neap::engine {
 namespace {
@@ -46,6 +47,7 @@ struct Engine::Parts {
 
   Context context;
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
+  Watchlist watchlist{context.shared.runtime.random().Next()};
   Tree tree{context};
   Flusher flusher{context, memtables, tree, [this] { return agenda.behind(); }};
   Jobs jobs{context, memtables, tree, flusher};
@@ -68,6 +70,7 @@ void Engine::Replay(LogIndex index, Instant time, Bytes writes) {
 
 void Engine::Start() {
   parts_->context.in_service = parts_->context.journal.Now();
+  parts_->memtables.Inherit(parts_->context.manifest.flushed_index);
   parts_->flusher.Start();
   parts_->agenda.Start();
 }
@@ -94,7 +97,7 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
 
   Turn turn(parts.context);
   {
-    Attempt attempt(parts.context, parts.memtables, parts.tree);
+    Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
     NEAP_CO_TRY(co_await body(attempt));
     if (parts.MustWaitForTurn(attempt)) co_await turn.Take(parts.writers);
     if (!attempt.Outdated()) co_return parts.Log(attempt);
@@ -104,7 +107,7 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Rare<"engine: transaction run again">();
   ++parts.context.shared.counters.transactions_rerun;
   if (!turn.held()) co_await turn.Take(parts.writers);
-  Attempt attempt(parts.context, parts.memtables, parts.tree);
+  Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
   parts.context.exclusive_since = attempt.now();
   NEAP_CO_TRY(co_await body(attempt));
   co_return parts.Log(attempt);
@@ -139,6 +142,7 @@ LogIndex Engine::Parts::Log(Attempt& attempt) {
     context.shared.counters.logged_bytes += writes.size();
     throttle.Charge(writes.size());
     const LogIndex index = journal.Append(writes);
+    watchlist.OnWrites(writes.view(), index);
     memtables.active()->Add(index, journal.logged_time(), std::move(writes));
     flusher.OnMemory();
     return index;

@@ -47,12 +47,15 @@ void FamilyKeys::Add(const HashedKey& key, std::string_view encoded, LogIndex in
   } else {
     slots_[cell.slot_plus_one - 1] = slot;
   }
-  newest_index_ = index;
+  newest_index_ = newest_key_index_ = index;
 }
 
 void FamilyKeys::Delete(std::string_view start, std::optional<std::string_view> end,
                         LogIndex index) {
-  if (start.empty() && !end) *this = {};
+  if (start.empty() && !end) {
+    const LogIndex cleared = std::exchange(*this, {}).newest_key_index_;
+    cleared_key_index_ = newest_key_index_ = cleared;
+  }
   SplitRangeAt(start);
   if (end) SplitRangeAt(*end);
   ranges_.erase(ranges_.lower_bound(start), end ? ranges_.lower_bound(*end) : ranges_.end());
@@ -78,6 +81,11 @@ std::optional<FamilyKeys::Hit> FamilyKeys::Find(const HashedKey& key) const {
   }
   if (range == nullptr) return std::nullopt;
   return Hit{table::Entry::Tombstone(key.key), range->index};
+}
+
+KeyHistory FamilyKeys::HistoryOf(const HashedKey& key) const {
+  const std::uint32_t found = cells_.empty() ? 0 : cells_[Probe(key)].slot_plus_one;
+  return {cleared_key_index_, found == 0 ? 0 : slots_[found - 1].index};
 }
 
 bool FamilyKeys::MayHaveChanged(std::uint32_t hash, LogIndex index) const {

@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "engine/excerpt.h"
+#include "engine/watchlist.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -44,6 +45,7 @@ class FamilyKeys {
   // Asks for the memory that adding or finding this hash will need.
   void Prefetch(std::uint32_t hash) const { __builtin_prefetch(cells_.data() + Home(hash)); }
   [[nodiscard]] std::optional<Hit> Find(const HashedKey& key) const;
+  [[nodiscard]] KeyHistory HistoryOf(const HashedKey& key) const;
   // Whether an entry after `index` may have changed a key with this hash.
   [[nodiscard]] bool MayHaveChanged(std::uint32_t hash, LogIndex index) const;
 
@@ -97,6 +99,8 @@ class FamilyKeys {
   std::uint32_t turns_ = 0;
   LogIndex newest_index_ = 0;
   LogIndex newest_range_index_ = 0;
+  LogIndex newest_key_index_ = 0;
+  LogIndex cleared_key_index_ = 0;  // The newest of the keys that clearing the family let go of.
 };
 
 }  // namespace neap::engine

@@ -25,6 +25,7 @@ class Journal {
   // The last entry's time and place. Nothing may be seen to expire later than logged_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;
+  [[nodiscard]] virtual LogIndex committed() const = 0;
 
   // Logs encoded writes at Now(), as entry last().index + 1. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

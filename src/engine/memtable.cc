@@ -66,6 +66,18 @@ std::size_t Memtables::memory_bytes() const {
   return active_->memory_bytes() + (frozen_ ? frozen_->memory_bytes() : 0);
 }
 
+KeyHistory Memtables::HistoryOf(FamilyIndex family, std::string_view key) const {
+  KeyHistory history{.known_after = forgotten_index_};
+  for (const Memtable* memtable : {active_.get(), frozen_.get()}) {
+    const FamilyKeys* keys = memtable != nullptr ? memtable->keys(family) : nullptr;
+    if (keys == nullptr) continue;
+    const KeyHistory part = keys->HistoryOf(Hash(key));
+    history = {std::max(history.known_after, part.known_after),
+               std::max(history.written, part.written)};
+  }
+  return history;
+}
+
 void Memtables::Freeze() {
   NEAP_CHECK(!frozen_);
   frozen_ = std::exchange(active_, NewMemtable());

@@ -80,9 +80,13 @@ class Memtables {
   [[nodiscard]] const std::shared_ptr<Memtable>& active() const { return active_; }
   [[nodiscard]] const std::shared_ptr<Memtable>& frozen() const { return frozen_; }  // Or null.
   [[nodiscard]] std::size_t memory_bytes() const;
-  // The last write that this engine has flushed.
+  // No write after this has been flushed.
   [[nodiscard]] LogIndex forgotten_index() const { return forgotten_index_; }
 
+  [[nodiscard]] KeyHistory HistoryOf(FamilyIndex family, std::string_view key) const;
+
+  // The writes up to here were flushed by an earlier engine.
+  void Inherit(LogIndex flushed_index) { forgotten_index_ = flushed_index; }
   void Freeze();
   // The flush failed: the frozen memtable takes writes again.
   void Thaw();

@@ -45,7 +45,7 @@ struct Tally {
   std::optional<std::string> next;  // As in Page.
 };
 
-// A moment in one database's history. It means nothing to a later primary, or to another database.
+// A moment in one database's history. It means nothing to another database.
 struct Mark {
   std::uint64_t epoch = 0;
   LogIndex index = 0;
@@ -57,7 +57,6 @@ class Transaction {
   [[nodiscard]] virtual Instant now() const = 0;
   // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
-  [[nodiscard]] virtual Mark mark() const = 0;
 
   // `key` must stay valid until the task ends.
   virtual Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) = 0;
@@ -65,7 +64,10 @@ class Transaction {
   virtual Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) = 0;
   // Counts live keys from `start`. Each call does a bounded amount of work.
   virtual Task<Result<Tally>> Count(FamilyIndex family, std::string start) = 0;
-  // Whether `key` was written after `mark`. Absent once that is too long ago to tell.
+  // A mark for asking WrittenSince about this key later, of this primary or another.
+  virtual Mark Watch(FamilyIndex family, std::string_view key) = 0;
+  // Whether `key` was put or deleted after `mark`, other than by a range. Absent if that is no
+  // longer known.
   virtual std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) = 0;
 
   virtual void Put(FamilyIndex family, std::string_view key, std::string_view value,

@@ -23,7 +23,7 @@ Task<Result<>> Mark(Call& call) {
   for (const std::string_view key : call.args.subspan(1)) {
     NEAP_CO_LET(const auto value, co_await call.Get(key));
     call.footer.watched.push_back(
-        {call.family, std::string(key), call.transaction.mark(), Digest(value)});
+        {call.family, std::string(key), call.transaction.Watch(call.family, key), Digest(value)});
   }
   call.reply.Ok();
   co_return {};
@@ -34,14 +34,13 @@ Task<Result<>> KnownReply(Call& call) {
   co_return {};
 }
 
-// The digest sees a key that expired, which no write tells of. It also stands in when the engine
-// can't tell, as after a failover: a key that has its old value again is as good as untouched.
+// The digest sees a key that expired, or was there and went with a range.
 Task<Result<bool>> AnyChanged(const std::vector<WatchedKey>& watched,
                               engine::Transaction& transaction) {
   for (const auto& [family, key, mark, digest] : watched) {
     const std::optional<bool> written = transaction.WrittenSince(family, key, mark);
-    if (written == true) co_return true;
-    if (!written) Rare<"redis: WATCH decided by digest alone">();
+    if (!written) Rare<"redis: EXEC aborts because a watched key's past is forgotten">();
+    if (written.value_or(true)) co_return true;
     NEAP_CO_LET(const auto value, co_await transaction.Get(family, key));
     if (Digest(value) != digest) co_return true;
   }

@@ -58,6 +58,7 @@ class Primary final : engine::Journal, Membership::Leader {
   // For the engine.
   [[nodiscard]] Instant Now() override;
   [[nodiscard]] engine::Mark last() const override;
+  [[nodiscard]] LogIndex committed() const override { return store_.history().committed(); }
   LogIndex Append(Bytes writes) override { return Log(false, std::move(writes)); }
   Task<> Ship(std::vector<FileInfo> files) override;
   Task<Semaphore::Permit> LockManifest() override { return manifest_lock_.Acquire(); }

@@ -145,26 +145,6 @@ TEST(EngineTest, NothingExpiresUnderATransactionThatHoldsOffWriters) {
   EXPECT_EQ(rig.Get(db, "k").value(), "v");
 }
 
-TEST(EngineTest, TellsWhetherAKeyWasWrittenForAsLongAsItCan) {
-  Rig rig({});
-  Stored& db = rig.Create({});
-  const auto since = [&](const std::string& key, Mark mark) {
-    std::optional<bool> written;
-    EXPECT_TRUE(rig.Write(db, [&](Transaction& t) { written = t.WrittenSince(0, key, mark); }));
-    return written;
-  };
-  ASSERT_TRUE(rig.world.Run(rig.Put(db, "a", "1")));
-  const Mark mark = db.last;
-  rig.Flush(db);
-  EXPECT_EQ(since("a", mark), false);
-  ASSERT_TRUE(rig.Write(db, [](Transaction& t) { t.DeleteRange(0, {"b", "c"}); }));
-  EXPECT_EQ(since("a", mark), false);
-  EXPECT_EQ(since("b", mark), true);
-  EXPECT_EQ(since("a", {mark.epoch + 1, mark.index}), std::nullopt);
-  rig.Flush(db);
-  EXPECT_EQ(since("b", mark), std::nullopt);
-}
-
 TEST(EngineTest, AReadOfADamagedFileWaitsForTheRepair) {
   Rig rig({});
   Stored& db = rig.Create({.compression = Compression::kNone});

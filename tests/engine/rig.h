@@ -45,6 +45,7 @@ class OneCopy final : public Journal {
   [[nodiscard]] Instant Now() override;
   [[nodiscard]] Instant logged_time() const override { return stored_.time; }
   [[nodiscard]] Mark last() const override { return stored_.last; }
+  [[nodiscard]] LogIndex committed() const override { return stored_.committed; }
   LogIndex Append(Bytes writes) override { return Log({.writes = std::move(writes)}); }
   Task<> Ship(std::vector<FileInfo> files) override;
   Task<Semaphore::Permit> LockManifest() override { return lock_.Acquire(); }

@@ -52,7 +52,9 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   [[nodiscard]] Instant now() const override { return now_; }
-  [[nodiscard]] engine::Mark mark() const override { return database_.mark; }
+  engine::Mark Watch(FamilyIndex /*family*/, std::string_view /*key*/) override {
+    return database_.mark;
+  }
 
   Task<Result<std::optional<engine::Value>>> Get(FamilyIndex family,
                                                  std::string_view key) override {

@@ -12,6 +12,7 @@
 #include "torture/operator.h"
 #include "torture/tracer.h"
 #include "torture/upgrader.h"
+#include "torture/watchers.h"
 
 namespace neap::torture {
 namespace {
@@ -70,6 +71,7 @@ class Trial {
     workload_.Start();
     operator_.Start();
     for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
+    for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
     while (world_.elapsed() < setup_.storm) {
       NEAP_TRY(Watch(world_.random().Between(0s, 2 * setup_.fault_gap)));
       nemesis_.Strike();
@@ -98,6 +100,7 @@ class Trial {
   Result<> Rest() {
     spdlog::info("the cluster has settled");
     markers_.Stop();
+    watchers_.Stop();
     const Duration interval = setup_.cluster.defaults.interval;
     const Duration lateness = interval / 20 + 1s;
     const Instant rested = world_.WallTime();
@@ -132,6 +135,7 @@ class Trial {
       NEAP_TRY(markers_.CheckHostsClaims());
       NEAP_TRY(operator_.verdict());
       NEAP_TRY(upgrader_.Check());
+      NEAP_TRY(watchers_.verdict());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
     return {};
@@ -150,6 +154,7 @@ class Trial {
   Markers markers_;
   Operator operator_;
   Upgrader upgrader_;
+  Watchers watchers_{cluster_};
   Agreement agreement_;
   bool calm_ = false;
   Nemesis nemesis_;
