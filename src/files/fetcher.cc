@@ -42,12 +42,12 @@ Fetcher::Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder)
       small_{Semaphore(kSmallTransfers), {runtime, network}},
       large_{Semaphore(kLargeTransfers), {runtime, network}} {}
 
-Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply) {
+Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand) {
   while (in_transfer_.contains(file.get())) co_await transfer_ended_.Wait();
   if (folder_.Find(file->db(), file->id())) co_return {};
   const Turn turn(*this, file.get());
   Transfer transfer{info.size_bytes <= kSmallFileBytes ? small_ : large_, file, info,
-                    std::move(supply)};
+                    std::move(supply), std::move(errand)};
   const Semaphore::Permit permit = co_await transfer.route.transfers.Acquire();
   co_return co_await Copy(transfer);
 }
@@ -61,7 +61,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
     if (!transfer.writer)
-      transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, lane);
+      transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, transfer.errand, lane);
     NEAP_CO_LET(const Result<> pulled, co_await Pull(transfer, source));
     if (!pulled) {
       Rare<"files: source failed">();

@@ -44,7 +44,7 @@ class Fetcher {
   Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder);
 
   // Makes `file` sound, unless another call has by then.
-  Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply);
+  Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand);
 
  private:
   // Small files are flushes, which commits wait for. They share no queue with large ones.
@@ -61,6 +61,7 @@ class Fetcher {
     FileRef file;
     FileInfo info;
     Supply supply;
+    ErrandRef errand;
     std::unique_ptr<FileWriter> writer;
     std::vector<Address> senders;  // Of the bytes in `writer`.
   };

@@ -18,10 +18,11 @@ constexpr Duration kRemovalSyncDelay = 20ms;
 
 }  // namespace
 
-FileFolder::FileFolder(io::Runtime& runtime, io::Disk& disk, std::string path,
+FileFolder::FileFolder(io::Runtime& runtime, Errands& errands, std::string path,
                        std::size_t max_open_files)
     : runtime_(runtime),
-      disk_(disk),
+      errands_(errands),
+      disk_(errands.disk()),
       path_(std::move(path)),
       max_open_files_(max_open_files),
       close_idle_(runtime),
@@ -104,6 +105,7 @@ Task<> FileFolder::RemoveFile(Key key) {
     Rare<"files: removed but still in use">();
     co_await io::Sleep(runtime_, kRemovalSyncDelay);
   }
+  files_.at(key)->passage_.Set(0);
   files_.erase(key);
   EndRemoval(key.first);
 }

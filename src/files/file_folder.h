@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "files/errand.h"
 #include "files/stored_file.h"
 #include "io/runtime.h"
 
@@ -30,12 +31,13 @@ class FileFolder {
     Signal idle;
   };
 
-  FileFolder(io::Runtime& runtime, io::Disk& disk, std::string path, std::size_t max_open_files);
+  FileFolder(io::Runtime& runtime, Errands& errands, std::string path, std::size_t max_open_files);
   FileFolder(const FileFolder&) = delete;
   FileFolder& operator=(const FileFolder&) = delete;
   ~FileFolder();
 
   Task<Result<std::vector<FileRef>>> Open();
+  [[nodiscard]] Errands& errands() { return errands_; }
   [[nodiscard]] std::string PathOf(DbId db, FileId id) const;
 
   // Null unless the file is sound.
@@ -83,6 +85,7 @@ class FileFolder {
   void CloseIdle();
 
   io::Runtime& runtime_;
+  Errands& errands_;
   io::Disk& disk_;
   std::string path_;
   std::size_t max_open_files_;

@@ -18,7 +18,8 @@ constexpr std::size_t kMostRechecks = 64;
 
 FileStore::FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options)
     : runtime_(runtime),
-      folder_(runtime, disk, std::move(options.folder), options.max_open_files),
+      errands_(runtime, disk),
+      folder_(runtime, errands_, std::move(options.folder), options.max_open_files),
       fetcher_(runtime, network, folder_) {}
 
 Task<Result<std::map<DbId, std::vector<FileRef>>>> FileStore::Open() {
@@ -56,23 +57,27 @@ Task<> FileStore::Recheck(DbId db, FileInfo info) {
 
 FileRef FileStore::Find(DbId db, FileId id) { return folder_.Find(db, id); }
 
-Task<Result<std::unique_ptr<FileWriter>>> FileStore::Create(DbId db, Instant floor) {
+Task<Result<std::unique_ptr<FileWriter>>> FileStore::Create(DbId db, Instant floor,
+                                                            ErrandRef errand, io::Lane lane) {
+  if (!errand) errand = errands_.Begin({});
   FileRef file = co_await folder_.Claim(db, FileId{runtime_.random().Next()}, floor);
-  co_return std::make_unique<FileWriter>(folder_, std::move(file));
+  co_return std::make_unique<FileWriter>(folder_, std::move(file), std::move(errand), lane);
 }
 
 Task<Result<FileRef>> FileStore::Fetch(DbId db, FileInfo info, std::vector<Address> peers,
-                                       Instant floor) {
-  return FetchFrom(db, info, Supply{db, std::move(peers)}, floor);
+                                       Instant floor, ErrandRef errand) {
+  return FetchFrom(db, info, Supply{db, std::move(peers)}, floor, std::move(errand));
 }
 
-Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor) {
+Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
+                                           ErrandRef errand) {
+  if (!errand) errand = errands_.Begin({});
   FileRef file = co_await folder_.Claim(db, info.id, floor);
   if (Find(db, info.id) && file->size_bytes() != info.size_bytes) ReportDamage(db, info.id);
   // A passing read error on every host must not condemn all the copies. So a damaged file is read
   // again if no peer has it, both before and after the long wait for one that may be dead.
   for (supply.patient = !FileFolder::IsDamaged(*file);; supply.patient = true) {
-    const Result<> fetched = co_await fetcher_.Fetch(file, info, supply);
+    const Result<> fetched = co_await fetcher_.Fetch(file, info, supply, errand);
     if (fetched) co_return file;
     if (FileFolder::IsDamaged(*file) && co_await Check(file, info)) {
       Rare<"files: sound after all">();

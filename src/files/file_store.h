@@ -41,13 +41,20 @@ class FileStore {
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);
   [[nodiscard]] std::size_t CountSound(DbId db) const { return folder_.CountSound(db); }
-  Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor);
+  // Whatever takes an errand is done as part of that. With none, it is a flush, and due now.
+  [[nodiscard]] Errands& errands() { return errands_; }
+  // With Lane::kCold the file is kept out of the page cache, for a host that will not read it.
+  Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor,
+                                                   ErrandRef errand = nullptr,
+                                                   io::Lane lane = io::Lane::kBulk);
   // Copies the file from the first of `peers` that can give it, unless it is here and sound. A
   // damaged copy is replaced in place, so its refs stay good. A file that was here keeps its floor.
   // Calls for one file share one transfer; if its caller is cancelled, the next starts again.
-  Task<Result<FileRef>> Fetch(DbId db, FileInfo info, std::vector<Address> peers, Instant floor);
+  Task<Result<FileRef>> Fetch(DbId db, FileInfo info, std::vector<Address> peers, Instant floor,
+                              ErrandRef errand = nullptr);
   // The same, perhaps from another database, or over a channel that outlives the call.
-  Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor);
+  Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
+                                  ErrandRef errand = nullptr);
   // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
   // kDamaged, which it also reports.
   Task<Result<>> Verify(DbId db, FileInfo info);
@@ -70,6 +77,7 @@ class FileStore {
   Task<Result<>> Check(FileRef file, FileInfo info);
 
   io::Runtime& runtime_;
+  Errands errands_;
   FileFolder folder_;
   Fetcher fetcher_;
   Uptime verify_after_;

@@ -12,10 +12,17 @@ Task<Result<Appender*>> FileWriter::Output() {
 }
 
 Task<Result<>> FileWriter::Append(Bytes bytes) {
-  size_bytes_ += bytes.size();
-  checksum_.Add(bytes.view());
-  NEAP_CO_LET(Appender* const output, co_await Output());
-  co_return co_await output->Append(std::move(bytes));
+  for (std::string_view left = bytes.view(); !left.empty();) {
+    const std::string_view piece = left.substr(0, errand_->piece_bytes());
+    left.remove_prefix(piece.size());
+    NEAP_CO_TRY(co_await errand_->TurnToWrite(piece.size()));
+    size_bytes_ += piece.size();
+    checksum_.Add(piece);
+    if (errand_->purpose() == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
+    NEAP_CO_LET(Appender* const output, co_await Output());
+    NEAP_CO_TRY(co_await output->Append(bytes.Share(piece)));
+  }
+  co_return {};
 }
 
 Task<Result<WrittenFile>> FileWriter::Finish() {

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "files/common.h"
+#include "files/errand.h"
 #include "files/file_folder.h"
 #include "files/stored_file.h"
 
@@ -20,12 +21,16 @@ struct WrittenFile {
 // done after a call fails or is cancelled.
 class FileWriter {
  public:
-  FileWriter(FileFolder& folder, FileRef file, io::Lane lane = io::Lane::kBulk)
-      : folder_(folder), draft_(folder.NewDraft(std::move(file))), lane_(lane) {}
+  FileWriter(FileFolder& folder, FileRef file, ErrandRef errand, io::Lane lane = io::Lane::kBulk)
+      : folder_(folder),
+        draft_(folder.NewDraft(std::move(file))),
+        errand_(std::move(errand)),
+        lane_(lane) {}
   FileWriter(const FileWriter&) = delete;
   FileWriter& operator=(const FileWriter&) = delete;
   ~FileWriter();
 
+  // Goes at its errand's pace, and fails if that can get no room.
   Task<Result<>> Append(Bytes bytes);
   // Describes what has been appended so far.
   [[nodiscard]] FileInfo info() const {
@@ -39,6 +44,7 @@ class FileWriter {
 
   FileFolder& folder_;
   std::shared_ptr<FileFolder::Draft> draft_;
+  ErrandRef errand_;
   io::Lane lane_;
   std::optional<Appender> appender_;
   std::uint64_t size_bytes_ = 0;

@@ -8,6 +8,18 @@
 
 namespace neap::files {
 
+StoredFile::StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
+    : folder_(&folder),
+      db_(db),
+      id_(id),
+      floor_(floor),
+      passage_(folder.errands().space().NewPassage()) {}
+
+void StoredFile::Retire(Duration within) {
+  passage_.Set(size_bytes_);
+  free_within_ = within;
+}
+
 Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io::Lane lane) {
   if (offset >= size_bytes_) co_return Bytes();
   size = std::min(size, size_bytes_ - offset);

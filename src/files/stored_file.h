@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/sync.h"
 #include "base/time.h"
+#include "files/space.h"
 #include "io/disk.h"
 
 namespace neap::files {
@@ -16,8 +17,7 @@ class FileFolder;
 
 class StoredFile : public internal::Linked {
  public:
-  StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
-      : folder_(&folder), db_(db), id_(id), floor_(floor) {}
+  StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor);
 
   [[nodiscard]] DbId db() const { return db_; }
   [[nodiscard]] FileId id() const { return id_; }
@@ -32,8 +32,14 @@ class StoredFile : public internal::Linked {
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
   void set_floor(std::optional<Instant> floor) { floor_ = floor; }
 
+  // A manifest names it now, so its space is taken for good.
+  void Settle() { passage_.Set(0); }
+  // No manifest names it any more. Once nothing refers to it, it must be freed `within` that time.
+  void Retire(Duration within);
+
  private:
   friend class FileFolder;
+  friend class FileWriter;
 
   enum class State : std::uint8_t { kAbsent, kSound, kDamaged };
 
@@ -45,6 +51,8 @@ class StoredFile : public internal::Linked {
   FileId id_;
   std::uint64_t size_bytes_ = 0;
   std::optional<Instant> floor_;
+  Space::Share passage_;
+  Duration free_within_{};
   std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.
   std::shared_ptr<io::File> descriptor_;  // While the folder lists it as open.
   // All that may still be open: an operation whose caller was cancelled keeps one until it ends.

@@ -18,11 +18,6 @@ constexpr std::size_t kLogPerMemory = 2;
 constexpr std::size_t kReplicasPerPrimary = 3;
 constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
 
-// The last of the disk is kept for deletes, and for the flushes and rewrites that free it.
-constexpr std::uint64_t kReserveShare = 50;
-constexpr std::uint64_t kLargestReserveBytes = 256 * kMiB;
-constexpr Duration kDiskCheckPause = 1s;
-
 constexpr Duration kHandOverStall = 2s;
 constexpr Duration kLongestScrubPause = 10s;
 
@@ -39,16 +34,17 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       files_(runtime, disk, network, {}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
-      rewrites_(runtime, disk, {}),
+      rewrites_(runtime, files_.errands().disk(), {}),
       engines_{runtime, files_, cache_, pool_,
                engine::MemoryBudget({options_.memory_bytes,
                                      std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
       turns_(runtime),
       replicas_({options_.self.name, runtime, network, files_, catalog_, directory_, engines_,
                  [this](catalog::Database record) { return CopySource(std::move(record)); }},
-                disk,
+                files_.errands().disk(),
                 {.log_bytes = kLogPerMemory * options_.memory_bytes,
                  .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
+      room_keeper_(replicas_),
       office_(replicas_),
       router_(replicas_, turns_),
       peers_(runtime, handlers_),
@@ -67,7 +63,7 @@ Task<Result<>> Host::Run() {
   ServePeers();
   scope_.Spawn(Register());
   scope_.Spawn(FollowDirectory());
-  scope_.Spawn(WatchDisk());
+  room_keeper_.Start();
   scope_.Spawn(Scrub());
   co_return Failure(co_await replicas_.Run(handlers_));
 }
@@ -112,17 +108,6 @@ Task<> Host::FollowDirectory() {
     if (std::exchange(engines_.pool_paused, paused) != paused) replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();
-  }
-}
-
-Task<> Host::WatchDisk() {
-  while (true) {
-    space_ = (co_await disk_.Space()).value_or(space_);
-    replication::Condition condition = replicas_.context().condition;
-    condition.disk_low =
-        space_.free_bytes < std::min(space_.total_bytes / kReserveShare, kLargestReserveBytes);
-    replicas_.SetCondition(condition);
-    co_await io::Sleep(runtime_, kDiskCheckPause);
   }
 }
 
@@ -196,7 +181,9 @@ ClusterReport Host::RecallCluster() const {
 }
 
 LoadReport Host::ReportLoad() {
-  LoadReport report{replicas_.context().load, control::NearlyFull(space_), replicas_.AnyMember()};
+  LoadReport report{replicas_.context().load,
+                    control::NearlyFull(files_.errands().space().measured()),
+                    replicas_.AnyMember()};
   for (const DbId id : replicas_.unseen()) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr && replica->store().member())
@@ -214,7 +201,7 @@ HostReport Host::Report() {
                     .listed = replicas_.listed(),
                     .wound_back = !context.wound_back.empty(),
                     .condition = context.condition,
-                    .disk = space_,
+                    .disk = files_.errands().space().measured(),
                     .log_stalled_for = context.log.stalled_for(),
                     .log_memory_bytes = context.memory_bytes,
                     .cache_bytes = cache_.size_bytes(),

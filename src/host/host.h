@@ -8,6 +8,7 @@
 #include "host/api.h"
 #include "host/office.h"
 #include "host/rewrite_log.h"
+#include "host/room_keeper.h"
 #include "host/router.h"
 #include "io/consensus.h"
 #include "redis/server.h"
@@ -47,7 +48,6 @@ class Host {
   [[nodiscard]] ClusterReport RecallCluster() const;
   Task<> Register();
   Task<> FollowDirectory();
-  Task<> WatchDisk();
   Task<> Scrub();
   [[nodiscard]] std::size_t CountDuties() const;
 
@@ -55,7 +55,6 @@ class Host {
   io::Disk& disk_;
   io::Network& network_;
   Options options_;
-  io::DiskSpace space_;
 
   catalog::Catalog catalog_;
   catalog::Directory directory_;
@@ -67,6 +66,7 @@ class Host {
   rpc::Handlers handlers_;
   Turns turns_;  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   replication::Replicas replicas_;
+  RoomKeeper room_keeper_;
   Office office_;
   Router router_;
   std::optional<control::Controller> controller_;

@@ -17,8 +17,7 @@
 
 namespace neap::io {
 
-// Commits have threads of their own, so they never queue behind bulk work. While there are commits,
-// every other change to the disk may have to wait for its turn.
+// Commits have threads of their own, so they never queue behind bulk work.
 // kCold is for bulk writes that nobody will read soon, which are kept out of the page cache.
 // Nothing else may use the file during one.
 enum class Lane : std::uint8_t { kCommit, kRead, kBulk, kCold };

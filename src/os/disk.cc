@@ -8,10 +8,8 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <map>
 
 #include "os/files.h"
-#include "os/pacer.h"
 
 namespace neap::os {
 namespace {
@@ -27,25 +25,11 @@ struct Threads {
         bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16),
                              Urgency::kBackground)),
         names(runtime.AddPool("names", 4, Urgency::kBackground)),
-        removals(runtime.AddPool("removals", 4, Urgency::kBackground)),
-        pacer(std::make_shared<Pacer>(runtime)) {}
+        removals(runtime.AddPool("removals", 4, Urgency::kBackground)) {}
 
   [[nodiscard]] ThreadPool& For(io::Lane lane) const {
     if (lane == io::Lane::kCommit) return commit;
     return lane == io::Lane::kRead ? read : bulk;
-  }
-
-  // For all that changes the disk, but commits.
-  template <class Work, class T = std::invoke_result_t<Work&>>
-  Task<T> Paced(ThreadPool& pool, Work work) const {
-    return Pacer::Run(pacer, pool.Await(std::move(work)));
-  }
-
-  template <class Work>
-  Task<Result<>> Write(io::Lane lane, Work work) const {
-    if (lane != io::Lane::kCommit) return Paced(For(lane), std::move(work));
-    pacer->OnCommit();
-    return commit.Await(std::move(work));
   }
 
   ThreadPool& commit;
@@ -56,7 +40,6 @@ struct Threads {
   // Callers remove few files at a time. Behind a backlog in `bulk`, old files would go far more
   // slowly than new ones come, and the deleted data in them would outstay its deadline.
   ThreadPool& removals;
-  std::shared_ptr<Pacer> pacer;  // A file may outlive its disk.
 };
 
 class File final : public io::File, public std::enable_shared_from_this<File> {
@@ -87,15 +70,15 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return threads_.Write(lane,
-                          [self = shared_from_this(), offset, lane, bytes = std::move(bytes)] {
-                            return self->WriteThrough(offset, bytes.view(), lane);
-                          });
+    return threads_.For(lane).Await(
+        [self = shared_from_this(), offset, lane, bytes = std::move(bytes)] {
+          return self->WriteThrough(offset, bytes.view(), lane);
+        });
   }
 
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
-    return threads_.Write(
-        lane, [self = shared_from_this(), offset, lane, bytes = std::move(bytes)]() -> Result<> {
+    return threads_.For(lane).Await(
+        [self = shared_from_this(), offset, lane, bytes = std::move(bytes)]() -> Result<> {
           NEAP_TRY(self->WriteNow(offset, bytes.view(), lane));
           if (fdatasync(self->descriptor_.get()) != 0) return Refused("sync", self->path_);
           return {};
@@ -175,8 +158,7 @@ class Disk final : public io::Disk {
       : threads_(runtime), root_(std::move(root)), lock_(std::move(lock)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
-    return Pacer::Run(threads_.pacer,
-                      OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL));
+    return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
   }
 
   Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override {
@@ -193,14 +175,14 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Rename(std::string from, std::string to) override {
-    return threads_.Paced(threads_.names, [from = Full(from), to = Full(to)]() -> Result<> {
+    return threads_.names.Await([from = Full(from), to = Full(to)]() -> Result<> {
       if (rename(from.c_str(), to.c_str()) != 0) return Refused("rename", from);
       return {};
     });
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.Paced(threads_.removals, [path = Full(path)]() -> Result<> {
+    return threads_.removals.Await([path = Full(path)]() -> Result<> {
       if (unlink(path.c_str()) != 0) return Refused("remove", path);
       return {};
     });
@@ -210,13 +192,8 @@ class Disk final : public io::Disk {
     return threads_.names.Await([path = Full(path)] { return CreatePrivateFolder(path); });
   }
 
-  // An fsync that is under way may have missed the caller's change, so callers share the next one.
   Task<Result<>> SyncFolder(std::string path) override {
-    const Promise<Result<>> synced;
-    const auto [folder, idle] = waiting_.try_emplace(path);
-    folder->second.push_back(synced);
-    if (idle) scope_.Spawn(SyncWhileWanted(std::move(path)));
-    co_return co_await synced.Get();
+    return threads_.names.Await([path = Full(path)] { return os::SyncFolder(path); });
   }
 
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
@@ -248,22 +225,9 @@ class Disk final : public io::Disk {
         });
   }
 
-  Task<> SyncWhileWanted(std::string path) {
-    while (!waiting_[path].empty()) {
-      const auto callers = std::exchange(waiting_[path], {});
-      const Result<> synced = co_await threads_.Paced(
-          threads_.names, [folder = Full(path)] { return os::SyncFolder(folder); });
-      for (const auto& caller : callers) caller.Set(synced);
-    }
-    waiting_.erase(path);
-  }
-
   const Threads threads_;
   const fs::path root_;
   const Descriptor lock_;
-  // Has an entry for each folder that is being synced.
-  std::map<std::string, std::vector<Promise<Result<>>>> waiting_;
-  Scope scope_;
 };
 
 }  // namespace

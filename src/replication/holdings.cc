@@ -16,6 +16,16 @@ constexpr Duration kLongestSpare = 30s;
 
 }  // namespace
 
+std::uint64_t LargestSliceBytes(const engine::Manifest& manifest) {
+  std::uint64_t largest = 0;
+  for (const engine::Family& family : manifest.families) {
+    for (const engine::Slice& slice : family.slices) {
+      largest = std::max(largest, engine::SizeBytes(slice));
+    }
+  }
+  return largest;
+}
+
 void Holdings::Need(const std::vector<FileInfo>& files) {
   for (const FileInfo& info : files) {
     const auto [entry, added] = needed_.try_emplace(info.id, Needed{info});
@@ -37,6 +47,7 @@ void Holdings::Need(const std::vector<FileInfo>& files) {
 
 void Holdings::Adopt(Needed& needed, files::FileRef file) {
   file->set_floor(std::nullopt);  // The manifest speaks for it now.
+  file->Settle();
   needed.file = std::move(file);
   absent_.erase(needed.info.id);
 }
@@ -51,6 +62,7 @@ std::vector<files::FileRef> Holdings::Release(const std::vector<FileId>& ids, In
     context_.load.bytes -= needed.mapped().info.size_bytes;
     if (!needed.mapped().file) continue;
     needed.mapped().file->set_floor(floor);
+    needed.mapped().file->Retire(files::Unhurried(record_.settings.interval).free);
     released.push_back(std::move(needed.mapped().file));
   }
   released_.NotifyAll();

@@ -12,6 +12,9 @@
 
 namespace neap::replication {
 
+// The room that a rewrite of it may need.
+[[nodiscard]] std::uint64_t LargestSliceBytes(const engine::Manifest& manifest);
+
 class Holdings {
  public:
   // Keeps the references. `fetched` is called whenever an absent file has arrived.

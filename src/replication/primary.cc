@@ -72,6 +72,7 @@ Task<> Primary::Start(const Uptime& lease_over) {
 }
 
 Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
+  context_.files.errands().pace().OnTenant();
   Requests::Request request;
   requests_.Add(request);
   co_return co_await request.Run(Perform(request, intent, body));

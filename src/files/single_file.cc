@@ -1,12 +1,9 @@
-#include "os/pacer.h"
+#include "files/single_file.h"
 
 #include <algorithm>
 
-namespace neap::os {
+namespace neap::files {
 namespace {
-
-// Pacing goes on for this long after a commit.
-constexpr Duration kCommitsExpected = 1s;
 
 // An operation that took longer was held up by something else, or the disk is too slow to spare.
 constexpr Duration kLongestRest = 2ms;
@@ -22,45 +19,43 @@ constexpr int kReliefPerStrain = 4;
 }  // namespace
 
 // Counts a task until it gets in or is cancelled.
-class Pacer::Waiting {
+class SingleFile::Waiting {
  public:
-  explicit Waiting(Pacer& pacer) : pacer_(pacer) {
-    pacer_.Adjust();
-    ++pacer_.waiting_;
+  explicit Waiting(SingleFile& line) : line_(line) {
+    line_.Adjust();
+    ++line_.waiting_;
   }
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
   ~Waiting() {
-    pacer_.Adjust();
-    --pacer_.waiting_;
+    line_.Adjust();
+    --line_.waiting_;
   }
 
  private:
-  Pacer& pacer_;
+  SingleFile& line_;
 };
 
-Pacer::Resting::~Resting() {
-  const Uptime now = pacer_.runtime_.Now();
-  const double ease = 1 - (ToSeconds(pacer_.strain_) / ToSeconds(kStrainPerDoubling));
-  pacer_.rest_until_ = now + Scale(std::min(now - began_, kLongestRest), std::max(ease, 0.0));
+SingleFile::Resting::~Resting() {
+  const Uptime now = line_.runtime_.Now();
+  const double ease = 1 - (ToSeconds(line_.strain_) / ToSeconds(kStrainPerDoubling));
+  line_.rest_until_ = now + Scale(std::min(now - began_, kLongestRest), std::max(ease, 0.0));
 }
 
-void Pacer::OnCommit() { pace_until_ = runtime_.Now() + kCommitsExpected; }
-
-Task<Semaphore::Permit> Pacer::Enter() {
+Task<Semaphore::Permit> SingleFile::Enter() {
   const Waiting waiting(*this);
   Semaphore::Permit permit = co_await running_.Acquire();
-  const Duration rest = std::min(rest_until_, pace_until_) - runtime_.Now();
-  if (rest > Duration::zero()) co_await io::Sleep(runtime_, rest);
+  const Duration rest = rest_until_ - runtime_.Now();
+  if (rest > Duration::zero() && pace_.tenants_active()) co_await io::Sleep(runtime_, rest);
   co_return permit;
 }
 
-void Pacer::Adjust() {
+void SingleFile::Adjust() {
   const Uptime now = runtime_.Now();
   const Duration passed = now - std::exchange(adjusted_, now);
   strain_ += waiting_ > 0 ? passed : -kReliefPerStrain * passed;
   strain_ = std::clamp(strain_, Duration::zero(), kMostStrain);
-  const bool paced = now < pace_until_ && strain_ < kUnpacedStrain;
+  const bool paced = pace_.tenants_active() && strain_ < kUnpacedStrain;
   running_.SetPermits(paced ? std::size_t{1} << (strain_ / kStrainPerDoubling) : SIZE_MAX);
   // An operation that hangs must not hold up the others for good.
   if (widen_.pending()) return;
@@ -69,4 +64,4 @@ void Pacer::Adjust() {
   });
 }
 
-}  // namespace neap::os
+}  // namespace neap::files

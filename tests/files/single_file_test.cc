@@ -1,4 +1,4 @@
-#include "os/pacer.h"
+#include "files/single_file.h"
 
 #include <gtest/gtest.h>
 
@@ -7,13 +7,13 @@
 
 #include "sim/world.h"
 
-namespace neap::os {
+namespace neap::files {
 namespace {
 
-class Pacing : public ::testing::Test {
+class SingleFileTest : public ::testing::Test {
  protected:
   Task<> Commit() {
-    for (;; co_await io::Sleep(runtime_, 10ms)) pacer_->OnCommit();
+    for (;; co_await io::Sleep(runtime_, 10ms)) pace_.OnTenant();
   }
 
   Task<> Operate(Duration length, char name = ' ') {
@@ -23,7 +23,7 @@ class Pacing : public ::testing::Test {
       co_await io::Sleep(runtime_, length);
       --running_;
     };
-    co_await Pacer::Run(pacer_, operation());
+    co_await line_.Run(operation());
   }
 
   // Operations of `length`, one every millisecond. Returns the most that ran at once.
@@ -38,7 +38,8 @@ class Pacing : public ::testing::Test {
 
   sim::World world_{1};
   io::Runtime& runtime_ = world_.AddMachine("host").runtime();
-  std::shared_ptr<Pacer> pacer_ = std::make_shared<Pacer>(runtime_);
+  Pace pace_{runtime_};
+  SingleFile line_{runtime_, pace_};
   std::string order_;
   int running_ = 0;
   int most_running_ = 0;
@@ -46,7 +47,7 @@ class Pacing : public ::testing::Test {
   Scope operations_;
 };
 
-TEST_F(Pacing, ABurstGoesInSingleFileAndInOrder) {
+TEST_F(SingleFileTest, ABurstGoesInSingleFileAndInOrder) {
   commits_.Spawn(Commit());
   for (const char name : {'a', 'b', 'c', 'd'}) operations_.Spawn(Operate(100ms, name));
   world_.RunFor(1s);
@@ -54,7 +55,7 @@ TEST_F(Pacing, ABurstGoesInSingleFileAndInOrder) {
   EXPECT_EQ(most_running_, 1);
 }
 
-TEST_F(Pacing, TheDiskRestsForAsLongAsAnOperationTook) {
+TEST_F(SingleFileTest, TheDiskRestsForAsLongAsAnOperationTook) {
   commits_.Spawn(Commit());
   for (const char name : {'a', 'b'}) operations_.Spawn(Operate(1ms, name));
   world_.RunFor(1900us);
@@ -63,13 +64,13 @@ TEST_F(Pacing, TheDiskRestsForAsLongAsAnOperationTook) {
   EXPECT_EQ(order_, "ab");
 }
 
-TEST_F(Pacing, NothingWaitsWhileNothingIsCommitted) {
-  pacer_->OnCommit();
+TEST_F(SingleFileTest, NothingWaitsWhileNoTenantIsActive) {
+  pace_.OnTenant();
   world_.RunFor(2s);
   EXPECT_EQ(Offer(100, 1s), 100);
 }
 
-TEST_F(Pacing, KeepsUpWithASlowDiskAndThenNarrowsAgain) {
+TEST_F(SingleFileTest, KeepsUpWithASlowDiskAndThenNarrowsAgain) {
   commits_.Spawn(Commit());
   Offer(10'000, 10ms);
   EXPECT_GT(order_.size(), 9'900);
@@ -78,7 +79,7 @@ TEST_F(Pacing, KeepsUpWithASlowDiskAndThenNarrowsAgain) {
 }
 
 // Files are removed two at a time. If each removal waited behind the writes, they would pile up.
-TEST_F(Pacing, QuickOperationsDoNotQueueBehindADiskThatCannotKeepUp) {
+TEST_F(SingleFileTest, QuickOperationsDoNotQueueBehindADiskThatCannotKeepUp) {
   const auto repeat = [this](Duration length, char name) -> Task<> {
     for (;;) co_await Operate(length, name);
   };
@@ -92,7 +93,7 @@ TEST_F(Pacing, QuickOperationsDoNotQueueBehindADiskThatCannotKeepUp) {
   EXPECT_NEAR(std::ranges::count(order_, 'r'), 2000, 100);  // Unpaced a fifth of the time.
 }
 
-TEST_F(Pacing, AnOperationThatHangsIsPassed) {
+TEST_F(SingleFileTest, AnOperationThatHangsIsPassed) {
   commits_.Spawn(Commit());
   operations_.Spawn(Operate(1h, 'a'));
   operations_.Spawn(Operate(1ms, 'b'));
@@ -100,7 +101,7 @@ TEST_F(Pacing, AnOperationThatHangsIsPassed) {
   EXPECT_EQ(order_, "ab");
 }
 
-TEST_F(Pacing, CancelledOperationsLeaveNoStrain) {
+TEST_F(SingleFileTest, CancelledOperationsLeaveNoStrain) {
   commits_.Spawn(Commit());
   Offer(10, 1h);
   operations_.Cancel();
@@ -110,4 +111,4 @@ TEST_F(Pacing, CancelledOperationsLeaveNoStrain) {
 }
 
 }  // namespace
-}  // namespace neap::os
+}  // namespace neap::files

@@ -1,0 +1,77 @@
+#include "files/polite_disk.h"
+
+#include <utility>
+
+namespace neap::files {
+
+// A write outlasts a caller that is cancelled, and holds this as it does the file inside. So
+// whoever waits for the last user of a file to let go waits for the write too.
+class PoliteDisk::File final : public io::File, public std::enable_shared_from_this<File> {
+ public:
+  File(PoliteDisk& disk, std::shared_ptr<io::File> file) : disk_(disk), file_(std::move(file)) {}
+
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
+    return file_->Read(offset, size, lane);
+  }
+  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
+    return file_->ReadCached(offset, size);
+  }
+  Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
+    Count(offset + bytes.size());
+    return Queue(lane, file_->Write(offset, std::move(bytes), lane));
+  }
+  Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
+    Count(offset + bytes.size());
+    return Queue(lane, file_->WriteAndSync(offset, std::move(bytes), lane));
+  }
+
+ private:
+  void Count(std::uint64_t end) {
+    if (end > size_bytes_) disk_.space_.OnWrite(end - std::exchange(size_bytes_, end));
+  }
+  Task<Result<>> Queue(io::Lane lane, Task<Result<>> write) {
+    if (lane == io::Lane::kCommit) return write;
+    return disk_.line_.Run(Outlast(shared_from_this(), std::move(write)));
+  }
+  static Task<Result<>> Outlast(std::shared_ptr<File> file, Task<Result<>> write) {
+    const auto hold = [](std::shared_ptr<File> /*held*/, Task<> task) -> Task<> { co_await task; };
+    const Promise<Result<>> written;
+    file->disk_.scope_.Spawn(hold(file, Fulfil(std::move(write), written)));
+    co_return co_await written.Get();
+  }
+
+  PoliteDisk& disk_;
+  std::shared_ptr<io::File> file_;
+  std::uint64_t size_bytes_ = 0;
+};
+
+Task<Result<std::shared_ptr<io::File>>> PoliteDisk::Create(std::string path) {
+  NEAP_CO_LET(std::shared_ptr<io::File> file, co_await line_.Run(disk_.Create(std::move(path))));
+  co_return std::make_shared<File>(*this, std::move(file));
+}
+
+// A sync that is under way may have missed the caller's change, so callers share the next one.
+Task<Result<>> PoliteDisk::SyncFolder(std::string path) {
+  const Promise<Result<>> synced;
+  const auto [folder, idle] = waiting_.try_emplace(path);
+  folder->second.push_back(synced);
+  if (idle) scope_.Spawn(SyncWhileWanted(std::move(path)));
+  co_return co_await synced.Get();
+}
+
+Task<> PoliteDisk::SyncWhileWanted(std::string path) {
+  while (!waiting_[path].empty()) {
+    Callers callers;
+    const Result<> synced = co_await line_.Run(SyncFor(path, callers));
+    for (const auto& caller : callers) caller.Set(synced);
+  }
+  waiting_.erase(path);
+}
+
+// Those who came while it stood in line are served too.
+Task<Result<>> PoliteDisk::SyncFor(const std::string& path, Callers& callers) {
+  callers = std::exchange(waiting_[path], {});
+  co_return co_await disk_.SyncFolder(path);
+}
+
+}  // namespace neap::files

@@ -1,0 +1,130 @@
+#include "files/space.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "base/units.h"
+
+namespace neap::files {
+namespace {
+
+// A share of the disk, up to a limit.
+struct Margin {
+  [[nodiscard]] std::uint64_t Of(const io::DiskSpace& disk) const {
+    return std::min(disk.total_bytes / share, most_bytes);
+  }
+
+  std::uint64_t share;
+  std::uint64_t most_bytes;
+};
+
+constexpr Margin kLogMargin{32, 64 * kMiB};
+// Other hosts' primaries hear that this one is full only with their next heartbeat.
+constexpr Margin kStoppingMargin{16, 256 * kMiB};
+
+// Other programs may fill the disk or free it, so even a host that writes nothing must look.
+constexpr Duration kMeasureEvery = 1s;
+// Its own writes make it look again once they have used this share of what was to spare.
+constexpr std::uint64_t kMeasureAfterShare = 4;
+constexpr std::uint64_t kLeastMeasureAfterShare = 16;  // Of the log's margin.
+
+// Two hosts can each hold the room that the other's job needs, so no wait is for ever.
+constexpr Duration kRoomPatience = 5s;
+constexpr Duration kRoomPause = 50ms;
+
+constexpr std::uint64_t Less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+}  // namespace
+
+void Space::Share::Set(std::uint64_t bytes) {
+  (*ledger_).*sum_ += bytes - bytes_;
+  if (std::exchange(bytes_, bytes) > 0 && bytes == 0) ledger_->changed.NotifyAll();
+}
+
+void Space::Watch(Needs needs, std::function<void()> changed) {
+  needs_ = std::move(needs);
+  changed_ = std::move(changed);
+  scope_.Spawn(KeepMeasuring());
+}
+
+std::uint64_t Space::KeptFrom(Purpose purpose) const {
+  std::uint64_t kept = 0;
+  if (purpose > Purpose::kLog) kept += kLogMargin.Of(measured_);
+  if (purpose > Purpose::kFlush) kept += needs_.unflushed_bytes();
+  if (purpose > Purpose::kJob) {
+    // Every unflushed write may be about to join the largest slice.
+    kept += needs_.largest_slice_bytes() + needs_.unflushed_bytes() + kStoppingMargin.Of(measured_);
+  }
+  return kept;
+}
+
+std::uint64_t Space::FreeBytes() const {
+  return Less(measured_.free_bytes, written_bytes_ - written_when_measured_);
+}
+
+std::uint64_t Space::RoomFor(Purpose purpose) const {
+  return Less(FreeBytes(), ledger_->reserved_bytes + KeptFrom(purpose));
+}
+
+std::uint64_t Space::spare_bytes() const {
+  return Less(measured_.free_bytes + passing_when_measured_, reserve_bytes());
+}
+
+Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t bytes) {
+  const Uptime deadline = runtime_.Now() + kRoomPatience;
+  const bool recent = measured_at_ && runtime_.Now() - *measured_at_ <= 2 * kMeasureEvery;
+  if (!recent || RoomFor(purpose) < bytes) co_await Measure();
+  // A disk that can't be measured is left to refuse what it can't take.
+  while (measured_at_ && RoomFor(purpose) < bytes) {
+    const std::uint64_t at_best =
+        Less(FreeBytes() + ledger_->passing_bytes, reservation.bytes() + KeptFrom(purpose));
+    if (at_best < bytes) {
+      Rare<"files: no room">();
+      co_return Fail(ErrorKind::kSystem, "the disk has no room for {}: {} is free, and {} is kept",
+                     FormatSize(bytes), FormatSize(FreeBytes()), FormatSize(KeptFrom(purpose)));
+    }
+    if (runtime_.Now() >= deadline) {
+      co_return Fail(ErrorKind::kUnavailable, "other work is using the disk's last {}",
+                     FormatSize(at_best));
+    }
+    Rare<"files: waited for room">();
+    co_await io::WaitAtMost(runtime_, kRoomPause, ledger_->changed);
+    co_await Measure();
+  }
+  reservation.Set(reservation.bytes() + bytes);
+  co_return {};
+}
+
+void Space::OnWrite(std::uint64_t bytes) {
+  written_bytes_ += bytes;
+  if (written_bytes_ > measure_after_bytes_) measure_wanted_.NotifyAll();
+}
+
+Task<> Space::Measure() {
+  const std::uint64_t written_bytes = written_bytes_;
+  const std::uint64_t passing_bytes = ledger_->passing_bytes;
+  const Result<io::DiskSpace> space = co_await disk_.Space();
+  if (!space) co_return;
+  measured_ = *space;
+  measured_at_ = runtime_.Now();
+  written_when_measured_ = written_bytes;
+  passing_when_measured_ = std::max(passing_bytes, ledger_->passing_bytes);
+  // Passing bytes may be slow to go, and the log must not run out meanwhile.
+  const std::uint64_t spare =
+      std::min(spare_bytes(), Less(measured_.free_bytes, 2 * kLogMargin.Of(measured_)));
+  measure_after_bytes_ =
+      written_bytes +
+      std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
+  if (std::exchange(low_, spare == 0) != (spare == 0)) changed_();
+}
+
+Task<> Space::KeepMeasuring() {
+  for (;;) {
+    co_await Measure();
+    co_await io::WaitAtMost(runtime_, kMeasureEvery, measure_wanted_);
+  }
+}
+
+}  // namespace neap::files

@@ -1,0 +1,68 @@
+#include "host/room_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "base/units.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kFlushEvery = 1s;
+
+}  // namespace
+
+void RoomKeeper::Start() {
+  context_.files.errands().space().Watch(
+      {[this] { return context_.memory_bytes; }, [this] { return LargestSliceBytes(); }},
+      [this] { OnChanged(); });
+}
+
+std::uint64_t RoomKeeper::LargestSliceBytes() {
+  if (surveyed_bytes_ == context_.load.bytes) return largest_slice_bytes_;
+  surveyed_bytes_ = context_.load.bytes;
+  largest_slice_bytes_ = 0;
+  for (const auto& [id, replica] : replicas_.all()) {
+    // One that has yet to arrive may never fit, and must not stop the others' writes.
+    if (replica->store().standing() == replication::Standing::kUnsound) {
+      surveyed_bytes_.reset();
+      continue;
+    }
+    largest_slice_bytes_ =
+        std::max(largest_slice_bytes_,
+                 replication::LargestSliceBytes(replica->store().history().manifest()));
+  }
+  return largest_slice_bytes_;
+}
+
+void RoomKeeper::OnChanged() {
+  const files::Space& space = context_.files.errands().space();
+  spdlog::log(space.low() ? spdlog::level::warn : spdlog::level::info,
+              "{}: {} of the disk is free, and {} is kept for making room",
+              space.low() ? "refusing writes that grow" : "taking all writes again",
+              FormatSize(space.measured().free_bytes), FormatSize(space.reserve_bytes()));
+  replication::Condition condition = context_.condition;
+  condition.disk_low = space.low();
+  replicas_.SetCondition(condition);
+  if (space.low() && flushing_.empty()) flushing_.Spawn(FlushWhileLow());
+}
+
+// An unflushed write takes room in the log and in the reserve, and a delete frees nothing until it
+// has been flushed.
+Task<> RoomKeeper::FlushWhileLow() {
+  while (context_.condition.disk_low) {
+    Rare<"host: flushed to make room">();
+    for (const auto& [id, replica] : replicas_.all()) {
+      if (replica->store().history().memory_bytes() == 0) continue;
+      if (replica->primary() != nullptr) replica->primary()->FlushSoon();
+      if (replica->backup() != nullptr) {
+        replica->backup()->session().channel().Send(replication::FlushSoon{id});
+      }
+    }
+    co_await io::Sleep(context_.runtime, kFlushEvery);
+  }
+}
+
+}  // namespace neap::host

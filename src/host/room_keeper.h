@@ -1,0 +1,30 @@
+// host/room_keeper.h: tells a host's disk what reserve its replicas need, and acts when it is low.
+#pragma once
+
+#include <cstdint>
+
+#include "replication/replicas.h"
+
+namespace neap::host {
+
+class RoomKeeper {
+ public:
+  explicit RoomKeeper(replication::Replicas& replicas)
+      : replicas_(replicas), context_(replicas.context()) {}
+
+  // Once the replicas are open.
+  void Start();
+
+ private:
+  [[nodiscard]] std::uint64_t LargestSliceBytes();
+  void OnChanged();
+  Task<> FlushWhileLow();
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  std::uint64_t largest_slice_bytes_ = 0;
+  std::optional<std::uint64_t> surveyed_bytes_;  // Of all files, when that was found.
+  Scope flushing_;
+};
+
+}  // namespace neap::host
