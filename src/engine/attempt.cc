@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/rare.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -206,6 +207,14 @@ const std::shared_ptr<Memtable>& Attempt::Own() {
     own_bytes_ = writes_.size();
   }
   return own_;
+}
+
+Result<> Attempt::CheckAlive() const {
+  if (first_to_expire_ == Expiry::max()) return {};
+  const Duration lag = Lag();
+  if (first_to_expire_ > ToExpiry(now_ + lag - kMostLag)) return {};
+  Rare<"engine: a key may have expired while clocks disagree">();
+  return ClocksDiffer("tell whether a key has expired", lag);
 }
 
 bool Attempt::Outdated() const {

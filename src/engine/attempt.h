@@ -40,6 +40,8 @@ class Attempt final : public Transaction {
 
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
+  // Fails if a key that it found alive may have expired more than kMostLag ago.
+  [[nodiscard]] Result<> CheckAlive() const;
 
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] Bytes TakeWrites();

@@ -43,7 +43,7 @@ struct Engine::Parts {
 
   [[nodiscard]] Result<> CheckQuota();
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
-  LogIndex Log(Attempt& attempt);
+  Result<LogIndex> Log(Attempt& attempt, Fence* fence);
 
   Context context;
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
@@ -100,7 +100,7 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
     Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
     NEAP_CO_TRY(co_await body(attempt));
     if (parts.MustWaitForTurn(attempt)) co_await turn.Take(parts.writers);
-    if (!attempt.Outdated()) co_return parts.Log(attempt);
+    if (!attempt.Outdated()) co_return parts.Log(attempt, intent.fence);
   }
 
   // With writers held off and expiry held still, the second attempt cannot be outdated.
@@ -110,7 +110,7 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
   parts.context.exclusive_since = attempt.now();
   NEAP_CO_TRY(co_await body(attempt));
-  co_return parts.Log(attempt);
+  co_return parts.Log(attempt, intent.fence);
 }
 
 Result<> Engine::Parts::CheckQuota() {
@@ -135,9 +135,11 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
          (context.exclusive_since && attempt.last_expired() > ToExpiry(*context.exclusive_since));
 }
 
-LogIndex Engine::Parts::Log(Attempt& attempt) {
+Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   Journal& journal = context.journal;
+  NEAP_TRY(attempt.CheckAlive());
   if (attempt.has_writes()) {
+    if (fence != nullptr) NEAP_TRY(fence->Pass());
     Bytes writes = attempt.TakeWrites();
     context.shared.counters.logged_bytes += writes.size();
     throttle.Charge(writes.size());

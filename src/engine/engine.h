@@ -20,10 +20,20 @@
 
 namespace neap::engine {
 
+// Has the last word on a transaction's writes, at the moment that they would be logged.
+class Fence {
+ public:
+  [[nodiscard]] virtual Result<> Pass() = 0;
+
+ protected:
+  ~Fence() = default;
+};
+
 // What a transaction may do.
 struct Intent {
   bool writes = false;
   bool grows = false;  // It may store more, so Settings::max_bytes applies.
+  Fence* fence = nullptr;
 };
 
 // One moment of a database, all of it in files.

@@ -51,6 +51,17 @@ struct Mark {
   LogIndex index = 0;
 };
 
+// While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.
+inline constexpr Duration kMostLag = 1min;
+
+inline Failure ClocksDiffer(std::string_view cannot, Duration lag) {
+  return Fail(
+      ErrorKind::kUnavailable,
+      "cannot {}: the clocks of the database's hosts differ by {:.0f} s, and no third clock "
+      "decides between them",
+      cannot, ToSeconds(lag));
+}
+
 class Transaction {
  public:
   // The database's time, fixed for the transaction.

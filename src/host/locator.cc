@@ -16,6 +16,13 @@ constexpr std::size_t kHostsAtOnce = 64;
 constexpr Duration kPatiencePerNode = 10ms;
 constexpr std::size_t kMostRoutes = 50'000;
 
+bool Any(const catalog::Database& record) { return !record.dropped; }
+
+Failure NobodyKnows() {
+  return Fail(ErrorKind::kUnavailable,
+              "the catalog is out of reach or was lost, and no other host gave the name");
+}
+
 }  // namespace
 
 bool Route::Learn(const catalog::Database& heard) {
@@ -24,20 +31,21 @@ bool Route::Learn(const catalog::Database& heard) {
   return true;
 }
 
-Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, bool fresh) {
-  if (const auto* replica = replicas_.Find(name); replica != nullptr && !fresh) {
-    co_return Remember(replica->record());
-  }
-  NEAP_CO_LET(const catalog::Database record, co_await Look(std::move(name)));
-  co_return Remember(record);
+Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effort) {
+  const replication::Replica* const replica = replicas_.Find(name);
+  if (replica != nullptr && effort == Effort::kOwnReplica) co_return Remember(replica->record());
+  co_return co_await (effort == Effort::kNamesake ? FindNamesake(std::move(name))
+                                                  : Look(std::move(name)));
 }
 
-Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record) {
+Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record,
+                                                 bool from_catalog) {
   if (routes_.size() >= kMostRoutes) routes_.clear();
   std::shared_ptr<Route>& route = routes_[record.name];
   if (!route || route->record.id != record.id) route = std::make_shared<Route>(Route{record});
   route->Learn(record);
   route->looked_up = context_.runtime.Now();
+  route->from_catalog = from_catalog;
   if (route->record.dropped) return Fail(ErrorKind::kNotFound, "it was dropped");
   return route;
 }
@@ -48,10 +56,10 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
       context_.runtime.Now() - known->second->looked_up < kLookupPause) {
     co_return known->second;
   }
-  co_return co_await Find(std::move(name), false);
+  co_return co_await Find(std::move(name), Effort::kOwnReplica);
 }
 
-Task<Result<catalog::Database>> Locator::Look(std::string name) {
+Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
   io::Runtime& runtime = context_.runtime;
   bool absent = false;
   if (runtime.Now() >= look_after_ || !CatalogGivenUp()) {
@@ -60,26 +68,39 @@ Task<Result<catalog::Database>> Locator::Look(std::string name) {
     scope_.Spawn(Fulfil(AskCatalog(name), answer));
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
     Result<catalog::Database> record = co_await io::WithTimeout(runtime, limit, answer.Get());
-    if (record) co_return record;
+    if (record) co_return Remember(*record, true);
     absent = record.error().kind == ErrorKind::kNotFound;
     if (!absent) look_after_ = runtime.Now() + kCatalogRest;
   }
 
-  if (const auto* replica = replicas_.Find(name)) co_return replica->record();
-  if (!absent) {
-    if (Result<catalog::Database> record = co_await AskHosts(name)) co_return record;
-  }
-  if (const auto known = routes_.find(name); known != routes_.end()) {
-    co_return known->second->record;
-  }
-  if (absent) co_return Fail(ErrorKind::kNotFound, "there is no such database");
-  co_return Fail(ErrorKind::kUnavailable,
-                 "the catalog is out of reach or was lost, and no other host gave the name");
+  if (const auto* replica = replicas_.Find(name)) co_return Remember(replica->record(), absent);
+  const auto known = [&] {
+    const auto route = routes_.find(name);
+    return route == routes_.end() ? std::nullopt : std::optional(route->second->record);
+  }();
+  if (absent && !known) co_return Fail(ErrorKind::kNotFound, "there is no such database");
+  if (absent) co_return Remember(*known, true);
+
+  Answers answers;
+  if (known) answers = co_await AskHosts(catalog::Members(*known), name, Any);
+  if (!answers.newest) answers = co_await AskAllHosts(name, Any);
+  if (answers.newest) co_return Remember(*answers.newest);
+  co_return NobodyKnows();
+}
+
+// The host that gave the last record may have missed its drop.
+Task<Result<std::shared_ptr<Route>>> Locator::FindNamesake(std::string name) {
+  const auto known = routes_.find(name);
+  if (known == routes_.end() || !CatalogGivenUp()) co_return NobodyKnows();
+  const DbId id = known->second->record.id;
+  const Wanted another = [id](const auto& record) { return Any(record) && record.id != id; };
+  const Answers answers = co_await AskAllHosts(name, another);
+  if (answers.newest) co_return Remember(*answers.newest);
+  co_return Fail(ErrorKind::kNotFound, "no other database has that name");
 }
 
 Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
-  // Until the directory is ready, the catalog may be on its way back from this host's own outage.
-  if (!unanswered_since_ && context_.directory.ready()) unanswered_since_ = context_.runtime.Now();
+  NoteAsked();
   Result<catalog::Database> record = co_await context_.catalog.FindLatest(name);
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
@@ -88,6 +109,11 @@ Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
   }
   unanswered_since_.reset();
   co_return record;
+}
+
+void Locator::NoteAsked() {
+  // Until the directory is ready, the catalog may be on its way back from this host's own outage.
+  if (!unanswered_since_ && context_.directory.ready()) unanswered_since_ = context_.runtime.Now();
 }
 
 // How long the catalog must be silent before all hosts are asked. That dials every one of them,
@@ -102,18 +128,6 @@ bool Locator::CatalogGivenUp() const {
   return now - unanswered_since_.value_or(now) >= SearchPatience();
 }
 
-std::vector<NodeName> Locator::WhomToAsk(const std::string& name) const {
-  if (const auto known = routes_.find(name); known != routes_.end()) {
-    return catalog::Members(known->second->record);
-  }
-  if (!CatalogGivenUp()) return {};
-  std::vector<NodeName> hosts;
-  for (const auto& [host, node] : context_.directory.nodes()) {
-    if (node.role == catalog::Role::kHost) hosts.push_back(host);
-  }
-  return hosts;
-}
-
 // A record is never removed, so a catalog that lacks one of this host's databases has been lost.
 Task<bool> Locator::CatalogIsWhole() {
   const std::optional<DbId> held = replicas_.AnyMember();
@@ -121,35 +135,75 @@ Task<bool> Locator::CatalogIsWhole() {
   co_return (co_await context_.catalog.Get(*held)).has_value();
 }
 
-Task<Result<catalog::Database>> Locator::AskHosts(std::string name) {
+Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::string name,
+                                         Wanted wanted) {
   const Semaphore::Permit turn = co_await searches_.Acquire();
-  const std::vector<NodeName> hosts = WhomToAsk(name);
   if (!hosts.empty()) Rare<"host: a database was found without the catalog">();
-  Result<catalog::Database> newest = Fail(ErrorKind::kNotFound, "no host has it");
-  for (auto host = hosts.begin(); host != hosts.end() && !newest;) {
+  Answers answers;
+  for (auto host = hosts.begin(); host != hosts.end() && !answers.newest;) {
     std::vector<Task<Result<catalog::Database>>> calls;
     for (; host != hosts.end() && calls.size() < kHostsAtOnce; ++host) {
       calls.push_back(context_.Call(*host, FindDatabase{name}, kLookupPause));
     }
     for (Result<catalog::Database>& found : co_await WhenAll(std::move(calls))) {
-      if (found && (!newest || found->version > newest->version)) newest = std::move(found);
+      if (found || found.error().kind == ErrorKind::kNotFound) ++answers.answered;
+      if (found && wanted(*found) &&
+          (!answers.newest || found->version > answers.newest->version)) {
+        answers.newest = std::move(*found);
+      }
     }
   }
-  co_return newest;
+  co_return answers;
 }
 
-Task<> Locator::Refresh(Route& route) {
+Task<Locator::Answers> Locator::AskAllHosts(std::string name, Wanted wanted) {
+  if (!CatalogGivenUp()) co_return Answers{};
+  std::vector<NodeName> hosts;
+  for (const auto& [host, node] : context_.directory.nodes()) {
+    if (node.role == catalog::Role::kHost) hosts.push_back(host);
+  }
+  co_return co_await AskHosts(std::move(hosts), std::move(name), std::move(wanted));
+}
+
+Task<> Locator::Refresh(std::shared_ptr<Route> route) {
   io::Runtime& runtime = context_.runtime;
-  if (runtime.Now() < std::max(route.looked_up + kLookupPause, refresh_after_)) co_return;
-  route.looked_up = runtime.Now();
-  const Result<catalog::Database> record =
-      co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route.record.id));
-  if (record) {
-    unanswered_since_.reset();
-    route.Learn(*record);
-  } else {
+  if (runtime.Now() < route->looked_up + kLookupPause) co_return;
+  if (runtime.Now() >= refresh_after_) {
+    route->looked_up = runtime.Now();
+    NoteAsked();
+    const Result<catalog::Database> record =
+        co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route->record.id));
+    if (record || record.error().kind == ErrorKind::kNotFound) unanswered_since_.reset();
+    if (record) {
+      route->Learn(*record);
+      co_return;
+    }
     refresh_after_ = runtime.Now() + kCatalogRest;
   }
+  // A member is told of changes by the others.
+  if (replicas_.Find(route->record.name) == nullptr && !std::exchange(route->sought, true)) {
+    scope_.Spawn(Seek(std::move(route)));
+  }
+}
+
+Task<> Locator::Seek(std::shared_ptr<Route> route) {
+  const catalog::Database known = route->record;
+  const Wanted same = [&known](const auto& record) { return record.id == known.id; };
+  const std::vector<NodeName> members = catalog::Members(known);
+  const Answers of_members = co_await AskHosts(members, known.name, same);
+  std::optional<catalog::Database> found = of_members.newest;
+  if (!found) found = (co_await AskAllHosts(known.name, same)).newest;
+  if (found) {
+    route->Learn(*found);
+  } else if (of_members.answered == members.size() &&
+             (co_await AskAllHosts(known.name, Any)).newest) {
+    // Its name has gone to another. That ends its connections here, and erases nothing.
+    route->record.dropped = true;
+    const auto listed = routes_.find(known.name);
+    if (listed != routes_.end() && listed->second == route) routes_.erase(listed);
+  }
+  co_await io::Sleep(context_.runtime, kCatalogRest);
+  route->sought = false;
 }
 
 }  // namespace neap::host

@@ -1,6 +1,7 @@
 // host/locator.h: finds a database's record by its name, with or without the catalog.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,6 +19,15 @@ struct Route {
 
   catalog::Database record;
   Uptime looked_up{};
+  bool from_catalog = false;  // When it was last looked up.
+  bool sought = false;        // The hosts are being asked for it, or were a moment ago.
+};
+
+// How hard to look for a name.
+enum class Effort : std::uint8_t {
+  kOwnReplica,  // A member's record will do. It follows the catalog a moment behind.
+  kUsual,       // The catalog's, or failing that the newest that its hosts have.
+  kNamesake,    // The catalog is away. All hosts are asked for another database of that name.
 };
 
 class Locator {
@@ -25,23 +35,32 @@ class Locator {
   explicit Locator(replication::Replicas& replicas)
       : replicas_(replicas), context_(replicas.context()) {}
 
-  // A member's record follows the catalog a moment behind. If that is not enough, ask for `fresh`.
   // kNotFound if there is no such database.
-  Task<Result<std::shared_ptr<Route>>> Find(std::string name, bool fresh);
+  Task<Result<std::shared_ptr<Route>>> Find(std::string name, Effort effort);
   // Likewise, but content with an answer from a moment ago.
   Task<Result<std::shared_ptr<Route>>> FindRecent(std::string name);
-  // Asks the catalog, unless that was done a moment ago.
-  Task<> Refresh(Route& route);
+  // Asks the catalog, unless that was done a moment ago. If that fails it begins to ask the hosts.
+  Task<> Refresh(std::shared_ptr<Route> route);
 
  private:
-  Task<Result<catalog::Database>> Look(std::string name);
-  [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record);
+  using Wanted = std::function<bool(const catalog::Database&)>;
+  struct Answers {
+    std::optional<catalog::Database> newest;
+    std::size_t answered = 0;  // With any record, or with none.
+  };
+
+  Task<Result<std::shared_ptr<Route>>> Look(std::string name);
+  Task<Result<std::shared_ptr<Route>>> FindNamesake(std::string name);
+  Task<> Seek(std::shared_ptr<Route> route);
+  [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record,
+                                                        bool from_catalog = false);
+  void NoteAsked();
   Task<Result<catalog::Database>> AskCatalog(std::string name);
   Task<bool> CatalogIsWhole();
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] bool CatalogGivenUp() const;
-  [[nodiscard]] std::vector<NodeName> WhomToAsk(const std::string& name) const;
-  Task<Result<catalog::Database>> AskHosts(std::string name);
+  Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
+  Task<Answers> AskAllHosts(std::string name, Wanted wanted);
 
   replication::Replicas& replicas_;
   replication::Context& context_;

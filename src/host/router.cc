@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "host/forwarding.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -27,7 +28,7 @@ class Router::Tenant final : public redis::Tenant {
     return route_->record.settings.families.size();
   }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
-    return router_.Run(*route_, batch, out);
+    return router_.Run(route_, batch, out);
   }
 
  private:
@@ -36,26 +37,37 @@ class Router::Tenant final : public redis::Tenant {
 };
 
 void Router::Serve(rpc::Handlers& handlers) {
-  handlers.On<Forward>([this](rpc::Channel&, Forward forward) -> Task<Result<Forwarded>> {
-    std::string out;
-    NEAP_CO_LET(auto redirect, co_await RunHere(forward.id, forward.batch, out));
-    co_return Forwarded{std::move(redirect), Bytes(std::move(out))};
+  handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
+    return Answer(channel, std::move(forward));
   });
+}
+
+Task<Result<Router::Forwarded>> Router::Answer(const rpc::Channel& channel, Forward forward) {
+  std::optional<ForwardFence> fence;
+  if (forward.heard) fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard);
+  std::string out;
+  Attempt attempt = co_await RunHere(forward.id, forward.batch, out, fence ? &*fence : nullptr);
+  if (fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
+  NEAP_CO_LET(auto redirect, std::move(attempt));
+  co_return Forwarded{std::move(redirect), Bytes(std::move(out))};
 }
 
 Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
                                                            std::string password) {
-  // The password may have been set a moment ago.
-  for (const bool fresh : {false, true}) {
-    if (!catalog::CheckName("database", database)) break;
-    Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, fresh);
+  const Failure wrong =
+      Fail(ErrorKind::kInvalid, "there is no such database, or the password is wrong");
+  if (!catalog::CheckName("database", database)) co_return wrong;
+  // The password may have been set a moment ago, or the name may have gone to another database.
+  Effort effort = replicas_.Find(database) != nullptr ? Effort::kOwnReplica : Effort::kUsual;
+  for (;; effort = effort == Effort::kOwnReplica ? Effort::kUsual : Effort::kNamesake) {
+    Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, effort);
     if (!route && route.error().kind != ErrorKind::kNotFound) co_return Failure(route.error());
     if (route && co_await passwords_.Accepts((*route)->record.passwords, password)) {
       co_return std::make_unique<Tenant>(*this, std::move(*route));
     }
-    if (replicas_.Find(database) == nullptr) break;
+    if (effort == Effort::kOwnReplica) continue;
+    if (effort == Effort::kNamesake || !route || (*route)->from_catalog) co_return wrong;
   }
-  co_return Fail(ErrorKind::kInvalid, "there is no such database, or the password is wrong");
 }
 
 Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
@@ -71,17 +83,18 @@ Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
   co_return whereabouts;
 }
 
-Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string& out) {
-  const DbId id = route.record.id;
+Task<Result<>> Router::Run(const std::shared_ptr<Route>& route, const redis::Batch& batch,
+                           std::string& out) {
+  const DbId id = route->record.id;
   const Uptime started = context_.runtime.Now();
   io::Patience patience(context_.runtime, 1ms, 50ms);
   std::string obstacle;
   for (std::size_t misses = 0;;) {
     const replication::Replica* const replica = replicas_.Find(id);
-    if (replica != nullptr) route.Learn(replica->record());
-    if (route.record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
+    if (replica != nullptr) route->Learn(replica->record());
+    if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
 
-    const NodeName host = WhomToTry(route.record, replica, misses);
+    const NodeName host = WhomToTry(route->record, replica, misses);
     NEAP_CO_LET(
         std::optional<Redirect> redirect,
         co_await (host == context_.self ? RunHere(id, batch, out) : RunAt(host, id, batch, out)));
@@ -91,7 +104,7 @@ Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string&
     if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
       obstacle = std::move(redirect->obstacle);
     }
-    if (redirect->record && route.Learn(*redirect->record)) {
+    if (redirect->record && route->Learn(*redirect->record)) {
       misses = 0;
       continue;
     }
@@ -99,7 +112,7 @@ Task<Result<>> Router::Run(Route& route, const redis::Batch& batch, std::string&
     if (waited >= kRequestLimit) co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
     if (++misses % 2 == 0) co_await AwaitNews(id, patience);
     // A member is told of changes, and in a failover the catalog has enough to do.
-    const bool member = replicas_.Find(route.record.name) != nullptr;
+    const bool member = replicas_.Find(route->record.name) != nullptr;
     if (waited >= (member ? 2 * replication::kSilence : replication::kTick)) {
       co_await locator_.Refresh(route);
     }
@@ -132,7 +145,8 @@ bool Router::JustDialled(const NodeName& host) const {
          context_.runtime.Now() - link->second->down_since() < replication::kTick;
 }
 
-Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out) {
+Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
+                                      engine::Fence* fence) {
   std::optional<Turns::RightOfWay> right_of_way;
   if (replicas_.PrimaryOf(id) != nullptr) {
     const std::uint64_t per_s = replicas_.Find(id)->record().settings.max_operations_per_s;
@@ -156,7 +170,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
       return redis::Execute(batch, transaction, out);
     };
     const Result<replication::Served> served =
-        co_await primary->Serve({batch.writes, batch.grows}, body);
+        co_await primary->Serve({batch.writes, batch.grows, fence}, body);
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
     NEAP_CO_TRY(served);
@@ -177,10 +191,21 @@ Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& 
   const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
   if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
 
-  Result<Forwarded> reply = co_await link->channel()->Call(Forward{id, batch}, kForwardLimit);
-  if (!reply && reply.error().kind == ErrorKind::kUnknown && !batch.writes) {
-    Rare<"host: a forwarded read was sent again">();
-    co_return unreachable();
+  io::Runtime& runtime = context_.runtime;
+  const std::shared_ptr<rpc::Channel> channel = link->channel()->shared_from_this();
+  const Uptime sent = runtime.Now();
+  const Uptime last_pong = link->last_pong();
+  Result<Forwarded> reply =
+      co_await channel->Call(Forward{id, batch, link->answered()}, kForwardLimit);
+  if (!reply && reply.error().kind == ErrorKind::kUnknown) {
+    if (!batch.writes) {
+      Rare<"host: a forwarded read was sent again">();
+      co_return unreachable();
+    }
+    // Otherwise the primary itself said so, and is done with it.
+    if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
+      co_await io::Sleep(runtime, std::max(FenceClosed(*link, last_pong) - runtime.Now(), 0us));
+    }
   }
   NEAP_CO_LET(Forwarded forwarded, std::move(reply));
   out.append(forwarded.result.view());

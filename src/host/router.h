@@ -45,19 +45,25 @@ class Router final : public redis::Backend {
   };
   struct Forward {
     static constexpr rpc::Type kType = 70;
+    static constexpr std::size_t kFieldsInV1 = 2;
+    static constexpr bool kAdvisory = true;
     using Reply = Forwarded;
     DbId id{};
     redis::Batch batch;
+    std::optional<Uptime> heard;  // See host/forwarding.h.
   };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
-  Task<Result<>> Run(Route& route, const redis::Batch& batch, std::string& out);
+  Task<Result<Forwarded>> Answer(const rpc::Channel& channel, Forward forward);
+  Task<Result<>> Run(const std::shared_ptr<Route>& route, const redis::Batch& batch,
+                     std::string& out);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
   [[nodiscard]] bool JustDialled(const NodeName& host) const;
-  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out,
+                        engine::Fence* fence = nullptr);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
 

@@ -6,14 +6,10 @@
 namespace neap::redis {
 
 Result<engine::Expiry> Call::LifeStart() const {
-  constexpr Duration kMostLag = 1min;
   const Duration lag = transaction.Lag();
-  if (lag <= kMostLag) return now() + std::chrono::ceil<std::chrono::milliseconds>(lag);
+  if (lag <= engine::kMostLag) return now() + std::chrono::ceil<std::chrono::milliseconds>(lag);
   Rare<"redis: a time to live is refused while clocks disagree">();
-  return Fail(ErrorKind::kUnavailable,
-              "cannot set a time to live: the clocks of the database's hosts differ by {:.0f} s, "
-              "and no third clock decides between them",
-              ToSeconds(lag));
+  return engine::ClocksDiffer("set a time to live", lag);
 }
 
 void Call::Put(std::string_view name, std::string_view value,

@@ -6,17 +6,14 @@
 #include <set>
 
 namespace neap::replication {
-namespace {
-
-// A peer's clock is known only to within the time that its heartbeat took.
-constexpr Duration kClockTolerance = 100ms;
-
-}  // namespace
 
 std::size_t Quorum(const catalog::Database& record) { return record.wanted.size() == 1 ? 1 : 2; }
 
 Followers::Followers(Context& context, const Store& store, Follower::Leader& leader)
-    : context_(context), store_(store), leader_(leader) {
+    : context_(context),
+      store_(store),
+      leader_(leader),
+      timekeeper_(store.history().time(), context.runtime.Now()) {
   Adopt(store.record());
 }
 
@@ -69,31 +66,19 @@ bool Followers::Leased() const {
          });
 }
 
-std::optional<Instant> Followers::AgreedTime() const {
-  if (quorum_ == 1) return context_.runtime.WallTime();
-  const Instant own = context_.links.clock().Read().earliest;
+Reading Followers::Time() {
+  if (quorum_ == 1) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
   const Uptime now = context_.runtime.Now();
-  std::optional<Instant> latest;
-  std::optional<Instant> second;
+  boost::container::small_vector<Reading, 4> clocks;
   for (const Follower& follower : followers_) {
-    if (follower.link().channel() == nullptr) continue;
-    const std::optional<Instant> theirs = follower.link().Clock(now).earliest;
-    second = std::max(second, std::min(latest, theirs));
-    latest = std::max(latest, theirs);
+    if (follower.link().channel() != nullptr) clocks.push_back(follower.link().Clock(now));
   }
-  if (!latest) return std::nullopt;
-  return std::max(second, std::optional(std::min(own, *latest + kClockTolerance)));
-}
-
-Instant Followers::LatestTime() const {
-  if (quorum_ == 1) return context_.runtime.WallTime();
-  boost::container::small_vector<Instant, 4> times = {context_.links.clock().Read().latest};
-  for (const Follower& follower : followers_) {
-    if (follower.link().channel() == nullptr) continue;
-    times.push_back(follower.link().Clock(context_.runtime.Now()).latest);
+  // Any other host can be the third witness.
+  for (const auto& [host, link] : context_.links.all()) {
+    if (clocks.size() != 1) break;
+    if (link->channel() != nullptr && Find(host) == nullptr) clocks.push_back(link->Clock(now));
   }
-  std::ranges::sort(times, std::greater());
-  return times[times.size() > 2 ? 1 : 0];
+  return timekeeper_.Hear(now, context_.links.clock().Read(), {clocks.data(), clocks.size()});
 }
 
 Task<Result<>> Followers::Supply(std::vector<FileInfo> files) {

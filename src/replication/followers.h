@@ -2,10 +2,10 @@
 #pragma once
 
 #include <list>
-#include <optional>
 #include <vector>
 
 #include "replication/follower.h"
+#include "replication/timekeeper.h"
 
 namespace neap::replication {
 
@@ -34,11 +34,8 @@ class Followers {
   [[nodiscard]] LogIndex Held() const;
   // No other replica can have begun to serve.
   [[nodiscard]] bool Leased() const;
-  // This host's time if a second clock agrees, and otherwise the latest that two clocks have
-  // passed.
-  [[nodiscard]] std::optional<Instant> AgreedTime() const;
-  // The true time is no later than this, if at most one clock is wrong.
-  [[nodiscard]] Instant LatestTime() const;
+  // The true time lies between these, if at most one clock is wrong.
+  [[nodiscard]] Reading Time();
 
   // Returns once every required follower has the files, without suspending after it has checked.
   Task<Result<>> Supply(std::vector<FileInfo> files);
@@ -52,6 +49,7 @@ class Followers {
   std::list<Follower> followers_;
   std::vector<NodeName> in_sync_;
   std::size_t quorum_ = 0;
+  Timekeeper timekeeper_;
   Signal changed_;
 };
 

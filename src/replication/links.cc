@@ -12,8 +12,9 @@ constexpr int kUnusedTicks = 50;
 
 void Link::OnPong(const Pong& pong, Uptime now) {
   lease_until_ = pong.sent + kLease;
-  clock_ = pong.clock;
-  clock_read_ = now;
+  clock_ = {pong.clock.earliest, pong.clock.latest + (now - pong.sent)};
+  last_pong_ = now;
+  answered_ = pong.answered;
   if (up_ && condition_ == pong.condition) return;
   up_ = true;
   condition_ = pong.condition;
@@ -94,7 +95,7 @@ void Links::Tend(const NodeName& peer, Link& link) {
     link.channel_->Close({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
     link.Drop(runtime_.Now() - link.silent_ticks_ * kTick);
   } else if (ping_due && received > 0) {
-    link.channel_->Send(Ping{runtime_.Now()});
+    link.channel_->Send(Ping{runtime_.Now(), link.answered_});
   }
 }
 
@@ -105,6 +106,7 @@ void Links::Dial(const NodeName& peer, Link& link) {
   link.channel_ = std::make_shared<rpc::Channel>(
       runtime_, network_.Dial(node->peer, io::Audience::kMembers), &handlers_);
   by_channel_[link.channel_.get()] = &link;
+  link.answered_.reset();
   link.received_bytes_ = 0;
   link.silent_ticks_ = 0;
   link.channel_->OnClose([this, &link](const Error&) { link.Drop(runtime_.Now()); });

@@ -33,9 +33,12 @@ class Link {
   // These hold while it is up.
   [[nodiscard]] Uptime lease_until() const { return lease_until_; }
   [[nodiscard]] const Condition& condition() const { return condition_; }
-  // What the peer's clock reads, or a little less.
+  // When the last Pong came, and when it left by the peer's own count.
+  [[nodiscard]] Uptime last_pong() const { return last_pong_; }
+  [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
+  // What the peer's clock reads. That is known only to within the time that a heartbeat took.
   [[nodiscard]] Reading Clock(Uptime now) const {
-    return {clock_.earliest + (now - clock_read_), clock_.latest + (now - clock_read_)};
+    return {clock_.earliest + (now - last_pong_), clock_.latest + (now - last_pong_)};
   }
 
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
@@ -53,7 +56,8 @@ class Link {
   Uptime lease_until_{};
   Condition condition_;
   Reading clock_;
-  Uptime clock_read_{};
+  Uptime last_pong_{};
+  std::optional<Uptime> answered_;
 
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;

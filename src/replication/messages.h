@@ -25,15 +25,21 @@ struct Condition {
 
 struct Ping {
   static constexpr rpc::Type kType = 1;
+  static constexpr std::size_t kFieldsInV1 = 1;
+  static constexpr bool kAdvisory = true;
   Uptime sent{};
+  std::optional<Uptime> heard;  // The last Pong's `answered`. See host/forwarding.h.
 };
 
 // Grants the sender of the Ping a lease on each database that is attached over this channel.
 struct Pong {
   static constexpr rpc::Type kType = 2;
+  static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr bool kAdvisory = true;
   Uptime sent{};
   Reading clock;
   Condition condition;
+  std::optional<Uptime> answered;
 };
 
 struct Attached {

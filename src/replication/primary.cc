@@ -110,13 +110,13 @@ Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&
 }
 
 Instant Primary::Now() {
-  time_ = std::max(time_, followers_.AgreedTime().value_or(time_));
+  time_ = std::max(time_, followers_.Time().earliest);
   return time_;
 }
 
 Duration Primary::Lag() {
-  const Duration lag = followers_.LatestTime() - Now();
-  return lag < kClockSlack ? Duration::zero() : lag;
+  const Duration lag = followers_.Time().latest - Now();
+  return lag < kClockTolerance ? Duration::zero() : lag;
 }
 
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }

@@ -47,6 +47,7 @@ class Replicas final : log::Log::Owner {
   [[nodiscard]] const std::set<DbId>& unseen() const { return unseen_; }
   // Whether it has read its part of the catalog.
   [[nodiscard]] bool listed() const { return listed_; }
+  [[nodiscard]] const Sessions& sessions() const { return sessions_; }
   [[nodiscard]] Context& context() { return context_; }
 
   void SetCondition(Condition condition);

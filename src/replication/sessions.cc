@@ -7,7 +7,8 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   Session*& session = by_channel_[&channel];
   if (session == nullptr) session = &sessions_.emplace_back(channel.shared_from_this());
   session->last_ping_ = runtime_.Now();
-  channel.Send(Pong{ping.sent, clock_.Read(), condition_});
+  session->heard_ = ping.heard;
+  channel.Send(Pong{ping.sent, clock_.Read(), condition_, runtime_.Now()});
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
 }
 

@@ -30,6 +30,8 @@ class Session {
   [[nodiscard]] rpc::Channel& channel() const { return *channel_; }
   // When the leases granted so far are surely over.
   [[nodiscard]] Uptime granted_until() const { return last_ping_ + kGrant; }
+  // When this host sent the last Pong that the peer is known to have had.
+  [[nodiscard]] std::optional<Uptime> heard() const { return heard_; }
 
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
 
@@ -38,6 +40,7 @@ class Session {
 
   std::shared_ptr<rpc::Channel> channel_;
   Uptime last_ping_{};
+  std::optional<Uptime> heard_;
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;
   internal::LinkedList<Watcher> watchers_;

@@ -13,6 +13,10 @@ inline constexpr Duration kLease = 800ms;
 inline constexpr Duration kGrant = 900ms;
 static_assert(kLease < kGrant);
 
+// While one clock counts `time`, another counts at least the first of these and at most the second.
+constexpr Duration AtLeast(Duration time) { return time * (kLease / 1ms) / (kGrant / 1ms); }
+constexpr Duration AtMost(Duration time) { return time * (kGrant / 1ms) / (kLease / 1ms) + 1us; }
+
 // Silence is counted in ticks of the listener's own loop, so a host that was itself held up does
 // not blame its peers.
 inline constexpr Duration kTick = 100ms;

@@ -47,6 +47,9 @@ bool Linearizable(const History& left, const Store& store) {
     if (!std::ranges::all_of(next.steps, fits)) continue;
     History rest = left;
     rest.erase(rest.begin() + static_cast<std::ptrdiff_t>(i));
+    std::erase_if(rest, [&](const Operation& o) {
+      return o.outcome == Outcome::kLapsed && o.returned < next.invoked;
+    });
     if (Linearizable(rest, after)) return true;
   }
   return false;
@@ -64,7 +67,7 @@ void Serve(History& history, const std::multimap<Duration, std::size_t>& moments
 }
 
 // A few operations from a store that now and then runs one at the wrong time, twice or not at all.
-History SmallHistory(Random& random) {
+History SmallHistory(Random& random, std::size_t outcomes = 3) {
   History history(4 + random.Below(5));
   std::multimap<Duration, std::size_t> moments;
   const bool counters = random.Chance(0.25);
@@ -74,7 +77,8 @@ History SmallHistory(Random& random) {
     operation.connection = i;
     operation.invoked = random.Between(0us, 20us);
     operation.returned = operation.invoked + random.Between(0us, 10us);
-    operation.outcome = random.Chance(0.75) ? Outcome::kOk : Outcome{std::uint8_t(random.Below(3))};
+    operation.outcome =
+        random.Chance(0.75) ? Outcome::kOk : Outcome{std::uint8_t(random.Below(outcomes))};
     do {
       Step step{Verb{std::uint8_t(random.Below(5))}, random.Chance(0.8) ? "a" : "b"};
       if (step.verb == Verb::kIncr) step.verb = Verb::kGet;
@@ -171,6 +175,23 @@ TEST(Checker, AgreesWithTryingEveryOrder) {
   }
   EXPECT_GT(verdicts[true], 10'000);
   EXPECT_GT(verdicts[false], 10'000);
+}
+
+// It orders a lapsed write only against others on its keys, so it may accept a little more.
+TEST(Checker, BlamesNoSoundHistoryWithLapsedWrites) {
+  Random random(2);
+  int wrong = 0;
+  int missed = 0;
+  for (int i = 0; i < 100'000; ++i) {
+    const History history = SmallHistory(random, 4);
+    if (Linearizable(history, {})) {
+      ASSERT_EQ(Verdict(history), "ok");
+    } else {
+      ++wrong;
+      if (Check(history)) ++missed;
+    }
+  }
+  EXPECT_LT(missed, wrong / 100);
 }
 
 TEST(Checker, AcceptsLongHistoriesOfHotKeys) {

@@ -83,7 +83,8 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
         client.mset(cold)
     phases = [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
     load = [BUILD / "audit", "record", history, "--cluster", cluster.file, "--db", *TENANTS,
-            "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h"]
+            "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h",
+            "--format", "1"]
     with subprocess.Popen(load) as recorder:
         try:
             first = [*HOSTS[:3], WORKERS[0]]

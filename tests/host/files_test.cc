@@ -307,22 +307,6 @@ TEST(Files, AClockAYearAheadExpiresNothingAndStopsNoRewrite) {
   }
 }
 
-TEST(Files, ASlowClockAmongTwoShortensNoTimeToLive) {
-  Cluster cluster;
-  cluster.machine(2).Kill();
-  cluster.machine(1).runtime().SetClockError(-24h);
-  cluster.world().RunFor(2min);
-  EXPECT_THAT(cluster.Do(0, {"SET", "k", "v", "EX", "20"}), HasSubstr("TRYAGAIN"));
-  cluster.machine(1).runtime().SetClockError(-40s);
-  cluster.world().RunFor(5s);
-  ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "20"}), "OK");
-  cluster.machine(1).runtime().SetClockError({});
-  cluster.world().RunFor(19s);
-  EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "1");
-  cluster.world().RunFor(2s);
-  EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "0");
-}
-
 TEST(Files, AStartThatFailsRemovesNoFile) {
   Cluster cluster;
   cluster.Fill(0, 20, "kept");

@@ -13,7 +13,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kHeading = R"({"format":"neap-history","version":1})";
 constexpr std::array<std::string_view, 5> kVerbs = {"GET", "SET", "DEL", "INCR", "APPEND"};
-constexpr std::array<std::string_view, 3> kOutcomes = {"unknown", "ok", "refused"};
+constexpr std::array<std::string_view, 4> kOutcomes = {"unknown", "ok", "refused", "lapsed"};
 
 std::string_view Name(Verb verb) { return kVerbs.at(static_cast<std::size_t>(verb)); }
 std::string_view Name(Outcome outcome) { return kOutcomes.at(static_cast<std::size_t>(outcome)); }

@@ -29,6 +29,7 @@ enum class Outcome : std::uint8_t {
   kUnknown,  // It may take effect at any time after it was invoked, or never.
   kOk,
   kRefused,  // The client was told that it was not done, and never will be.
+  kLapsed,   // The host could not say whether it was done, but it was before that reply, or never.
 };
 
 struct Operation {

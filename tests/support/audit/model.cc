@@ -32,6 +32,12 @@ class Model::Builder {
     std::ranges::sort(model_.moves_, {}, [](const Move& move) {
       return std::pair(move.operation->invoked, move.operation);
     });
+    // The search takes moves of one kind in that order, so they must lapse in it too.
+    std::vector<Duration> lapses(model_.kinds_.size());
+    for (Move& move : model_.moves_) {
+      if (move.lapses == Duration::max()) continue;
+      move.lapses = lapses[move.kind] = std::max(lapses[move.kind], move.lapses);
+    }
     model_.cells_ = keys_.size();
     return std::move(model_);
   }
@@ -118,9 +124,13 @@ class Model::Builder {
       actions.push_back(action);
     }
     if (actions.empty()) return {};
+    const Duration lapses =
+        operation.outcome == Outcome::kLapsed ? operation.returned : Duration::max();
+    if (deadline != Duration::max()) deadline = std::min(deadline, lapses);
     const auto [kind, added] = kinds_.try_emplace(actions, kinds_.size());
     if (added) model_.kinds_.push_back(std::move(actions));
-    model_.moves_.push_back({&operation, std::max(deadline, operation.invoked), kind->second});
+    model_.moves_.push_back(
+        {&operation, std::max(deadline, operation.invoked), kind->second, lapses});
     return {};
   }
 
@@ -162,9 +172,21 @@ bool Model::OnlyReads(const Move& move) const {
   });
 }
 
+bool Model::Lapsed(const Move& move, const State& state) const {
+  return std::ranges::any_of(kinds_[move.kind], [&](const Action& action) {
+    return state[action.cell].touched > move.lapses;
+  });
+}
+
 bool Model::Apply(const Move& move, State& state) const {
-  return std::ranges::all_of(
-      kinds_[move.kind], [&](const Action& action) { return Apply(action, state[action.cell]); });
+  const Duration invoked = move.deadline == Duration::max() ? 0us : move.operation->invoked;
+  return std::ranges::all_of(kinds_[move.kind], [&](const Action& action) {
+    Cell& cell = state[action.cell];
+    const Duration touched = std::max(cell.touched, invoked);
+    const bool applied = Apply(action, cell);
+    cell.touched = touched;
+    return applied;
+  });
 }
 
 bool Model::Apply(const Action& action, Cell& cell) const {

@@ -23,6 +23,7 @@ struct Cell {
   // text.
   std::int64_t value = 0;
   std::int64_t reads_owed = 0;  // Of this text, or of text that it will grow into.
+  Duration touched{};           // When the latest move that has surely been made on it was invoked.
 };
 
 using State = boost::container::small_vector<Cell, 2>;
@@ -40,6 +41,8 @@ struct Move {
   const Operation* operation = nullptr;
   Duration deadline{};   // Duration::max() if it need never happen.
   std::size_t kind = 0;  // Moves of one kind do the same thing.
+  // One that need never happen can't follow a move on its keys that was invoked after this.
+  Duration lapses = Duration::max();
 };
 
 class Model {
@@ -51,6 +54,7 @@ class Model {
   // In the order invoked.
   [[nodiscard]] const std::vector<Move>& moves() const { return moves_; }
   [[nodiscard]] bool OnlyReads(const Move& move) const;
+  [[nodiscard]] bool Lapsed(const Move& move, const State& state) const;
   // Returns false, and leaves `state` in any state, if the move can't be made.
   [[nodiscard]] bool Apply(const Move& move, State& state) const;
 

@@ -31,6 +31,7 @@ class Search {
   struct Choice {
     bool spare = false;
     std::size_t index = 0;
+    std::uint32_t lapsed = 0;  // Spares that it passes over.
   };
   struct Position {
     Choice reached_by;
@@ -44,6 +45,7 @@ class Search {
     return model_.Apply(MoveOf(choice), state);
   }
   [[nodiscard]] std::vector<std::size_t> Ready() const;
+  [[nodiscard]] std::vector<Choice> Spares(const State& state, Duration horizon) const;
   void Enter(Choice choice, State state);
   void Make(Choice choice);
   void Undo(Choice choice);
@@ -67,10 +69,10 @@ class Search {
 };
 
 Search::Search(const Model& model) : model_(model) {
-  std::map<std::size_t, std::vector<const Move*>> spares;
+  std::map<std::pair<std::size_t, bool>, std::vector<const Move*>> spares;
   for (const Move& move : model.moves()) {
     if (move.deadline == Duration::max()) {
-      spares[move.kind].push_back(&move);
+      spares[{move.kind, move.lapses == Duration::max()}].push_back(&move);
     } else {
       due_.back().next = due_.size();
       due_.push_back({&move, due_.size() - 1, 0});
@@ -81,7 +83,8 @@ Search::Search(const Model& model) : model_(model) {
 }
 
 const Move& Search::MoveOf(Choice choice) const {
-  return choice.spare ? *spares_[choice.index].front() : *due_[choice.index].move;
+  return choice.spare ? *spares_[choice.index][spent_[choice.index] + choice.lapsed]
+                      : *due_[choice.index].move;
 }
 
 // The due moves that no other has to precede, the most urgent first.
@@ -102,30 +105,45 @@ void Search::Enter(Choice choice, State state) {
   Position& position = path_.emplace_back(Position{choice, std::move(state), {}});
   const std::vector<std::size_t> ready = Ready();
   if (ready.empty()) return;
+  const std::vector<Choice> spares = Spares(position.state, due_[ready.front()].move->deadline);
   auto& untried = position.untried;
+  boost::container::small_vector<std::size_t, 8> kinds_tried;
   for (const std::size_t index : ready) {
     const Move& move = *due_[index].move;
-    if (!Allowed({false, index}, position.state)) continue;
-    // A read that fits now loses nothing by going first.
-    if (model_.OnlyReads(move)) return untried.assign(1, {false, index});
-    // Nor does the most urgent of moves that do the same.
-    if (std::ranges::none_of(untried, [&](Choice c) { return MoveOf(c).kind == move.kind; })) {
-      untried.push_back({false, index});
+    State after = position.state;
+    if (!model_.Apply(move, after) || std::ranges::count(kinds_tried, move.kind) > 0) continue;
+    const auto lapses = [&](Choice spare) { return model_.Lapsed(MoveOf(spare), after); };
+    // Unless a spare would lapse, a read that fits now loses nothing by going first. Nor does the
+    // most urgent of moves that do the same.
+    if (std::ranges::none_of(spares, lapses)) {
+      if (model_.OnlyReads(move)) return untried.assign(1, {false, index});
+      kinds_tried.push_back(move.kind);
     }
+    untried.push_back({false, index});
   }
   if (untried.empty()) NoteDeadEnd();
-  const Duration horizon = due_[ready.front()].move->deadline;
-  for (std::size_t kind = 0; kind < spares_.size(); ++kind) {
-    if (spent_[kind] == spares_[kind].size()) continue;
-    if (spares_[kind][spent_[kind]]->operation->invoked > horizon) continue;
-    if (Allowed({true, kind}, position.state)) untried.push_back({true, kind});
+  for (const Choice spare : spares) {
+    if (Allowed(spare, position.state)) untried.push_back(spare);
   }
   std::ranges::reverse(untried);
 }
 
+// The next spare of each kind, if it was invoked by `horizon`.
+std::vector<Search::Choice> Search::Spares(const State& state, Duration horizon) const {
+  std::vector<Choice> spares;
+  for (std::size_t kind = 0; kind < spares_.size(); ++kind) {
+    const auto left = std::span(spares_[kind]).subspan(spent_[kind]);
+    const auto next = std::ranges::partition_point(
+        left, [&](const Move* move) { return model_.Lapsed(*move, state); });
+    if (next == left.end() || (*next)->operation->invoked > horizon) continue;
+    spares.push_back({true, kind, static_cast<std::uint32_t>(next - left.begin())});
+  }
+  return spares;
+}
+
 void Search::Make(Choice choice) {
   if (choice.spare) {
-    ++spent_[choice.index];
+    spent_[choice.index] += choice.lapsed + 1;
     return;
   }
   const Due& due = due_[choice.index];
@@ -137,7 +155,7 @@ void Search::Make(Choice choice) {
 
 void Search::Undo(Choice choice) {
   if (choice.spare) {
-    --spent_[choice.index];
+    spent_[choice.index] -= choice.lapsed + 1;
     return;
   }
   const Due& due = due_[choice.index];
@@ -185,8 +203,9 @@ Result<> Search::Run() {
     const Choice choice = position.untried.back();
     position.untried.pop_back();
     State state = position.state;
+    const bool applied = model_.Apply(MoveOf(choice), state);
     Make(choice);
-    if (model_.Apply(MoveOf(choice), state) && Visit(state)) {
+    if (applied && Visit(state)) {
       --budget;
       Enter(choice, std::move(state));
     } else {

@@ -117,7 +117,11 @@ class Workload::Connection {
     }
     if (!reply) co_return Failure(reply.error());
     if (IsError(*reply)) {
-      if (!reply->outcome_unknown()) operation.outcome = Outcome::kRefused;
+      if (!reply->outcome_unknown()) {
+        operation.outcome = Outcome::kRefused;
+      } else if (workload_.options_.format >= Format::kV2) {
+        operation.outcome = Outcome::kLapsed;
+      }
       co_return Fail(ErrorKind::kUnavailable, "{}", reply->text);
     }
     if (steps > 1 &&

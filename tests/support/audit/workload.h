@@ -29,6 +29,7 @@ class Workload {
     Duration think{};  // The most that a client waits between requests.
     // Longer than a host takes to refuse a request, or no refusal would ever be recorded.
     Duration patience = 5s;
+    Format format = kNewestFormat;  // The cluster's, when the load begins.
   };
 
   // Another database, which started as a tenant was at some moment from `from` to `to`.

@@ -111,6 +111,7 @@ class Trial:
             [*MORTAL, str(self.plan.build / "audit"), "record", str(self.history), "--cluster",
              str(self.cluster.file), "--db", *TENANTS, "--password", PASSWORD, "--families", "2",
              "--clients", "32", "--keys", "400", "--value-size", "500", "--think", "5ms",
+             "--format", "2" if self.cluster.earlier_program == self.cluster.program else "1",
              "--for", "1d", "--copies", str(self.copies)], stderr=subprocess.PIPE, text=True)
 
     def storm(self) -> None:

@@ -314,12 +314,14 @@ void Nemesis::FlipBit(Node& host) {
 void Nemesis::StepClock(Node& host) {
   if (wrong_clock_ != nullptr || cluster_.setup().cluster.replicas == 1) return;
   wrong_clock_ = random_.Chance(0.2) ? &AnyWorker() : &host;
-  constexpr std::array<Duration, 4> kSteps = {2s, 1min, 24h * 365, 24h * 365};
-  const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.7) ? 1 : -1);
+  constexpr std::array<Duration, 6> kSteps = {900ms, 900ms, 2s, 1min, 24h * 365, 24h * 365};
+  const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.5) ? 1 : -1);
   cluster_.clock_has_stepped = true;
   wrong_clock_->machine.runtime().SetClockError(step);
   Inflict(fmt::format("{} has its clock step {} s", wrong_clock_->name(), ToSeconds(step)),
           [this] { std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s); });
+  // Then no third clock decides.
+  if (Node& other = cluster_.AnyHost(); &other != &host && random_.Chance(0.5)) Kill(other);
 }
 
 }  // namespace neap::torture

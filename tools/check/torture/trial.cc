@@ -7,6 +7,7 @@
 #include "audit/checker.h"
 #include "audit/workload.h"
 #include "torture/invariants.h"
+#include "torture/lifetimes.h"
 #include "torture/markers.h"
 #include "torture/nemesis.h"
 #include "torture/operator.h"
@@ -33,7 +34,8 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
           .chasers = setup.chasers,
           .keys = setup.keys,
           .value_bytes = setup.value_bytes,
-          .think = setup.think};
+          .think = setup.think,
+          .format = setup.first_format};
 }
 
 class Trial {
@@ -62,7 +64,7 @@ class Trial {
                   nemesis_.faults(),
                   count(audit::Outcome::kOk),
                   count(audit::Outcome::kRefused),
-                  count(audit::Outcome::kUnknown),
+                  count(audit::Outcome::kUnknown) + count(audit::Outcome::kLapsed),
                   markers_.purged()};
   }
 
@@ -70,6 +72,7 @@ class Trial {
   Result<> Storm() {
     workload_.Start();
     operator_.Start();
+    lifetimes_.Start();
     for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
     for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
     while (world_.elapsed() < setup_.storm) {
@@ -85,6 +88,7 @@ class Trial {
     calm_ = true;
     NEAP_TRY(Watch(1s));
     workload_.Stop();
+    lifetimes_.Stop();
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
         !cluster_.catalog_lost &&
@@ -136,6 +140,7 @@ class Trial {
       NEAP_TRY(operator_.verdict());
       NEAP_TRY(upgrader_.Check());
       NEAP_TRY(watchers_.verdict());
+      NEAP_TRY(lifetimes_.verdict());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
     return {};
@@ -152,6 +157,7 @@ class Trial {
   const Setup& setup_;
   audit::Workload workload_;
   Markers markers_;
+  Lifetimes lifetimes_{cluster_};
   Operator operator_;
   Upgrader upgrader_;
   Watchers watchers_{cluster_};

@@ -1,0 +1,37 @@
+// replication/timekeeper.h: what a primary knows of the true time, given that at most one wall
+// clock is wrong.
+//
+// Three clocks settle it among themselves. Two that differ can't, so it also reckons, from what it
+// knew a while ago and the time since boot, which never steps. A clock that falls outside the
+// reckoning is the wrong one, and the other is believed.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "replication/wary_clock.h"
+
+namespace neap::replication {
+
+// Right clocks differ by no more than this.
+inline constexpr Duration kClockTolerance = 100ms;
+
+class Timekeeper {
+ public:
+  // `passed` is a time that is known to have passed.
+  Timekeeper(Instant passed, Uptime now) : earliest_(passed), reckoned_(now) {}
+
+  // The true time lies between the two that it returns. The first may fall, if two clocks do.
+  Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
+
+ private:
+  [[nodiscard]] bool Behind(const Reading& clock) const;
+  [[nodiscard]] bool Ahead(const Reading& clock) const;
+  [[nodiscard]] Reading Compare(const Reading& own, std::span<const Reading> peers) const;
+
+  Instant earliest_;
+  std::optional<Instant> latest_;
+  Uptime reckoned_;
+};
+
+}  // namespace neap::replication

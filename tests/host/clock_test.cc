@@ -1,0 +1,92 @@
+// One wall clock is wrong, and the third replica is away.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// Its parameters are the host that is away, and the one whose clock is wrong.
+class TwoClocks : public ::testing::TestWithParam<std::pair<std::size_t, std::size_t>> {
+ protected:
+  void SetUp() override { ASSERT_EQ(Do({"SET", "other", "v"}), "OK"); }
+
+  void Upset(Duration error) {
+    cluster_.machine(away_).Kill();
+    cluster_.machine(wrong_).runtime().SetClockError(error);
+  }
+  std::string Do(std::vector<std::string> command) {
+    return cluster_.Do(wrong_, std::move(command));
+  }
+  // Sets a key, mends the clock, and sees the key live to within `margin` of its time.
+  void ExpectWholeLife(Duration margin) {
+    ASSERT_EQ(Do({"SET", "k", "v", "PX", "20000"}), "OK");
+    cluster_.Start(away_);
+    world_.RunFor(20s - margin);
+    EXPECT_EQ(Do({"EXISTS", "k"}), "1");
+    world_.RunFor(2 * margin);
+    EXPECT_EQ(Do({"EXISTS", "k"}), "0");
+  }
+
+  std::size_t away_ = GetParam().first;
+  std::size_t wrong_ = GetParam().second;
+  Cluster cluster_;
+  sim::World& world_ = cluster_.world();
+};
+
+TEST_P(TwoClocks, AKeyExpiresAndIsPurgedThoughOneGoesBackAnHour) {
+  ASSERT_EQ(Do({"SET", "k", "a-doomed-value", "EX", "5"}), "OK");
+  Upset(-1h);
+  world_.RunFor(6s);
+  EXPECT_EQ(Do({"GET", "k"}), "(nil)");
+  world_.RunFor(Cluster::kPurgeBound);
+  EXPECT_THAT(cluster_.machine(wrong_).disk().Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_P(TwoClocks, OneThatIsSlightlySlowShortensNoLife) {
+  Upset(-900ms);
+  world_.RunFor(30s);
+  ExpectWholeLife(100ms);
+}
+
+TEST_P(TwoClocks, OneThatIsFarSlowShortensNoLife) {
+  Upset(-24h);
+  world_.RunFor(2min);
+  ExpectWholeLife(100ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Any, TwoClocks,
+                         ::testing::Values(std::pair(2, 0), std::pair(2, 1), std::pair(0, 1),
+                                           std::pair(0, 2)));
+
+// After a restart, nothing tells a clock that is an hour fast from one that is an hour slow.
+TEST(Clocks, WhileNothingDecidesAKeyThatMayBeLongGoneIsNotServed) {
+  Cluster cluster;
+  ASSERT_EQ(cluster.Do(0, {"SET", "brief", "v", "EX", "4000"}), "OK");
+  ASSERT_EQ(cluster.Do(0, {"SET", "lasting", "v", "EX", "9000"}), "OK");
+  for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
+  cluster.world().RunFor(2h);
+  cluster.machine(1).runtime().SetClockError(-1h);
+  for (const std::size_t host : {0, 1}) cluster.Start(host);
+  cluster.world().RunFor(10s);
+  EXPECT_THAT(cluster.Do(0, {"GET", "brief"}), HasSubstr("TRYAGAIN cannot tell whether"));
+  EXPECT_THAT(cluster.Do(0, {"SET", "k", "v", "EX", "20"}), HasSubstr("TRYAGAIN cannot set"));
+  EXPECT_EQ(cluster.Do(0, {"GET", "lasting"}), "v");
+
+  cluster.machine(1).runtime().SetClockError(-40s);
+  cluster.world().RunFor(5s);
+  EXPECT_EQ(cluster.Do(0, {"GET", "brief"}), "(nil)");
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "20"}), "OK");
+  cluster.machine(1).runtime().SetClockError({});
+  cluster.world().RunFor(19s);
+  EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "1");
+  cluster.world().RunFor(2s);
+  EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "0");
+}
+
+}  // namespace
+}  // namespace neap::host

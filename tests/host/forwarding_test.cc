@@ -1,0 +1,98 @@
+// Commands that come through a host with no replica.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "catalog/password.h"
+#include "redis/client.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Forwarding : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kForwarder = 6;
+
+  void SetUp() override {
+    ASSERT_TRUE(world_.Run(connection_.LogIn("acme", "secret", 5s)));
+    ASSERT_EQ(Do({"SET", "k", "first"}), "OK");
+  }
+
+  // On a connection that stays open.
+  std::string Do(std::initializer_list<std::string_view> command) {
+    return world_.Run(connection_.Call(command, 15s)).value().text;
+  }
+  Result<> LogIn(const std::string& password) {
+    redis::Client client(tenant_.runtime(), tenant_.network(), "host-6:1");
+    return world_.Run(client.LogIn("acme", password, 15s));
+  }
+  void DropAndMakeAgain() {
+    catalog::Database again = cluster_.Record();
+    catalog::Catalog catalog(tenant_.runtime(), tenant_.consensus());
+    cluster_.Change([](catalog::Database& record) { record.dropped = true; });
+    again = {.id = DbId{2},
+             .name = again.name,
+             .created = world_.WallTime(),
+             .settings = again.settings,
+             .passwords = {catalog::HashPassword("another", 1, world_.random())},
+             .wanted = {"host-3", "host-4", "host-5"}};
+    ASSERT_TRUE(world_.Run(catalog.Create(std::move(again))));
+    world_.RunFor(5s);
+    world_.consensus().SetDown(true);
+  }
+
+  Cluster cluster_{7};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& tenant_ = world_.AddMachine("tenant");
+  redis::Client connection_{tenant_.runtime(), tenant_.network(), "host-6:1"};
+};
+
+TEST_F(Forwarding, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
+  sim::Machine& primary = cluster_.machine(0);
+  world_.consensus().SetDown(true);
+  cluster_.machine(kForwarder).network().Cut(primary.network());
+  primary.runtime().Pause();
+  ASSERT_THAT(Do({"SET", "k", "1"}), HasSubstr("outcome unknown"));
+  primary.runtime().Resume();
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "2"}), "OK");
+  cluster_.machine(kForwarder).network().HealAll();
+  world_.RunFor(1s);
+  EXPECT_EQ(Do({"GET", "k"}), "2");
+}
+
+TEST_F(Forwarding, AWriteThatWaitsAtThePrimaryIsStillDone) {
+  world_.consensus().SetDown(true);
+  cluster_.machine(1).Kill();
+  world_.RunFor(500ms);
+  world_.timeline().After(2s, [this] { world_.consensus().SetDown(false); });
+  EXPECT_EQ(Do({"SET", "k", "second"}), "OK");
+}
+
+TEST_F(Forwarding, WithoutTheCatalogADatabaseThatMovedIsFound) {
+  cluster_.Change(
+      [](catalog::Database& record) { record.wanted = {"host-3", "host-4", "host-5"}; });
+  ASSERT_TRUE(cluster_.Settle());
+  world_.RunFor(5s);
+  world_.consensus().SetDown(true);
+  EXPECT_EQ(Do({"GET", "k"}), "first");
+}
+
+TEST_F(Forwarding, WithoutTheCatalogANameThatWasUsedAgainIsFound) {
+  DropAndMakeAgain();
+  EXPECT_THAT(Do({"GET", "k"}), HasSubstr("dropped"));
+  EXPECT_TRUE(LogIn("another"));
+  EXPECT_EQ(LogIn("secret").error().kind, ErrorKind::kInvalid);
+}
+
+TEST_F(Forwarding, AHostThatMissedTheDropDoesNotMakeThePasswordWrong) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(5s);
+  DropAndMakeAgain();
+  cluster_.Start(2);
+  EXPECT_TRUE(LogIn("another"));
+}
+
+}  // namespace
+}  // namespace neap::host
