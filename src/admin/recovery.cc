@@ -158,26 +158,6 @@ Task<Result<>> SettleNames(Cluster& cluster, const Survey& survey, bool conclusi
 
 }  // namespace
 
-Result<NodeName> ChooseSurvivor(const DatabaseView& view, const std::optional<NodeName>& chosen) {
-  const Database& record = view.record;
-  if (view.primary() != nullptr || record.config.in_sync.empty()) {
-    return Fail(ErrorKind::kInvalid, "accepting loss would not help '{}': {}", record.name,
-                view.serving() ? "it is serving" : view.WhyNotServing());
-  }
-  std::vector<NodeName> candidates = Members(record);
-  std::erase_if(candidates, [&](const NodeName& host) {
-    return !view.replicas.contains(host) || (chosen && host != *chosen);
-  });
-  if (candidates.empty()) {
-    return Fail(ErrorKind::kInvalid, "no replica of '{}' answers{}", record.name,
-                chosen ? " on " + *chosen : "");
-  }
-  return std::ranges::max(candidates, {}, [&](const NodeName& host) {
-    const host::ReplicaReport& replica = view.replicas.at(host);
-    return std::tuple(replica.missing_files == 0, replica.last);
-  });
-}
-
 Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DbId id, NodeName host) {
   NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) {
     record.accept_loss_on = host;

@@ -9,10 +9,6 @@
 
 namespace neap::admin {
 
-// The replica that would lose least, or `chosen` if it will do. Fails if the database serves.
-[[nodiscard]] Result<NodeName> ChooseSurvivor(const DatabaseView& view,
-                                              const std::optional<NodeName>& chosen);
-
 // Lets `host` lead with whatever it has. Acknowledged writes that it lacks are lost for good.
 // Returns when it leads; it then serves as soon as it has caught up a second copy.
 Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DbId id, NodeName host);

@@ -1,4 +1,4 @@
-// admin/verify.h: reading every file of every replica of a database.
+// admin/verify.h: reading every file and log of every replica of a database.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@ namespace neap::admin {
 
 struct Verification {
   std::map<NodeName, host::Verified> replicas;
-  // Damaged files, which are then fetched from a peer; replicas that could not be read; and
+  // Damaged files, which are then replaced; replicas that could not be read; and
   // replicas that disagree.
   std::vector<std::string> problems;
 };

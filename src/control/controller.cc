@@ -24,7 +24,10 @@ Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& repl
   co_return Usage{.nearly_full = NearlyFull(space), .replicas = replicas()};
 }
 
-Task<Result<rpc::Done>> Pong() { co_return rpc::Done{}; }
+Task<Result<rpc::Done>> Pong(Result<> fit) {
+  NEAP_CO_TRY(fit);
+  co_return rpc::Done{};
+}
 
 std::vector<NodeName> HostsOtherThan(const catalog::Directory& directory, const NodeName& self) {
   std::vector<NodeName> hosts;
@@ -51,8 +54,9 @@ Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Cata
   scope_.Spawn(Run());
 }
 
-void Controller::Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas) {
-  handlers.On<Ping>([](rpc::Channel&, Ping) { return Pong(); });
+void Controller::Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas,
+                       std::function<Result<>()> fit) {
+  handlers.On<Ping>([fit = std::move(fit)](rpc::Channel&, Ping) { return Pong(fit()); });
   handlers.On<GetUsage>([&disk, replicas = std::move(replicas)](rpc::Channel&, GetUsage) {
     return Measure(disk, replicas);
   });

@@ -26,8 +26,11 @@ class Controller {
   Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
              catalog::Directory& directory, NodeName self);
 
-  // Answers whichever host is in office. `disk` and `replicas` are this host's.
-  static void Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas);
+  // Answers whichever host is in office. `disk` and `replicas` are this host's. `fit` fails
+  // with kSystem if its copies should be replaced now.
+  static void Serve(
+      rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas,
+      std::function<Result<>()> fit = [] { return Result<>(); });
 
  private:
   Task<> Run();

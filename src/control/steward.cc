@@ -89,12 +89,17 @@ Task<> Steward::PingHosts() {
 
 Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay) {
   co_await io::Sleep(runtime_, delay);
-  const bool up = (co_await dialer_.Call(host.peer, Ping{}, kPingLimit)).has_value();
+  const Result<rpc::Done> pong = co_await dialer_.Call(host.peer, Ping{}, kPingLimit);
+  const bool up = pong.has_value();
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
+  // It says that its disk has failed, so there is no return to wait for.
+  if (!up && pong.error().kind == ErrorKind::kSystem) {
+    away_since_[host.name] = runtime_.Now() - directory_.settings().replace_after;
+  }
   if (news) {
-    spdlog::info("{} {}", host.name, up ? "answers again" : "does not answer");
+    spdlog::info("{} {}", host.name, up ? "answers again" : "is away: " + pong.error().message);
     balance_due_ = {};
     if (!up) scope_.Spawn(RecordLastPurges(host.name));
   }

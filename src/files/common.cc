@@ -1,8 +1,11 @@
 #include "files/common.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/rare.h"
+#include "io/patience.h"
 
 namespace neap::files {
 namespace {
@@ -13,10 +16,8 @@ constexpr std::size_t kMostWriteBytes = 256 * kKiB;
 constexpr std::size_t kMostUnsyncedBytes = 4 * kMiB;
 constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
 
-// The log gives up a damaged file for good, so an error that passes must not count. After a power
-// loss, a storage network that is slow to return could fail a read on every replica at once.
-constexpr int kReadTries = 20;
-constexpr Duration kReadRetryDelay = 100ms;
+constexpr Duration kFirstReadPause = 100ms;
+constexpr Duration kReadWarningGap = 10s;
 
 }  // namespace
 
@@ -51,12 +52,17 @@ Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string 
   if (size_bytes <= kMostReadOnLoopBytes) {
     if (std::optional<Bytes> cached = (*file)->ReadCached(0, size_bytes)) co_return *cached;
   }
-  for (int tries = 1;; ++tries) {
+  io::Patience patience(runtime, kFirstReadPause, kDiskRetryDelay);
+  for (Uptime warn_at = runtime.Now();; co_await patience.Pause()) {
     Result<Bytes> bytes = co_await (*file)->Read(0, size_bytes, io::Lane::kRead);
     if (bytes) co_return bytes;
-    if (tries == kReadTries) co_return Failure(Error{ErrorKind::kDamaged, bytes.error().message});
     Rare<"log: read retried">();
-    co_await io::Sleep(runtime, kReadRetryDelay);
+    if (runtime.Now() < warn_at) continue;
+    warn_at = runtime.Now() + kReadWarningGap;
+    spdlog::error(
+        "{}; waiting for the disk. If it will never read that again, stop this host and empty its "
+        "folder, and it will copy its replicas from their peers",
+        bytes.error().message);
   }
 }
 

@@ -52,7 +52,9 @@ Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path);
 // durable: the last process may have been killed before it synced them.
 Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder);
 
-// Fails with kDamaged if the file is missing or the disk keeps failing to read it.
+// Waits for as long as the disk fails to read it: an error says nothing about the bytes, and after
+// a power loss a storage network may fail every replica's reads at once. Fails with kDamaged if the
+// file is missing.
 Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string path,
                               std::uint64_t size_bytes);
 

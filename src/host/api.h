@@ -43,6 +43,8 @@ struct HostReport {
   log::SyncTimes syncs;
   std::optional<std::uint64_t> open_file_limit;
   Format format = Format::kV1;  // That it writes.
+  std::string disk_trouble;     // The latest error, if its disk keeps failing.
+  std::uint64_t deaths = 0;     // In a row, each soon after it started.
 };
 
 struct DescribeHost {
@@ -185,10 +187,10 @@ struct Verified {
   std::uint64_t manifest_checksum = 0;  // The same on all replicas, once an edit has reached them.
   std::uint64_t files = 0;
   std::uint64_t bytes = 0;
-  std::vector<std::string> problems;  // The files concerned are then fetched from a peer.
+  std::vector<std::string> problems;  // What is damaged is then replaced.
 };
 
-// Reads every file of the replica.
+// Reads every file of the replica, its checkpoint, and the host's log.
 struct Verify {
   static constexpr rpc::Type kType = 56;
   using Reply = Verified;

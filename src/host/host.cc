@@ -57,6 +57,7 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
 
 Task<Result<>> Host::Run() {
   NEAP_CO_TRY(co_await replicas_.Open());
+  co_await probation_.Begin();
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
   spdlog::info("serving {} replicas", replicas_.all().size());
@@ -65,6 +66,7 @@ Task<Result<>> Host::Run() {
   scope_.Spawn(FollowDirectory());
   room_keeper_.Start();
   scope_.Spawn(Scrub());
+  scope_.Spawn(checkup_.Run());
   co_return Failure(co_await replicas_.Run(handlers_));
 }
 
@@ -84,15 +86,18 @@ void Host::ServePeers() {
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   handlers_.On<ReviewRewrites>(
       [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
-  control::Controller::Serve(handlers_, disk_, [this] {
-    std::vector<control::ReplicaUsage> usage;
-    for (const auto& [id, replica] : replicas_.all()) {
-      const bool current = replica->store().standing() == replication::Standing::kCurrent;
-      usage.push_back({id, FileBytes(*replica), current && !replica->Obstacle().empty(),
-                       replica->store().PurgedThrough().value_or(runtime_.WallTime())});
-    }
-    return usage;
-  });
+  control::Controller::Serve(
+      handlers_, disk_,
+      [this] {
+        std::vector<control::ReplicaUsage> usage;
+        for (const auto& [id, replica] : replicas_.all()) {
+          const bool current = replica->store().standing() == replication::Standing::kCurrent;
+          usage.push_back({id, FileBytes(*replica), current && !replica->Obstacle().empty(),
+                           replica->store().PurgedThrough().value_or(runtime_.WallTime())});
+        }
+        return usage;
+      },
+      [this] { return checkup_.CheckWorthKeeping(); });
 }
 
 Task<> Host::Register() {
@@ -129,8 +134,11 @@ Task<> Host::Scrub() {
     }
     last = next->first;
     rested_since = runtime_.Now();
-    const Verified verified = co_await VerifyFiles(files_, next->second, Awaited::kSkip);
+    const Verified verified =
+        co_await VerifyFiles(replicas_.context(), next->second, Awaited::kSkip);
     for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
+    // Once in each pass. It reports and mends what it finds.
+    if (all.upper_bound(last) == all.end()) (void)co_await replicas_.context().log.VerifySegments();
   }
 }
 
@@ -159,7 +167,9 @@ std::size_t Host::CountDuties() const {
 }
 
 Task<> Host::HandOver() {
-  replicas_.SetCondition({.leaving = true, .disk_low = replicas_.context().condition.disk_low});
+  replication::Condition condition = replicas_.context().condition;
+  condition.leaving = true;
+  replicas_.SetCondition(condition);
   std::size_t duties = CountDuties();
   for (Uptime progressed = runtime_.Now();
        duties > 0 && runtime_.Now() - progressed < kHandOverStall;) {
@@ -170,6 +180,7 @@ Task<> Host::HandOver() {
   }
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
+  co_await probation_.Forgive();
 }
 
 ClusterReport Host::RecallCluster() const {
@@ -210,7 +221,9 @@ HostReport Host::Report() {
                     .tenants = tenants_.counters(),
                     .syncs = context.log.sync_times(),
                     .open_file_limit = options_.open_file_limit,
-                    .format = runtime_.format()};
+                    .format = runtime_.format(),
+                    .disk_trouble = checkup_.trouble(),
+                    .deaths = probation_.deaths()};
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() != nullptr) ++report.primaries;

@@ -6,7 +6,9 @@
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
+#include "host/checkup.h"
 #include "host/office.h"
+#include "host/probation.h"
 #include "host/rewrite_log.h"
 #include "host/room_keeper.h"
 #include "host/router.h"
@@ -67,6 +69,8 @@ class Host {
   Turns turns_;  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   replication::Replicas replicas_;
   RoomKeeper room_keeper_;
+  Checkup checkup_{disk_, replicas_};
+  Probation probation_{disk_, replicas_};
   Office office_;
   Router router_;
   std::optional<control::Controller> controller_;

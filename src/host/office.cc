@@ -46,7 +46,7 @@ std::uint64_t FileBytes(const Replica& replica) {
   return bytes;
 }
 
-Task<Verified> VerifyFiles(files::FileStore& files, std::shared_ptr<Replica> replica,
+Task<Verified> VerifyFiles(replication::Context& context, std::shared_ptr<Replica> replica,
                            Awaited awaited) {
   const replication::Store& store = replica->store();
   Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
@@ -55,9 +55,12 @@ Task<Verified> VerifyFiles(files::FileStore& files, std::shared_ptr<Replica> rep
     if (awaited == Awaited::kSkip && store.holdings().missing(file.id)) continue;
     ++verified.files;
     verified.bytes += file.size_bytes;
-    if (Result<> sound = co_await files.Verify(store.id(), file); !sound) {
+    if (Result<> sound = co_await context.files.Verify(store.id(), file); !sound) {
       verified.problems.push_back(std::move(sound.error().message));
     }
+  }
+  if (Result<> sound = co_await context.log.VerifyCheckpoint(store.id()); !sound) {
+    verified.problems.push_back(std::move(sound.error().message));
   }
   co_return verified;
 }
@@ -112,7 +115,10 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
 
 Task<Result<Verified>> Office::Answer(Verify request) {
   NEAP_CO_LET(std::shared_ptr<Replica> replica, replicas_.Require(request.id));
-  co_return co_await VerifyFiles(context_.files, std::move(replica), Awaited::kReport);
+  const Result<> segments = co_await context_.log.VerifySegments();
+  Verified verified = co_await VerifyFiles(context_, std::move(replica), Awaited::kReport);
+  if (!segments) verified.problems.push_back(segments.error().message);
+  co_return verified;
 }
 
 Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {

@@ -37,7 +37,7 @@ class Office {
 enum class Awaited : std::uint8_t { kReport, kSkip };
 
 // Reads all of the replica's files, and has those that are damaged fetched from a peer.
-Task<Verified> VerifyFiles(files::FileStore& files, std::shared_ptr<replication::Replica> replica,
-                           Awaited awaited);
+Task<Verified> VerifyFiles(replication::Context& context,
+                           std::shared_ptr<replication::Replica> replica, Awaited awaited);
 
 }  // namespace neap::host

@@ -91,7 +91,9 @@ Task<Result<>> RewriteLog::StartFile() {
   while (!sizes_.empty()) {
     const std::uint64_t oldest = sizes_.begin()->first;
     const auto rows = co_await ReadFile(oldest);
-    if (sizes_.size() < limits_.files && rows && std::ranges::any_of(*rows, wanted)) break;
+    const bool kept =
+        rows ? std::ranges::any_of(*rows, wanted) : rows.error().kind == ErrorKind::kSystem;
+    if (kept && sizes_.size() < limits_.files) break;
     NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, PathOf(oldest)));
     sizes_.erase(oldest);
   }

@@ -9,6 +9,7 @@
 
 #include "admin/upgrade.h"
 #include "base/units.h"
+#include "host/probation.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
 
@@ -128,6 +129,29 @@ void CheckSyncs(const Survey& survey, Findings& findings) {
   slow.Report(
       findings, "fsync",
       "Every write waits for its slowest replica. Check the disk, or run `neap host drain`.");
+}
+
+void CheckFitness(const Survey& survey, Findings& findings) {
+  Suspects failing;
+  Suspects dying;
+  for (const HostView& host : survey.hosts) {
+    if (!host.report) continue;
+    const NodeName& name = host.node.name;
+    if (const std::string& error = host.report->disk_trouble; !error.empty()) {
+      failing.Add(name, 0, Severity::kProblem,
+                  fmt::format("The disk of {} keeps failing: {}.", name, error));
+    }
+    if (const std::uint64_t deaths = host.report->deaths; deaths >= host::Probation::kLeastDeaths) {
+      dying.Add(
+          name, static_cast<double>(deaths), Severity::kWarning,
+          fmt::format("{} has died {} times in a row, each soon after it started.", name, deaths));
+    }
+  }
+  failing.Report(
+      findings, "disk errors",
+      "Others lead its databases, and spare hosts take over its copies. Mend or replace the disk.");
+  dying.Report(findings, "deaths",
+               "See its log, and the kernel's. If it can't be cured, run `neap host drain`.");
 }
 
 void CheckRoom(const Survey& survey, Findings& findings) {
@@ -302,6 +326,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckReach(survey, health, findings);
   CheckClocks(survey, findings);
   CheckSyncs(survey, findings);
+  CheckFitness(survey, findings);
   CheckRoom(survey, findings);
   CheckPool(health, findings);
   CheckPlacement(survey, findings);

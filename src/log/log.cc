@@ -193,11 +193,13 @@ Task<Result<>> Log::AdvanceRound() {
 Task<Result<>> Log::BeginRound() {
   NEAP_CO_LET(round_, co_await segments_.Roll());
   ++rounds_begun_;
+  const bool mending = std::exchange(mending_wanted_, false);
   round_allowed_ = std::exchange(round_wanted_, std::nullopt).value_or(kHurriedRound);
   round_timer_.Clear();
   round_due_ = Uptime::max();
   data_since_.reset();
   for (auto& [id, database] : databases_) {
+    database.changed |= mending;
     database.owed = database.changed;
     database.in_retired = std::exchange(database.in_segments, std::nullopt);
   }
@@ -226,8 +228,10 @@ Task<Result<>> Log::WriteCheckpoint(Database& database) {
   database.in_retired = files::Earlier(database.in_retired, database.in_checkpoint);
   database.in_checkpoint = summary.data_from;
   // A checkpoint that is ahead of the segments would look like a loss.
-  co_await WaitDurable(database.last);
+  const Lsn last = database.last;
+  co_await WaitDurable(last);
   NEAP_CO_TRY(co_await ReplaceFile(disk_, CheckpointPath(database.id), std::move(file)));
+  database.checkpointed = last;
   database.owed = false;
   co_return {};
 }
@@ -243,8 +247,10 @@ Task<Result<>> Log::ForgetErased() {
     if (Forgettable(database)) erased.push_back(id);
   }
   if (erased.empty()) co_return {};
-  for (const DbId db : erased)
+  for (const DbId db : erased) {
+    databases_.at(db).checkpointed.reset();
     NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, CheckpointPath(db)));
+  }
   NEAP_CO_TRY(co_await disk_.SyncFolder(kCheckpointFolder));
   for (const DbId db : erased) {
     if (Forgettable(databases_.at(db))) databases_.erase(db);

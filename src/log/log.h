@@ -34,8 +34,9 @@ class Log {
   class Owner {
    public:
     // During Open: a database's checkpoint, then its later records in order, with none left out
-    // before the last. Each has an allocation of its own.
-    virtual void Replay(DbId db, Bytes record) = 0;
+    // before the last. Each has an allocation of its own. If one is refused, Open fails and has
+    // changed nothing.
+    virtual Result<> Replay(DbId db, Bytes record) = 0;
     // During Open, after every Replay: records that were once durable are missing, of one
     // database or perhaps of any. Before Open returns the log asks for a summary of each database
     // concerned, even one that had no Replay, and then removes the evidence.
@@ -82,6 +83,17 @@ class Log {
   // If the segments have nothing of it, no other database is checkpointed for its sake.
   Task<Result<>> Erase(DbId db);
 
+  // Read back the database's checkpoint, or all of the segments, at a pace that commits do not
+  // feel. If they fail, they have called Mend.
+  Task<Result<>> VerifyCheckpoint(DbId db);
+  Task<Result<>> VerifySegments();
+  // False if some of its files have been removed from under it. This reads none of them.
+  Task<Result<bool>> Intact();
+  // Writes the whole log anew from the owner's summaries, which rest on nothing that is on disk.
+  Task<Result<>> Mend();
+  // Why segments can't be freed at present.
+  [[nodiscard]] const Result<>& freeing() const { return round_outcome_; }
+
   // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
   // again after Open.
   void ShortenKeep(Duration keep_at_most);
@@ -101,7 +113,8 @@ class Log {
 
     DbId id{};
     Lsn last = 0;
-    Lsn announced = 0;  // durable() at its last OnDurable.
+    Lsn announced = 0;                // durable() at its last OnDurable.
+    std::optional<Lsn> checkpointed;  // The `last` of its checkpoint, if it has one.
     bool erased = false;
     bool changed = false;  // Since its last summary.
     bool owed = false;     // The round cannot end until it has a new checkpoint.
@@ -116,6 +129,9 @@ class Log {
   Task<> Announce();
   // Data that was logged at `logged` must be gone `keep_at_most` later.
   void KeepAtMost(Uptime logged, Duration keep_at_most);
+
+  Task<Result<>> ReadBackSegments();
+  Task<Result<>> MendAfter(Result<> verified);
 
   // A round starts a new segment, checkpoints each database that changed, and frees the rest.
   void WantRound(Duration time_allowed = kLongestRound);
@@ -149,6 +165,8 @@ class Log {
   Result<> round_outcome_;  // Of the latest attempt.
   Lsn freed_before_ = 0;    // No segment has an earlier record.
   bool forgetting_wanted_ = false;
+  bool mending_wanted_ = false;
+  Semaphore verifying_{1};
   Signal round_asked_;
   Signal round_attempted_;
 

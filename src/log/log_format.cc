@@ -71,14 +71,15 @@ Result<std::string_view> BodyOf(const Magic& magic, std::string_view file) {
     return Fail(ErrorKind::kDamaged, "its checksum is wrong");
   }
   if (header->version != kVersion) {
-    return Fail(ErrorKind::kInvalid, "it has format {}, and this version of Neap reads only {}",
+    return Fail(ErrorKind::kTooNew, "it has format {}, and this version of Neap reads only {}",
                 header->version.value(), kVersion);
   }
   return body;
 }
 
 // Moves `offset` past the batch, if a sound one is there.
-std::optional<Batch> TakeBatch(const Bytes& segment, std::uint64_t salt, std::size_t& offset) {
+Result<std::optional<Batch>> TakeBatch(const Bytes& segment, std::uint64_t salt,
+                                       std::size_t& offset) {
   const std::string_view rest = segment.view().substr(offset);
   const std::optional<BatchHeader> header = Load<BatchHeader>(rest);
   if (!header || header->records_bytes > rest.size() - sizeof(BatchHeader)) return std::nullopt;
@@ -92,6 +93,7 @@ std::optional<Batch> TakeBatch(const Bytes& segment, std::uint64_t salt, std::si
   const Bytes records = segment.Share(whole.substr(sizeof(BatchHeader)));
   Decoder decoder(records);
   while (!decoder.rest().empty()) batch.records.push_back(decoder.Take<Record>());
+  if (decoder.too_new()) return Fail(ErrorKind::kTooNew, "a later version of Neap wrote it");
   if (decoder.failed() || batch.records.empty() || batch.first_lsn > kMaxLsn) return std::nullopt;
   offset += whole.size();
   return batch;
@@ -152,7 +154,8 @@ Result<SegmentContents> ParseSegment(Bytes bytes) {
   SegmentContents contents{std::move(bytes)};
   std::size_t offset = sizeof(FileHeader) + marker.size();
   while (offset != std::string_view::npos && !AllZeros(file.substr(offset))) {
-    if (std::optional<Batch> batch = TakeBatch(contents.bytes, *salt, offset)) {
+    NEAP_LET(std::optional<Batch> batch, TakeBatch(contents.bytes, *salt, offset));
+    if (batch) {
       contents.batches.push_back(std::move(*batch));
     } else {
       contents.has_stray_bytes = true;
@@ -170,7 +173,7 @@ std::string EncodeCheckpoint(const Checkpoint& checkpoint) {
 
 Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db) {
   NEAP_LET(const std::string_view body, BodyOf(kCheckpointMagic, bytes.view()));
-  NEAP_LET(Checkpoint checkpoint, Decode<Checkpoint>(bytes.Share(body)));
+  NEAP_LET(Checkpoint checkpoint, DecodeSound<Checkpoint>(bytes.Share(body)));
   if (checkpoint.db != db) return Fail(ErrorKind::kDamaged, "it belongs to another database");
   if (checkpoint.last > kMaxLsn) return Fail(ErrorKind::kDamaged, "it names an impossible record");
   return checkpoint;

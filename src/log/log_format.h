@@ -78,7 +78,7 @@ struct SegmentContents {
   bool has_stray_bytes = false;  // Something else is there too: a torn write, or damage.
 };
 
-// Fails with kDamaged if the header is, and with kInvalid if a later version wrote it.
+// Fails with kDamaged if the header is, and with kTooNew if a later version wrote it.
 [[nodiscard]] Result<SegmentContents> ParseSegment(Bytes bytes);
 
 struct Checkpoint {

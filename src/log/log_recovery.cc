@@ -33,7 +33,7 @@ class Log::Recovery {
     NEAP_CO_TRY(co_await ReadCheckpoints());
     NEAP_CO_LET(FoundSegments found,
                 co_await ReadSegments(log_.runtime_, log_.disk_, !log_.databases_.empty(),
-                                      [this](const Batch& batch) { Replay(batch); }));
+                                      [this](const Batch& batch) { return Replay(batch); }));
     if (found.next_lsn <= checkpointed_) {
       Rare<"log: checkpoint past the end">();
       spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
@@ -88,7 +88,11 @@ class Log::Recovery {
       const Result<Checkpoint> checkpoint = std::move(contents[i]).and_then([&](std::string bytes) {
         return ParseCheckpoint(Bytes(std::move(bytes)), OwnerOf(entries[i]));
       });
-      checkpoint ? Replay(*checkpoint) : left.push_back(entries[i]);
+      if (checkpoint) {
+        NEAP_CO_TRY(Replay(*checkpoint));
+      } else {
+        left.push_back(entries[i]);
+      }
     }
     co_return {};
   }
@@ -100,7 +104,7 @@ class Log::Recovery {
         (co_await files::ReadWhole(log_.runtime_, log_.disk_, path, entry.size_bytes))
             .and_then([db](const Bytes& bytes) { return ParseCheckpoint(bytes, db); });
     if (checkpoint) {
-      Replay(*checkpoint);
+      NEAP_CO_TRY(Replay(*checkpoint));
     } else if (checkpoint.error().kind == ErrorKind::kDamaged) {
       Rare<"log: damaged checkpoint">();
       spdlog::error("{} is damaged: {}", path, checkpoint.error().message);
@@ -113,34 +117,33 @@ class Log::Recovery {
     co_return {};
   }
 
-  void Replay(const Checkpoint& checkpoint) {
+  Result<> Replay(const Checkpoint& checkpoint) {
     Database& database = log_.Track(checkpoint.db);
-    database.last = checkpoint.last;
+    database.checkpointed = database.last = checkpoint.last;
     database.erased = checkpoint.erased;
     database.in_checkpoint = checkpoint.data_from;
     checkpointed_ = std::max(checkpointed_, checkpoint.last);
-    if (checkpoint.erased) {
-      Rare<"log: erasure resumed">();
-      log_.WantRound();
-    } else {
-      log_.owner_.Replay(checkpoint.db, checkpoint.summary);
-    }
+    if (!checkpoint.erased) return log_.owner_.Replay(checkpoint.db, checkpoint.summary);
+    Rare<"log: erasure resumed">();
+    log_.WantRound();
+    return {};
   }
 
-  void Replay(const Batch& batch) {
+  Result<> Replay(const Batch& batch) {
     const Instant now = log_.runtime_.WallTime();
     const Duration age = now - std::clamp(batch.written, now - kLongest, now);
     if (batch.keep_at_most <= kLongest) {
       log_.KeepAtMost(log_.runtime_.Now() - age, std::max(batch.keep_at_most, Duration::zero()));
     }
     Lsn lsn = batch.first_lsn;
-    for (const Record& record : batch.records) Replay(lsn++, record);
+    for (const Record& record : batch.records) NEAP_TRY(Replay(lsn++, record));
+    return {};
   }
 
-  void Replay(Lsn lsn, const Record& record) {
+  Result<> Replay(Lsn lsn, const Record& record) {
     Database& database = log_.Track(record.db);
     database.in_segments = files::Earlier(database.in_segments, record.data_from);
-    if (lsn <= database.last) return;  // Its checkpoint stands for this one.
+    if (lsn <= database.last) return {};  // Its checkpoint stands for this one.
     if (record.previous != database.previous() && broken_.insert(record.db).second) {
       Rare<"log: broken chain">();
       spdlog::error("{} and the log lack record {}", CheckpointPath(record.db), record.previous);
@@ -148,9 +151,8 @@ class Log::Recovery {
     database.last = lsn;
     database.erased = false;
     database.changed = true;
-    if (!broken_.contains(record.db)) {
-      log_.owner_.Replay(record.db, Bytes(std::string(record.bytes)));
-    }
+    if (broken_.contains(record.db)) return {};
+    return log_.owner_.Replay(record.db, Bytes(std::string(record.bytes)));
   }
 
   void ReportLosses(bool lost_any) {

@@ -12,12 +12,11 @@ constexpr std::size_t kRecordsPerTurn = 4096;
 
 class SegmentReader {
  public:
-  SegmentReader(io::Runtime& runtime, io::Disk& disk, std::function<void(const Batch&)> visit)
+  SegmentReader(io::Runtime& runtime, io::Disk& disk, BatchVisitor visit)
       : runtime_(runtime), disk_(disk), visit_(std::move(visit)) {}
 
   Task<Result<FoundSegments>> Read(bool expected) {
     NEAP_CO_TRY(co_await FindSegments(expected));
-    NEAP_CO_TRY(co_await RemoveLeftovers());
     const Span& span = found_.span;
     found_.next_lsn = span.first_lsn;
     if (found_.sizes_bytes.size() != span.last_segment + 1 - span.first_segment) {
@@ -27,8 +26,9 @@ class SegmentReader {
     for (const auto& [number, size_bytes] : found_.sizes_bytes) {
       NEAP_CO_TRY(co_await ReadSegment(SegmentPath(number), size_bytes));
     }
-    co_await VisitHeld();
+    NEAP_CO_TRY(co_await VisitHeld());
     KeepLastBatch();
+    NEAP_CO_TRY(co_await Tidy());
     co_return std::move(found_);
   }
 
@@ -36,41 +36,36 @@ class SegmentReader {
   Task<Result<>> FindSegments(bool expected) {
     NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
                 co_await files::OpenFolder(disk_, kLogFolder));
-    std::optional<Span> span;
+    Span& span = found_.span;
     for (const io::FolderEntry& entry : entries) {
       if (const auto segment = files::ParseName<1>(entry.name)) {
         found_.sizes_bytes[segment->front()] = entry.size_bytes;
       } else if (const auto numbers = files::ParseName<3>(entry.name)) {
-        if (span) NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SpanPath(*span)));
+        if (std::exchange(has_span_, true)) leftovers_.push_back(SpanPath(span));
         span = Span{(*numbers)[0], (*numbers)[1], (*numbers)[2]};
       }
     }
-    if (span) {
-      found_.span = *span;
-      co_return {};
+    if (!has_span_) {
+      // There is never a segment 0, so this span goes on showing the loss until it is dealt with.
+      if (expected || !found_.sizes_bytes.empty()) span.first_segment = 0;
+      if (!found_.sizes_bytes.empty()) span.last_segment = found_.sizes_bytes.rbegin()->first;
     }
-    // There is never a segment 0, so this span goes on showing the loss until it is dealt with.
-    if (expected || !found_.sizes_bytes.empty()) found_.span.first_segment = 0;
-    if (!found_.sizes_bytes.empty()) found_.span.last_segment = found_.sizes_bytes.rbegin()->first;
-    NEAP_CO_LET(const auto file, co_await disk_.Create(SpanPath(found_.span)));
-    NEAP_CO_TRY(co_await files::Appender(file).Finish());
-    co_return co_await disk_.SyncFolder(kLogFolder);
+    // Segments before the span were being freed, and one after it was being prepared.
+    std::erase_if(found_.sizes_bytes, [&](const auto& segment) {
+      if (segment.first >= span.first_segment && segment.first <= span.last_segment) return false;
+      Rare<"log: leftover segment">();
+      leftovers_.push_back(SegmentPath(segment.first));
+      return true;
+    });
+    co_return {};
   }
 
-  // Segments before the span were being freed, and one after it was being prepared.
-  Task<Result<>> RemoveLeftovers() {
-    const std::size_t listed = found_.sizes_bytes.size();
-    for (auto segment = found_.sizes_bytes.begin(); segment != found_.sizes_bytes.end();) {
-      const std::uint64_t number = segment->first;
-      if (number >= found_.span.first_segment && number <= found_.span.last_segment) {
-        ++segment;
-        continue;
-      }
-      Rare<"log: leftover segment">();
-      NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SegmentPath(number)));
-      segment = found_.sizes_bytes.erase(segment);
+  Task<Result<>> Tidy() {
+    if (has_span_ && leftovers_.empty()) co_return {};
+    if (!has_span_) NEAP_CO_TRY(co_await CreateSpan(disk_, found_.span));
+    for (const std::string& path : leftovers_) {
+      NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, path));
     }
-    if (found_.sizes_bytes.size() == listed) co_return {};
     co_return co_await disk_.SyncFolder(kLogFolder);
   }
 
@@ -92,12 +87,12 @@ class SegmentReader {
     // segment ends, whatever became of its unsynced bytes since.
     const Lsn resumes_at = contents->batches.front().first_lsn;
     std::erase_if(held_.batches, [=](const Batch& batch) { return batch.first_lsn >= resumes_at; });
-    co_await VisitHeld();
+    NEAP_CO_TRY(co_await VisitHeld());
     held_ = std::move(*contents);
     co_return {};
   }
 
-  Task<> VisitHeld() {
+  Task<Result<>> VisitHeld() {
     std::size_t records = 0;
     for (const Batch& batch : held_.batches) {
       if (batch.first_lsn != found_.next_lsn) {
@@ -106,7 +101,7 @@ class SegmentReader {
         // Going back would leave records that lie after the log's end, and are never durable.
         if (batch.first_lsn < found_.next_lsn) continue;
       }
-      visit_(batch);
+      NEAP_CO_TRY(visit_(batch));
       found_.next_lsn = batch.first_lsn + batch.records.size();
       records += batch.records.size();
       if (records >= kRecordsPerTurn) {
@@ -114,6 +109,7 @@ class SegmentReader {
         co_await io::Yield(runtime_);
       }
     }
+    co_return {};
   }
 
   void KeepLastBatch() {
@@ -131,17 +127,24 @@ class SegmentReader {
 
   io::Runtime& runtime_;
   io::Disk& disk_;
-  std::function<void(const Batch&)> visit_;
+  BatchVisitor visit_;
   FoundSegments found_;
+  bool has_span_ = false;
+  std::vector<std::string> leftovers_;
   SegmentContents held_;  // The latest with any batches. They have yet to be visited.
 };
 
 }  // namespace
 
 Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
-                                         std::function<void(const Batch&)> visit) {
+                                         BatchVisitor visit) {
   SegmentReader reader(runtime, disk, std::move(visit));
   co_return co_await reader.Read(expected);
+}
+
+Task<Result<>> CreateSpan(io::Disk& disk, Span span) {
+  NEAP_CO_LET(const auto file, co_await disk.Create(SpanPath(span)));
+  co_return co_await files::Appender(file).Finish();
 }
 
 }  // namespace neap::log

@@ -22,9 +22,15 @@ struct FoundSegments {
   bool has_stray_bytes = false;  // They may be any tenant's.
 };
 
-// Shows `visit` each sound batch, in order. It removes files that a crash left behind, and nothing
-// that shows a loss. `expected` says that something else on the disk proves that there was a log.
+using BatchVisitor = std::function<Result<>(const Batch&)>;
+
+// Shows `visit` each sound batch, in order. Only when it has understood them all does it remove
+// files that a crash left behind, and nothing that shows a loss. `expected` says that something
+// else on the disk proves that there was a log.
 Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
-                                         std::function<void(const Batch&)> visit);
+                                         BatchVisitor visit);
+
+// In a folder that has none. The caller syncs the folder.
+Task<Result<>> CreateSpan(io::Disk& disk, Span span);
 
 }  // namespace neap::log

@@ -100,8 +100,10 @@ Duration SegmentWriter::stalled_for() const {
 
 Task<Result<SegmentWriter::Boundary>> SegmentWriter::Roll() {
   // An append can take the spare while this waits for it.
-  while (current_->has_batches && !spare_) NEAP_CO_TRY(co_await MakeSpare(unrolled_bytes_));
-  if (current_->has_batches) current_ = std::move(spare_);
+  const auto leaves = [this] { return current_->has_batches || distrusted_; };
+  while (leaves() && !spare_) NEAP_CO_TRY(co_await MakeSpare(unrolled_bytes_));
+  if (leaves()) current_ = std::move(spare_);
+  if (std::exchange(distrusted_, false)) span_vanished_ = false;
   unrolled_bytes_ = 0;
   co_return Boundary{current_->number, next_lsn_};
 }
@@ -165,11 +167,50 @@ Task<Result<>> SegmentWriter::Fill(Segment& segment) {
 }
 
 Task<Result<>> SegmentWriter::Publish(Span span) {
-  if (SpanPath(span) != SpanPath(span_)) {
-    NEAP_CO_TRY(co_await disk_.Rename(SpanPath(span_), SpanPath(span)));
-    span_ = span;
+  std::string path = SpanPath(span_);
+  // A rename that failed may have taken effect. Either span is true of the segments.
+  if (std::exchange(span_in_doubt_, true)) {
+    NEAP_CO_LET(path, co_await FindSpan());
   }
+  if (path != SpanPath(span)) NEAP_CO_TRY(co_await disk_.Rename(path, SpanPath(span)));
+  span_in_doubt_ = false;
+  span_ = span;
   co_return co_await disk_.SyncFolder(kLogFolder);
+}
+
+Task<Result<std::string>> SegmentWriter::FindSpan() {
+  Rare<"log: span looked for">();
+  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk_.List(kLogFolder));
+  for (const io::FolderEntry& entry : entries) {
+    if (files::ParseName<3>(entry.name)) co_return fmt::format("{}/{}", kLogFolder, entry.name);
+  }
+  span_vanished_ = true;
+  NEAP_CO_TRY(co_await CreateSpan(disk_, span_));
+  co_return SpanPath(span_);
+}
+
+Task<Result<bool>> SegmentWriter::Intact() {
+  const Span before = span_;
+  const bool publishing = !changing_span_.idle() || span_in_doubt_;
+  const Result<std::vector<io::FolderEntry>> entries = co_await disk_.List(kLogFolder);
+  if (!entries && entries.error().kind == ErrorKind::kNotFound) co_return false;
+  NEAP_CO_TRY(entries);
+  // A listing may miss a name that changes meanwhile.
+  const bool steady = !publishing && changing_span_.idle() && !span_in_doubt_ &&
+                      SpanPath(before) == SpanPath(span_);
+  const auto listed = [&](const std::string& path) {
+    return std::ranges::binary_search(*entries, path.substr(path.find('/') + 1), {},
+                                      &io::FolderEntry::name);
+  };
+  for (std::uint64_t number = span_.first_segment; number <= before.last_segment; ++number) {
+    if (!listed(SegmentPath(number))) co_return false;
+  }
+  co_return !span_vanished_ && (!steady || listed(SpanPath(span_)));
+}
+
+void SegmentWriter::Distrust() {
+  distrusted_ = span_in_doubt_ = true;
+  spare_.reset();
 }
 
 }  // namespace neap::log

@@ -35,6 +35,12 @@ class SegmentWriter {
   // The segments are durably gone on return. After a failure, call it again.
   Task<Result<>> FreeBefore(Boundary boundary);
 
+  // Whether the span and its segments all have their names on disk.
+  Task<Result<bool>> Intact();
+  // The next Roll goes on in a segment that is made after this call.
+  void Distrust();
+
+  [[nodiscard]] const Span& span() const { return span_; }
   [[nodiscard]] Lsn durable() const { return durable_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
   // Notified when durable() or failure() changes.
@@ -69,6 +75,7 @@ class SegmentWriter {
   Task<Result<>> MakeSpare(std::uint64_t size_bytes);
   Task<Result<>> Fill(Segment& segment);
   Task<Result<>> Publish(Span span);
+  Task<Result<std::string>> FindSpan();
 
   io::Runtime& runtime_;
   io::Disk& disk_;
@@ -85,6 +92,9 @@ class SegmentWriter {
 
   Semaphore changing_span_{1};
   Span span_;
+  bool span_in_doubt_ = false;  // Its file may have another name, or none.
+  bool span_vanished_ = false;
+  bool distrusted_ = false;  // Until the next Roll.
   std::deque<std::uint64_t> on_disk_;
   std::shared_ptr<Segment> current_;
   std::shared_ptr<Segment> spare_;

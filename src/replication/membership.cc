@@ -158,15 +158,18 @@ std::vector<NodeName> Membership::NextInSync() const {
 }
 
 std::optional<NodeName> Membership::Heir() const {
-  const bool must_go = context_.condition.leaving || !Wanted(context_.self);
+  const Condition& own = context_.condition;
+  const bool must_go = own.leaving || own.failing || store_.stripped() || !Wanted(context_.self);
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
-    if (follower != nullptr && InSync(host) && follower->sound() &&
-        !follower->link().condition().leaving &&
-        (must_go || context_.runtime.Now() - follower->since() >= kHeirSettled)) {
-      return host;
+    if (follower != nullptr && InSync(host) && follower->sound()) {
+      const Condition& theirs = follower->link().condition();
+      const bool settled =
+          !theirs.unproven &&
+          (own.unproven || context_.runtime.Now() - follower->since() >= kHeirSettled);
+      if (!theirs.leaving && (must_go || settled)) return host;
     }
-    if (!must_go) break;
+    if (!must_go && !own.unproven) break;
   }
   return std::nullopt;
 }

@@ -19,7 +19,11 @@ namespace neap::replication {
 struct Condition {
   bool leaving = false;   // It is about to stop, so should neither lead nor be waited for.
   bool disk_low = false;  // It should be given nothing more to store.
+  bool failing = false;   // Its disk keeps failing. Peers are told that it is leaving, too.
+  bool unproven = false;  // It keeps dying, so should lead only where no other host can.
 
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
 };
 

@@ -28,7 +28,6 @@ Task<Result<>> Replicas::Open() {
   halves.push_back(FindFiles());
   halves.push_back(log_.Open());
   NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
-  if (unreadable_) co_return Failure(*unreadable_);
   for (const auto& [id, found] : found_files_) Ensure(id);
   for (const auto& [id, replica] : replicas_) {
     replica->store().OnOpened(std::move(found_files_[id]));
@@ -110,11 +109,7 @@ void Replicas::Reconsider() {
 
 // ---- The log
 
-void Replicas::Replay(DbId db, Bytes record) {
-  if (Result<> replayed = Ensure(db).store().Replay(record); !replayed) {
-    unreadable_ = std::move(replayed.error());
-  }
-}
+Result<> Replicas::Replay(DbId db, Bytes record) { return Ensure(db).store().Replay(record); }
 
 void Replicas::OnLost(std::optional<DbId> db) {
   spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");

@@ -55,7 +55,7 @@ class Replicas final : log::Log::Owner {
   void Reconsider();
 
  private:
-  void Replay(DbId db, Bytes record) override;
+  Result<> Replay(DbId db, Bytes record) override;
   void OnLost(std::optional<DbId> db) override;
   log::Summary Summarize(DbId db) override;
   void OnDurable(DbId db) override;
@@ -84,7 +84,6 @@ class Replicas final : log::Log::Owner {
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::set<DbId> unseen_;
-  std::optional<Error> unreadable_;
   // Until the log says which are needed. Letting go would remove them, even if Open fails or is
   // cancelled.
   std::map<DbId, std::vector<files::FileRef>> found_files_;

@@ -8,7 +8,9 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   if (session == nullptr) session = &sessions_.emplace_back(channel.shared_from_this());
   session->last_ping_ = runtime_.Now();
   session->heard_ = ping.heard;
-  channel.Send(Pong{ping.sent, clock_.Read(), condition_, runtime_.Now()});
+  Condition told = condition_;
+  told.leaving |= told.failing;
+  channel.Send(Pong{ping.sent, clock_.Read(), told, runtime_.Now()});
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
 }
 

@@ -11,6 +11,12 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 
+bool EditsDecode(const std::vector<Entry>& entries) {
+  return std::ranges::all_of(entries, [](const Entry& entry) {
+    return !entry.is_edit || Decode<engine::Edit>(entry.body).has_value();
+  });
+}
+
 }  // namespace
 
 Store::Store(Context& context, DbId id, std::function<void()> progressed)
@@ -23,8 +29,15 @@ Result<> Store::Replay(const Bytes& bytes) {
   Decoder decoder(bytes);
   const auto version = decoder.Take<std::uint8_t>();
   auto record = decoder.Take<Record>();
-  if (version != kFormatVersion || decoder.failed()) {
-    return Fail(ErrorKind::kInvalid, "the log was written by a later version of Neap");
+  const auto understood = [](const auto& chosen) {
+    if constexpr (requires { chosen.snapshot; }) return EditsDecode(chosen.snapshot.entries);
+    if constexpr (requires { chosen.entries; }) return EditsDecode(chosen.entries);
+    return true;
+  };
+  // The bytes have passed the log's checksum, so this is no damage.
+  if (version != kFormatVersion || decoder.failed() || !std::visit(understood, record)) {
+    return Fail(ErrorKind::kTooNew, "a later version of Neap wrote the log of database {:016x}",
+                static_cast<std::uint64_t>(id()));
   }
   if (auto* whole = std::get_if<Whole>(&record)) {
     record_ = std::move(whole->record);
@@ -90,7 +103,7 @@ LogIndex Store::furnished() const {
 }
 
 bool Store::sound() const {
-  return standing_ == Standing::kCurrent && holdings_.complete() &&
+  return standing_ == Standing::kCurrent && holdings_.complete() && !stripped_ &&
          witness_lsn_ <= context_.log.durable();
 }
 
@@ -185,6 +198,10 @@ void Store::MarkCurrent() {
     witness_lsn_ = last_lsn_;
   }
   holdings_.OnSound();
+}
+
+void Store::SetStripped(bool stripped) {
+  if (std::exchange(stripped_, stripped) != stripped) progressed_();
 }
 
 Task<Result<>> Store::Erase() {

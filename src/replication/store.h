@@ -37,6 +37,9 @@ class Store {
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Standing standing() const { return standing_; }
   [[nodiscard]] bool member() const { return member_; }
+  [[nodiscard]] bool stripped() const { return stripped_; }
+  // Those of its manifest, and those that its uncommitted edits add.
+  [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
 
   // No uncommitted edit up to here adds a file that is absent.
   [[nodiscard]] LogIndex furnished() const;
@@ -64,6 +67,8 @@ class Store {
   void Restore(Snapshot snapshot);
   // Notes that this replica has every committed entry.
   void MarkCurrent();
+  // Its files or its log have vanished from the disk. What it has in memory is still right.
+  void SetStripped(bool stripped);
 
   // Waits until all that has been written is durable.
   Task<> Synced() { return context_.log.WaitDurable(last_lsn_); }
@@ -97,7 +102,6 @@ class Store {
   void Replace(History history);
   [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
   [[nodiscard]] Instant ManifestFloor() const;
-  [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
   void Retire(std::vector<files::FileRef> files);
   void CountMemory();
 
@@ -106,6 +110,7 @@ class Store {
   catalog::Database record_;
   bool member_ = false;
   bool erasing_ = false;
+  bool stripped_ = false;
   Standing standing_ = Standing::kUnsound;
   History history_;
   Holdings holdings_;

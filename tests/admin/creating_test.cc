@@ -82,6 +82,7 @@ TEST_F(CreatingTest, AHostsCountFollowsMovesDropsAndRestarts) {
   rig.Must(MoveDatabase(rig.admin(), "a", "host-1"));
   rig.worker().Kill();
   rig.world().RunFor(5s);
+  rig.Reconnect();  // The calls below are not retried, and some connections predate the restart.
 
   const std::vector<catalog::Database> records = rig.Must(rig.admin().catalog().List());
   for (const NodeName& host : rig.admin().Names(catalog::Role::kHost)) {

@@ -26,6 +26,10 @@ class Cluster {
   [[nodiscard]] sim::Machine& worker() { return *worker_; }
   // The host must be running.
   [[nodiscard]] replication::Replica& replica(std::size_t host);
+  [[nodiscard]] replication::Replicas& replicas(std::size_t host) {
+    return hosts_[host]->replicas();
+  }
+  [[nodiscard]] HostReport Report(std::size_t host) { return hosts_[host]->Report(); }
   [[nodiscard]] catalog::Database Record();
   [[nodiscard]] std::vector<NodeName> InSync();
 

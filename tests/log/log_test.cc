@@ -70,15 +70,16 @@ TEST_F(LogTest, OldValuesLeaveTheDiskInTimeAndThenNothingHappens) {
   EXPECT_EQ(host.world.timeline().events_run(), events);
 }
 
-TEST_F(LogTest, APassingReadErrorAtStartLosesNothing) {
+TEST_F(LogTest, ReadErrorsAtStartLoseNothingHoweverLongTheyLast) {
   host.Commit(kA, "checkpointed");
   ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
   host.Commit(kA, "logged");
   host.disk.conditions().read_error_chance = 1;
-  host.world.timeline().After(1s, [&] { host.disk.conditions().read_error_chance = 0; });
+  host.world.timeline().After(10min, [&] { host.disk.conditions().read_error_chance = 0; });
   ASSERT_TRUE(host.Reboot());
   EXPECT_THAT(host.disk.Search("checkpointed"), Not(IsEmpty()));
   EXPECT_THAT(host.disk.Search("logged"), Not(IsEmpty()));
+  EXPECT_THAT(host.records[kA], ElementsAre("checkpointed", "logged"));
 }
 
 TEST_F(LogTest, RestartsDoNotPutOffFreeing) {
@@ -218,12 +219,65 @@ TEST_F(LogTest, ALaterVersionsFileIsRefusedAndLeftAlone) {
   ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
   const Result<> opened = RebootWith([](auto& files) {
     std::string& file = files[CheckpointPath(kA)];
-    file[8] = 2;
-    const std::uint64_t checksum = Checksum(file.substr(32), 2);
+    file[8] = 9;
+    const std::uint64_t checksum = Checksum(file.substr(32), 9);
     file.replace(24, 8, reinterpret_cast<const char*>(&checksum), 8);
   });
-  EXPECT_THAT(opened.error().message, HasSubstr("it has format 2"));
-  EXPECT_EQ(host.disk.Contents(CheckpointPath(kA))[8], 2);
+  EXPECT_EQ(opened.error().kind, ErrorKind::kTooNew);
+  EXPECT_THAT(opened.error().message, HasSubstr("it has format 9"));
+  EXPECT_EQ(host.disk.Contents(CheckpointPath(kA))[8], 9);
+}
+
+TEST_F(LogTest, ARenameThatFailsYetTakesEffectOnlyDelaysFreeing) {
+  host.Commit(kA, "secret");
+  host.Flush(kA, 24h);
+  for (int step = 1; step < 20; ++step) {
+    host.Commit(kB, "another");
+    const auto before = host.disk.changes();
+    host.machine.Spawn([](Log& log) -> Task<> { std::ignore = co_await log.Scour(kB); }(*host.log));
+    if (!host.world.RunUntil([&] { return host.disk.changes() >= before + step; }, 1s)) break;
+    host.disk.conditions().late_error_chance = 1;
+    std::ignore = host.world.RunUntil([&] { return host.disk.changes() > before + step; }, 1s);
+    host.disk.conditions().late_error_chance = 0;
+    host.world.RunFor(3s);
+    ASSERT_TRUE(host.log->freeing()) << step;
+  }
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_FALSE(host.lost_any);
+}
+
+TEST_F(LogTest, VerifyingFindsDamageInAnyFileAndMendsIt) {
+  const auto verify = [&] {
+    return host.world.Run(host.log->VerifySegments()) &&
+           host.world.Run(host.log->VerifyCheckpoint(kA));
+  };
+  const std::vector<std::function<void()>> harms = {
+      [&] { host.disk.FlipBit(CheckpointPath(kA), 40); },
+      [&] { host.disk.FlipBit(SegmentWith("last"), 8); },
+      [&] {
+        const std::string path = SegmentWith("last");
+        host.disk.FlipBit(path, host.disk.Contents(path).find("last"));
+      },
+      [&] { host.disk.RemoveAll(SegmentWith("last")); },
+      [&] { host.disk.RemoveAll(CheckpointPath(kA)); },
+      [&] { host.disk.RemoveAll("log"); },
+      [&] { host.disk.RemoveAll(); }};
+  for (const auto& harm : harms) {
+    host.Commit(kA, "first");
+    host.Flush(kB, 24h);
+    ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+    host.Commit(kB, "last");
+    ASSERT_TRUE(verify());
+    harm();
+    ASSERT_FALSE(verify());
+    ASSERT_TRUE(verify());
+
+    const auto before = host.records;
+    ASSERT_TRUE(host.Reboot());
+    ASSERT_EQ(host.records, before);
+    ASSERT_FALSE(host.lost_any || !host.lost.empty());
+  }
 }
 
 }  // namespace

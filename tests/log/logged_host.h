@@ -63,10 +63,11 @@ class LoggedHost final : Log::Owner {
   bool failed = false;
 
  private:
-  void Replay(DbId db, Bytes record) override {
+  Result<> Replay(DbId db, Bytes record) override {
     const Records more = Decode<Records>(record).value();
     if (more.empty()) records[db].clear();
     records[db].insert(records[db].end(), more.begin(), more.end());
+    return {};
   }
   void OnLost(std::optional<DbId> db) override {
     if (db) lost.insert(*db);

@@ -3,6 +3,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/survivor.h"
 #include "admin/verify.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
@@ -186,7 +187,7 @@ Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& option
   if (!problems.empty()) {
     outcome.result =
         Fail(ErrorKind::kDamaged,
-             "'{}' has {}. A damaged file is now being fetched from a peer, so verify again soon",
+             "'{}' has {}. What is damaged is now being replaced, so verify again soon",
              options.name, Count(problems.size(), "problem"));
   }
   co_return outcome;
@@ -201,17 +202,16 @@ Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOption
   NEAP_CO_LET(catalog::Database record, co_await cluster.Find(options.name));
   const admin::DatabaseView before = co_await admin::View(cluster, std::move(record));
   NEAP_CO_LET(const NodeName host, admin::ChooseSurvivor(before, options.host));
+  const std::string loss = admin::DescribeLoss(before, host);
   NEAP_CO_TRY(
-      Confirm(fmt::format("let {} lead '{}' with whatever it has ({} of files, {} log entries). "
-                          "Acknowledged writes "
-                          "that it lacks will be lost for good, even if the other replicas return",
-                          host, options.name, FormatSize(before.replicas.at(host).bytes),
-                          before.replicas.at(host).last.index),
+      Confirm(fmt::format("let {} lead '{}' with whatever it has:\n{}Acknowledged writes that "
+                          "it lacks will be lost for good, even if the other replicas return",
+                          host, options.name, loss),
               options.yes));
   NEAP_CO_LET(const admin::DatabaseView view,
               co_await admin::AcceptLoss(cluster, before.record.id, host));
-  std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n",
-                                 view.record.config.primary, options.name);
+  std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
+                                 view.record.config.primary, options.name, loss);
   if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
   co_return Outcome{DatabaseJson(view), text};
 }
@@ -229,7 +229,7 @@ void AddDbCommands(CLI::App& neap) {
       AddNamed(db, "move", "Make a host the primary, copying the data there if need be", Move);
   move.command.add_option("--to", move.options.host, "The host")->required()->type_name("HOST");
 
-  AddNamed(db, "verify", "Read and check every file of every replica", Verify);
+  AddNamed(db, "verify", "Read and check every file and log of every replica", Verify);
 
   auto purge = AddNamed(db, "purge", "Rewrite now, for an erasure request", Purge);
   purge.command.add_flag("--wait", purge.options.wait,

@@ -46,7 +46,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane) override {
     return Later(disk_.conditions_.latency, [=, this]() -> Result<Bytes> {
-      if (disk_.random_.Chance(disk_.conditions_.read_error_chance)) {
+      if (disk_.Fails(disk_.conditions_.read_error_chance, path_)) {
         Rare<"sim: read failed">();
         return Broken(path_);
       }
@@ -56,6 +56,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
 
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
     if (offset + size > inode_->cached().size()) return std::nullopt;
+    if (disk_.Fails(disk_.conditions_.read_error_chance, path_)) return std::nullopt;
     if (!disk_.random_.Chance(disk_.conditions_.cache_hit_chance)) return std::nullopt;
     return Copy(offset, size);
   }
@@ -90,7 +91,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
 
   Result<> WriteNow(std::uint64_t offset, std::string_view bytes) {
     if (!writable_) return Fail(ErrorKind::kSystem, "{}: Bad file descriptor", path_);
-    if (disk_.random_.Chance(disk_.conditions_.write_error_chance)) {
+    if (disk_.Fails(disk_.conditions_.write_error_chance, path_)) {
       Rare<"sim: write failed">();
       disk_.files_.Write(*inode_, offset, bytes.substr(0, disk_.random_.Below(bytes.size())));
       return Broken(path_);
@@ -98,20 +99,20 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     const std::uint64_t size_limit = inode_->cached().size() + disk_.FreeBytes();
     const std::uint64_t room = size_limit - std::min(offset, size_limit);
     disk_.files_.Write(*inode_, offset, bytes.substr(0, room));
-    if (bytes.size() <= room) return {};
+    if (bytes.size() <= room) return disk_.Report(path_);
     Rare<"sim: disk full">();
     return Fail(ErrorKind::kSystem, "{}: No space left on device", path_);
   }
 
   Result<> SyncNow(ChangeNumber through) {
     ++disk_.file_syncs_;
-    if (disk_.random_.Chance(disk_.conditions_.sync_error_chance)) {
+    if (disk_.Fails(disk_.conditions_.sync_error_chance, path_)) {
       Rare<"sim: sync failed">();
       inode_->AbandonUnsynced(disk_.random_);
       return Broken(path_);
     }
     disk_.files_.Sync(*inode_, through);
-    return {};
+    return disk_.Report(path_);
   }
 
   Disk& disk_;
@@ -123,14 +124,17 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
 Task<Result<std::shared_ptr<io::File>>> Disk::Create(std::string path) {
   return Later(conditions_.latency, [=, this]() -> Result<std::shared_ptr<io::File>> {
     if (!files_.HasFolder(FileSystem::FolderOf(path))) return Missing(path);
-    if (random_.Chance(conditions_.write_error_chance)) return Broken(path);
-    return std::make_shared<File>(*this, path, files_.Create(path), true);
+    if (Fails(conditions_.write_error_chance, path)) return Broken(path);
+    const auto file = std::make_shared<File>(*this, path, files_.Create(path), true);
+    NEAP_TRY(Report(path));
+    return file;
   });
 }
 
 Task<Result<std::shared_ptr<io::File>>> Disk::Open(std::string path) {
   return Later(conditions_.latency, [=, this]() -> Result<std::shared_ptr<io::File>> {
     if (!files_.names().contains(path)) return Missing(path);
+    if (Fails(conditions_.name_error_chance, path)) return Broken(path);
     return std::make_shared<File>(*this, path, files_.names().at(path), false);
   });
 }
@@ -152,23 +156,26 @@ Task<Result<>> Disk::Rename(std::string from, std::string to) {
   return Later(conditions_.latency, [=, this]() -> Result<> {
     if (!files_.names().contains(from)) return Missing(from);
     if (!files_.HasFolder(FileSystem::FolderOf(to))) return Missing(to);
+    if (Fails(conditions_.name_error_chance, from)) return Broken(from);
     files_.Rename(from, to);
-    return {};
+    return Report(from);
   });
 }
 
 Task<Result<>> Disk::Remove(std::string path) {
   return Later(conditions_.latency, [=, this]() -> Result<> {
     if (!files_.names().contains(path)) return Missing(path);
+    if (Fails(conditions_.name_error_chance, path)) return Broken(path);
     files_.Remove(path);
-    return {};
+    return Report(path);
   });
 }
 
 Task<Result<>> Disk::CreateFolder(std::string path) {
   return Later(conditions_.sync_latency, [this, folder = AsFolder(std::move(path))]() -> Result<> {
+    if (Fails(conditions_.name_error_chance, folder)) return Broken(folder);
     files_.CreateFolder(folder);
-    return {};
+    return Report(folder);
   });
 }
 
@@ -176,9 +183,9 @@ Task<Result<>> Disk::SyncFolder(std::string path) {
   const std::string folder = AsFolder(std::move(path));
   auto sync = [this, folder, through = changes()]() -> Result<> {
     if (!files_.HasFolder(folder)) return Missing(folder);
-    if (random_.Chance(conditions_.sync_error_chance)) return Broken(folder);
+    if (Fails(conditions_.sync_error_chance, folder)) return Broken(folder);
     files_.SyncFolder(folder, through);
-    return {};
+    return Report(folder);
   };
   co_return co_await Later(conditions_.sync_latency, std::move(sync));
 }
@@ -186,6 +193,7 @@ Task<Result<>> Disk::SyncFolder(std::string path) {
 Task<Result<std::vector<io::FolderEntry>>> Disk::List(std::string path) {
   auto list = [this, folder = AsFolder(std::move(path))]() -> Result<std::vector<io::FolderEntry>> {
     if (!files_.HasFolder(folder)) return Missing(folder);
+    if (Fails(conditions_.name_error_chance, folder)) return Broken(folder);
     std::vector<io::FolderEntry> entries;
     for (const auto& [name, inode] : files_.names()) {
       if (FileSystem::FolderOf(name) != folder) continue;
@@ -198,12 +206,23 @@ Task<Result<std::vector<io::FolderEntry>>> Disk::List(std::string path) {
 
 Task<Result<io::DiskSpace>> Disk::Space() {
   return Later(conditions_.latency, [this]() -> Result<io::DiskSpace> {
+    if (Fails(conditions_.name_error_chance, "")) return Broken(".");
     return io::DiskSpace{FreeBytes(), conditions_.capacity_bytes};
   });
 }
 
 std::uint64_t Disk::FreeBytes() const {
   return conditions_.capacity_bytes - std::min(UsedBytes(), conditions_.capacity_bytes);
+}
+
+bool Disk::Fails(double chance, const std::string& path) {
+  return chance > 0 && path.starts_with(conditions_.failing_paths) && random_.Chance(chance);
+}
+
+Result<> Disk::Report(const std::string& path) {
+  if (!Fails(conditions_.late_error_chance, path)) return {};
+  Rare<"sim: a change that failed took effect">();
+  return Broken(path);
 }
 
 void Disk::Stall(Duration duration) { stalled_until_ = runtime_.timeline().now() + duration; }

@@ -24,6 +24,10 @@ class Disk final : public io::Disk {
     double read_error_chance = 0;
     double write_error_chance = 0;  // Part of the bytes may be written. Create fails too.
     double sync_error_chance = 0;   // Of files and of folders.
+    double name_error_chance = 0;   // Of every other call.
+    // A change takes effect, and is reported to have failed.
+    double late_error_chance = 0;
+    std::string failing_paths;  // Only paths that start with this meet any of those errors.
   };
   using Image = FileSystem::Image;
 
@@ -43,6 +47,8 @@ class Disk final : public io::Disk {
   // Operations that start from now on end no sooner than `duration` from now.
   void Stall(Duration duration);
   void FlipBit(const std::string& path, std::size_t offset, unsigned bit = 0);
+  // As `rm -r` does, and perhaps under a running process, whose open files go on working.
+  void RemoveAll(const std::string& prefix = "") { files_.RemoveAll(prefix); }
   // For Machine::LosePower.
   void LosePower() { files_.LosePower(random_); }
 
@@ -71,6 +77,9 @@ class Disk final : public io::Disk {
   Task<std::invoke_result_t<Work>> Later(Latency latency, Work work);
   Task<Result<std::string>> ReadFile(std::string path);
   [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] bool Fails(double chance, const std::string& path);
+  // The outcome of a change that has been made.
+  [[nodiscard]] Result<> Report(const std::string& path);
 
   Runtime& runtime_;
   Random& random_;

@@ -148,6 +148,17 @@ void FileSystem::Rename(const std::string& from, const std::string& to) {
 
 void FileSystem::Remove(const std::string& path) { Change(path, {}, nullptr); }
 
+void FileSystem::RemoveAll(const std::string& prefix) {
+  const auto under = [&](const std::string& path) { return path.starts_with(prefix); };
+  std::erase_if(folders_, under);
+  for (Names* names : {&names_, &stored_names_}) {
+    std::erase_if(*names, [&](const auto& name) { return under(name.first); });
+  }
+  std::erase_if(unsynced_, [&](const Relink& change) {
+    return under(change.inode ? change.added : change.removed);
+  });
+}
+
 void FileSystem::Change(std::string removed, std::string added, std::shared_ptr<Inode> inode) {
   unsynced_.push_back({++changes_, std::move(removed), std::move(added), std::move(inode)});
   unsynced_.back().ApplyTo(names_);

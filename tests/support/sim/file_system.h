@@ -80,6 +80,8 @@ class FileSystem {
   void Sync(Inode& file, ChangeNumber through);
   void Rename(const std::string& from, const std::string& to);
   void Remove(const std::string& path);
+  // Durably: every file and folder whose path starts with `prefix`.
+  void RemoveAll(const std::string& prefix);
   void SyncFolder(const std::string& path, ChangeNumber through);
 
   void LosePower(Random& random);

@@ -23,7 +23,10 @@ struct Host final : log::Log::Owner {
     world.Run(log->WaitDurable(log->Append(db, record, world.WallTime(), 24h)));
   }
 
-  void Replay(DbId db, Bytes record) override { last[db] = record.view(); }
+  Result<> Replay(DbId db, Bytes record) override {
+    last[db] = record.view();
+    return {};
+  }
   void OnLost(std::optional<DbId> /*db*/) override {}
   log::Summary Summarize(DbId db) override { return {last[db]}; }
   void OnDurable(DbId /*db*/) override {}

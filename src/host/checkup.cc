@@ -1,0 +1,135 @@
+#include "host/checkup.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/rare.h"
+#include "files/common.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kPause = 1s;
+// A disk counts as failing after this, and has its copies replaced after the next.
+constexpr Duration kLastingFailure = 2s;
+constexpr Duration kHopelessFailure = 20s;
+// To count as sound again it must work for as long as it failed, up to this.
+constexpr Duration kLongestProof = 10s;
+
+constexpr const char* kFilesFolder = "files";
+// A whole page, which can then bypass the page cache, so that reading it back reaches the device.
+constexpr std::size_t kProbeBytes = 4 * kKiB;
+
+}  // namespace
+
+Task<> Checkup::Run() {
+  while (true) {
+    co_await io::Sleep(context_.runtime, kPause);
+    Judge(co_await Examine());
+  }
+}
+
+Task<Result<>> Checkup::Examine() {
+  NEAP_CO_LET(const bool intact, co_await context_.log.Intact());
+  if (!intact || vanished_) NEAP_CO_TRY(co_await Refurnish());
+  NoteRefurnished();
+  // A full disk refuses writes too, and has remedies of its own.
+  if (context_.condition.disk_low) co_return {};
+  NEAP_CO_TRY(context_.log.freeing());
+  if (!Suspicious() && !failing_since_) co_return {};
+  const Result<> probed = co_await Probe();
+  vanished_ = !probed && probed.error().kind == ErrorKind::kNotFound;
+  co_return probed;
+}
+
+// Whether something has gone wrong with a file since the last call. It may be no fault of the disk.
+bool Checkup::Suspicious() {
+  const engine::Counters& engines = context_.engines.counters;
+  const std::uint64_t mishaps =
+      engines.flush_failures + engines.jobs_failed + context_.counters.files_repaired;
+  return std::exchange(mishaps_, mishaps) != mishaps ||
+         std::ranges::any_of(replicas_.all(), [](const auto& entry) {
+           return entry.second->store().holdings().missing_files() > 0;
+         });
+}
+
+// All that happens to a file in its life.
+Task<Result<>> Checkup::Probe() {
+  const std::string draft = fmt::format("{}/probe-0{}", kFilesFolder, files::kPartSuffix);
+  const std::string path = fmt::format("{}/probe-1{}", kFilesFolder, files::kPartSuffix);
+  NEAP_CO_LET(auto file, co_await disk_.Create(draft));
+  NEAP_CO_TRY(
+      co_await file->WriteAndSync(0, Bytes(std::string(kProbeBytes, '\0')), io::Lane::kCold));
+  NEAP_CO_TRY(co_await disk_.Rename(draft, path));
+  NEAP_CO_LET(file, co_await disk_.Open(path));
+  NEAP_CO_TRY(co_await file->Read(0, kProbeBytes, io::Lane::kRead));
+  NEAP_CO_TRY(co_await disk_.Remove(path));
+  co_return co_await disk_.SyncFolder(kFilesFolder);
+}
+
+void Checkup::Judge(const Result<>& examined) {
+  const Uptime now = context_.runtime.Now();
+  replication::Condition condition = context_.condition;
+  if (!examined) {
+    error_ = examined.error().message;
+    failed_last_ = now;
+    failing_since_ = failing_since_.value_or(now);
+    if (condition.failing || now - *failing_since_ < kLastingFailure) return;
+    Rare<"host: its disk kept failing">();
+    spdlog::error("giving way to other hosts, since the disk keeps failing: {}", error_);
+    condition.failing = true;
+  } else if (failing_since_ &&
+             now - failed_last_ >= std::min(failed_last_ - *failing_since_, kLongestProof)) {
+    failing_since_.reset();
+    if (std::exchange(condition.failing, false)) spdlog::info("the disk works again");
+  }
+  replicas_.SetCondition(condition);
+}
+
+Result<> Checkup::CheckWorthKeeping() const {
+  if (!failing_since_ || failed_last_ - *failing_since_ < kHopelessFailure) return {};
+  return Fail(ErrorKind::kSystem, "its disk keeps failing: {}", error_);
+}
+
+Task<Result<>> Checkup::Refurnish() {
+  Rare<"host: files vanished from its folder">();
+  if (!std::exchange(vanished_, true)) {
+    spdlog::error("files have vanished from this host's folder; putting them back");
+  }
+  for (const auto& [id, replica] : replicas_.all()) {
+    replica->store().holdings().DropSpares();
+    replica->store().SetStripped(true);
+  }
+  replicas_.Reconsider();
+  NEAP_CO_TRY(co_await disk_.CreateFolder(kFilesFolder));
+  NEAP_CO_TRY(co_await ReportVanishedFiles());
+  NEAP_CO_TRY(co_await context_.log.Mend());
+  vanished_ = false;
+  co_return {};
+}
+
+Task<Result<>> Checkup::ReportVanishedFiles() {
+  std::set<files::Numbers<2>> expected;
+  for (const auto& [id, replica] : replicas_.all()) {
+    for (const FileInfo& file : replica->store().NeededFiles()) {
+      if (!context_.files.Find(id, file.id)) continue;
+      expected.insert({static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(file.id)});
+    }
+  }
+  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk_.List(kFilesFolder));
+  for (const io::FolderEntry& entry : entries) {
+    if (const auto name = files::ParseName<2>(entry.name)) expected.erase(*name);
+  }
+  for (const auto& [db, file] : expected) context_.files.ReportDamage(DbId{db}, FileId{file});
+  co_return {};
+}
+
+void Checkup::NoteRefurnished() {
+  for (const auto& [id, replica] : replicas_.all()) {
+    if (replica->store().holdings().missing_files() == 0) replica->store().SetStripped(false);
+  }
+}
+
+}  // namespace neap::host

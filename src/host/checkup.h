@@ -1,0 +1,51 @@
+// host/checkup.h: finds out when the host's folder can't do its job, and mends what it can.
+//
+// If files vanish, the log is written anew from memory and the rest are fetched from peers. If the
+// disk keeps failing, the host gives up its databases to others until it works again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+#include "replication/replicas.h"
+
+namespace neap::host {
+
+class Checkup {
+ public:
+  Checkup(io::Disk& disk, replication::Replicas& replicas)
+      : disk_(disk), replicas_(replicas), context_(replicas.context()) {}
+
+  // Once the replicas are open. It never returns.
+  Task<> Run();
+
+  // The latest error, while the disk counts as failing. Otherwise empty.
+  [[nodiscard]] std::string trouble() const { return context_.condition.failing ? error_ : ""; }
+  // Fails with kSystem once the disk has failed for so long that other hosts should take its
+  // copies.
+  [[nodiscard]] Result<> CheckWorthKeeping() const;
+
+ private:
+  Task<Result<>> Examine();
+  [[nodiscard]] bool Suspicious();
+  Task<Result<>> Probe();
+  void Judge(const Result<>& examined);
+
+  Task<Result<>> Refurnish();
+  Task<Result<>> ReportVanishedFiles();
+  void NoteRefurnished();
+
+  io::Disk& disk_;
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+
+  bool vanished_ = false;  // Some files have, and Refurnish has yet to succeed.
+  std::uint64_t mishaps_ = 0;
+  std::optional<Uptime> failing_since_;
+  Uptime failed_last_{};
+  std::string error_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,108 @@
+// Reading the log back while it runs. All that it stands for is in memory too, so whatever is
+// wrong on disk is mended from there, before a restart would need it.
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "log/log.h"
+
+namespace neap::log {
+namespace {
+
+// 128 MiB a second.
+constexpr std::size_t kPieceBytes = 256 * kKiB;
+constexpr Duration kPausePerPiece = 2ms;
+
+// Returns what `parse` makes of the file, which it is given on another thread.
+template <class Parse>
+auto ReadBack(io::Runtime& runtime, io::Disk& disk, std::string path, Parse parse)
+    -> Task<std::invoke_result_t<Parse, Bytes>> {
+  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Open(path));
+  std::vector<Bytes> pieces;
+  for (;; co_await io::Sleep(runtime, kPausePerPiece)) {
+    NEAP_CO_LET(Bytes piece,
+                co_await file->Read(pieces.size() * kPieceBytes, kPieceBytes, io::Lane::kBulk));
+    if (pieces.emplace_back(std::move(piece)).size() < kPieceBytes) break;
+  }
+  auto parsed = co_await io::Offload(runtime, [pieces = std::move(pieces), parse]() mutable {
+    std::string whole;
+    whole.reserve(pieces.size() * kPieceBytes);
+    for (const Bytes& piece : std::exchange(pieces, {})) whole += piece.view();
+    return parse(Bytes(std::move(whole)));
+  });
+  if (parsed) co_return parsed;
+  co_return Fail(ErrorKind::kDamaged, "{} is damaged: {}", path, parsed.error().message);
+}
+
+// The first record from `next` on that the segment lacks.
+Result<Lsn> SkipRecords(Lsn next, Bytes segment) {
+  NEAP_LET(const SegmentContents contents, ParseSegment(std::move(segment)));
+  for (const Batch& batch : contents.batches) {
+    if (batch.first_lsn <= next) next = std::max(next, batch.first_lsn + batch.records.size());
+  }
+  return next;
+}
+
+}  // namespace
+
+Task<Result<>> Log::VerifyCheckpoint(DbId db) {
+  const auto expected = [&]() -> std::optional<Lsn> {
+    const auto found = databases_.find(db);
+    return found == databases_.end() ? std::nullopt : found->second.checkpointed;
+  };
+  const std::optional<Lsn> last = expected();
+  if (!last) co_return {};
+  const auto check = [db, last](const Bytes& file) -> Result<> {
+    NEAP_LET(const Checkpoint checkpoint, ParseCheckpoint(file, db));
+    if (checkpoint.last < *last) return Fail(ErrorKind::kDamaged, "it has gone back in time");
+    return {};
+  };
+  Result<> verified = co_await ReadBack(runtime_, disk_, CheckpointPath(db), check);
+  if (!expected()) co_return {};  // It was erased meanwhile.
+  co_return co_await MendAfter(std::move(verified));
+}
+
+Task<Result<>> Log::VerifySegments() {
+  const Semaphore::Permit permit = co_await verifying_.Acquire();
+  co_return co_await MendAfter(co_await ReadBackSegments());
+}
+
+Task<Result<>> Log::ReadBackSegments() {
+  NEAP_CO_LET(const bool intact, co_await Intact());
+  if (!intact) co_return Fail(ErrorKind::kDamaged, "some of the log's files are missing");
+  const Span& span = segments_.span();
+  const Lsn end = durable() + 1;
+  const std::uint64_t last_segment = span.last_segment;
+  Lsn next = span.first_lsn;
+  for (std::uint64_t number = span.first_segment; number <= last_segment; ++number) {
+    const Result<Lsn> reached =
+        co_await ReadBack(runtime_, disk_, SegmentPath(number), std::bind_front(SkipRecords, next));
+    // It may have been freed meanwhile.
+    if (number >= span.first_segment) NEAP_CO_TRY(reached);
+    next = std::max(reached.value_or(next), span.first_lsn);
+  }
+  if (next >= end) co_return {};
+  co_return Fail(ErrorKind::kDamaged, "record {} of the log is damaged", next);
+}
+
+Task<Result<>> Log::MendAfter(Result<> verified) {
+  if (verified) co_return {};
+  spdlog::error("{}; writing the log anew", verified.error().message);
+  std::ignore = co_await Mend();  // The round goes on by itself, and freeing() tells how.
+  co_return verified;
+}
+
+Task<Result<bool>> Log::Intact() {
+  if (!round_outcome_ && round_outcome_.error().kind == ErrorKind::kNotFound) co_return false;
+  co_return co_await segments_.Intact();
+}
+
+Task<Result<>> Log::Mend() {
+  Rare<"log: mended from memory">();
+  NEAP_CO_TRY(co_await disk_.CreateFolder(kLogFolder));
+  NEAP_CO_TRY(co_await disk_.CreateFolder(kCheckpointFolder));
+  segments_.Distrust();
+  mending_wanted_ = true;
+  co_return co_await WaitForRound();
+}
+
+}  // namespace neap::log
