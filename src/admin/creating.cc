@@ -63,6 +63,10 @@ class Creation {
     if (request_.from) {
       NEAP_CO_LET(const Database source, co_await cluster_.Find(*request_.from));
       model_ = {.settings = source.settings, .origin = catalog::Origin{source.id}};
+      if (cluster_.runtime().format() >= Format::kV2) {
+        model_.templates = source.templates;
+        model_.templates.push_back(source.settings.identity.phase_seed);
+      }
     }
     // Stretching it once for all of them is what lets thousands be created in seconds.
     if (request_.password) {
@@ -132,7 +136,8 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
   Database draft{.name = std::move(copy),
                  .settings = original.settings,
                  .passwords = original.passwords,
-                 .origin = catalog::Origin{original.id}};
+                 .origin = catalog::Origin{original.id},
+                 .templates = original.templates};
   draft.settings.identity.copy_seed = schedule::IdentityOf(draft.name).copy_seed;
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));

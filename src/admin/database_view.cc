@@ -11,6 +11,14 @@ bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
   return std::ranges::find(hosts, host) != hosts.end();
 }
 
+purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
+  purge::Testimony testimony{report.places, report.wall_time};
+  // In format 1 a host tells only the least.
+  if (report.places.empty())
+    purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);
+  return testimony;
+}
+
 }  // namespace
 
 const host::ReplicaReport* DatabaseView::primary() const {
@@ -51,34 +59,35 @@ std::uint64_t DatabaseView::Bytes() const {
   return most;
 }
 
-Instant DatabaseView::PurgedThrough(const catalog::Holder& holder) const {
-  // A copy that has yet to get its first data will get its source's old deletions too.
-  const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
-  if (unseeded || Contains(away, holder.host)) return holder.purged_through;
-  const auto replica = replicas.find(holder.host);
-  if (replica == replicas.end()) return asked;
-  return std::max(holder.purged_through, replica->second.purged_through.value_or(asked));
+bool DatabaseView::Measured() const {
+  return record.config.in_sync.empty() ||
+         std::ranges::any_of(record.config.in_sync,
+                             [this](const NodeName& host) { return replicas.contains(host); });
 }
 
-Instant DatabaseView::PurgedThrough() const {
-  Instant least = asked;
-  for (const catalog::Holder& holder : record.holders)
-    least = std::min(least, PurgedThrough(holder));
-  return least;
-}
-
-Duration DatabaseView::Overdue() const {
-  const Duration interval = record.settings.interval;
-  const Duration overdue = asked - std::max(PurgedThrough(), record.created) - interval;
-  return overdue > schedule::Allowance(interval) ? overdue : Duration::zero();
+purge::Account DatabaseView::Account() const {
+  std::map<NodeName, purge::Testimony> testimonies;
+  for (const catalog::Holder& holder : record.holders) {
+    if (Contains(away, holder.host)) continue;
+    const auto replica = replicas.find(holder.host);
+    testimonies[holder.host] =
+        replica == replicas.end() ? purge::Testimony{} : TestimonyOf(replica->second);
+  }
+  return {record, testimonies, asked};
 }
 
 std::string DatabaseView::WhyNotPurged(Instant target) const {
-  std::vector<NodeName> absent;
-  std::vector<NodeName> behind;
-  for (const catalog::Holder& holder : record.holders) {
-    if (PurgedThrough(holder) < target)
-      (Contains(away, holder.host) ? absent : behind).push_back(holder.host);
+  std::vector<std::string> lasting;  // Nothing that the database does will end these.
+  std::map<purge::Place, std::vector<NodeName>> behind;
+  for (const purge::Line& line : Account().Behind(target)) {
+    if (line.away) {
+      lasting.push_back(
+          fmt::format("{} is away, and holds old data until it returns or is removed", line.host));
+    } else if (line.place == purge::Place::kSetAside) {
+      lasting.push_back(fmt::format("{} keeps a {}", line.host, NameOf(line.place)));
+    } else if (!Contains(behind[line.place], line.host)) {
+      behind[line.place].push_back(line.host);
+    }
   }
   std::vector<std::string> reasons;
   if (const engine::EngineReport* report = engine(); !behind.empty()) {
@@ -86,15 +95,15 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
       reasons.push_back(fmt::format("slices to rewrite: {}", report->due_slices));
       if (!report->why_waiting.empty()) reasons.push_back(report->why_waiting);
     } else if (serving() || record.dropped) {
-      reasons.push_back(fmt::format("old files or logs are still on {}", fmt::join(behind, ", ")));
+      for (const auto& [place, hosts] : behind) {
+        reasons.push_back(fmt::format("old data may still be in the {} of {}", NameOf(place),
+                                      fmt::join(hosts, ", ")));
+      }
     } else {
       reasons.push_back(WhyNotServing());
     }
   }
-  for (const NodeName& host : absent) {
-    reasons.push_back(
-        fmt::format("{} is away, and holds old data until it returns or is removed", host));
-  }
+  reasons.insert(reasons.end(), lasting.begin(), lasting.end());
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 

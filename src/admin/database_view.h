@@ -7,6 +7,7 @@
 
 #include "catalog/records.h"
 #include "host/api.h"
+#include "purge/account.h"
 
 namespace neap::admin {
 
@@ -29,13 +30,14 @@ struct DatabaseView {
   // The in-sync replicas that answered, and have caught up since they last started. One that
   // returns with an old or empty disk before it is evicted is in the set, but is no copy yet.
   [[nodiscard]] std::size_t LiveCopies() const;
+  // Zero unless it is measured, which takes an answer from an in-sync replica.
   [[nodiscard]] std::uint64_t Bytes() const;
+  [[nodiscard]] bool Measured() const;
 
-  // Every deletion before this time has left that holder, or all of them.
-  [[nodiscard]] Instant PurgedThrough(const catalog::Holder& holder) const;
-  [[nodiscard]] Instant PurgedThrough() const;
-  // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
-  [[nodiscard]] Duration Overdue() const;
+  // How far it is purged. These two are short for the account's.
+  [[nodiscard]] purge::Account Account() const;
+  [[nodiscard]] Instant PurgedThrough() const { return Account().Through(); }
+  [[nodiscard]] Duration Overdue() const { return Account().Overdue(); }
   // What keeps deletions before `target` on some disk. Empty if nothing does.
   [[nodiscard]] std::string WhyNotPurged(Instant target) const;
   [[nodiscard]] std::string WhyOverdue() const {

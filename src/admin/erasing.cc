@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/waiting.h"
+#include "purge/holders.h"
 
 namespace neap::admin {
 namespace {
@@ -35,11 +36,6 @@ Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
       record.name);
 }
 
-Task<Result<>> Scour(Cluster& cluster, NodeName host, DbId id) {
-  NEAP_CO_TRY(co_await WhileAlive(cluster, host, cluster.Call(host, host::Scour{id}, 1min)));
-  co_return {};
-}
-
 bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
   return view.engine() != nullptr &&
          std::ranges::any_of(view.engine()->families, [&](const engine::FamilyReport& family) {
@@ -47,49 +43,78 @@ bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
          });
 }
 
+// A host of the release before format 2 leaves its log alone unless it is asked. That costs its
+// other tenants a little, so it is not asked while rewrites are at work.
+Task<> AskToScour(Cluster& cluster, const DatabaseView& view, Instant target) {
+  if (cluster.runtime().format() > Format::kV1 || HasSlicesToRewrite(view, target)) co_return;
+  std::set<NodeName> hosts;
+  for (const purge::Line& line : view.Account().Behind(target)) {
+    if (view.replicas.contains(line.host)) hosts.insert(line.host);
+  }
+  // The host goes on if the call ends, and the next view shows what is left.
+  (void)co_await cluster.CallAll({hosts.begin(), hosts.end()}, host::Scour{view.record.id});
+}
+
 Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
-  // If the operator's clock is behind, a holder that has nothing is still as clean as asked.
-  view.asked = std::max(view.asked, target);
-  if (view.PurgedThrough() >= target) co_return view;
-
-  // A scour costs the host's other tenants a little, so don't repeat it while rewrites are at work.
-  if (!HasSlicesToRewrite(view, target)) {
-    std::vector<Task<Result<>>> scours;
-    for (const catalog::Holder& holder : view.record.holders) {
-      if (view.replicas.contains(holder.host) && view.PurgedThrough(holder) < target) {
-        scours.push_back(Scour(cluster, holder.host, id));
-      }
-    }
-    (void)co_await AllSucceed(std::move(scours));  // The next view shows what is left.
-  }
+  if (view.Account().Behind(target).empty()) co_return view;
+  co_await AskToScour(cluster, view, target);
   co_return NotYet("{}: {}", view.record.name, view.WhyNotPurged(target));
+}
+
+Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster, id));
+  if (view.record.holders.empty()) co_return {};
+  const std::string why = view.WhyNotPurged(Instant::max());
+  co_return NotYet("an earlier database named {} was dropped, and is not yet erased{}{}",
+                   view.record.name, why.empty() ? "" : ": ", why);
+}
+
+Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().List(); });
+}
+
+Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
+  NEAP_CO_LET(const std::vector<Database> all, co_await ListAll(cluster));
+  for (const Database& other : all) {
+    if (!other.dropped || other.name != name) continue;
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckNamesakeErased(cluster, other.id); }));
+  }
+  co_return {};
 }
 
 }  // namespace
 
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
-  NEAP_CO_TRY(co_await cluster.Update(id, [](Database& record) -> Result<> {
+  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    const Database before = record;
     record.dropped = true;
     record.passwords.clear();
+    purge::NoteDepartures(before, record, cluster.runtime().WallTime(), cluster.runtime().format());
     return {};
   }));
   co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id); });
 }
 
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
-  const Instant reached = view.PurgedThrough();
-  // An empty database is always purged through now, by a clock that may be wrong.
-  if (!view.in_catalog || reached == view.asked) co_return;
+  const purge::Account account = view.Account();
+  const Instant reached = account.Through();
+  // An empty database is always purged through now, by clocks that may be wrong.
+  if (!view.in_catalog || account.Behind(reached + 1us).empty()) co_return;
   const auto raise = [&](Database& record) -> Result<> {
     if (record.version != view.record.version) return NotYet("it may have other holders by now");
-    for (catalog::Holder& holder : record.holders) {
-      holder.purged_through = std::max(holder.purged_through, reached);
-    }
+    purge::NoteReached(record, reached);
     return {};
   };
   (void)co_await io::WithTimeout(cluster.runtime(), kQuickCall,
                                  cluster.catalog().Update(view.record.id, raise));
+}
+
+Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {
+  NEAP_CO_LET(const std::vector<Database> all, co_await ListAll(cluster));
+  purge::Kinship kinship;
+  for (const Database& other : all) kinship.Add(other);
+  co_return kinship.Of(record);
 }
 
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
@@ -97,11 +122,11 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   Purge purge;
   NEAP_CO_LET(purge.requested, co_await cluster.Persevere([&] { return TimeOf(cluster, found); }));
   NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
-    if (!record.dropped) record.settings.purge_before = purge.requested;
+    // A request that was held up on its way must not undo a later one.
+    Instant& before = record.settings.purge_before;
+    if (!record.dropped) before = std::max(before, purge.requested);
     return {};
   }));
-  // Deletions that are only in memory must reach the files for their rewrite to be of use.
-  if (!marked.dropped) (void)co_await Scour(cluster, marked.config.primary, found.id);
   if (wait) {
     NEAP_CO_LET(purge.view, co_await cluster.Persevere(
                                 [&] { return CheckPurged(cluster, found.id, purge.requested); }));
@@ -109,6 +134,11 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
     purge.view = co_await View(cluster, std::move(marked));
   }
   co_await RecordPurgedThrough(cluster, purge.view);
+  NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
+  if (wait && !purge.elsewhere.namesake_hosts.empty()) {
+    NEAP_CO_TRY(co_await AwaitNamesakes(cluster, found.name));
+    NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
+  }
   co_return purge;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "admin/survey.h"
+#include "purge/elsewhere.h"
 
 namespace neap::admin {
 
@@ -15,13 +16,22 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 // told still stands when a holder can no longer be asked.
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
 
+// It lists the whole catalog.
+Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
+
 struct Purge {
   Instant requested{};  // It concerns whatever was deleted, overwritten or expired before this.
   DatabaseView view;
+  purge::Elsewhere elsewhere;
+
+  // It has left every holder, and so has any earlier database of this name.
+  [[nodiscard]] bool done() const {
+    return view.Account().Behind(requested).empty() && elsewhere.namesake_hosts.empty();
+  }
 };
 
-// Makes every slice due. With `wait`, returns once every holder, away or not, has purged its files
-// and its log. It takes the name of a dropped database too.
+// Stores the request, which the replicas then carry out. With `wait`, returns once it is done, even
+// on hosts that are away now. It takes the name of a dropped database too.
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait);
 
 }  // namespace neap::admin

@@ -4,7 +4,8 @@
 
 #include "admin/waiting.h"
 #include "control/placement.h"
-#include "replication/timing.h"
+#include "control/registrar.h"
+#include "purge/holders.h"
 
 namespace neap::admin {
 namespace {
@@ -64,12 +65,33 @@ Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host) {
   co_return {};
 }
 
-Task<Result<>> StrikeOff(Cluster& cluster, DbId id, const NodeName& host) {
-  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
-    std::erase_if(record.holders, [&](const auto& holder) { return holder.host == host; });
-    return {};
-  }));
-  co_return {};
+// The controller does this too, but one of format 1 may not.
+Task<Result<>> StrikeOff(Cluster& cluster, const NodeName& host) {
+  NEAP_CO_LET(const std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
+  co_return co_await ForEach(held.size(), kUpdatesAtOnce, [&](std::size_t i) {
+    return control::StrikeOff(cluster.runtime(), cluster.catalog(), held[i], host);
+  });
+}
+
+// Those that it holds, or held when it was removed.
+Task<Result<std::vector<Database>>> ListNaming(Cluster& cluster, const NodeName& host) {
+  NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
+  std::erase_if(records, [&](const Database& record) {
+    return !Holds(record, host) &&
+           std::ranges::count(record.removed, host, &catalog::Holder::host) == 0;
+  });
+  co_return records;
+}
+
+Task<Result<>> NoteWiped(Cluster& cluster, const NodeName& host) {
+  NEAP_CO_LET(const std::vector<Database> naming, co_await ListNaming(cluster, host));
+  co_return co_await ForEach(naming.size(), kUpdatesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_TRY(co_await cluster.Update(naming[i].id, [&](Database& record) -> Result<> {
+      purge::NoteWiped(record, host);
+      return {};
+    }));
+    co_return {};
+  });
 }
 
 }  // namespace
@@ -108,20 +130,20 @@ Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
   co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
 }
 
-Task<Result<>> RemoveNode(Cluster& cluster, NodeName name) {
-  if (!cluster.directory().Knows(name))
-    co_return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
-  if (cluster.FindHost(name)) {
-    NEAP_CO_TRY(co_await Drain(cluster, name));
-    NEAP_CO_LET(const auto held,
-                co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(name); }));
-    // Elections count on any primary that may have a lease being a holder.
-    if (!held.empty()) co_await io::Sleep(cluster.runtime(), replication::kGrant);
-    NEAP_CO_TRY(co_await ForEach(held.size(), kUpdatesAtOnce, [&](std::size_t i) {
-      return StrikeOff(cluster, held[i].id, name);
-    }));
-  }
-  co_return co_await cluster.Persevere([&] { return cluster.catalog().Unregister(name); });
+Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {
+  NEAP_CO_LET(const auto naming,
+              co_await cluster.Persevere([&] { return ListNaming(cluster, host); }));
+  if (naming.empty()) co_return Fail(ErrorKind::kNotFound, "there is no host named '{}'", host);
+  co_return {};
+}
+
+Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
+  if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await CheckHeldAny(cluster, name));
+  if (cluster.FindHost(name)) NEAP_CO_TRY(co_await Drain(cluster, name));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Unregister(name); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));
+  if (wiped == Wiped::kNo) co_return {};
+  co_return co_await cluster.Persevere([&] { return NoteWiped(cluster, name); });
 }
 
 }  // namespace neap::admin

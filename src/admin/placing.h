@@ -15,8 +15,15 @@ Task<Result<catalog::Database>> MoveDatabase(Cluster& cluster, std::string name,
 Task<Result<>> Drain(Cluster& cluster, NodeName host);
 Task<Result<>> Undrain(Cluster& cluster, NodeName host);
 
-// Drains a host, or forgets a worker. If a host is down, this is the operator's word that its disk
-// is destroyed: it no longer counts as holding old data.
-Task<Result<>> RemoveNode(Cluster& cluster, NodeName name);
+// Fails with kNotFound unless some database's record names the host. A rebuilt catalog may know of
+// one in no other way.
+Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host);
+
+// An operator's word that a host's disk has been wiped or destroyed.
+enum class Wiped : bool { kNo, kYes };
+
+// Drains a host, or forgets a worker. A host that is down stops holding back its databases' purges,
+// but they name it until it has been wiped. It can be repeated, to say so.
+Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped = Wiped::kNo);
 
 }  // namespace neap::admin

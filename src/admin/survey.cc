@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "purge/elsewhere.h"
+
 namespace neap::admin {
 namespace {
 
@@ -112,7 +114,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
     if (host.report) answered.insert(host.node.name);
   }
   for (auto& [id, view] : views) {
-    if (view.record.version == 0 || view.record.holders.empty()) continue;
+    if (view.record.version == 0 || !purge::Lingers(view.record)) continue;
     view.asked = survey.taken;
     for (const catalog::Holder& holder : view.record.holders) {
       if (!answered.contains(holder.host)) view.away.push_back(holder.host);

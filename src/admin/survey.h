@@ -38,7 +38,7 @@ struct Survey {
   Format format = kNewestFormat;
   std::vector<HostView> hosts;
   std::vector<WorkerView> workers;
-  // By name. A dropped one is here while some host still holds it.
+  // By name. A dropped one is here while some host, even a removed one, still holds it.
   std::vector<DatabaseView> databases;
 };
 

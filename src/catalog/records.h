@@ -27,8 +27,12 @@ struct Config {
 
 // A host that may have some of a database's data. It leaves the list itself, once it has none.
 struct Holder {
+  static constexpr std::size_t kFieldsInV1 = 2;
+
   NodeName host;
   Instant purged_through{};  // A time that it is known to have reached, for when it can't be asked.
+  // Once it has left the in-sync set, a time that it has not passed. See purge/holders.h.
+  std::optional<Instant> purged_at_most;
 
   bool operator==(const Holder&) const = default;
 };
@@ -50,6 +54,8 @@ struct Origin {
 };
 
 struct Database {
+  static constexpr std::size_t kFieldsInV1 = 13;
+
   DbId id{};
   std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
   std::string name;
@@ -68,6 +74,11 @@ struct Database {
   std::vector<Holder> holders;
   bool dropped = false;  // Then it has no members.
   bool pinned = false;   // An operator chose wanted[0], so balancing leaves it there.
+
+  // Holders that were taken out of the cluster before they had erased their replicas.
+  std::vector<Holder> removed;
+  // The phase seeds of the databases that it was created from, directly or not.
+  std::vector<std::uint64_t> templates;
 
   bool operator==(const Database&) const = default;
 };

@@ -59,6 +59,7 @@ Steward::Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& ca
 }
 
 void Steward::OnDatabase(DbId id, const catalog::Database* record) {
+  registrar_.OnDatabase(id, record);
   if (record == nullptr) {
     map_.Erase(id);
   } else {

@@ -11,6 +11,7 @@
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
 #include "control/fleet_map.h"
+#include "control/registrar.h"
 #include "rpc/dialer.h"
 
 namespace neap::control {
@@ -56,6 +57,7 @@ class Steward {
   catalog::Directory& directory_;
 
   FleetMap map_;
+  Registrar registrar_{runtime_, catalog_, directory_, map_};
   bool listed_ = false;
   std::map<NodeName, Uptime> away_since_;
   std::map<DbId, Move> moves_;

@@ -13,6 +13,7 @@
 #include "engine/shared.h"
 #include "io/disk.h"
 #include "log/sync_times.h"
+#include "purge/places.h"
 #include "redis/server.h"
 #include "replication/counters.h"
 #include "replication/messages.h"
@@ -87,6 +88,9 @@ struct DescribeLoad {
 enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
+  static constexpr std::size_t kFieldsInV1 = 13;
+  static constexpr bool kAdvisory = true;
+
   DbId id{};
   std::optional<catalog::Database> record;  // If asked for, and if it has one.
   Role role = Role::kNone;
@@ -102,6 +106,8 @@ struct ReplicaReport {
   std::optional<Instant> purged_through;
   std::optional<engine::EngineReport> engine;  // From a primary that has started.
   std::uint64_t stored_files = 0;  // In its manifest or not, so it shows how far a clone has come.
+  purge::Places places;            // What purged_through is the least of.
+  std::optional<Instant> wall_time;
 };
 
 struct DescribeReplicas {
@@ -174,8 +180,8 @@ struct FindDatabase {
   std::string name;
 };
 
-// Flushes the database if the host leads it, and rids the host's log of what is flushed. Repeat
-// it on every holder until each reports a purged_through that is late enough.
+// Flushes the database if the host leads it, and rids the host's log of what is flushed. Hosts of
+// format 1 may need this to finish a purge. Later ones do it unasked: see replication/scourer.h.
 struct Scour {
   static constexpr rpc::Type kType = 55;
   using Reply = ReplicaReport;

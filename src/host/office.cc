@@ -15,7 +15,8 @@ using replication::Served;
 // A report on thousands of replicas lets tenants in between.
 constexpr std::size_t kReportsAtOnce = 128;
 
-ReplicaReport Describe(const Replica& replica, const files::FileStore& files, bool with_record) {
+ReplicaReport Describe(const Replica& replica, const replication::Context& context,
+                       bool with_record) {
   const replication::Store& store = replica.store();
   ReplicaReport report{.id = store.id(),
                        .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
@@ -26,7 +27,9 @@ ReplicaReport Describe(const Replica& replica, const files::FileStore& files, bo
                        .bytes = FileBytes(replica),
                        .missing_files = store.holdings().missing_files(),
                        .purged_through = store.PurgedThrough(),
-                       .stored_files = files.CountSound(store.id())};
+                       .stored_files = context.files.CountSound(store.id()),
+                       .places = store.Places(),
+                       .wall_time = context.runtime.WallTime()};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
@@ -87,7 +90,7 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   for (const DbId id : request.ids) {
     const Replica* const replica = replicas_.Find(id);
     if (replica == nullptr) continue;
-    reports.push_back(Describe(*replica, context_.files, request.with_records));
+    reports.push_back(Describe(*replica, context_, request.with_records));
     if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
   }
   co_return reports;
@@ -110,7 +113,7 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
   replica->store().holdings().DropSpares();
   if (replica->store().member()) NEAP_CO_TRY(co_await context_.log.Scour(request.id));
   co_await context_.files.WaitRemoved(request.id);
-  co_return Describe(*replica, context_.files, false);
+  co_return Describe(*replica, context_, false);
 }
 
 Task<Result<Verified>> Office::Answer(Verify request) {

@@ -17,7 +17,9 @@ bool HeldUp(const DatabaseView& view) {
 void AddPurge(Health& health, const DatabaseView& view) {
   const Purge purge = PurgeOf(view);
   health.purge = std::max(health.purge, purge);
-  health.most_overdue = std::max(health.most_overdue, view.Overdue());
+  const purge::Account account = view.Account();
+  health.most_overdue = std::max(health.most_overdue, account.Overdue());
+  if (account.InDoubt()) health.in_doubt.push_back({view.record.name, view.WhyOverdue()});
   if (purge == Purge::kLate) health.late.push_back({view.record.name, view.WhyOverdue()});
   if (purge == Purge::kCatchingUp) ++health.catching_up;
 
@@ -31,6 +33,7 @@ void AddPurge(Health& health, const DatabaseView& view) {
 void AddService(Health& health, const DatabaseView& view) {
   const catalog::Database& record = view.record;
   ++health.databases;
+  if (!view.Measured()) ++health.unmeasured;
   health.bytes += view.Bytes();
   health.load += static_cast<double>(view.Bytes()) / ToSeconds(record.settings.interval);
   if (!view.serving()) {
@@ -69,7 +72,9 @@ std::string WhyAtRisk(const Health& health) {
   if (!health.unavailable.empty()) return "a database that doesn't serve can't rewrite";
   if (std::string stopped = health.pool.WhyStopped(); !stopped.empty()) return stopped;
   if (health.fullness() >= 1) return "the pool is too small for the fleet";
-  return health.purge == Purge::kAtRisk ? "a host that is away can't purge" : "";
+  if (health.purge != Purge::kAtRisk) return "";
+  return health.hosts_down.empty() && !health.in_doubt.empty() ? health.in_doubt.front().why
+                                                               : "a host that is away can't purge";
 }
 
 std::string CatalogTrouble(const admin::Survey& survey) {
@@ -143,9 +148,9 @@ PoolHealth AssessPool(const admin::Survey& survey) {
 }
 
 Purge PurgeOf(const DatabaseView& view) {
-  if (view.Overdue() == Duration::zero()) {
-    return view.away.empty() && (view.serving() || view.record.dropped) ? Purge::kKept
-                                                                        : Purge::kAtRisk;
+  if (const purge::Account account = view.Account(); account.Overdue() == Duration::zero()) {
+    const bool able = view.away.empty() && (view.serving() || view.record.dropped);
+    return able && !account.InDoubt() ? Purge::kKept : Purge::kAtRisk;
   }
   const bool to_plan =
       view.engine() != nullptr && view.engine()->catch_up_bytes > 0 && !HeldUp(view);
@@ -153,7 +158,7 @@ Purge PurgeOf(const DatabaseView& view) {
 }
 
 std::optional<double> Health::fullness() const {
-  if (pool.capacity.value_or(0) <= 0) return std::nullopt;
+  if (!measured() || pool.capacity.value_or(0) <= 0) return std::nullopt;
   return load / *pool.capacity;
 }
 

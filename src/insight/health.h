@@ -57,6 +57,8 @@ struct Health {
 
   std::size_t databases = 0;
   std::size_t degraded = 0;
+  // The bytes and the load leave these out, since none of their replicas answered.
+  std::size_t unmeasured = 0;
   std::uint64_t bytes = 0;
   std::vector<Trouble> unavailable;
   std::vector<Trouble> slowed;
@@ -64,6 +66,7 @@ struct Health {
   Purge purge = Purge::kKept;  // The worst.
   std::string why_at_risk;
   std::vector<Trouble> late;
+  std::vector<Trouble> in_doubt;  // Neither known to be late, nor to be on time.
   std::size_t catching_up = 0;
   Duration most_overdue{};
   std::uint64_t due_bytes = 0;
@@ -79,6 +82,8 @@ struct Health {
   std::vector<Trouble> hosts_down;
 
   [[nodiscard]] std::size_t serving() const { return databases - unavailable.size(); }
+  // Whether the bytes and the load say anything.
+  [[nodiscard]] bool measured() const { return databases == 0 ? complete : unmeasured < databases; }
   // The load as a share of the pool's capacity, if that is known and not zero.
   [[nodiscard]] std::optional<double> fullness() const;
 };

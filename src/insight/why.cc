@@ -76,12 +76,24 @@ std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
 
 void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& findings) {
   const engine::EngineReport* engine = view.engine();
+  const purge::Account account = view.Account();
   if (PurgeOf(view) == Purge::kLate) {
     findings.push_back({Severity::kProblem, "late",
                         fmt::format("Its purge is {} late: {}.", FormatDuration(view.Overdue()),
                                     view.WhyOverdue()),
                         LateRemedy(view, pool)});
-  } else if (const std::string stopped = pool.WhyStopped(); !stopped.empty()) {
+  } else if (account.InDoubt()) {
+    findings.push_back({Severity::kWarning, "unknown",
+                        fmt::format("How far it is purged is unknown: {}.", view.WhyOverdue()),
+                        LateRemedy(view, pool)});
+  } else if (const Instant asked = view.record.settings.purge_before;
+             !account.Behind(asked).empty()) {
+    findings.push_back(
+        {Severity::kNote, "purging",
+         fmt::format("A purge was asked for, and is not done yet: {}.", view.WhyNotPurged(asked)),
+         view.away.empty() ? "" : LateRemedy(view, pool)});
+  }
+  if (const std::string stopped = pool.WhyStopped(); !stopped.empty()) {
     findings.push_back({Severity::kWarning, "waiting",
                         fmt::format("It can't be rewritten: {}.", stopped),
                         pool.up == 0 ? "Start workers." : "Run `neap pool resume`."});

@@ -1,1 +1,1 @@
-neap_part(purge USES neap_catalog)
+neap_part(purge USES neap_catalog neap_schedule)

@@ -171,6 +171,7 @@ Task<Result<>> Holdings::Stock(std::vector<FileInfo> files, Instant floor) {
   spares.until = context_.runtime.Now() + std::min(record_.settings.interval / 4, kLongestSpare);
   spares_.push_back(std::move(spares));
   ExpireSpares();
+  fetched_();
   co_return {};
 }
 

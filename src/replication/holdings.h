@@ -17,7 +17,7 @@ namespace neap::replication {
 
 class Holdings {
  public:
-  // Keeps the references. `fetched` is called whenever an absent file has arrived.
+  // Keeps the references. `fetched` is called whenever an absent or a spare file has arrived.
   Holdings(Context& context, const catalog::Database& record, std::function<void()> fetched)
       : context_(context),
         record_(record),
@@ -41,6 +41,7 @@ class Holdings {
 
   // Fetches files that an edit may soon need, and keeps them for a while.
   Task<Result<>> Stock(std::vector<FileInfo> files, Instant floor);
+  [[nodiscard]] bool has_spares() const { return !spares_.empty(); }
   // For an erasure request, which must not wait for the output of a job that was overtaken.
   void DropSpares() { spares_ = {}; }
   // Files found on disk. They may belong to entries that this replica lost and will get back.

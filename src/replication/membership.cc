@@ -205,6 +205,7 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
     if (follower == nullptr) continue;
     holder.purged_through = follower->purged_through().value_or(holder.purged_through);
   }
+  store_.NoteHolders(next);
   co_await Propose(std::move(next));
   if (before.in_sync.empty() || before == store_.record().config) co_return;
 

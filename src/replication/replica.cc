@@ -177,6 +177,7 @@ void Replica::OnSessionEnded(bool silent) {
 void Replica::OnStored() {
   if (primary_) primary_->OnStored();
   if (backup_) backup_->Acknowledge();
+  scourer_.Review();
 }
 
 // ---- Finding a primary
@@ -326,6 +327,7 @@ Task<Result<>> Replica::Stand(Votes votes) {
   const catalog::Database current = record();
   if (NeedsSeed() && !seed_) NEAP_CO_TRY(co_await Plant(context_.copy_source(record())));
   catalog::Database next = Elected(current, votes, context_.self);
+  store_.NoteHolders(next);
   if (current.accept_loss_on == context_.self) excused_epoch_ = next.config.epoch;
   NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
   Learn(std::move(outcome));

@@ -9,6 +9,7 @@
 #include "replication/backup.h"
 #include "replication/election.h"
 #include "replication/primary.h"
+#include "replication/scourer.h"
 
 namespace neap::replication {
 
@@ -80,6 +81,7 @@ class Replica final : Session::Watcher {
 
   Context& context_;
   Store store_;
+  Scourer scourer_{context_, store_};
   bool confirmed_ = false;
   bool erased_ = false;  // Since it was last a member.
   bool erasing_ = false;

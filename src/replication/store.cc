@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "purge/holders.h"
 
 namespace neap::replication {
 namespace {
@@ -116,6 +117,13 @@ purge::Places Store::Places() const {
   purge::Add(places, kLooseFiles, context_.files.Floor(id()));
   purge::Add(places, kLog, context_.log.OldestData(id()));
   return places;
+}
+
+void Store::NoteHolders(catalog::Database& next) const {
+  const io::Runtime& runtime = context_.runtime;
+  if (record_.config.in_sync.empty()) purge::NoteBeginning(next, runtime.WallTime());
+  const Instant slices = engine::PurgedThrough(history_.manifest()).value_or(runtime.WallTime());
+  purge::NoteDepartures(record_, next, slices, runtime.format());
 }
 
 void Store::SetRecord(catalog::Database record) {

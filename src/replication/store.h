@@ -56,6 +56,8 @@ class Store {
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
   // has none of the tenant's data.
   [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
+  // Keeps what `next` says of its holders' purging true. See purge/holders.h.
+  void NoteHolders(catalog::Database& next) const;
 
   void SetRecord(catalog::Database record);
   // These two are written by the next Persist, so that many entries make one record.

@@ -43,7 +43,7 @@ TEST_F(DatabaseViewTest, AHolderWithNoDataIsPurgedThroughNow) {
 }
 
 TEST_F(DatabaseViewTest, AFormerMemberThatIsAwayCountsWithItsRecordedTime) {
-  view.record.holders.push_back({"c", At(500)});
+  view.record.holders.push_back({"c", At(500), At(500)});
   view.away = {"c"};
   EXPECT_EQ(view.PurgedThrough(), At(500));
   EXPECT_EQ(view.Overdue(), 400s);

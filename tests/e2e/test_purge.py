@@ -211,6 +211,32 @@ def test_a_dropped_database_leaves_an_absent_host_when_it_returns(cluster, compr
     wait_until(lambda: cluster.json("purges") == [])
 
 
+def test_what_a_purge_does_not_reach_is_named(start_cluster):
+    cluster = start_cluster("--hosts", 4)
+    fill(cluster.create("acme"), 10)
+    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+    lost = cluster.json("db", "show", "acme")["wanted"][-1]
+    cluster.kill(lost)
+    cluster.run("host", "remove", lost, "--yes")
+    cluster.run("db", "clone", "acme", "staging")
+    said = cluster.neap("db", "purge", "acme", "--wait")
+    assert "every copy" not in said and "staging" in said and lost in said
+    row, = (row for row in cluster.json("purges") if row["name"] == "acme")
+    assert (row["elsewhere"]["copies"], row["elsewhere"]["removed_hosts"]) == (["staging"], [lost])
+
+    cluster.run("host", "remove", lost, "--wiped", "--yes")
+    cluster.run("db", "drop", "staging", "--yes")
+    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+
+
+def test_with_every_host_dead_what_is_unknown_reads_as_unknown(cluster):
+    fill(cluster.create("acme"), 10)
+    cluster.kill(*cluster.names("host"))
+    status = cluster.json("status")
+    assert status["databases"]["bytes"] is None and status["pool"]["fullness"] is None
+    assert "size unknown" in cluster.neap("status")
+
+
 def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path):
     cluster = start_cluster("--hosts", 4, "--interval", "3000d")
     fill(cluster.create("acme", "--families", "a,b"), 100)

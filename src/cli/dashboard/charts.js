@@ -56,7 +56,8 @@ function drawDemand({ status, past, forecast }) {
     label, borderColor: color(shade), borderWidth: 1.5, borderDash, pointStyle: "line",
     data: [-PAST_INTERVALS, 1].map((x) => ({ x, y: rate / unit })),
   });
-  const datasets = [area("Past", past, "past"), area("Forecast", forecast, "future"), level("Average load", load, "ink", [3, 3])];
+  const datasets = [area("Past", past, "past"), area("Forecast", forecast, "future")];
+  if (load !== null) datasets.push(level("Average load", load, "ink", [3, 3]));
   if (showPool) datasets.push(level("Pool capacity now", capacity, "problem"));
 
   const notes = [`Rewrites as first asked for, in steps of ${duration(bin)}.`];

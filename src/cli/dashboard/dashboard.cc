@@ -159,13 +159,14 @@ class Dashboard {
     std::ranges::sort(matches);
     matches.resize(std::min(matches.size(), kMostListed));
     for (const auto& [inexact, state, order, view] : matches) {
+      const purge::Account account = view->Account();
       json["databases"].push_back(
           {{"name", view->record.name},
            {"state", kStateNames.at(static_cast<std::size_t>(state))},
            {"primary", view->record.config.primary},
-           {"bytes", view->Bytes()},
+           {"bytes", view->Measured() ? Json(view->Bytes()) : Json()},
            {"purge_age_s",
-            ToSeconds(view->asked - std::max(view->PurgedThrough(), view->record.created))}});
+            account.InDoubt() ? Json() : Json(ToSeconds(view->asked - account.Through()))}});
     }
     return json;
   }

@@ -18,6 +18,7 @@ function element(tag, properties, ...children) {
   return made;
 }
 
+const known = (figure, format) => (figure === null ? "unknown" : format(figure));
 const badge = (state) => element("span", { className: `state ${TONES[state]}` }, state);
 
 function rows(heading, body) {
@@ -103,7 +104,7 @@ async function showDatabases() {
     : `${count(databases.length)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
   fill(byId("databases"), rows(["Database", "State", "Primary", "Size", "Purged through"], databases.map((database) => [
     element("button", { onclick: () => choose(database.name) }, database.name),
-    badge(database.state), database.primary, size(database.bytes), fromNow(-database.purge_age_s),
+    badge(database.state), database.primary, known(database.bytes, size), known(database.purge_age_s, (age) => fromNow(-age)),
   ])));
 }
 

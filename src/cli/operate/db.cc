@@ -135,16 +135,21 @@ struct PurgeOptions : NamedOptions {
 Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options) {
   NEAP_CO_LET(const admin::Purge purge,
               co_await admin::PurgeDatabase(cluster, options.name, options.wait));
-  const bool done = purge.view.PurgedThrough() >= purge.requested;
   const std::string time = FormatTime(purge.requested);
-  co_return Outcome{
-      {{"name", options.name},
-       {"requested", TimeJson(purge.requested)},
-       {"purged_through", TimeJson(purge.view.PurgedThrough())},
-       {"done", done}},
-      done ? fmt::format("Whatever {} deleted before {} has left every copy.\n", options.name, time)
-           : fmt::format("Purging {}. It is done when `neap db show` has it purged through {}.\n",
-                         options.name, time)};
+  std::string text =
+      purge.done()
+          ? fmt::format("Whatever {} deleted before {} has left {}.\n", options.name, time,
+                        purge.elsewhere.empty() ? "every copy" : "its replicas")
+          : fmt::format("Purging {} of what it deleted before {}. `neap purges` shows how far.\n",
+                        options.name, time);
+  if (!purge.elsewhere.empty()) text += "That data may still lie elsewhere:\n";
+  for (const std::string& clause : purge.elsewhere.Clauses()) text += "  " + clause + "\n";
+  co_return Outcome{{{"name", options.name},
+                     {"requested", TimeJson(purge.requested)},
+                     {"purged_through", TimeJson(purge.view.PurgedThrough())},
+                     {"done", purge.done()},
+                     {"elsewhere", ElsewhereJson(purge.elsewhere)}},
+                    std::move(text)};
 }
 
 struct DropOptions : NamedOptions {
@@ -163,7 +168,14 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
   if (!view.away.empty())
     text +=
         fmt::format("Its data stays on {} until that returns or is removed.\n", Join(view.away));
-  co_return Outcome{{{"name", options.name}, {"still_held_by", view.away}}, text};
+  NEAP_CO_LET(const purge::Elsewhere elsewhere,
+              co_await admin::LookElsewhere(cluster, view.record));
+  if (!elsewhere.empty()) text += "Its data may still lie elsewhere:\n";
+  for (const std::string& clause : elsewhere.Clauses()) text += "  " + clause + "\n";
+  co_return Outcome{{{"name", options.name},
+                     {"still_held_by", view.away},
+                     {"elsewhere", ElsewhereJson(elsewhere)}},
+                    text};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {

@@ -47,7 +47,7 @@ std::string SummaryText(const DatabaseView& view) {
   table.Add({"primary", fmt::format("{} (epoch {}{})",
                                     record.config.primary.empty() ? "-" : record.config.primary,
                                     record.config.epoch, record.pinned ? ", pinned" : "")});
-  table.Add({"purged through", TimeText(view.PurgedThrough(), view.asked)});
+  table.Add({"purged through", PurgedText(view)});
   if (view.Overdue() > Duration::zero()) {
     table.Add(
         {"late by", fmt::format("{}: {}", FormatDuration(view.Overdue()), view.WhyOverdue())});
@@ -72,9 +72,15 @@ std::string FamiliesText(const DatabaseView& view) {
 
 std::string HoldersText(const DatabaseView& view) {
   Table table({"HOST", "ROLE", "PURGED THROUGH"});
+  const purge::Account account = view.Account();
   for (const catalog::Holder& holder : view.record.holders) {
-    table.Add(
-        {holder.host, RoleOf(view, holder.host), TimeText(view.PurgedThrough(holder), view.asked)});
+    const std::string time = TimeText(account.Through(holder.host), view.asked);
+    const bool away = std::ranges::count(view.away, holder.host) > 0;
+    table.Add({holder.host, RoleOf(view, holder.host), away ? "last noted: " + time : time});
+  }
+  for (const catalog::Holder& holder : view.record.removed) {
+    table.Add({holder.host, "removed, not wiped",
+               "last noted: " + TimeText(holder.purged_through, view.asked)});
   }
   return table.Text();
 }
@@ -97,7 +103,7 @@ Json BriefJson(const DatabaseView& view) {
           {"primary", config.primary.empty() ? Json() : Json(config.primary)},
           {"replicas", Members(view.record)},
           {"in_sync", config.in_sync},
-          {"bytes", view.Bytes()},
+          {"bytes", view.Measured() ? Json(view.Bytes()) : Json()},
           {"interval_s", ToSeconds(view.record.settings.interval)},
           {"purged_through", TimeJson(view.PurgedThrough())}};
 }
@@ -114,7 +120,8 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& opti
       json.push_back(BriefJson(view));
     } else {
       table.Add({record.name, State(view), record.config.primary, Join(record.config.in_sync),
-                 FormatSize(view.Bytes()), FormatDuration(record.settings.interval)});
+                 view.Measured() ? FormatSize(view.Bytes()) : "unknown",
+                 FormatDuration(record.settings.interval)});
     }
   }
   co_return Outcome{std::move(json), table.Text()};
@@ -145,12 +152,16 @@ Json DatabaseJson(const DatabaseView& view) {
                                 {"runs", if_known(family.runs)},
                                 {"next_rewrite", TimeJson(family.next_rewrite)}});
   }
+  const purge::Account account = view.Account();
   json["holders"] = Json::array();
   for (const catalog::Holder& holder : view.record.holders) {
     json["holders"].push_back({{"host", holder.host},
                                {"role", RoleOf(view, holder.host)},
-                               {"purged_through", TimeJson(view.PurgedThrough(holder))}});
+                               {"purged_through", TimeJson(account.Through(holder.host))}});
   }
+  json["removed_hosts"] = Json::array();
+  for (const catalog::Holder& holder : view.record.removed)
+    json["removed_hosts"].push_back(holder.host);
   return json;
 }
 

@@ -92,17 +92,16 @@ std::string FindingsText(const std::vector<Finding>& findings) {
 Outcome WhyOf(const admin::DatabaseView& view, const insight::PoolHealth& pool) {
   const insight::Explanation explanation = insight::Explain(view, pool);
   const Duration interval = view.record.settings.interval;
-  Outcome outcome{
-      {{"name", view.record.name},
-       {"time", TimeJson(view.asked)},
-       {"primary", view.record.config.primary},
-       {"interval_s", ToSeconds(interval)},
-       {"purged_through", TimeJson(view.PurgedThrough())},
-       {"findings", FindingsJson(explanation.findings)},
-       {"families", Json::array()}},
-      fmt::format("{}\n{} is rewritten every {}, and purged through {}.\n",
-                  FindingsText(explanation.findings), view.record.name, FormatDuration(interval),
-                  TimeText(view.PurgedThrough(), view.asked))};
+  Outcome outcome{{{"name", view.record.name},
+                   {"time", TimeJson(view.asked)},
+                   {"primary", view.record.config.primary},
+                   {"interval_s", ToSeconds(interval)},
+                   {"purged_through", TimeJson(view.PurgedThrough())},
+                   {"findings", FindingsJson(explanation.findings)},
+                   {"families", Json::array()}},
+                  fmt::format("{}\n{} is rewritten every {}, and purged through {}.\n",
+                              FindingsText(explanation.findings), view.record.name,
+                              FormatDuration(interval), PurgedText(view))};
   Table table({"FAMILY", "SLICES", "NEXT REWRITE", "WHY THEN"});
   for (const auto& [family, why] : explanation.rewrites) {
     table.Add({family.name, std::to_string(family.slices),

@@ -72,6 +72,7 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& /*op
 struct HostOptions : OperatingOptions {
   NodeName name;
   bool yes = false;
+  bool wiped = false;
 };
 
 Outcome Now(const NodeName& name, const std::string& state, std::string_view advice) {
@@ -89,29 +90,31 @@ Task<Result<Outcome>> Undrain(admin::Cluster& cluster, const HostOptions& option
 }
 
 Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options) {
-  if (const Result<catalog::Node> host = cluster.FindHost(options.name); !host) {
-    if (!cluster.directory().Knows(options.name)) NEAP_CO_TRY(host);
-    NEAP_CO_TRY(Confirm(fmt::format("take {} out of the cluster", options.name), options.yes));
-  } else if (co_await admin::Answers(cluster, options.name)) {
-    NEAP_CO_TRY(
-        Confirm(fmt::format("drain {} and take it out of the cluster", options.name), options.yes));
-  } else {
-    NEAP_CO_TRY(Confirm(fmt::format("take {} out of the cluster while it is down. Its data will "
-                                    "count as purged, so you must wipe or destroy its disk",
-                                    options.name),
-                        options.yes));
+  const NodeName& name = options.name;
+  std::string action = fmt::format("take {} out of the cluster", name);
+  if (cluster.FindHost(name) && co_await admin::Answers(cluster, name)) {
+    action = fmt::format("drain {} and take it out of the cluster", name);
+  } else if (options.wiped) {
+    action += ", on your word that its disk has been wiped or destroyed";
+  } else if (cluster.FindHost(name)) {
+    action +=
+        " while it is down. Purges will not wait for it, so you must wipe or destroy its disk";
   }
-  NEAP_CO_TRY(co_await admin::RemoveNode(cluster, options.name));
-  co_return Now(options.name, "removed",
-                "Stop its process: if `neap serve` runs it again, it rejoins.");
+  if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await admin::CheckHeldAny(cluster, name));
+  NEAP_CO_TRY(Confirm(action, options.yes));
+  NEAP_CO_TRY(co_await admin::RemoveNode(cluster, name, admin::Wiped{options.wiped}));
+  co_return Now(name, "removed", "Stop its process: if `neap serve` runs it again, it rejoins.");
 }
 
-void AddForHost(CLI::App& group, const std::string& name, const std::string& summary,
-                Task<Result<Outcome>> (*run)(admin::Cluster&, const HostOptions&)) {
+Declared<HostOptions> AddForHost(CLI::App& group, const std::string& name,
+                                 const std::string& summary,
+                                 Task<Result<Outcome>> (*run)(admin::Cluster&,
+                                                              const HostOptions&)) {
   auto [command, options] = AddOperation(group, name, summary, run);
   command.add_option("HOST", options.name, "The host's name")->required();
   AddTimeoutFlag(command, options);
   AddYesFlag(command, options.yes);
+  return {command, options};
 }
 
 }  // namespace
@@ -121,8 +124,11 @@ void AddHostCommands(CLI::App& neap) {
   AddOperation(host, "list", "List the hosts and their load", List, Needs::kNothing);
   AddForHost(host, "drain", "Move every replica off a host, and keep new ones away", Drain);
   AddForHost(host, "undrain", "Let a drained host take replicas again", Undrain);
-  AddForHost(host, "remove", "Drain a host and take it out of the cluster; or take out a worker",
-             Remove);
+  auto remove = AddForHost(
+      host, "remove", "Drain a host and take it out of the cluster; or take out a worker", Remove);
+  remove.command.add_flag(
+      "--wiped", remove.options.wiped,
+      "Its disk has been wiped or destroyed, so `neap purges` need not name it");
 }
 
 }  // namespace neap::cli

@@ -107,6 +107,20 @@ std::string TimeText(std::optional<Instant> time, Instant now) {
                   : fmt::format("{} ({} ago)", FormatTime(*time), FormatDuration(-gap));
 }
 
+std::string PurgedText(const admin::DatabaseView& view) {
+  const purge::Account account = view.Account();
+  std::string time = TimeText(account.Through(), view.asked);
+  if (!account.InDoubt() || account.Through() == purge::kUnknown) return time;
+  return "unknown; at least " + time;
+}
+
+Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
+  return {{"copies", elsewhere.copies},
+          {"more_copies", elsewhere.more_copies},
+          {"removed_hosts", elsewhere.removed_hosts},
+          {"namesake_hosts", elsewhere.namesake_hosts}};
+}
+
 std::string Join(const std::vector<std::string>& words) {
   return words.empty() ? "-" : fmt::format("{}", fmt::join(words, ","));
 }

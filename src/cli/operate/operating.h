@@ -10,6 +10,7 @@
 #include "admin/settings.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "purge/elsewhere.h"
 
 namespace neap::cli {
 
@@ -69,6 +70,9 @@ Task<Result<catalog::ClusterSettings>> ChangeSettings(
 [[nodiscard]] Json TimeJson(std::optional<Instant> time);
 // "2027-01-04T23:04:26Z (3m ago)"
 [[nodiscard]] std::string TimeText(std::optional<Instant> time, Instant now);
+// The same for how far a database is purged, which may be unknown.
+[[nodiscard]] std::string PurgedText(const admin::DatabaseView& view);
+[[nodiscard]] Json ElsewhereJson(const purge::Elsewhere& elsewhere);
 [[nodiscard]] std::string Join(const std::vector<std::string>& words);
 
 }  // namespace neap::cli

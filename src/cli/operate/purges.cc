@@ -17,30 +17,36 @@ struct PurgesOptions : OperatingOptions {
 };
 
 struct Row {
-  std::string name;
+  const DatabaseView* view;
   std::string state;
   Instant purged_through{};
-  Duration interval{};
-  Duration late_by{};
-  std::vector<NodeName> away;
+  std::optional<Duration> late_by;  // Absent if that is unknown.
   std::string why;
+  purge::Elsewhere elsewhere;
+
+  [[nodiscard]] const std::string& name() const { return view->record.name; }
+  [[nodiscard]] Duration interval() const { return view->record.settings.interval; }
 };
 
-Row RowOf(const DatabaseView& view) {
-  Row row{view.record.name, "on time", view.PurgedThrough(), view.record.settings.interval,
-          view.Overdue(),   view.away};
+Row RowOf(const DatabaseView& view, const purge::Kinship& kinship) {
+  const purge::Account account = view.Account();
+  Row row{&view, "on time", account.Through(), account.Overdue(), "", kinship.Of(view.record)};
+  if (account.InDoubt()) row.late_by.reset();
   const Instant requested = view.record.settings.purge_before;
   if (view.record.dropped) {
     row.state = "dropped";
     row.why = view.WhyNotPurged(Instant::max());
-  } else if (row.late_by > Duration::zero()) {
-    row.state = "late";
+  } else if (row.late_by != Duration::zero()) {
+    row.state = row.late_by ? "late" : "unknown";
     row.why = view.WhyOverdue();
-  } else if (row.purged_through < requested) {
+  } else if (!account.Behind(requested).empty()) {
     row.state = "purging";
     row.why = view.WhyNotPurged(requested);
   } else if (!view.away.empty()) {
     row.why = fmt::format("{} cannot purge while away", Join(view.away));
+  }
+  for (const std::string& clause : row.elsewhere.Clauses()) {
+    row.why += (row.why.empty() ? "" : "; ") + clause;
   }
   return row;
 }
@@ -48,13 +54,14 @@ Row RowOf(const DatabaseView& view) {
 Json AsJson(const std::vector<Row>& rows) {
   Json json = Json::array();
   for (const Row& row : rows) {
-    json.push_back({{"name", row.name},
+    json.push_back({{"name", row.name()},
                     {"state", row.state},
                     {"purged_through", TimeJson(row.purged_through)},
-                    {"interval_s", ToSeconds(row.interval)},
-                    {"late_by_s", ToSeconds(row.late_by)},
-                    {"away", row.away},
-                    {"why", row.why}});
+                    {"interval_s", ToSeconds(row.interval())},
+                    {"late_by_s", row.late_by ? Json(ToSeconds(*row.late_by)) : Json()},
+                    {"away", row.view->away},
+                    {"why", row.why},
+                    {"elsewhere", ElsewhereJson(row.elsewhere)}});
   }
   return json;
 }
@@ -62,18 +69,21 @@ Json AsJson(const std::vector<Row>& rows) {
 std::string AsCsv(const std::vector<Row>& rows) {
   Table table({"name", "state", "purged_through", "interval_s", "late_by_s", "away", "why"});
   for (const Row& row : rows) {
-    table.Add({row.name, row.state, fmt::to_string(ToUnixSeconds(row.purged_through)),
-               fmt::to_string(ToSeconds(row.interval)), fmt::to_string(ToSeconds(row.late_by)),
-               fmt::to_string(fmt::join(row.away, " ")), row.why});
+    table.Add({row.name(), row.state, fmt::to_string(ToUnixSeconds(row.purged_through)),
+               fmt::to_string(ToSeconds(row.interval())),
+               row.late_by ? fmt::to_string(ToSeconds(*row.late_by)) : "",
+               fmt::to_string(fmt::join(row.view->away, " ")), row.why});
   }
   return table.Csv();
 }
 
-std::string AsText(const std::vector<Row>& rows, Instant now) {
+std::string AsText(const std::vector<Row>& rows) {
   Table table({"NAME", "STATE", "PURGED THROUGH", "INTERVAL", "LATE BY", "WHY"});
   for (const Row& row : rows) {
-    table.Add({row.name, row.state, TimeText(row.purged_through, now), FormatDuration(row.interval),
-               row.late_by > Duration::zero() ? FormatDuration(row.late_by) : "-", row.why});
+    std::string late_by = row.late_by ? "-" : "unknown";
+    if (row.late_by > Duration::zero()) late_by = FormatDuration(*row.late_by);
+    table.Add({row.name(), row.state, PurgedText(*row.view), FormatDuration(row.interval()),
+               std::move(late_by), row.why});
   }
   return table.Text();
 }
@@ -81,15 +91,19 @@ std::string AsText(const std::vector<Row>& rows, Instant now) {
 Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& options) {
   const admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  purge::Kinship kinship;
+  for (const DatabaseView& view : survey.databases) kinship.Add(view.record);
   std::vector<Row> rows;
   for (const DatabaseView& view : survey.databases) {
-    if (!options.only_late || view.Overdue() > Duration::zero()) rows.push_back(RowOf(view));
+    Row row = RowOf(view, kinship);
+    if (!options.only_late || row.late_by != Duration::zero()) rows.push_back(std::move(row));
   }
-  std::ranges::sort(rows, [](const Row& a, const Row& b) {
-    return std::tie(b.late_by, a.name) < std::tie(a.late_by, b.name);
+  // The latest come first, and then those that may be late.
+  std::ranges::sort(rows, {}, [](const Row& row) {
+    return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us), row.name());
   });
   if (options.json) co_return Outcome{.json = AsJson(rows)};
-  co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows, survey.taken)};
+  co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows)};
 }
 
 }  // namespace
@@ -99,7 +113,7 @@ void AddPurgesCommand(CLI::App& neap) {
       AddOperation(neap, "purges", "Report how far each database's deletions have been purged",
                    Purges, Needs::kNothing);
   command.add_flag("--csv", options.csv, "Print the report as CSV")->excludes("--json");
-  command.add_flag("--late", options.only_late, "Only the databases that are late");
+  command.add_flag("--late", options.only_late, "Only the databases that are late, or may be");
 }
 
 }  // namespace neap::cli

@@ -19,13 +19,18 @@ using insight::Trouble;
 constexpr std::size_t kMostReasons = 2;
 constexpr Duration kWatchPause = 2s;
 
+// For a sum over the databases, some of which may not have been heard from.
+std::string AtLeast(const Health& health, const std::string& figure) {
+  return health.unmeasured > 0 ? "at least " + figure : figure;
+}
+
 std::string DatabasesClause(const Health& health) {
   if (health.databases == 0) return health.complete ? "none yet" : "unknown";
   return fmt::format(
       "{} of {} serving{}{}; {}", health.serving(), health.databases,
       health.complete ? "" : ", and others may be out of sight",
       health.degraded > 0 ? fmt::format(", {} short of a copy", health.degraded) : "",
-      FormatSize(health.bytes));
+      health.measured() ? AtLeast(health, FormatSize(health.bytes)) : "size unknown");
 }
 
 std::string PurgeClause(const Health& health) {
@@ -50,9 +55,12 @@ std::string BacklogClause(const Health& health) {
 
 std::string PoolClause(const Health& health) {
   const insight::PoolHealth& pool = health.pool;
-  const std::string need = fmt::format("rewrites need {}/s", FormatSize(health.load));
+  const std::string need = health.measured() ? fmt::format("rewrites need {}/s",
+                                                           AtLeast(health, FormatSize(health.load)))
+                                             : "its load is unknown";
   if (pool.up == 0) return "no worker is up; " + need;
   const std::string paused = pool.paused ? "paused; " : "";
+  if (!health.measured()) return paused + need;
   if (!health.fullness()) return paused + need + "; its speed is not yet measured";
   return fmt::format("{}{:.0f}% full: {} of {}/s", paused, 100 * *health.fullness(), need,
                      FormatSize(*pool.capacity));
@@ -128,9 +136,11 @@ std::vector<Table::Row> Headlines(const Health& health) {
                                   {"Purge", PurgeClause(health)}};
   if (health.backlog.bytes > 0) rows.push_back({"Catch-up", BacklogClause(health)});
   rows.push_back({"Pool", PoolClause(health)});
-  rows.push_back({"Workers", fmt::format("{} of {} up; {} of {} slots busy, {} queued; {} due",
-                                         pool.up, pool.workers, pool.running, pool.slots,
-                                         pool.queued, FormatSize(health.due_bytes))});
+  rows.push_back(
+      {"Workers",
+       fmt::format("{} of {} up; {} of {} slots busy, {} queued{}", pool.up, pool.workers,
+                   pool.running, pool.slots, pool.queued,
+                   health.measured() ? "; " + FormatSize(health.due_bytes) + " due" : "")});
   rows.push_back(
       {"Hosts", fmt::format("{} of {} up", health.hosts - health.hosts_down.size(), health.hosts)});
   rows.push_back({"Catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble});
@@ -140,22 +150,25 @@ std::vector<Table::Row> Headlines(const Health& health) {
 Json HealthJson(const Health& health) {
   constexpr std::array kPurgeStates = {"kept", "at risk", "catching up", "late"};
   const insight::PoolHealth& pool = health.pool;
+  const auto if_measured = [&](auto figure) { return health.measured() ? Json(figure) : Json(); };
   return {{"time", TimeJson(health.time)},
           {"databases",
            {{"total", health.databases},
             {"complete", health.complete},
             {"serving", health.serving()},
             {"degraded", health.degraded},
-            {"bytes", health.bytes},
+            {"unmeasured", health.unmeasured},
+            {"bytes", if_measured(health.bytes)},
             {"unavailable", TroublesJson(health.unavailable)},
             {"slowed", TroublesJson(health.slowed)}}},
           {"purge",
            {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
             {"late", TroublesJson(health.late)},
+            {"unknown", TroublesJson(health.in_doubt)},
             {"catching_up", health.catching_up},
             {"most_late_s", ToSeconds(health.most_overdue)},
-            {"due_bytes", health.due_bytes},
-            {"overdue_bytes", health.backlog.bytes},
+            {"due_bytes", if_measured(health.due_bytes)},
+            {"overdue_bytes", if_measured(health.backlog.bytes)},
             {"catch_up_ends", TimeJson(health.backlog.ends)}}},
           {"pool",
            {{"workers", pool.workers},
@@ -164,7 +177,7 @@ Json HealthJson(const Health& health) {
             {"running", pool.running},
             {"queued", pool.queued},
             {"paused", pool.paused},
-            {"load_bytes_per_s", health.load},
+            {"load_bytes_per_s", if_measured(health.load)},
             {"capacity_bytes_per_s", OrNull(pool.capacity)},
             {"fullness", OrNull(health.fullness())}}},
           {"hosts",

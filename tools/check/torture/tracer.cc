@@ -58,7 +58,7 @@ void TraceReplicas(const Cluster& cluster) {
     spdlog::info("{} ({:016x}): epoch {} led by {}; in sync {}; wanted {}", record.name,
                  static_cast<std::uint64_t>(record.id), record.config.epoch, record.config.primary,
                  fmt::join(record.config.in_sync, " "), fmt::join(record.wanted, " "));
-    for (const auto& [host, time] : record.holders) {
+    for (const auto& [host, time, at_most] : record.holders) {
       spdlog::info("  {} holds it, known to be purged through {:.3f}", host,
                    ToSeconds(time - sim::kGenesis));
     }

@@ -1,0 +1,45 @@
+// control/registrar.h: the controller's care of what the catalog says about purging.
+//
+// It strikes off holders that have been removed from the cluster, whenever and however they came to
+// be holders, and takes them back if they rejoin. And it notes each database's purged_through about
+// once an interval, since that is all there is to report while its hosts can't be asked.
+#pragma once
+
+#include <map>
+
+#include "catalog/catalog.h"
+#include "catalog/directory.h"
+#include "control/fleet_map.h"
+
+namespace neap::control {
+
+// Waits out any lease that `host` may have, and strikes it off the database unless it has become a
+// member again.
+Task<Result<>> StrikeOff(io::Runtime& runtime, catalog::Catalog& catalog, catalog::Database record,
+                         NodeName host);
+
+class Registrar {
+ public:
+  Registrar(io::Runtime& runtime, catalog::Catalog& catalog, const catalog::Directory& directory,
+            const FleetMap& map);
+
+  void OnDatabase(DbId id, const catalog::Database* record);
+
+ private:
+  Task<> MendHolders();
+  Task<Result<>> Mend(catalog::Database record);
+  Task<> NoteFigures();
+
+  io::Runtime& runtime_;
+  catalog::Catalog& catalog_;
+  const catalog::Directory& directory_;
+  const FleetMap& map_;
+
+  // Those with a holder that is no member, or a host that was struck off.
+  std::map<DbId, catalog::Database> watched_;
+  // Each one's figure is worth noting once it has passed this.
+  std::map<DbId, Instant> notable_;
+  Scope scope_;
+};
+
+}  // namespace neap::control

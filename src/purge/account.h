@@ -1,0 +1,60 @@
+// purge/account.h: how far a database is purged, over all of the hosts that may hold any of it.
+//
+// Every report of that figure comes from here. It errs in one direction only: a time is claimed if
+// it is proved, and lateness if it is certain. What lies between is in doubt, and says so.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "catalog/records.h"
+#include "purge/places.h"
+
+namespace neap::purge {
+
+// What a holder said when it was asked.
+struct Testimony {
+  Places places;
+  std::optional<Instant> clock;
+};
+
+// One place on one host.
+struct Line {
+  NodeName host;
+  Place place = Place::kDisk;
+  bool away = false;
+  // The place is purged at least this far. Where the host can't say, it is the catalog's figure,
+  // which may be as old as the database.
+  Instant through{};
+  // And no further than this, if that is known.
+  std::optional<Instant> at_most;
+};
+
+class Account {
+ public:
+  // A holder with no testimony is away. `asked` is by the asker's clock, which may be wrong.
+  Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
+          Instant asked);
+
+  // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
+  [[nodiscard]] Instant Through() const;
+  [[nodiscard]] Instant Through(const NodeName& host) const;
+  // The places that may still hold something that was deleted before `target`.
+  [[nodiscard]] std::vector<Line> Behind(Instant target) const;
+
+  // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
+  [[nodiscard]] Duration Overdue() const;
+  // It can't be shown to be on time, nor to be late.
+  [[nodiscard]] bool InDoubt() const;
+
+ private:
+  [[nodiscard]] Duration Lateness(Instant through) const;
+
+  std::vector<Line> lines_;
+  Instant now_;
+  Instant created_;
+  Duration interval_;
+};
+
+}  // namespace neap::purge

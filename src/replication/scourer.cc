@@ -1,0 +1,67 @@
+#include "replication/scourer.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "io/patience.h"
+
+namespace neap::replication {
+
+void Scourer::Review() {
+  if (!store_.member()) return;
+  ReviewSpares();
+  if (scope_.empty() && LogIsBehind()) scope_.Spawn(Run());
+}
+
+Instant Scourer::Target() const {
+  const catalog::Database& record = store_.record();
+  Instant target =
+      std::max(record.settings.purge_before, store_.history().time() - record.settings.interval);
+  // Somebody may have been told that this host had come so far.
+  for (const catalog::Holder& holder : record.holders) {
+    if (holder.host == context_.self) target = std::max(target, holder.purged_through);
+  }
+  return target;
+}
+
+// Whether it has old writes that a new checkpoint would do without. Any that are unflushed must
+// wait for the primary, which sees the same record.
+bool Scourer::LogIsBehind() const {
+  const std::optional<Instant> oldest = context_.log.OldestData(store_.id());
+  const Instant target = Target();
+  if (!oldest || *oldest >= target) return false;
+  const History& history = store_.history();
+  for (LogIndex index = history.base() + 1; index <= history.last().index; ++index) {
+    if (history.at(index).has_writes()) return history.at(index).time >= target;
+  }
+  return true;
+}
+
+// A spare was fetched for an edit that has not come. If it does, the file is only fetched again.
+void Scourer::ReviewSpares() {
+  const engine::Settings& settings = store_.record().settings;
+  const bool shortened = settings.interval < std::exchange(interval_, settings.interval);
+  Holdings& holdings = store_.holdings();
+  if (!holdings.has_spares()) return;
+  const auto behind = [&](std::optional<Instant> time) {
+    return time && *time != purge::kUnknown && *time < settings.purge_before;
+  };
+  if (shortened || (behind(context_.files.Floor(store_.id())) &&
+                    !behind(engine::PurgedThrough(store_.history().manifest())))) {
+    holdings.DropSpares();
+  }
+}
+
+Task<> Scourer::Run() {
+  io::Patience patience(context_.runtime, 100ms, 5s);
+  while (store_.member() && LogIsBehind()) {
+    // A log that found a torn write is ridding itself of that already, for all of its databases.
+    if (context_.log.OldestData(store_.id()) != purge::kUnknown) {
+      Rare<"replication: a replica scoured the log">();
+      if (co_await context_.log.Scour(store_.id()) && !LogIsBehind()) co_return;
+    }
+    co_await patience.Pause();
+  }
+}
+
+}  // namespace neap::replication
