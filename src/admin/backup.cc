@@ -4,6 +4,7 @@
 
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
+#include "admin/exporting.h"
 #include "admin/waiting.h"
 #include "base/checksum.h"
 #include "base/units.h"
@@ -17,17 +18,6 @@ using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr Duration kChunkLimit = 30s;
-
-// A channel of its own, because a host keeps an exported file only while that channel lasts.
-Task<Result<std::shared_ptr<rpc::Channel>>> Dial(Cluster& cluster, const NodeName& host,
-                                                 const rpc::Handlers* handlers) {
-  const Result<catalog::Node> node = cluster.FindHost(host);
-  if (!node) co_return NotYet("{}", node.error().message);
-  auto channel = std::make_shared<rpc::Channel>(
-      cluster.runtime(), cluster.network().Dial(node->peer, io::Audience::kMembers), handlers);
-  NEAP_CO_TRY(co_await channel->Greeted(kQuickCall));
-  co_return channel;
-}
 
 std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
   std::uint64_t bytes = 0;
@@ -50,13 +40,8 @@ class Download {
  private:
   // Each takes a new moment, and keeps the files of earlier attempts that are still part of it.
   Task<Result<BackupIndex>> Attempt() {
-    NEAP_CO_LET(const Database record, co_await cluster_.catalog().Get(id_));
-    NEAP_CO_TRY(StillThere(record));
-    const NodeName& primary = record.config.primary;
-    NEAP_CO_LET(auto channel, co_await Dial(cluster_, primary, nullptr));
-    NEAP_CO_LET(
-        host::Image image,
-        co_await WhileAlive(cluster_, primary, channel->Call(host::Export{id_}, kLongCall)));
+    NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
+    auto& [record, image, channel] = exported;
     const std::vector<FileInfo> files = engine::Files(image.manifest);
     summary_.moment = image.time;
     summary_.files = files.size();
@@ -167,6 +152,33 @@ class Upload {
   rpc::Handlers handlers_;
 };
 
+// Tells this backup from all others.
+std::uint64_t Fingerprint(const BackupIndex& index) { return Checksum(Encode(index)); }
+
+// Absent if this cluster has never had that database.
+Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<DbId> id) {
+  if (!id) co_return std::nullopt;
+  Result<Database> record = co_await cluster.Persevere([&] { return cluster.catalog().Get(*id); });
+  if (!record && record.error().kind == ErrorKind::kNotFound) co_return std::nullopt;
+  co_return record;
+}
+
+// Whether `record` may replace the backup. A name proves nothing, since it can be used again.
+Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
+                        std::optional<DbId> owner) {
+  if (owner == record.id) co_return true;
+  if (index.name != record.name) co_return false;
+  NEAP_CO_LET(const auto source,
+              co_await cluster.Persevere([&] { return cluster.catalog().SourceOf(record.id); }));
+  if (!owner) {
+    // Salts are random, so only a copy can share a password's hash, and it is made later.
+    co_return index.passwords == record.passwords && (!source || record.created < index.image.time);
+  }
+  // One that was restored from it, in the place of the dropped owner, carries on from there.
+  NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
+  co_return former && former->dropped&& source == Fingerprint(index);
+}
+
 }  // namespace
 
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder) {
@@ -176,19 +188,24 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   auto read = co_await backup.ReadIndex();
   if (!read) read.error().message += ". Remove that file, or use another folder";
   NEAP_CO_LET(const auto earlier, std::move(read));
-  if (earlier &&
-      (earlier->name != name || earlier->settings.identity != record.settings.identity)) {
-    co_return Fail(
-        ErrorKind::kInvalid,
-        "that folder holds the backup of another database, named '{}'. Give each its own",
-        earlier->name);
+  if (earlier) {
+    NEAP_CO_LET(const auto owner, co_await backup.ReadOwner());
+    NEAP_CO_LET(const bool owns, co_await Owns(cluster, record, *earlier, owner));
+    if (!owns) {
+      co_return Fail(
+          ErrorKind::kInvalid,
+          "that folder holds the backup of {} database, named '{}', as of {}. Give each its own",
+          owner || earlier->name != name ? "another" : "what may be another", earlier->name,
+          FormatTime(earlier->image.time));
+    }
   }
+  NEAP_CO_TRY(co_await backup.SetOwner(record.id));
   Download download(cluster, backup, record.id);
   co_return co_await download.Run();
 }
 
-Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                              std::optional<std::string> password) {
+Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
+                               std::optional<std::string> password) {
   BackupFolder backup(folder);
   NEAP_CO_LET(auto index, co_await backup.ReadIndex());
   if (!index)
@@ -198,15 +215,33 @@ Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& fold
                  .settings = index->settings,
                  .passwords = index->passwords,
                  .origin = catalog::Origin{}};
+  Restored restored{.source = index->name, .moment = index->image.time};
   if (password) {
     NEAP_CO_LET(const Password chosen, MakePassword(password, cluster.runtime().random()));
     draft.passwords = {chosen.hash};
+    restored.password_from = PasswordFrom::kOperator;
+  } else {
+    // The backup's may have been changed because it leaked.
+    NEAP_CO_LET(const auto owner, co_await backup.ReadOwner());
+    NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
+    if (original && !original->dropped) {
+      draft.passwords = original->passwords;
+      restored.password_from = PasswordFrom::kOriginal;
+    }
   }
-  const std::uint64_t source = Checksum(Encode(*index));
+  const std::vector<catalog::PasswordHash> passwords = draft.passwords;
+  const std::uint64_t source = Fingerprint(*index);
   Upload upload(cluster, backup, std::move(index->image));
   NEAP_CO_TRY(co_await upload.Check());
   NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
-  // A repeat changes nothing, so it must not seem to have set another password.
+  // A repeat must not seem to have set another password.
+  if (copy.resumed) {
+    NEAP_CO_TRY(co_await cluster.Update(copy.record.id, [&](Database& record) -> Result<> {
+      NEAP_TRY(StillThere(record));
+      record.passwords = passwords;
+      return {};
+    }));
+  }
   if (copy.existed && password) {
     catalog::PasswordChecker checker(cluster.runtime());
     if (!co_await checker.Accepts(copy.record.passwords, *password))
@@ -214,7 +249,8 @@ Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& fold
   }
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
   NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
-  co_return copy;
+  restored.copy = std::move(copy);
+  co_return restored;
 }
 
 }  // namespace neap::admin

@@ -18,11 +18,25 @@ struct BackupSummary {
 };
 
 // Replaces the folder's backup of that database, if any, copying only the files that it lacks.
+// It refuses a folder that holds any other database's, even one of the same name.
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder);
 
-// A new database with the backup's data, phases, settings and, unless one is given, passwords.
-// It reads the whole backup first, and changes nothing if any of it is damaged.
-Task<Result<Created>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                              std::optional<std::string> password);
+enum class PasswordFrom : std::uint8_t {
+  kOperator,
+  kOriginal,  // The database that was backed up is still here, and this is its password today.
+  kBackup,
+};
+
+struct Restored {
+  Created copy;
+  std::string source;  // The name of the database that was backed up.
+  Instant moment{};
+  PasswordFrom password_from = PasswordFrom::kBackup;
+};
+
+// A new database with the backup's data, phases and settings. It reads the whole backup first, and
+// changes nothing if any of it is damaged.
+Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
+                               std::optional<std::string> password);
 
 }  // namespace neap::admin

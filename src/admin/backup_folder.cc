@@ -8,7 +8,7 @@ namespace neap::admin {
 namespace {
 
 constexpr const char* kIndex = "index";
-constexpr const char* kIndexDraft = "index.part";
+constexpr const char* kOwner = "owner";
 constexpr const char* kFiles = "files";
 constexpr std::string_view kMagicAndVersion = "neap backup\n\x01";
 constexpr std::size_t kReadBytes = 4 * kMiB;
@@ -37,27 +37,47 @@ Task<Result<>> ReadAll(io::Disk& disk, std::string path,
   }
 }
 
-Result<BackupIndex> Unseal(const Bytes& bytes) {
+template <class Record>
+Result<Record> Unseal(std::string_view path, const Bytes& bytes) {
   if (bytes.view().starts_with(kMagicAndVersion)) {
     const auto sealed = Decode<Sealed>(bytes.Share(bytes.view().substr(kMagicAndVersion.size())));
     if (!sealed || sealed->checksum != Checksum(sealed->body.view())) {
-      return Damaged(kIndex, "does not match its checksum");
+      return Damaged(path, "does not match its checksum");
     }
-    if (auto index = Decode<BackupIndex>(sealed->body)) return index;
+    if (auto record = Decode<Record>(sealed->body)) return record;
   }
-  return Damaged(kIndex, "is not a backup's, or is from a later version of Neap");
+  return Damaged(path, "is not a backup's, or is from a later version of Neap");
 }
 
 }  // namespace
 
-Task<Result<std::optional<BackupIndex>>> BackupFolder::ReadIndex() {
+template <class Record>
+Task<Result<std::optional<Record>>> BackupFolder::ReadSealed(const char* path) {
   std::string text;
   const Result<> read =
-      co_await ReadAll(disk_, kIndex, [&](std::string_view piece) { text += piece; });
+      co_await ReadAll(disk_, path, [&](std::string_view piece) { text += piece; });
   if (!read && read.error().kind == ErrorKind::kNotFound) co_return std::nullopt;
   NEAP_CO_TRY(read);
-  co_return Unseal(Bytes(std::move(text)));
+  co_return Unseal<Record>(path, Bytes(std::move(text)));
 }
+
+Task<Result<>> BackupFolder::WriteSealed(std::string path, std::string record) {
+  const Bytes body(std::move(record));
+  const Bytes sealed(std::string(kMagicAndVersion) + Encode(Sealed{Checksum(body.view()), body}));
+  const std::string draft = path + std::string(files::kPartSuffix);
+  NEAP_CO_LET(const auto file, co_await disk_.Create(draft));
+  NEAP_CO_TRY(co_await file->WriteAndSync(0, sealed, io::Lane::kBulk));
+  NEAP_CO_TRY(co_await disk_.Rename(draft, path));
+  co_return co_await disk_.SyncFolder(".");
+}
+
+Task<Result<std::optional<BackupIndex>>> BackupFolder::ReadIndex() {
+  return ReadSealed<BackupIndex>(kIndex);
+}
+
+Task<Result<std::optional<DbId>>> BackupFolder::ReadOwner() { return ReadSealed<DbId>(kOwner); }
+
+Task<Result<>> BackupFolder::SetOwner(DbId owner) { return WriteSealed(kOwner, Encode(owner)); }
 
 Task<Result<>> BackupFolder::Check(FileInfo file) {
   RunningChecksum checksum;
@@ -104,12 +124,7 @@ Task<Result<>> BackupFolder::Add(FileInfo file, ReadChunk read_chunk) {
 
 Task<Result<>> BackupFolder::Commit(const BackupIndex& index) {
   NEAP_CO_LET(std::set<FileId> unnamed, co_await Prepare());  // Which syncs the files' names.
-  const Bytes body(Encode(index));
-  const Bytes sealed(std::string(kMagicAndVersion) + Encode(Sealed{Checksum(body.view()), body}));
-  NEAP_CO_LET(const auto draft, co_await disk_.Create(kIndexDraft));
-  NEAP_CO_TRY(co_await draft->WriteAndSync(0, sealed, io::Lane::kBulk));
-  NEAP_CO_TRY(co_await disk_.Rename(kIndexDraft, kIndex));
-  NEAP_CO_TRY(co_await disk_.SyncFolder("."));
+  NEAP_CO_TRY(co_await WriteSealed(kIndex, Encode(index)));
 
   for (const FileInfo& file : engine::Files(index.image.manifest)) unnamed.erase(file.id);
   for (const FileId file : unnamed) NEAP_CO_TRY(co_await disk_.Remove(PathOf(file)));

@@ -28,10 +28,14 @@ class BackupFolder {
 
   // Absent if there is none.
   Task<Result<std::optional<BackupIndex>>> ReadIndex();
+  // The database whose backup it is. Absent if version 0.1 wrote it.
+  Task<Result<std::optional<DbId>>> ReadOwner();
   // Reads all of the file. kDamaged if it is missing or wrong.
   Task<Result<>> Check(FileInfo file);
   Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size);
 
+  // Durable on return.
+  Task<Result<>> SetOwner(DbId owner);
   // Makes the folder ready to be written, and returns the files that it has.
   Task<Result<std::set<FileId>>> Prepare();
   // Replaces any copy that it has. kDamaged if the chunks are not that file.
@@ -40,6 +44,10 @@ class BackupFolder {
   Task<Result<>> Commit(const BackupIndex& index);
 
  private:
+  template <class Record>
+  Task<Result<std::optional<Record>>> ReadSealed(const char* path);
+  Task<Result<>> WriteSealed(std::string path, std::string record);
+
   io::Disk& disk_;
 };
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admin/admitter.h"
+#include "admin/exporting.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -29,6 +30,25 @@ bool IsUnfinished(const Database& existing, const Database& draft) {
          existing.settings.identity.phase_seed == draft.settings.identity.phase_seed;
 }
 
+Task<Result<std::vector<FileInfo>>> FilesNow(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(const Exported exported,
+              co_await cluster.Persevere([&] { return Export(cluster, id); }));
+  co_return engine::Files(exported.image.manifest);
+}
+
+// The cluster goes on with a copy whose command was cut off, so its moment may be long past. It is
+// as good as a new one only if its source still has the very same files.
+Task<Result<>> FinishCopyOf(Cluster& cluster, DbId source, Created& copy) {
+  if (copy.resumed) {
+    NEAP_CO_TRY(co_await AwaitServing(cluster, copy.record.id));
+    NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, copy.record.id));
+    NEAP_CO_LET(const auto current, co_await FilesNow(cluster, source));
+    copy.existed = copied != current;
+  }
+  NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
+  co_return {};
+}
+
 // One run of CreateDatabases.
 class Creation {
  public:
@@ -46,8 +66,14 @@ class Creation {
     }
     NEAP_CO_TRY(co_await ForEach(request_.names.size(), kCreationsAtOnce,
                                  [&](std::size_t i) { return Add(request_.names[i]); }));
-    co_return co_await ForEach(created_.size(), kCreationsAtOnce,
-                               [&](std::size_t i) { return Await(created_[i].record); });
+    NEAP_CO_TRY(co_await ForEach(created_.size(), kCreationsAtOnce,
+                                 [&](std::size_t i) { return Await(created_[i]); }));
+    const auto stale = std::ranges::find_if(created_, &Created::existed);
+    if (stale == created_.end() || request_.if_not_exists) co_return {};
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}': a whole copy of {} as it was when an "
+                   "earlier run was cut off. For a fresh one, drop it first",
+                   stale->record.name, request_.from.value_or(""));
   }
 
  private:
@@ -101,15 +127,19 @@ class Creation {
     NEAP_CO_LET(Database record,
                 co_await (existing != nullptr ? cluster_.Update(existing->id, rekey)
                                               : admitter_.Admit(draft)));
-    created_.push_back({std::move(record), std::move(password.generated)});
+    created_.push_back({.record = std::move(record),
+                        .generated_password = std::move(password.generated),
+                        .resumed = existing != nullptr});
     cluster_.Report(fmt::format("created {} of {}", created_.size(), request_.names.size()));
     co_return {};
   }
 
-  Task<Result<>> Await(Database& record) {
-    const bool copy = record.origin && record.origin == model_.origin;
-    NEAP_CO_LET(record, co_await (copy ? FinishCopy(cluster_, record.id)
-                                       : AwaitServing(cluster_, record.id)));
+  Task<Result<>> Await(Created& one) {
+    if (one.record.origin && one.record.origin == model_.origin) {
+      NEAP_CO_TRY(co_await FinishCopyOf(cluster_, *model_.origin->source, one));
+    } else {
+      NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
+    }
     cluster_.Report(fmt::format("{} of {} serve", ++serving_, created_.size()));
     co_return {};
   }
@@ -141,7 +171,7 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
   draft.settings.identity.copy_seed = schedule::IdentityOf(draft.name).copy_seed;
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));
-  NEAP_CO_LET(clone.record, co_await FinishCopy(cluster, clone.record.id));
+  NEAP_CO_TRY(co_await FinishCopyOf(cluster, original.id, clone));
   co_return clone;
 }
 
@@ -156,7 +186,8 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
                 co_await cluster.Persevere([&] { return catalog.SourceOf(existing->id); }));
     // A rebuilt catalog has forgotten the source.
     if (copied ? *copied != source : !IsUnfinished(*existing, draft)) co_return Taken(draft.name);
-    co_return Created{.record = *existing, .existed = !existing->origin};
+    co_return Created{
+        .record = *existing, .existed = !existing->origin, .resumed = existing->origin.has_value()};
   }
   draft.id = DbId{cluster.runtime().random().Next()};
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.NoteSource(draft.id, source); }));

@@ -1,8 +1,8 @@
 // admin/creating.h: new databases, empty or copied from another.
 //
 // A copy is a record with an `origin`; its first primary fetches the data itself. The command that
-// sees it serve clears the origin. So running one again finishes an unfinished copy. If a clone or
-// a restore had finished, the repeat changes nothing, and says that the copy existed.
+// sees it serve clears the origin. So running one again finishes an unfinished copy. A repeat says
+// that the copy existed if it had been finished, or if it may lack a write that its source has.
 #pragma once
 
 #include <optional>
@@ -28,6 +28,7 @@ struct Created {
   catalog::Database record;
   std::string generated_password;
   bool existed = false;
+  bool resumed = false;  // An earlier run began it.
 };
 
 // Returns when they all serve. It adds each to `created` as soon as the catalog has it, so that

@@ -1,6 +1,9 @@
 #include "admin/placing.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <functional>
 
 #include "admin/waiting.h"
 #include "control/placement.h"
@@ -28,21 +31,31 @@ Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
   }
 }
 
-Task<Result<>> CheckRoomWithout(Cluster& cluster, const NodeName& host) {
-  const std::size_t others =
-      std::ranges::count_if(cluster.directory().nodes(), [&](const auto& entry) {
-        const catalog::Node& node = entry.second;
-        return node.role == catalog::Role::kHost && !node.draining && node.name != host;
-      });
-  NEAP_CO_LET(const auto held,
-              co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(host); }));
-  for (const Database& database : held) {
-    if (IsMember(database, host) && database.wanted.size() > others) {
-      co_return Fail(ErrorKind::kInvalid,
-                     "without {} there would be {} hosts, and '{}' needs {}. Add a host first",
-                     host, others, database.name, database.wanted.size());
+Task<Result<>> CheckRoomWithout(Cluster& cluster, NodeName host, std::vector<catalog::Node> hosts) {
+  std::vector<NodeName> leaving = {host};
+  bool repeat = false;
+  for (const catalog::Node& node : hosts) {
+    if (node.draining && node.name != host) leaving.push_back(node.name);
+    repeat |= node.draining && node.name == host;
+  }
+  const std::size_t left = hosts.size() - std::min(hosts.size(), leaving.size());
+  const auto too_few = [&](std::string_view who, std::size_t needs) {
+    return Fail(ErrorKind::kInvalid,
+                "without {} there would be {} hosts, and {} needs {}. Add a host first",
+                fmt::join(leaving, " and "), left, who, needs);
+  };
+  // What is still on the other hosts that are leaving needs somewhere to go too.
+  for (const NodeName& name : leaving) {
+    NEAP_CO_LET(const auto held, co_await cluster.catalog().ListHeldBy(name));
+    for (const Database& database : held) {
+      if (IsMember(database, name) && database.wanted.size() > left) {
+        co_return too_few(fmt::format("'{}'", database.name), database.wanted.size());
+      }
     }
   }
+  // A cluster that is still being put together may lose a host that was added by mistake.
+  const std::size_t replicas = cluster.directory().settings().replicas;
+  if (!repeat && left + 1 == replicas) co_return too_few("a new database", replicas);
   co_return {};
 }
 
@@ -119,15 +132,15 @@ Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName
 
 Task<Result<>> Drain(Cluster& cluster, NodeName host) {
   NEAP_CO_TRY(cluster.FindHost(host));
-  NEAP_CO_TRY(co_await CheckRoomWithout(cluster, host));
+  const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), host);
   NEAP_CO_TRY(
-      co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, true); }));
+      co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
   co_return co_await cluster.Persevere([&] { return CheckDrained(cluster, host); });
 }
 
 Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
   NEAP_CO_TRY(cluster.FindHost(host));
-  co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().EndDrain(host); });
 }
 
 Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {

@@ -17,6 +17,11 @@ void ExitIfFailed(const Result<>& result) {
 
 Result<std::string> ParsePath(std::string_view text) {
   if (text.empty()) return Fail(ErrorKind::kInvalid, "the path is empty");
+  // Otherwise it would name a local folder such as `s3:`, and the command would seem to work.
+  if (const std::size_t slash = text.find('/');
+      slash != text.npos && slash > 0 && text.substr(slash - 1).starts_with("://")) {
+    return Fail(ErrorKind::kInvalid, "{} is a URL, and only a path on this machine will do", text);
+  }
   return std::string(text);
 }
 

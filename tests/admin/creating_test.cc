@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/layout.h"
+#include "catalog/password.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -18,7 +19,26 @@ class CreatingTest : public testing::Test {
   }
 
   Task<Result<Created>> RestoreAs(std::string name, std::optional<std::string> password = {}) {
-    return Restore(rig.admin(), std::move(name), rig.desk().disk(), std::move(password));
+    NEAP_CO_LET(Restored restored, co_await Restore(rig.admin(), std::move(name), rig.desk().disk(),
+                                                    std::move(password)));
+    co_return std::move(restored.copy);
+  }
+
+  // The operator's machine dies once the catalog has the name, and the cluster goes on alone.
+  template <class T>
+  void CutOff(Task<Result<T>> copying, const std::string& name) {
+    rig.desk().Spawn([](auto task) -> Task<> { (void)co_await task; }(std::move(copying)));
+    const std::string key = catalog::layout::NameKey(name);
+    ASSERT_TRUE(rig.world().RunUntil([&] { return rig.world().consensus().Get(key).has_value(); }));
+    rig.desk().LosePower();
+    rig.world().RunFor(2s);
+    rig.Reconnect();
+  }
+
+  void ExpectBackupRefused() {
+    const auto backup = rig.world().Run(BackUp(rig.admin(), "acme", rig.desk().disk()));
+    ASSERT_FALSE(backup);
+    EXPECT_THAT(backup.error().message, testing::HasSubstr("another database, named 'acme'"));
   }
 
   void ExpectTaken(Task<Result<Created>> copying) {
@@ -39,6 +59,68 @@ TEST_F(CreatingTest, RepeatingAFinishedCloneChangesNothing) {
   EXPECT_EQ(again.record.id, first.record.id);
   rig.Use("copy");
   rig.ExpectFilled(0, 20, "first");
+}
+
+TEST_F(CreatingTest, ACloneThatWasCutOffPassesForNewOnlyIfItsSourceIsUnchanged) {
+  rig.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  CutOff(CloneDatabase(rig.admin(), "acme", "current"), "current");
+  CutOff(CloneDatabase(rig.admin(), "acme", "stale"), "stale");
+  EXPECT_FALSE(rig.Must(CloneDatabase(rig.admin(), "acme", "current")).existed);
+  rig.Fill(0, 1, "second");
+  EXPECT_TRUE(rig.Must(CloneDatabase(rig.admin(), "acme", "stale")).existed);
+}
+
+TEST_F(CreatingTest, NorDoesATenantMadeFromATemplateThatHasChangedSince) {
+  const CreateRequest request{.names = {"tenant"}, .from = "acme"};
+  std::vector<Created> created;
+  CutOff(CreateDatabases(rig.admin(), request, created), "tenant");
+  rig.Fill(0, 1, "second");
+  created.clear();
+  EXPECT_FALSE(rig.world().Run(CreateDatabases(rig.admin(), request, created)));
+  ASSERT_EQ(created.size(), 1);
+  EXPECT_NE(created.front().generated_password, "");
+}
+
+TEST_F(CreatingTest, ANamesakeIsRefusedTheFolderOfTheFirst) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  Create({"acme"});
+  ExpectBackupRefused();
+  rig.Must(rig.desk().disk().Remove("owner"));  // As version 0.1 left it.
+  ExpectBackupRefused();
+  rig.Must(RestoreAs("back"));
+  rig.Use("back");
+  rig.ExpectFilled(0, 20, "first");
+}
+
+TEST_F(CreatingTest, AFolderGoesOnServingItsDatabaseAndThenItsRestoredHeir) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(rig.desk().disk().Remove("owner"));
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  rig.Must(RestoreAs("acme"));
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+}
+
+TEST_F(CreatingTest, ARestoreTakesTheOriginalsPasswordOfTodayOrSaysThatItIsOld) {
+  const auto old = rig.Record().passwords;
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  const auto changed = MakePassword("changed", rig.world().random())->hash;
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.password = changed}));
+  EXPECT_THAT(rig.Must(RestoreAs("back")).record.passwords, testing::ElementsAre(changed));
+
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  const Restored restored = rig.Must(Restore(rig.admin(), "acme", rig.desk().disk(), {}));
+  EXPECT_EQ(restored.password_from, PasswordFrom::kBackup);
+  EXPECT_EQ(restored.copy.record.passwords, old);
+}
+
+TEST_F(CreatingTest, ARestoreThatWasCutOffTakesThePasswordOfItsRepeat) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  CutOff(RestoreAs("back", "first"), "back");
+  const Created copy = rig.Must(RestoreAs("back", "second"));
+  catalog::PasswordChecker checker(rig.desk().runtime());
+  EXPECT_TRUE(rig.world().Run(checker.Accepts(copy.record.passwords, "second")));
 }
 
 TEST_F(CreatingTest, ACloneIsRefusedTheNameOfAnyOtherDatabase) {

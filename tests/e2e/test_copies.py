@@ -61,7 +61,8 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
     assert 0 < second["copied_bytes"] < second["bytes"] / 2
     assert len(list((tmp_path / "files").iterdir())) == second["files"]
 
-    cluster.run("db", "restore", "elsewhere", "--from", tmp_path)
+    assert cluster.json("db", "restore", "elsewhere",
+                        "--from", tmp_path)["password_from"] == "backup"
     restored = cluster.redis("elsewhere")
     assert before <= counter(restored) <= after
     assert holds(restored, data)
@@ -84,6 +85,14 @@ def test_an_empty_database_can_be_copied_in_every_way(shared_cluster, tmp_path):
                        "--password", "other")
     assert shared_cluster.redis("void-clone").dbsize() == 0
     assert shared_cluster.redis("void-back", password="other").dbsize() == 0
+
+
+def test_a_url_is_not_taken_for_a_folder(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shared_cluster.create("urls")
+    for command in (("backup", "urls", "--to"), ("restore", "never", "--from")):
+        assert "URL" in refusal("db", *command, "s3://bucket/x", "--cluster", shared_cluster.file)
+    assert not list(tmp_path.iterdir())
 
 
 def flip(path):

@@ -61,14 +61,37 @@ Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& optio
                   FormatSize(backup.copied_bytes), Count(backup.copied_files, "new file"))};
 }
 
+// A word for scripts, and a sentence.
+std::pair<std::string, std::string> DescribePassword(const admin::Restored& restored,
+                                                     const std::string& name) {
+  switch (restored.password_from) {
+    case admin::PasswordFrom::kOperator:
+      return {"flag", "It has the password that you gave."};
+    case admin::PasswordFrom::kOriginal:
+      return {"original", fmt::format("It has the password that {} has today.", restored.source)};
+    case admin::PasswordFrom::kBackup:
+      break;
+  }
+  return {"backup",
+          fmt::format("It has the password that {} had then, even if that was changed later. "
+                      "`neap db set {} --generate-password` replaces it.",
+                      restored.source, name)};
+}
+
 Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& options) {
   if (std::error_code error; !std::filesystem::is_directory(options.folder, error)) {
     co_return Fail(ErrorKind::kNotFound, "there is no folder {}", options.folder);
   }
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
-  NEAP_CO_LET(auto copy, co_await admin::Restore(cluster, options.name, *folder, options.password));
-  co_return co_await Copied(cluster, std::move(copy), options.folder,
-                            fmt::format("Restored {} from {}.", options.name, options.folder));
+  NEAP_CO_LET(admin::Restored restored,
+              co_await admin::Restore(cluster, options.name, *folder, options.password));
+  const auto [password_from, sentence] = DescribePassword(restored, options.name);
+  NEAP_CO_LET(Outcome outcome,
+              co_await Copied(cluster, std::move(restored.copy), options.folder,
+                              fmt::format("Restored {} from {}, as of {}. {}", options.name,
+                                          options.folder, FormatTime(restored.moment), sentence)));
+  outcome.json["password_from"] = password_from;
+  co_return outcome;
 }
 
 }  // namespace
@@ -93,8 +116,9 @@ void AddDbCopyCommands(CLI::App& db) {
   AddPath(restore.command, "--from", restore.options.folder, "The backup's folder")
       ->required()
       ->type_name("DIR");
-  restore.command.add_option("--password", restore.options.password,
-                             "Instead of the one in the backup");
+  restore.command.add_option(
+      "--password", restore.options.password,
+      "Otherwise the original's password of today, or the backup's if the original is gone");
   AddTimeoutFlag(restore.command, restore.options);
 }
 

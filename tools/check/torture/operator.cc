@@ -226,13 +226,18 @@ Task<Result<>> Operator::Clone(const Tenant& tenant) {
   if (copies_ == kMostCopies) co_return {};
   const std::string name = fmt::format("copy{}", copies_++);
   markers_.OnCopyBegun();
-  const Uptime began = machine_.runtime().Now();
+  const Uptime first_began = machine_.runtime().Now();
+  Uptime began;
   NEAP_CO_LET(
       admin::Created copy,
       co_await Insist(fmt::format("db clone {} {}", tenant.name, name), [&](Session& session) {
+        began = machine_.runtime().Now();
         return admin::CloneDatabase(session, tenant.name, name);
       }));
   Rare<"torture: a database was cloned">();
+  // A repeat that succeeds promises as much as a first run. Otherwise it says that the copy
+  // existed.
+  if (copy.existed) began = first_began;
   co_return co_await Examine(tenant, std::move(copy.record), began, machine_.runtime().Now());
 }
 
@@ -249,11 +254,12 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
     }));
   } while (random_.Chance(0.3));
   const Uptime ended = machine_.runtime().Now();
-  NEAP_CO_LET(admin::Created copy, co_await Insist("db restore " + name, [&](Session& session) {
+  NEAP_CO_LET(admin::Restored restored,
+              co_await Insist("db restore " + name, [&](Session& session) {
                 return admin::Restore(session, name, folder, std::nullopt);
               }));
   Rare<"torture: a backup was restored">();
-  co_return co_await Examine(tenant, std::move(copy.record), began, ended);
+  co_return co_await Examine(tenant, std::move(restored.copy.record), began, ended);
 }
 
 Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,
