@@ -50,7 +50,8 @@ class LocalCluster(abc.ABC):
 
     @property
     def environment(self) -> dict[str, str]:
-        return os.environ | {"NEAP_CLUSTER": str(self.file)}
+        """Nodes are dumpable, or only root could look at their open files."""
+        return {"NEAP_DUMPABLE": "true"} | os.environ | {"NEAP_CLUSTER": str(self.file)}
 
     @property
     def tls(self) -> bool:

@@ -87,12 +87,13 @@ std::string PasswordChecker::QuickDigest(std::string_view password, std::string_
   return {digest.begin(), digest.end()};
 }
 
-Task<bool> PasswordChecker::Accepts(std::vector<PasswordHash> hashes, std::string password) {
+Task<std::optional<PasswordHash>> PasswordChecker::Accepts(std::vector<PasswordHash> hashes,
+                                                           std::string password) {
   for (const PasswordHash& hash : hashes) {
     if (hash.until && *hash.until <= runtime_.WallTime()) continue;
-    if (co_await Matches(hash, password)) co_return true;
+    if (co_await Matches(hash, password)) co_return hash;
   }
-  co_return false;
+  co_return std::nullopt;
 }
 
 Task<bool> PasswordChecker::Matches(const PasswordHash& hash, const std::string& password) {

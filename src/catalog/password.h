@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,7 +36,8 @@ class PasswordChecker {
  public:
   explicit PasswordChecker(io::Runtime& runtime);
 
-  Task<bool> Accepts(std::vector<PasswordHash> hashes, std::string password);
+  // The one that matches, if any does and is still good.
+  Task<std::optional<PasswordHash>> Accepts(std::vector<PasswordHash> hashes, std::string password);
 
  private:
   Task<bool> Matches(const PasswordHash& hash, const std::string& password);

@@ -109,7 +109,8 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   co_return view;
 }
 
-Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit) {
+Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit,
+                                 Contents contents) {
   if (TurnIsOver(kGetsPerScan)) co_await io::Yield(context_.shared.runtime);
   if (range.empty()) co_return Page{};
   if (limit == 0) co_return Page{.next = std::move(range.start)};
@@ -119,12 +120,14 @@ Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t
   std::vector<std::pair<std::size_t, std::size_t>> sizes;
   const auto visit = [&](const table::Entry& entry) {
     if (!Alive(entry.expiry)) return true;
-    copied.append(entry.key).append(entry.value);
-    sizes.emplace_back(entry.key.size(), entry.value.size());
+    const std::string_view value = contents == Contents::kKeys ? "" : entry.value;
+    copied.append(entry.key).append(value);
+    sizes.emplace_back(entry.key.size(), value.size());
     return sizes.size() < limit && copied.size() < kPageBytes;
   };
   Page page;
-  NEAP_CO_LET(page.next, co_await view.Walk(visit));
+  NEAP_CO_LET(page.next, co_await view.Walk(contents, visit));
+  page.dead_keys = kVisitsPerCall - view.visits_left() - sizes.size();
 
   const Bytes all(std::move(copied));
   page.items.reserve(sizes.size());
@@ -148,7 +151,7 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
     if (Alive(entry.expiry)) ++tally.keys;
     return true;
   };
-  NEAP_CO_LET(tally.next, co_await view.Walk(visit));
+  NEAP_CO_LET(tally.next, co_await view.Walk(Contents::kKeys, visit));
   co_return tally;
 }
 

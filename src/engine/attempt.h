@@ -28,7 +28,8 @@ class Attempt final : public Transaction {
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
-  Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) override;
+  Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
+                          Contents contents) override;
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;

@@ -15,11 +15,13 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "table/cursor.h"
 #include "table/entry.h"
 #include "table/range_set.h"
 
 namespace neap::engine {
 
+using table::Contents;
 using table::Expiry;
 using table::KeyRange;
 using table::kMaxKeyBytes;
@@ -38,6 +40,7 @@ struct Page {
   std::vector<Item> items;
   // Where to go on, unless the range is exhausted. A page may be short, or empty, and have this.
   std::optional<std::string> next;
+  std::size_t dead_keys = 0;  // Deleted or expired ones that it went past.
 };
 
 struct Tally {
@@ -72,7 +75,8 @@ class Transaction {
   // `key` must stay valid until the task ends.
   virtual Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) = 0;
   // Up to `limit` live keys, in order. Each call does a bounded amount of work.
-  virtual Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit) = 0;
+  virtual Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
+                                  Contents contents) = 0;
   // Counts live keys from `start`. Each call does a bounded amount of work.
   virtual Task<Result<Tally>> Count(FamilyIndex family, std::string start) = 0;
   // A mark for asking WrittenSince about this key later, of this primary or another.

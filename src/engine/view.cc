@@ -38,18 +38,18 @@ LogIndex View::newest_index() const {
 
 std::optional<std::string> View::Beyond() const { return cut_short_ ? rest_.end : std::nullopt; }
 
-Task<Result<std::optional<std::string>>> View::Walk(Visitor visit) {
-  Result<bool> ended = co_await Advance(visit);
+Task<Result<std::optional<std::string>>> View::Walk(Contents contents, Visitor visit) {
+  Result<bool> ended = co_await Advance(contents, visit);
   if (!ended && ended.error().kind == ErrorKind::kDamaged) {
     NEAP_CO_TRY(co_await AwaitRepairs(runs_));
-    ended = co_await Advance(visit);
+    ended = co_await Advance(contents, visit);
   }
   NEAP_CO_TRY(ended);
   if (*ended || rest_.empty()) co_return Beyond();
   co_return rest_.start;
 }
 
-Task<Result<bool>> View::Advance(Visitor visit) {
+Task<Result<bool>> View::Advance(Contents contents, Visitor visit) {
   std::vector<table::MergingCursor::Layer> layers;
   for (const Unflushed& each : unflushed_) {
     auto& layer = layers.emplace_back(each.excerpt.Scan(), &each.deleted);
@@ -58,14 +58,15 @@ Task<Result<bool>> View::Advance(Visitor visit) {
     }
   }
   for (const auto& run : runs_) {
-    layers.push_back({run->reader().Scan(rest_.start), &run->summary().deleted});
+    layers.push_back({run->reader().Scan(rest_.start, contents), &run->summary().deleted});
   }
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;
     const table::Entry& entry = cursor.entry();
     rest_.start.assign(entry.key).push_back('\0');
-    if ((!entry.tombstone && !visit(entry)) || --visits_left_ == 0) co_return false;
+    --visits_left_;
+    if ((!entry.tombstone && !visit(entry)) || visits_left_ == 0) co_return false;
   }
 }
 

@@ -19,13 +19,20 @@ constexpr Duration kElectionWait = 250ms;
 
 class Router::Tenant final : public redis::Tenant {
  public:
-  Tenant(Router& router, std::shared_ptr<Route> route)
-      : router_(router), route_(std::move(route)) {}
+  Tenant(Router& router, std::shared_ptr<Route> route, redis::Login login)
+      : router_(router),
+        route_(std::move(route)),
+        login_(login),
+        following_(router.logins_.Follow(route_)) {}
 
   [[nodiscard]] DbId id() const override { return route_->record.id; }
   [[nodiscard]] const std::string& name() const override { return route_->record.name; }
   [[nodiscard]] std::size_t families() const override {
     return route_->record.settings.families.size();
+  }
+  [[nodiscard]] redis::Login login() const override { return login_; }
+  [[nodiscard]] bool revoked() const override {
+    return Revoked(login_, route_->record, router_.context_.runtime.WallTime());
   }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
     return router_.Run(route_, batch, out);
@@ -34,6 +41,8 @@ class Router::Tenant final : public redis::Tenant {
  private:
   Router& router_;
   std::shared_ptr<Route> route_;
+  redis::Login login_;
+  std::shared_ptr<void> following_;
 };
 
 void Router::Serve(rpc::Handlers& handlers) {
@@ -62,8 +71,11 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
   for (;; effort = effort == Effort::kOwnReplica ? Effort::kUsual : Effort::kNamesake) {
     Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, effort);
     if (!route && route.error().kind != ErrorKind::kNotFound) co_return Failure(route.error());
-    if (route && co_await passwords_.Accepts((*route)->record.passwords, password)) {
-      co_return std::make_unique<Tenant>(*this, std::move(*route));
+    if (route) {
+      const catalog::Database& record = (*route)->record;
+      if (const auto given = co_await passwords_.Accepts(record.passwords, password)) {
+        co_return std::make_unique<Tenant>(*this, *route, LoginWith(*given, record));
+      }
     }
     if (effort == Effort::kOwnReplica) continue;
     if (effort == Effort::kNamesake || !route || (*route)->from_catalog) co_return wrong;
@@ -149,7 +161,13 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
                                       engine::Fence* fence) {
   std::optional<Turns::RightOfWay> right_of_way;
   if (replicas_.PrimaryOf(id) != nullptr) {
-    const std::uint64_t per_s = replicas_.Find(id)->record().settings.max_operations_per_s;
+    const catalog::Database& record = replicas_.Find(id)->record();
+    if (batch.login != redis::Login{} &&
+        Revoked(batch.login, record, context_.runtime.WallTime())) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "the password that this connection gave has been changed");
+    }
+    const std::uint64_t per_s = record.settings.max_operations_per_s;
     NEAP_CO_LET(const Duration wait,
                 rations_.Spend(id, per_s, batch.operations, context_.runtime.Now()));
     if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);

@@ -8,6 +8,7 @@
 
 #include "catalog/password.h"
 #include "host/locator.h"
+#include "host/logins.h"
 #include "host/rations.h"
 #include "host/turns.h"
 #include "io/patience.h"
@@ -70,6 +71,7 @@ class Router final : public redis::Backend {
   replication::Replicas& replicas_;
   replication::Context& context_;
   Locator locator_;
+  Logins logins_{replicas_, locator_};
   catalog::PasswordChecker passwords_;
   Turns& turns_;
   Rations rations_;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -34,6 +35,14 @@ std::uint64_t MemoryBytes() {
   const std::string path = "/sys/fs/cgroup" + group.substr(group.rfind(':') + 1) + "/memory.max";
   std::uint64_t limit = 0;
   return absl::SimpleAtoi(ReadFile(path).value_or(""), &limit) ? std::min(machine, limit) : machine;
+}
+
+// The flag stops dumps to a pipe, which ignore the limit. The limit stops those that a machine with
+// fs.suid_dumpable = 2 makes in spite of the flag.
+void ForbidDumps() {
+  prctl(PR_SET_DUMPABLE, 0);
+  const rlimit none{};
+  setrlimit(RLIMIT_CORE, &none);
 }
 
 }  // namespace neap::os

@@ -1,4 +1,4 @@
-// os/limits.h: how many files and how much memory this process may use.
+// os/limits.h: the limits that the kernel keeps this process to.
 #pragma once
 
 #include <cstdint>
@@ -12,5 +12,8 @@ void RaiseOpenFileLimit();
 
 // The machine's memory, or this process's cgroup's limit if that is lower.
 [[nodiscard]] std::uint64_t MemoryBytes();
+
+// After this a crash leaves no core file, and only root can trace the process or list its files.
+void ForbidDumps();
 
 }  // namespace neap::os

@@ -14,12 +14,24 @@
 
 namespace neap::redis {
 
+// Which password a connection gave. All zero if that is not known.
+struct Login {
+  std::uint64_t password = 0;  // It tells the database's passwords apart, and gives none away.
+  std::uint64_t version = 0;   // Of the database's record that accepted it.
+
+  bool operator==(const Login&) const = default;
+};
+
 // Data commands that run as one transaction: a stretch of a pipeline, or a MULTI block.
 struct Batch {
+  static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr bool kAdvisory = true;
+
   Bytes commands;  // In a form private to this folder. It crosses the wire when forwarded.
   std::uint32_t operations = 0;  // None for a batch that has been counted already.
   bool writes = false;           // If not, running it twice is harmless.
   bool grows = false;  // It may store more, so quotas and full disks refuse it. Deletes don't.
+  Login login;
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
@@ -34,6 +46,9 @@ class Tenant {
   [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
+  [[nodiscard]] virtual Login login() const = 0;
+  // The password that it gave has been changed, and any overlap is over.
+  [[nodiscard]] virtual bool revoked() const = 0;
 
   // Executes the batch on the primary, and appends its result to `out` once that is safe to tell.
   // kUnknown: its writes may take effect. kNotFound: the database was dropped. After any failure

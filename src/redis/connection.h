@@ -18,6 +18,7 @@ class Connection final : io::Stream::Receiver {
 
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
+  [[nodiscard]] bool revoked() const { return session_.tenant && session_.tenant->revoked(); }
 
  private:
   // Since it last let other connections in.

@@ -23,6 +23,9 @@ inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxArgumentsBeforeLogin = 10;
 inline constexpr std::size_t kMaxRequestBytesBeforeLogin = 16 * kKiB;
 inline constexpr Duration kLoginTime = 60s;
+// Connections are closed within this of a change to their password. They are checked this often.
+inline constexpr Duration kRevocationTime = 5s;
+inline constexpr Duration kLoginCheckPause = 1s;
 
 // Of client names and pub/sub channels.
 inline constexpr std::size_t kMaxNameBytes = 256;

@@ -7,6 +7,8 @@ namespace neap::redis {
 namespace {
 
 constexpr std::size_t kPageKeys = 1024;
+// Going past a deleted key is that much cheaper than listing one.
+constexpr std::size_t kDeadKeysPerVisit = 8;
 // SCAN may return fewer keys than COUNT asks for, so it stops here.
 constexpr std::size_t kMaxScanKeys = 16 * kKiB;
 
@@ -27,11 +29,11 @@ struct Listing {
 
 // Reads one page, and moves the range past it. Leaves no range once it is exhausted.
 Task<Result<engine::Page>> NextPage(Call& call, std::optional<engine::KeyRange>& range,
-                                    std::size_t limit) {
+                                    std::size_t limit, engine::Contents contents) {
   limit = std::min(limit, kPageKeys);
-  NEAP_CO_LET(engine::Page page, co_await call.transaction.Scan(call.family, *range, limit));
-  // A page that was cut short did a full page's work, on deleted keys.
-  call.keys_visited += page.next && page.items.size() < limit ? kPageKeys : page.items.size();
+  NEAP_CO_LET(engine::Page page,
+              co_await call.transaction.Scan(call.family, *range, limit, contents));
+  call.keys_visited += page.items.size() + page.dead_keys / kDeadKeysPerVisit;
   if (page.next) {
     range->start = *page.next;
   } else {
@@ -73,7 +75,8 @@ Task<Result<>> Range(Call& call) {
   while (range && limit > 0) {
     // Only keys that it returns count, or no LIMIT could get past a long run of deleted ones.
     if (listing.items / 2 > kMaxKeysVisited) co_return TooManyKeys(call, "give a LIMIT");
-    NEAP_CO_LET(const engine::Page page, co_await NextPage(call, range, limit));
+    NEAP_CO_LET(const engine::Page page,
+                co_await NextPage(call, range, limit, engine::Contents::kKeysAndValues));
     for (const auto& [key, value] : page.items) {
       if (!call.Fits(listing.resp.size() + key.size() + value.size())) co_return {};
       listing.Add(key.view());
@@ -136,7 +139,8 @@ Task<Result<Listing>> ListMatches(Call& call, std::optional<engine::KeyRange>& r
   Listing listing;
   const std::size_t until = call.keys_visited + count;
   while (range && call.keys_visited < until && listing.resp.size() <= max_bytes) {
-    NEAP_CO_LET(const engine::Page page, co_await NextPage(call, range, until - call.keys_visited));
+    NEAP_CO_LET(const engine::Page page,
+                co_await NextPage(call, range, until - call.keys_visited, engine::Contents::kKeys));
     for (const auto& item : page.items) {
       if (glob.Matches(item.key.view())) listing.Add(item.key.view());
     }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "redis/connection.h"
+#include "redis/limits.h"
 
 namespace neap::redis {
 namespace {
@@ -29,6 +30,7 @@ class Lobby {
     }
     const ConnectionId id = ++commons.counters.accepted_connections;
     connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
+    if (login_checks_.empty()) login_checks_.Spawn(CheckLogins());
   }
 
   Task<> Drain() {
@@ -44,6 +46,15 @@ class Lobby {
   Commons commons;
 
  private:
+  Task<> CheckLogins() {
+    while (!connections_.empty()) {
+      co_await io::Sleep(commons.runtime, kLoginCheckPause);
+      for (const auto& [id, connection] : connections_) {
+        if (connection.revoked()) Finish(id);
+      }
+    }
+  }
+
   void Finish(ConnectionId id) {
     finished_.push_back(id);
     if (sweep_.pending()) return;
@@ -57,6 +68,7 @@ class Lobby {
   io::Timer sweep_;
   Signal swept_;
   std::map<ConnectionId, Connection> connections_;
+  Scope login_checks_;
 };
 
 Server::Server(io::Runtime& runtime, Backend& backend, Options options)

@@ -46,6 +46,7 @@ Task<> Run(Session& session, const SessionCommand& command, Args args) {
 // If a repeat counted against the tenant's rate, a batch could be refused for its own first try.
 Batch Seal(Session& session, const Header& header, bool repeat) {
   Batch batch = session.batch.Seal(header);
+  batch.login = session.tenant->login();
   if (repeat) batch.operations = 0;
   return batch;
 }

@@ -18,6 +18,9 @@
 
 namespace neap::table {
 
+// A scan for keys may leave values empty, and so need not read the large ones.
+enum class Contents : std::uint8_t { kKeys, kKeysAndValues };
+
 class Cursor {
  public:
   Cursor() = default;

@@ -138,10 +138,13 @@ Result<Run::Ref<Page>> Run::Admit(const Child& line, Cache::Slot& slot, const By
 
 class Run::Scanner final : public Cursor {
  public:
-  Scanner(std::shared_ptr<Run> run, std::string_view start) : run_(std::move(run)) { Seek(start); }
+  Scanner(std::shared_ptr<Run> run, std::string_view start, Contents contents)
+      : run_(std::move(run)), contents_(contents) {
+    Seek(start);
+  }
 
   void Next() override {
-    if (at_ + 1 < block_->size()) {
+    if (block_ && at_ + 1 < block_->size()) {
       entry_ = block_->entry(++at_);
     } else {
       Seek(std::string(entry_.key) + '\0');
@@ -149,6 +152,7 @@ class Run::Scanner final : public Cursor {
   }
 
   void SkipTo(std::string_view target) override {
+    if (!block_) return Seek(target);
     at_ = block_->From(target);
     if (at_ < block_->size()) {
       entry_ = block_->entry(at_);
@@ -165,6 +169,13 @@ class Run::Scanner final : public Cursor {
       NEAP_CO_LET(index_, co_await run_->LoadPage<Index>(section, root->slot(section)));
     }
     const Child& line = Descend(*index_);
+    // A large value has a block to itself, whose line says all the rest.
+    if (contents_ == Contents::kKeys && line.entries == 1) {
+      block_ = nullptr;
+      entry_ = {line.first_key, {}, line.first_expiry, line.tombstones > 0};
+      state_ = State::kReady;
+      co_return {};
+    }
     if (++blocks_ <= kCachedScanBlocks) {
       NEAP_CO_LET(block_, co_await run_->LoadPage<Block>(line, index_->slot(line)));
     } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
@@ -201,6 +212,7 @@ class Run::Scanner final : public Cursor {
   }
 
   std::shared_ptr<Run> run_;
+  Contents contents_;
   std::string target_;  // While blocked.
   Ref<Index> index_;
   Ref<Block> block_;
@@ -211,8 +223,8 @@ class Run::Scanner final : public Cursor {
   std::uint64_t ahead_offset_ = 0;
 };
 
-std::unique_ptr<Cursor> Run::Scan(std::string_view start) {
-  return std::make_unique<Scanner>(shared_from_this(), start);
+std::unique_ptr<Cursor> Run::Scan(std::string_view start, Contents contents) {
+  return std::make_unique<Scanner>(shared_from_this(), start, contents);
 }
 
 }  // namespace neap::table

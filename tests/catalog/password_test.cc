@@ -12,7 +12,9 @@ class PasswordTest : public testing::Test {
   PasswordHash Hash(std::string_view password, std::uint32_t rounds = kRoundsIfChosen) {
     return HashPassword(password, rounds, world.random());
   }
-  bool Accepts(const std::string& password) { return world.Run(checker.Accepts(hashes, password)); }
+  bool Accepts(const std::string& password) {
+    return world.Run(checker.Accepts(hashes, password)).has_value();
+  }
 
   sim::World world;
   PasswordChecker checker{world.AddMachine("host").runtime()};

@@ -42,7 +42,8 @@ Task<Result<>> Perform(Step& step, Transaction& transaction) {
     NEAP_CO_LET(const auto value, co_await transaction.Get(step.family, key));
     if (value) step.found[key] = {std::string(value->bytes.view()), value->expiry};
   } else if (step.kind == Step::kScan) {
-    NEAP_CO_LET(const Page page, co_await transaction.Scan(step.family, step.range, step.limit));
+    NEAP_CO_LET(const Page page, co_await transaction.Scan(step.family, step.range, step.limit,
+                                                           Contents::kKeysAndValues));
     for (const Page::Item& item : page.items) {
       EXPECT_TRUE(step.found.empty() || step.found.rbegin()->first < item.key.view());
       step.found[std::string(item.key.view())] = {std::string(item.value.view())};

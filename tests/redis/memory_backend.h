@@ -64,8 +64,8 @@ class MemoryTransaction final : public engine::Transaction {
     co_return found->second;
   }
 
-  Task<Result<engine::Page>> Scan(FamilyIndex family, engine::KeyRange range,
-                                  std::size_t limit) override {
+  Task<Result<engine::Page>> Scan(FamilyIndex family, engine::KeyRange range, std::size_t limit,
+                                  engine::Contents /*contents*/) override {
     engine::Page page;
     for (auto at = database_.values.lower_bound({family, range.start}); Within(at, family, range);
          ++at) {
@@ -79,7 +79,8 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   Task<Result<engine::Tally>> Count(FamilyIndex family, std::string start) override {
-    NEAP_CO_LET(const auto page, co_await Scan(family, {start}, MemoryDatabase::kPageKeys));
+    NEAP_CO_LET(const auto page,
+                co_await Scan(family, {start}, MemoryDatabase::kPageKeys, engine::Contents::kKeys));
     co_return engine::Tally{page.items.size(), page.next};
   }
 
@@ -155,6 +156,8 @@ class MemoryBackend final : public Backend {
     [[nodiscard]] DbId id() const override { return {}; }  // No name is ever used twice.
     [[nodiscard]] const std::string& name() const override { return name_; }
     [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
+    [[nodiscard]] Login login() const override { return {}; }
+    [[nodiscard]] bool revoked() const override { return false; }
 
     Task<Result<>> Run(const Batch& batch, std::string& out) override {
       ++database_.batches;

@@ -148,6 +148,10 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
       ->check(CLI::Range(1, NumberOf(kNewestFormat)).description(""));
   command.add_option("--log-level", config.log_level, "The least to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command
+      .add_option("--dumpable", config.dumpable,
+                  "Allow core files and debuggers, which see tenants' data (default: false)")
+      ->envname("NEAP_DUMPABLE");
   if (role == kHost) {
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
   } else {

@@ -27,6 +27,7 @@ struct NodeConfig {
   // Hosts and workers.
   std::string zone;
   Address http;
+  bool dumpable = false;
   Format first_format = Format::kV1;
   // Hosts and etcd.
   std::filesystem::path dir;

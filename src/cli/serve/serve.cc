@@ -1,5 +1,5 @@
 // cli/serve/serve.cc: `neap serve`, which runs one node in this process.
-#include <spdlog/sinks/stdout_sinks.h>
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <fmt/chrono.h>
@@ -7,8 +7,11 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
 #include "os/http_server.h"
+#include "os/limits.h"
+#include "os/log_sink.h"
 #include "os/network.h"
 #include "os/signals.h"
 
@@ -47,16 +50,22 @@ class JsonLogFormat final : public spdlog::formatter {
   NodeName node_;
 };
 
-void StartLogging(const NodeConfig& config) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+std::shared_ptr<os::LogSink> StartLogging(const NodeConfig& config) {
+  auto sink = std::make_shared<os::LogSink>(STDERR_FILENO);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", sink));
   spdlog::set_formatter(std::make_unique<JsonLogFormat>(config.name));
   spdlog::set_level(spdlog::level::from_str(config.log_level));
+  return sink;
 }
 
-Task<os::HttpResponse> Answer(Service& service, os::HttpRequest request) {
+Task<os::HttpResponse> Answer(std::string_view role, Service& service, const os::LogSink& log,
+                              os::HttpRequest request) {
   if (request.path == "/metrics") {
+    Metrics common(fmt::format("neap_{}_", role));
+    common.Count("dropped_log_lines", "Lines of its log that nobody read in time.",
+                 log.dropped_lines());
     co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = co_await service.ReportMetrics()};
+               .body = co_await service.ReportMetrics() + common.Text()};
   }
   if (request.path != "/ready") co_return {.status = 404, .body = "Try /metrics or /ready\n"};
   if (service.ready()) co_return {.body = "ready\n"};
@@ -74,8 +83,10 @@ Task<Result<>> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Serv
   co_return {};
 }
 
-Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
-  StartLogging(config);
+Result<> RunNode(const NodeConfig& config, std::string_view role) {
+  if (!config.dumpable) os::ForbidDumps();
+  const std::shared_ptr<os::LogSink> log = StartLogging(config);
+  const absl::Cleanup flush = [&log] { log->flush(); };
   // A closed log pipe or a limit on file sizes should fail one call, not end the process.
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
@@ -88,9 +99,11 @@ Result<> RunNode(const NodeConfig& config, decltype(&MakeWorker) make) {
   for (const Address& address : {config.peer, config.client}) {
     if (!address.empty()) NEAP_TRY(os::CheckCanListen(address));
   }
-  NEAP_LET(const std::unique_ptr<Service> service, make(*environment, config));
-  os::HttpServer http(
-      runtime, [&](os::HttpRequest request) { return Answer(*service, std::move(request)); });
+  NEAP_LET(const std::unique_ptr<Service> service,
+           (role == kHost ? MakeHost : MakeWorker)(*environment, config));
+  os::HttpServer http(runtime, [&](os::HttpRequest request) {
+    return Answer(role, *service, *log, std::move(request));
+  });
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);
 
@@ -101,7 +114,7 @@ Result<> Serve(const ServeOptions& options) {
   NEAP_TRY(CompleteNodeFlags(*options.command, options.file));
   const std::string& role = options.command->get_name();
   if (role == kEtcd) return RunEtcd(options.config);
-  return RunNode(options.config, role == kHost ? MakeHost : MakeWorker);
+  return RunNode(options.config, role);
 }
 
 }  // namespace

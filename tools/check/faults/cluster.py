@@ -68,6 +68,7 @@ class Cluster:
             self.processes[node] = subprocess.Popen(
                 [*self.network.prefix(node), *MORTAL, program, "serve", node.split("-")[0],
                  "--config", str(config)], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                env=os.environ | {"NEAP_DUMPABLE": "true"},  # To look at its open files.
                 start_new_session=True)  # Or a paused node gets SIGHUP when its shell exits.
 
     def send(self, node: str, number: signal.Signals) -> None:

@@ -27,7 +27,8 @@ def start(configs: Path, data: Path, logs: Path, roles: list[str]) -> None:
         folder = [] if role == "worker" else ["--dir", str(data / config.stem)]
         with (logs / f"{config.stem}.log").open("ab") as log:
             node = subprocess.Popen(["neap", "serve", role, "--config", str(config), *folder],
-                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                    env=os.environ | {"NEAP_DUMPABLE": "true"})
         (logs / f"{config.stem}.pid").write_text(f"{node.pid}\n")
     print(json.dumps({"started": time.time()}))
 

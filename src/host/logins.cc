@@ -1,0 +1,76 @@
+#include "host/logins.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "host/api.h"
+#include "redis/limits.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kPollPause = 2s;
+constexpr Duration kAskLimit = 500ms;
+// Even if two members are silent.
+static_assert(kPollPause + 3 * kAskLimit + redis::kLoginCheckPause < redis::kRevocationTime);
+
+std::uint64_t Fingerprint(const catalog::PasswordHash& password) { return Checksum(password.salt); }
+
+}  // namespace
+
+redis::Login LoginWith(const catalog::PasswordHash& password, const catalog::Database& record) {
+  return {.password = Fingerprint(password), .version = record.version};
+}
+
+// A dropped database has no passwords. Its clients stay connected, to be told what happened.
+bool Revoked(const redis::Login& login, const catalog::Database& record, Instant now) {
+  if (record.version < login.version || record.dropped) return false;
+  return std::ranges::none_of(record.passwords, [&](const catalog::PasswordHash& password) {
+    return Fingerprint(password) == login.password && now < password.until.value_or(Instant::max());
+  });
+}
+
+struct Logins::Follower {
+  Follower(Logins& owner, const Route& followed) : logins(owner), route(&followed) {}
+  ~Follower() { logins.followers_.erase(route); }
+
+  Logins& logins;
+  const Route* route;
+  Scope scope;
+};
+
+std::shared_ptr<void> Logins::Follow(const std::shared_ptr<Route>& route) {
+  std::weak_ptr<Follower>& known = followers_[route.get()];
+  if (!known.expired()) return known.lock();
+  const auto follower = std::make_shared<Follower>(*this, *route);
+  follower->scope.Spawn(Poll(route));
+  known = follower;
+  return follower;
+}
+
+Task<> Logins::Poll(std::shared_ptr<Route> route) {
+  while (!route->record.dropped) {
+    co_await io::Sleep(context_.runtime, kPollPause);
+    const replication::Replica* const own = replicas_.Find(route->record.id);
+    const bool member = own != nullptr;
+    if (member) route->Learn(own->record());
+    const NodeName primary = route->record.config.primary;
+    if (primary == context_.self || co_await Ask(primary, *route) || member) continue;
+
+    bool answered = false;
+    for (const NodeName& host : catalog::Members(route->record)) {
+      if (!answered && host != primary) answered = co_await Ask(host, *route);
+    }
+    if (!answered) co_await locator_.Refresh(route);
+  }
+}
+
+Task<bool> Logins::Ask(NodeName host, Route& route) {
+  const Result<catalog::Database> record =
+      co_await context_.Call(std::move(host), FindDatabase{route.record.name}, kAskLimit);
+  if (!record || record->id != route.record.id) co_return false;
+  route.Learn(*record);
+  co_return true;
+}
+
+}  // namespace neap::host

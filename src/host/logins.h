@@ -1,0 +1,41 @@
+// host/logins.h: notices that the password with which a connection logged in has been changed.
+//
+// Only a database's members follow its record in the catalog, and a tenant may be connected to any
+// host. So while it is, that host asks the primary for the record every few seconds. The primary
+// also checks each batch, which covers a host that was frozen or cut off through the change.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "host/locator.h"
+#include "redis/backend.h"
+
+namespace neap::host {
+
+[[nodiscard]] redis::Login LoginWith(const catalog::PasswordHash& password,
+                                     const catalog::Database& record);
+// A record from before the login says nothing against it.
+[[nodiscard]] bool Revoked(const redis::Login& login, const catalog::Database& record, Instant now);
+
+class Logins {
+ public:
+  Logins(replication::Replicas& replicas, Locator& locator)
+      : replicas_(replicas), context_(replicas.context()), locator_(locator) {}
+
+  // Keeps the route's record recent for as long as the result is held. That must not outlive this.
+  [[nodiscard]] std::shared_ptr<void> Follow(const std::shared_ptr<Route>& route);
+
+ private:
+  struct Follower;
+
+  Task<> Poll(std::shared_ptr<Route> route);
+  Task<bool> Ask(NodeName host, Route& route);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  Locator& locator_;
+  std::map<const Route*, std::weak_ptr<Follower>> followers_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,80 @@
+// What becomes of open connections when their password is changed.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "catalog/password.h"
+#include "redis/client.h"
+#include "redis/limits.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+// Host 0 leads, 1 and 2 back it, and 3 only forwards.
+class ChangedPassword : public testing::Test {
+ protected:
+  static constexpr std::size_t kHosts = 4;
+
+  redis::Client& Connect(std::size_t host, const std::string& password) {
+    redis::Client& client = clients_.emplace_back(laptop_.runtime(), laptop_.network(),
+                                                  cluster_.machine(host).name() + ":1");
+    EXPECT_TRUE(world_.Run(client.LogIn("acme", password, 5s)));
+    return client;
+  }
+  void Change(Duration overlap) {
+    const catalog::PasswordHash next = catalog::HashPassword("new", 1, world_.random());
+    cluster_.Change([&](catalog::Database& record) {
+      catalog::ChangePassword(record.passwords, next, world_.WallTime(), overlap);
+    });
+  }
+  bool Writes(redis::Client& client) {
+    const auto reply = world_.Run(client.Call({"SET", "k", "v"}, 5s));
+    return reply && reply->text == "OK";
+  }
+
+  Cluster cluster_{kHosts};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  std::deque<redis::Client> clients_;
+};
+
+TEST_F(ChangedPassword, EndsIdleConnectionsToEveryHost) {
+  for (std::size_t host = 0; host < kHosts; ++host) Connect(host, "secret");
+  // These two hear of it only from the primary.
+  for (const std::size_t host : {2, 3}) {
+    cluster_.machine(host).consensus().conditions().reachable = false;
+  }
+  Change(0s);
+  redis::Client& fresh = Connect(1, "new");
+  world_.RunFor(redis::kRevocationTime);
+  for (std::size_t host = 0; host < kHosts; ++host) EXPECT_TRUE(clients_[host].closed()) << host;
+  EXPECT_TRUE(Writes(fresh));
+}
+
+TEST_F(ChangedPassword, LetsThemWorkUntilTheOverlapEnds) {
+  for (std::size_t host = 0; host < kHosts; ++host) Connect(host, "secret");
+  Change(1min);
+  world_.RunFor(55s);
+  for (redis::Client& client : clients_) EXPECT_TRUE(Writes(client));
+  world_.RunFor(5s + redis::kLoginCheckPause);
+  for (const redis::Client& client : clients_) EXPECT_TRUE(client.closed());
+}
+
+TEST_F(ChangedPassword, IsEnforcedByThePrimaryWhileTheForwardingHostHasYetToHear) {
+  redis::Client& client = Connect(3, "secret");
+  ASSERT_TRUE(Writes(client));
+  Change(0s);
+  world_.RunFor(200ms);
+  ASSERT_FALSE(client.closed());
+  EXPECT_FALSE(Writes(client));
+}
+
+TEST_F(ChangedPassword, WorksAtOnceEvenIfThePrimaryHasYetToHear) {
+  cluster_.machine(0).consensus().conditions().reachable = false;
+  Change(0s);
+  EXPECT_TRUE(Writes(Connect(3, "new")));
+}
+
+}  // namespace
+}  // namespace neap::host
