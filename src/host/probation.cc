@@ -8,6 +8,7 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "io/patience.h"
 
 namespace neap::host {
 namespace {
@@ -36,7 +37,10 @@ Task<> Probation::Begin() {
 Task<> Probation::Serve() {
   io::Runtime& runtime = replicas_.context().runtime;
   const Uptime began = runtime.Now();
-  std::ignore = co_await Store(deaths_ + 1);
+  // A try that fails halfway leaves the old count removed, and the removal not yet synced.
+  for (io::Patience patience(runtime, 100ms, 2s); !co_await Store(deaths_ + 1);) {
+    co_await patience.Pause();
+  }
   if (deaths_ >= kLeastDeaths) {
     Rare<"host: it had to prove itself">();
     const double growth = std::min(std::pow(kGrowth, deaths_ - kLeastDeaths),
