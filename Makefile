@@ -50,8 +50,8 @@ faults: configure
 
 bench: configure
 	@$(NEED) test
-	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load
-	$(PYTHON) -m tools.bench --build $(BUILD) $(BENCH)
+	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load later
+	$(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
 
 lint: style tidy
 

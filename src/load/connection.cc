@@ -113,7 +113,9 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
     for (const Uptime due : unconfirmed_) TallyWrite(due);
     unconfirmed_.clear();
   } else {
-    tally.reads.Add(request.due, context_.runtime.Now() - request.due);
+    const Duration latency = context_.runtime.Now() - request.due;
+    tally.reads.Add(request.due, latency);
+    if (stripe_.quiet) tally.quiet_reads.Add(request.due, latency);
   }
   return true;
 }

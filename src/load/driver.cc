@@ -53,6 +53,11 @@ Task<Result<>> Driver::Disconnect() {
   co_return {};
 }
 
+Task<Result<>> Driver::Change(std::uint64_t stride) {
+  return ForEachConnection(
+      [this, stride](Connection& one) { return Sweep(one, Operation::kSet, stride); });
+}
+
 Task<Result<>> Driver::Delete(std::uint64_t stride) {
   return ForEachConnection(
       [this, stride](Connection& one) { return Sweep(one, Operation::kDelete, stride); });

@@ -31,6 +31,7 @@ class Driver {
   Task<Result<>> ReadBack();
   Task<Result<>> Touch();  // Reads one key on each connection.
   // Each acts on every `stride`-th key.
+  Task<Result<>> Change(std::uint64_t stride);
   Task<Result<>> Delete(std::uint64_t stride);
   [[nodiscard]] std::vector<Marker> Markers(std::uint64_t stride) const;
 

@@ -30,6 +30,7 @@ std::vector<Latencies> Latencies::EachSecond() const {
 void Tally::Add(const Tally& more) {
   reads.Add(more.reads);
   writes.Add(more.writes);
+  quiet_reads.Add(more.quiet_reads);
   quiet_writes.Add(more.quiet_writes);
   longest_read_pause = std::max(longest_read_pause, more.longest_read_pause);
   longest_write_pause = std::max(longest_write_pause, more.longest_write_pause);

@@ -37,7 +37,9 @@ struct Tally {
   // Of requests that succeeded, from when each was due.
   Latencies reads;
   Latencies writes;
-  Latencies quiet_writes;  // These are among `writes` too.
+  // Of the smaller half of the tenants. They are among those above too.
+  Latencies quiet_reads;
+  Latencies quiet_writes;
 
   // The longest that a request was due before it, or a later one of its kind on the same
   // connection, succeeded. So a pause counts whether requests wait through it or fail.

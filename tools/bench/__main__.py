@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
+from .full_size import LATENCY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
 from .main_job import catch_up, main_job, restart, steady
@@ -30,28 +31,44 @@ CASES: dict[str, Case] = {
     "get": gets,
     "idle": idle,
     "write-amp": write_amp,
+    **LATENCY_CASES,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **TENANT_CASES,
     **OPERATOR_CASES,
 }
 
+GROUPS = {"full-size": [*LATENCY_CASES]}
+
+# With no work at all, p99 drifts by a fifth between windows.
+RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9)
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python3 -m tools.bench", formatter_class=argparse.RawDescriptionHelpFormatter,
         epilog="cases:\n" + "\n".join(f"  {name}: {case.__doc__}" for name, case in CASES.items()))
-    parser.add_argument("cases", nargs="*", metavar="CASE", help="default: all of them")
-    parser.add_argument("--runs", type=int, default=3, help="of each case (default: 3)")
+    parser.add_argument("cases", nargs="*", metavar="CASE",
+                        help=f"or {', '.join(GROUPS)}, for several (default: all of them)")
+    parser.add_argument("--runs", type=int, help="of each case (default: 3; 9 for beside-...)")
+    parser.add_argument("--first-seed", type=int, default=1, help="each run takes the next")
+    parser.add_argument("--window", type=float, default=Setting.window_s, metavar="SECONDS",
+                        help="of beside-...; a shorter one has less data (default: 85)")
+    parser.add_argument("--cluster", type=Path, metavar="FOLDER",
+                        help="for beside-...: has the cluster.json and credentials of a cluster"
+                             " that is running, with no databases")
     parser.add_argument("--build", type=Path, default=Path("build"), help="holds the programs")
+    parser.add_argument("--tools", type=Path, default=Path("build"),
+                        help="holds this version's neap-load, if --build is another's")
     parser.add_argument("--folder", type=Path, help="for data (default: the build folder)")
     parser.add_argument("--port", type=int, default=7700, help="the first port to use")
     parser.add_argument("--json", action="store_true", help="print every run's figures as JSON")
     arguments = parser.parse_args()
+    arguments.cases = [case for name in arguments.cases for case in GROUPS.get(name, [name])]
     for name in arguments.cases:
         if name not in CASES:
             parser.error(f"there is no case '{name}'; choose from {', '.join(CASES)}")
-    if arguments.runs < 1:
+    if arguments.runs is not None and arguments.runs < 1:
         parser.error("--runs must be at least 1")
     return arguments
 
@@ -74,9 +91,12 @@ def main() -> None:
     build = arguments.build.resolve()
     for name in arguments.cases or CASES:
         runs = []
-        for run in range(1, arguments.runs + 1):
-            print(f"{name}, run {run} of {arguments.runs}", file=sys.stderr)
-            runs.append(CASES[name](Setting(build, arguments.folder or build, arguments.port, run)))
+        count = arguments.runs or RUNS[name]
+        for run in range(count):
+            print(f"{name}, run {run + 1} of {count}", file=sys.stderr)
+            runs.append(CASES[name](Setting(
+                build, arguments.folder or build, arguments.port, arguments.first_seed + run,
+                arguments.tools, arguments.window, arguments.cluster)))
         if arguments.json:
             print(json.dumps({"case": name, "runs": runs}))
         else:

@@ -22,16 +22,17 @@ class Cluster(LocalCluster):
     def __init__(self, setting: Setting, folder: Path) -> None:
         super().__init__(folder)
         self.program = setting.build / "neap"
+        self.variables: dict[str, str] = {}  # For the commands, and any nodes that they start.
 
     def neap(self, *arguments: object) -> str:
-        done = subprocess.run([self.program, *map(str, arguments)], env=self.environment,
-                              capture_output=True, text=True)
+        done = subprocess.run([self.program, *map(str, arguments)],
+                              env=self.environment | self.variables, capture_output=True, text=True)
         if done.returncode != 0:
             raise BenchmarkError(done.stderr[-1000:])
         return done.stdout
 
     def addresses(self) -> list[str]:
-        return [host["client"] for host in self.nodes("host")]
+        return [host["client"] for host in self.json("host", "list")]
 
     def cpu_seconds(self, *which: str) -> float:
         return sum(cpu_seconds(node["pid"]) for node in self.nodes(*which))
@@ -61,3 +62,18 @@ def running_cluster(setting: Setting, *up_flags: object) -> Iterator[Cluster]:
             yield cluster
         finally:
             cluster.down()
+
+
+@contextlib.contextmanager
+def given_cluster(setting: Setting) -> Iterator[Cluster]:
+    """It must have no databases, and is left with none."""
+    assert setting.cluster
+    cluster = Cluster(setting, setting.cluster)
+    if cluster.json("db", "list"):
+        raise BenchmarkError(f"the cluster of {setting.cluster} must have no databases")
+    try:
+        yield cluster
+    finally:
+        for database in cluster.json("db", "list"):
+            if database["name"].startswith("tenant-"):
+                cluster.neap("db", "drop", database["name"], "--yes")

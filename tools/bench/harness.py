@@ -12,6 +12,13 @@ class Setting:
     folder: Path  # For data, on the disk to be measured.
     port: int  # This one and the next hundred are free.
     seed: int  # Differs between runs, so that each has fresh data.
+    newer_tools: Path | None = None  # Holds neap-load, if the programs are an older version's.
+    window_s: float = 85  # Of the cases at full size. Their data is in proportion.
+    cluster: Path | None = None  # The folder of a running cluster, for those cases to use.
+
+    @property
+    def tools(self) -> Path:
+        return (self.newer_tools or self.build).resolve()
 
 
 # A case runs once, from nothing. Each figure's name gives its unit.

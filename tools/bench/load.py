@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import statistics
 import subprocess
 from collections.abc import Iterator
 from typing import IO, Any
@@ -15,13 +14,8 @@ Outcome = dict[str, Any]
 PASSWORD = "benchmark"
 
 
-def tenant_names(count: int) -> list[str]:
-    return [f"tenant-{number}" for number in range(count)]
-
-
-def typical_p99_ms(latencies: Outcome) -> float:
-    """That of the median second. A few seconds in which the machine stalls do not move it."""
-    return float(statistics.median(latencies["p99_ms_each_second"]))
+def tenant_names(count: int, first: int = 0) -> list[str]:
+    return [f"tenant-{number}" for number in range(first, first + count)]
 
 
 class Load:
@@ -51,7 +45,7 @@ class Load:
 
 @contextlib.contextmanager
 def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iterator[Load]:
-    command = [setting.build / "neap-load", *addresses, "--seed", setting.seed, *flags]
+    command = [setting.tools / "neap-load", *addresses, "--seed", setting.seed, *flags]
     with subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                           text=True) as process:
         assert process.stdin and process.stdout
@@ -64,4 +58,6 @@ def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iter
 def load_on(setting: Setting, cluster: Cluster,
             *flags: object) -> contextlib.AbstractContextManager[Load]:
     """Each connection goes to its tenant's primary."""
-    return running_load(setting, cluster.addresses(), "--password", PASSWORD, "--sentinel", *flags)
+    tls = ["--tls", "--credentials", cluster.dir / "credentials"] if cluster.tls else []
+    return running_load(setting, cluster.addresses(), "--password", PASSWORD, "--sentinel", *tls,
+                        *flags)

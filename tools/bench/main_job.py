@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from .cluster import Cluster, running_cluster
 from .harness import BenchmarkError, Figures, Setting, progress
-from .load import PASSWORD, Load, Outcome, load_on, tenant_names, typical_p99_ms
+from .load import PASSWORD, Load, Outcome, load_on, tenant_names
 
 TENANTS = 200
 INTERVAL_S = 20
@@ -20,21 +20,14 @@ def latencies(outcome: Outcome, when: str) -> Figures:
     return {
         f"write p50, {when} (ms)": outcome["writes"]["p50_ms"],
         f"write p99, {when} (ms)": outcome["writes"]["p99_ms"],
-        f"write p99 of the median second, {when} (ms)": typical_p99_ms(outcome["writes"]),
         f"quiet tenants' write p99, {when} (ms)": outcome["quiet_writes"]["p99_ms"],
         f"read p99, {when} (ms)": outcome["reads"]["p99_ms"],
     }
 
 
 def p99_ratios(busy: Outcome, calm: Outcome, when: str) -> Figures:
-    figures: Figures = {}
-    for whose, kind in [("", "writes"), ("quiet tenants' ", "quiet_writes")]:
-        figures |= {
-            f"{whose}write p99, {when} over paused": busy[kind]["p99_ms"] / calm[kind]["p99_ms"],
-            f"{whose}write p99 of the median second, {when} over paused":
-                typical_p99_ms(busy[kind]) / typical_p99_ms(calm[kind]),
-        }
-    return figures
+    return {f"{whose}write p99, {when} over paused": busy[kind]["p99_ms"] / calm[kind]["p99_ms"]
+            for whose, kind in [("", "writes"), ("quiet tenants' ", "quiet_writes")]}
 
 
 @contextlib.contextmanager

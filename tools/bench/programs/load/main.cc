@@ -4,6 +4,7 @@
 // can act on the servers between steps, while this program remembers what it wrote.
 //
 //   {"step": "fill"}
+//   {"step": "change", "every": 10}   overwrites every tenth key
 //   {"step": "run", "seconds": 10, "write_share": 0.5, "rate": 20000}   or "pipeline": 16
 //   {"step": "read_back"}   or "touch", which reads one key on each connection
 //   {"step": "disconnect"}
@@ -29,6 +30,7 @@ struct Options {
   Shape shape;
   std::size_t threads = 1;
   std::string credentials;
+  bool tls = false;
 };
 
 struct Shard {
@@ -47,9 +49,10 @@ Result<os::Access> MakeUpAccess(const std::filesystem::path& folder) {
 
 Result<std::vector<Shard>> MakeShards(const Options& options) {
   NEAP_LET(const os::TemporaryFolder scratch, os::TemporaryFolder::Create("neap-load"));
-  NEAP_LET(const os::Access access, options.credentials.empty()
-                                        ? MakeUpAccess(scratch.path())
-                                        : os::Access{.credentials = options.credentials});
+  NEAP_LET(os::Access access, options.credentials.empty()
+                                  ? MakeUpAccess(scratch.path())
+                                  : os::Access{.credentials = options.credentials});
+  if (options.tls) access.client_tls = true;
   const std::vector<Stripe> stripes = Stripes(options.shape);
   std::vector<Shard> shards(std::min(options.threads, stripes.size()));
   for (std::size_t i = 0; i < shards.size(); ++i) {
@@ -66,6 +69,10 @@ Result<std::vector<Shard>> MakeShards(const Options& options) {
 Result<Step> ParseStep(const Json& json) {
   const std::string name = json.at("step");
   if (name == "fill") return &Driver::Fill;
+  if (name == "change") {
+    const auto stride = std::max(json.at("every").get<std::size_t>(), std::size_t{1});
+    return [stride](Driver& driver) { return driver.Change(stride); };
+  }
   if (name == "read_back") return &Driver::ReadBack;
   if (name == "touch") return &Driver::Touch;
   if (name == "disconnect") return &Driver::Disconnect;
@@ -115,6 +122,7 @@ Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
               {"reads", Describe(tally.reads)},
               {"writes", Describe(tally.writes)},
               {"quiet_writes", Describe(tally.quiet_writes)},
+              {"quiet_reads", Describe(tally.quiet_reads)},
               {"longest_read_pause_ms", ToSeconds(tally.longest_read_pause) * 1000},
               {"longest_write_pause_ms", ToSeconds(tally.longest_write_pause) * 1000},
               {"failed", tally.failed},
@@ -144,6 +152,7 @@ int Main(int argc, char** argv) {
   app.add_option("address", options.target.addresses, "Where to connect")->required();
   app.add_option("--password", options.target.password, "Of tenant-0, tenant-1 and so on");
   app.add_option("--credentials", options.credentials, "A cluster's, for TLS beyond loopback");
+  app.add_flag("--tls", options.tls, "Use TLS on loopback too")->needs("--credentials");
   app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
   app.add_option("--wait", options.target.wait, "Count a write once WAIT gives this many replicas");
   app.add_option("--first-tenant", shape.first_tenant);
