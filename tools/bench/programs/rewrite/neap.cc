@@ -1,6 +1,6 @@
 // Neap's side of the rewrite benchmark. The worker is a process of its own. This one holds three
 // hosts' file stores; the first sends the jobs, and the others fetch its output. All of them talk
-// over loopback sockets.
+// over TLS on loopback.
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -9,6 +9,7 @@
 #include <csignal>
 #include <deque>
 
+#include "counting_network.h"
 #include "os/credentials.h"
 #include "os/disk.h"
 #include "os/network.h"
@@ -43,10 +44,11 @@ Address FreeAddress() {
 }
 
 struct Process {
-  explicit Process(const os::Access& access) : network(Must(os::Network::Open(runtime, access))) {}
+  explicit Process(const os::Access& access) : sockets(Must(os::Network::Open(runtime, access))) {}
 
   os::Runtime runtime;
-  std::unique_ptr<os::Network> network;
+  std::unique_ptr<os::Network> sockets;
+  CountingNetwork network{*sockets};
 };
 
 // Call it before any thread starts. The worker ends when this process does.
@@ -57,18 +59,18 @@ pid_t ForkWorker(const os::Access& access, const Address& address) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "worker");
   Process process(access);
-  pool::Worker worker(process.runtime, *process.network, {address});
+  pool::Worker worker(process.runtime, process.network, {address});
   Die(process.runtime.Run(worker.Run()).error().message);
 }
 
 struct Replica {
   Replica(Process& process, const std::filesystem::path& folder)
       : disk(Must(os::OpenDisk(process.runtime, folder))),
-        store(process.runtime, *disk, *process.network, {}),
+        store(process.runtime, *disk, process.network, {}),
         server(process.runtime, handlers) {
     Must(process.runtime.Run(store.Open()));
     store.Serve(handlers);
-    Must(server.Listen(*process.network, address));
+    Must(server.Listen(process.network, address));
   }
 
   Address address = FreeAddress();
@@ -76,7 +78,7 @@ struct Replica {
   files::FileStore store;
   rpc::Handlers handlers;
   rpc::Server server;
-  files::FileRef run;
+  std::vector<files::FileRef> runs;
 };
 
 class Hosts {
@@ -88,33 +90,36 @@ class Hosts {
     }
   }
 
-  Task<Result<Totals>> Measure(clockid_t worker_clock) {
-    pool::Client client(process_.runtime, *process_.network, store(),
+  Task<Result<>> Measure(clockid_t worker_clock) {
+    pool::Client client(process_.runtime, process_.network, store(),
                         [this]() -> const std::vector<Address>& { return workers_; });
     NEAP_CO_LET(files::WrittenFile base, co_await Flush(0));
     NEAP_CO_TRY(co_await WaitForWorker());
-    Totals totals;
     for (int round = 1; round <= workload_.rounds; ++round) {
       NEAP_CO_LET(files::WrittenFile changes, co_await Flush(round));
-      totals.input_bytes += changes.info.size_bytes + base.info.size_bytes;
-      const double worker_start_s = CpuSeconds(worker_clock);
-      const double hosts_start_s = CpuSeconds();
+      const std::uint64_t input_bytes = changes.info.size_bytes + base.info.size_bytes;
+      const std::uint64_t network_start_bytes = process_.network.bytes();
+      const double worker_start_s = Seconds(worker_clock);
+      const double hosts_start_s = Seconds();
+      const double wall_start_s = Seconds(CLOCK_MONOTONIC);
       NEAP_CO_LET(base, co_await Rewrite(client, std::move(changes), std::move(base)));
       for (Replica& replica : replicas_) co_await replica.store.WaitRemoved(kDb);
-      totals.three_copies_cpu_s += CpuSeconds() - hosts_start_s;
-      totals.rewriter_cpu_s += CpuSeconds(worker_clock) - worker_start_s;
+      Round{input_bytes,
+            base.info.size_bytes,
+            process_.network.bytes() - network_start_bytes,
+            Seconds(worker_clock) - worker_start_s,
+            Seconds() - hosts_start_s,
+            Seconds(CLOCK_MONOTONIC) - wall_start_s}
+          .Print();
     }
-    totals.three_copies_cpu_s += totals.rewriter_cpu_s;
-    totals.last_output_bytes = base.info.size_bytes;
-    NEAP_CO_TRY(co_await Check(replicas_.back(), base.info));
-    co_return totals;
+    co_return co_await Check(replicas_.back(), base.info);
   }
 
  private:
   files::FileStore& store() { return replicas_.front().store; }
 
   Task<Result<>> WaitForWorker() {
-    rpc::Dialer dialer(process_.runtime, *process_.network);
+    rpc::Dialer dialer(process_.runtime, process_.network);
     for (int tries = 1;; ++tries) {
       const auto stats = co_await dialer.Call(workers_[0], pool::GetStats{}, 5s);
       if (stats) co_return {};
@@ -134,7 +139,19 @@ class Hosts {
     pieces.emplace_back(writer.Take());
     NEAP_CO_LET(const auto file, co_await store().Create(kDb, {}));
     for (const Bytes& piece : pieces) NEAP_CO_TRY(co_await file->Append(piece));
-    co_return co_await file->Finish();
+    NEAP_CO_LET(files::WrittenFile written, co_await file->Finish());
+    NEAP_CO_TRY(co_await Ship(written.info));
+    co_return written;
+  }
+
+  Task<Result<>> Ship(FileInfo info) {
+    const auto fetch = [&](std::size_t i) -> Task<Result<>> {
+      NEAP_CO_LET(files::FileRef file,
+                  co_await replicas_[i].store.Fetch(kDb, info, {replicas_[0].address}, {}));
+      replicas_[i].runs.push_back(std::move(file));
+      co_return {};
+    };
+    co_return co_await ForEach(replicas_.size(), replicas_.size(), fetch);
   }
 
   // Ends with the output durable on all three, and the inputs let go.
@@ -150,16 +167,15 @@ class Hosts {
     NEAP_CO_LET(const pool::Outcome outcome, co_await client.Run(std::move(job)));
     if (outcome.outputs.size() != 1) co_return Fail(ErrorKind::kInvalid, "the job gave no output");
     const pool::Output& output = outcome.outputs[0];
-    for (Replica& replica : replicas_) {
-      NEAP_CO_LET(replica.run,
-                  co_await replica.store.Fetch(kDb, output.info, {replicas_[0].address}, {}));
-    }
+    NEAP_CO_TRY(co_await Ship(output.info));
+    for (Replica& replica : replicas_) replica.runs = {replica.runs.back()};
     co_return files::WrittenFile{output.file, output.info};
   }
 
   Task<Result<>> Check(Replica& replica, FileInfo info) {
     table::Cache cache(64 * kMiB);
-    auto source = std::make_shared<pool::StoredSource>(replica.store, kDb, replica.run, info);
+    auto source =
+        std::make_shared<pool::StoredSource>(replica.store, kDb, replica.runs.back(), info);
     NEAP_CO_LET(const auto run, co_await table::Run::Open(std::move(source), cache));
     Digest digest;
     for (const auto cursor = run->Scan();; cursor->Next()) {
@@ -178,7 +194,7 @@ class Hosts {
 };
 
 void Measure(const Workload& workload) {
-  const os::Access access{.credentials = workload.folder / "credentials", .tls = workload.tls};
+  const os::Access access{.credentials = workload.folder / "credentials", .tls = true};
   Must(os::CreateAuthority(workload.folder / "authority"));
   Must(os::IssueCredentials(workload.folder / "authority", access.credentials, {"127.0.0.1"}));
   const Address worker = FreeAddress();
@@ -188,7 +204,7 @@ void Measure(const Workload& workload) {
 
   Process process(access);
   Hosts hosts(workload, process, worker);
-  Must(process.runtime.Run(hosts.Measure(worker_clock))).Print();
+  Must(process.runtime.Run(hosts.Measure(worker_clock)));
 }
 
 }  // namespace

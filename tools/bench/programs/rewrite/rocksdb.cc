@@ -78,17 +78,18 @@ void Measure(const Workload& workload) {
   Write(*db, workload, 0);
   Rewrite(*db, workload, Files(*db));  // It zeroes the sequence numbers, as in any old file.
 
-  Totals totals;
   for (int round = 1; round <= workload.rounds; ++round) {
     Write(*db, workload, round);
     const Files inputs(*db);
-    const double start_s = CpuSeconds();
+    const double start_s = Seconds();
+    const double wall_start_s = Seconds(CLOCK_MONOTONIC);
     Rewrite(*db, workload, inputs);
-    totals.rewriter_cpu_s += CpuSeconds() - start_s;
-    totals.input_bytes += inputs.bytes;
+    Round cost{.input_bytes = inputs.bytes,
+               .rewriter_cpu_s = Seconds() - start_s,
+               .wall_s = Seconds(CLOCK_MONOTONIC) - wall_start_s};
+    cost.output_bytes = Files(*db).bytes;
+    cost.Print();
   }
-  totals.last_output_bytes = Files(*db).bytes;
-  totals.three_copies_cpu_s = 3 * totals.rewriter_cpu_s;
 
   Digest digest;
   const std::unique_ptr<rocksdb::Iterator> entry(db->NewIterator({}));
@@ -97,7 +98,6 @@ void Measure(const Workload& workload) {
   }
   Must(entry->status());
   digest.Check(workload);
-  totals.Print();
 }
 
 }  // namespace

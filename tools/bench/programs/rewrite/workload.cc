@@ -78,7 +78,6 @@ Workload Workload::FromFlags(int argc, char** argv) {
   app.add_flag("--json", workload.json, "Values are JSON, not random bytes said twice");
   app.add_option("--changed", workload.changed, "Share of keys")->check(CLI::Range(0.0, 1.0));
   app.add_flag("--contiguous", workload.contiguous, "The changed keys are neighbours");
-  app.add_flag("--tls", workload.tls, "Neap encrypts its traffic, as between machines");
   app.add_option("--rounds", workload.rounds)->check(CLI::PositiveNumber);
   app.add_option("--compression", workload.compression)
       ->transform(CLI::CheckedTransformer(compressions));
@@ -109,11 +108,11 @@ void Workload::Live(int round, const Visit& visit) const {
   }
 }
 
-void Totals::Print() const {
-  fmt::print(R"({{"input_bytes": {}, "last_output_bytes": {}, "rewriter_cpu_s": {:.6f}, )"
-             R"("three_copies_cpu_s": {:.6f}}})"
+void Round::Print() const {
+  fmt::print(R"({{"input_bytes": {}, "output_bytes": {}, "network_bytes": {}, )"
+             R"("rewriter_cpu_s": {:.6f}, "hosts_cpu_s": {:.6f}, "wall_s": {:.6f}}})"
              "\n",
-             input_bytes, last_output_bytes, rewriter_cpu_s, three_copies_cpu_s);
+             input_bytes, output_bytes, network_bytes, rewriter_cpu_s, hosts_cpu_s, wall_s);
 }
 
 void Digest::Add(std::string_view key, std::string_view value) {
@@ -128,9 +127,9 @@ void Digest::Check(const Workload& workload) const {
   if (hash_ != expected.hash_) Die("the rewritten data is wrong");
 }
 
-double CpuSeconds(clockid_t clock) {
+double Seconds(clockid_t clock) {
   timespec time{};
-  if (clock_gettime(clock, &time) != 0) Die("cannot read a process's CPU time");
+  if (clock_gettime(clock, &time) != 0) Die("cannot read a clock");
   return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) / 1e9);
 }
 

@@ -34,19 +34,20 @@ struct Workload {
   bool json = false;
   double changed = 0.1;
   bool contiguous = false;
-  bool tls = false;
   int rounds = 3;
   Compression compression = Compression::kLz4;
 };
 
-// Over all rounds.
-struct Totals {
+// What one rewrite cost.
+struct Round {
   void Print() const;
 
   std::uint64_t input_bytes = 0;
-  std::uint64_t last_output_bytes = 0;
+  std::uint64_t output_bytes = 0;
+  std::uint64_t network_bytes = 0;
   double rewriter_cpu_s = 0;
-  double three_copies_cpu_s = 0;
+  double hosts_cpu_s = 0;  // Of all three. RocksDB has none besides its rewriter.
+  double wall_s = 0;
 };
 
 // Tells whether two sequences of keys and values are the same.
@@ -60,8 +61,8 @@ class Digest {
   std::uint64_t hash_ = 0;
 };
 
-// User and system time of all of a process's threads.
-double CpuSeconds(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID);
+// By default, the user and system time of all of this process's threads.
+double Seconds(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID);
 
 [[noreturn]] void Die(std::string_view why);
 
