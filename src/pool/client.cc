@@ -4,19 +4,11 @@
 #include <utility>
 
 #include "base/rare.h"
-#include "pool/output_writer.h"
-#include "pool/protocol.h"
+#include "pool/attempt.h"
 #include "pool/watchdog.h"
 
 namespace neap::pool {
 namespace {
-
-// A job with no more input than this sends it with the offer, and so takes one round trip.
-constexpr std::size_t kSmallJobBytes = 256 * kKiB;
-// A worker answers an offer at once, so a silent one can be given up sooner than a running job.
-constexpr int kOfferPulses = 2;
-// The watchdog is what limits a job.
-constexpr Duration kForever = std::chrono::years(1);
 
 // Lines are kept for bursts of jobs. One that has been idle longer saves next to nothing, and if it
 // has died without a word it holds up its job for kOfferPulses.
@@ -31,151 +23,7 @@ constexpr std::size_t kUnearnedDials = 2;  // At once, for jobs that have no lin
 // After a refusal, the next offers may well be refused too, so they go without their input.
 constexpr Duration kCrowdedFor = 1s;
 
-Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
-  file.bytes = source.ReadCached(0, file.size_bytes);
-  if (!file.bytes) {
-    NEAP_CO_LET(file.bytes, co_await source.Read(0, file.size_bytes, io::Lane::kBulk));
-  }
-  co_return {};
-}
-
-Task<Result<Offer>> MakeOffer(const Job& job, bool enclose) {
-  std::uint64_t input_bytes = 0;
-  for (const auto& inputs : job.slices) {
-    for (const Input& input : inputs) input_bytes += input.source->size_bytes();
-  }
-  Offer offer{job.claim, job.plan};
-  for (const auto& inputs : job.slices) {
-    auto& files = offer.slices.emplace_back();
-    for (const Input& input : inputs) {
-      files.push_back({input.source->size_bytes(), input.checksum});
-      if (enclose && input_bytes <= kSmallJobBytes) {
-        NEAP_CO_TRY(co_await Enclose(*input.source, files.back()));
-      }
-    }
-  }
-  co_return offer;
-}
-
-Task<Result<rpc::Done>> Acknowledge(Task<Result<>> task) {
-  NEAP_CO_TRY(co_await task);
-  co_return rpc::Done{};
-}
-
-template <class T>
-Task<Result<T>> Ready(Result<T> result) {
-  co_return result;
-}
-
 }  // namespace
-
-// A connection to one worker, which serves one attempt at a time.
-struct Client::Line {
-  Line(io::Runtime& runtime, io::Network& network, Address address);
-
-  Address worker;
-  bool makes_patches = true;  // Until the worker shows that it doesn't.
-  Attempt* attempt = nullptr;
-  Uptime idle_since;
-  rpc::Handlers handlers;
-  std::shared_ptr<rpc::Channel> channel;
-};
-
-// One job on one worker. The channel's tasks may outlive it, so they only wait for its own.
-class Client::Attempt {
- public:
-  Attempt(Client& client, Line& line, const Job& job)
-      : line_(line),
-        inputs_(job),
-        output_(client.store_, inputs_, job.claim.tenant, job.floor),
-        runtime_(client.runtime_) {
-    line_.attempt = this;
-  }
-  Attempt(const Attempt&) = delete;
-  Attempt& operator=(const Attempt&) = delete;
-  ~Attempt() { line_.attempt = nullptr; }
-
-  Task<Result<Outcome>> Run(const Address& worker, const Offer& offer) {
-    const Result<Offer::Reply> reply = co_await Call(offer);
-    if (inputs_.error()) co_return Failure(*inputs_.error());
-    if (!reply) {
-      Rare<"pool: a worker failed a job">();
-      NEAP_CO_TRY(output_.health());
-      const bool wrong = reply.error().kind == ErrorKind::kInvalid;
-      co_return Fail(wrong ? ErrorKind::kInvalid : ErrorKind::kUnavailable, "worker {}: {}", worker,
-                     reply.error().message);
-    }
-    NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
-    co_return Outcome{reply->refused, reply->load, std::move(outputs)};
-  }
-
-  [[nodiscard]] bool started() const { return started_; }
-
-  void On(Started /*message*/) { started_ = true; }
-
-  void On(InputDamaged message) { inputs_.ReportDamage(message.input); }
-
-  Task<Result<Bytes>> On(ReadInput read) {
-    return Own(inputs_.Serve({read.input, read.offset, read.size_bytes}));
-  }
-
-  Task<Result<Bytes>> On(SkimInput skim) {
-    return Own(inputs_.Skim(skim.excerpt, std::move(skim.parts)));
-  }
-
-  Task<Result<rpc::Done>> On(WriteOutput write) {
-    return Acknowledge(output_.Write({std::move(write.piece.bytes), write.piece.end}));
-  }
-
-  Task<Result<rpc::Done>> On(WritePatch write) {
-    return Acknowledge(output_.Write(
-        {.content = std::move(write.patch), .end = write.end, .holes = std::move(write.holes)}));
-  }
-
- private:
-  Task<Result<Offer::Reply>> Call(const Offer& offer) {
-    const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
-    if (line_.makes_patches) {
-      Result<Offer::Reply> reply = co_await line_.channel->Call(PatchOffer{offer}, kForever);
-      if (reply || started_ || reply.error().kind != ErrorKind::kInvalid) co_return reply;
-      line_.makes_patches = false;
-    }
-    co_return co_await line_.channel->Call(offer, kForever);
-  }
-
-  Task<Result<Bytes>> Own(Task<Result<Bytes>> read) {
-    const Promise<Result<Bytes>> bytes;
-    scope_.Spawn(Fulfil(std::move(read), bytes));
-    return bytes.Get();
-  }
-
-  Line& line_;
-  Inputs inputs_;
-  OutputWriter output_;
-  io::Runtime& runtime_;
-  bool started_ = false;
-  Scope scope_;
-};
-
-Client::Line::Line(io::Runtime& runtime, io::Network& network, Address address)
-    : worker(std::move(address)),
-      channel(std::make_shared<rpc::Channel>(runtime, network.Dial(worker, io::Audience::kMembers),
-                                             &handlers)) {
-  const auto tell = [this](rpc::Channel&, auto message) {
-    if (attempt != nullptr) attempt->On(message);
-  };
-  const auto ask = [this]<class Message>(rpc::Channel&, Message message) {
-    if (attempt != nullptr) return attempt->On(std::move(message));
-    return Ready<typename Message::Reply>(Fail(ErrorKind::kInvalid, "the job is over"));
-  };
-  handlers.On<Started>(tell);
-  handlers.On<InputDamaged>(tell);
-  handlers.On<ReadInput>(ask);
-  handlers.On<WriteOutput>(ask);
-  handlers.On<SkimInput>(ask);
-  handlers.On<WritePatch>(ask);
-  handlers.On<Ping>([](rpc::Channel&, Ping) { return Ready<rpc::Done>({}); });
-}
 
 Client::Client(io::Runtime& runtime, io::Network& network, files::FileStore& store, Workers workers)
     : runtime_(runtime),
@@ -204,9 +52,9 @@ Task<Result<Outcome>> Client::Run(Job job) {
     }
     std::unique_ptr<Line> line = std::move(*taken);
     worker = line->worker;
-    auto attempt = std::make_unique<Attempt>(*this, *line, job);
-    Result<Outcome> outcome = co_await attempt->Run(worker, offer);
-    const bool started = attempt->started();
+    auto attempt = std::make_unique<Attempt>(runtime_, store_, *line, job);
+    Result<Outcome> outcome = co_await attempt->Run(offer);
+    const bool started = attempt->progress().started.has_value();
     attempt.reset();
     if (outcome) {
       KeepLine(std::move(line));
@@ -231,7 +79,7 @@ std::vector<Address> Client::PickWorkers() {
 
 // A host with few jobs always gets the worker that it picked. One with many has too few handshakes
 // for that, and makes do with the workers that it is connected to.
-Task<Result<std::unique_ptr<Client::Line>>> Client::TakeLine(Address wanted, Address avoided) {
+Task<Result<std::unique_ptr<Line>>> Client::TakeLine(Address wanted, Address avoided) {
   const Uptime deadline = runtime_.Now() + kOfferPulses * kPulse;
   std::shared_ptr<Result<>> dial;
   for (Uptime now = runtime_.Now(); now < deadline; now = runtime_.Now()) {
@@ -254,7 +102,7 @@ Task<Result<std::unique_ptr<Client::Line>>> Client::TakeLine(Address wanted, Add
   co_return Fail(ErrorKind::kUnavailable, "worker {}: no connection in time", wanted);
 }
 
-std::unique_ptr<Client::Line> Client::TakeIdle(const Address& address) {
+std::unique_ptr<Line> Client::TakeIdle(const Address& address) {
   std::erase_if(idle_lines_, [](const auto& idle) { return idle.second->channel->closed(); });
   auto idle = idle_lines_.extract(address);
   return idle ? std::move(idle.mapped()) : nullptr;

@@ -17,6 +17,8 @@
 
 namespace neap::pool {
 
+struct Line;
+
 // It must outlive its jobs.
 class Client {
  public:
@@ -35,9 +37,6 @@ class Client {
   Task<Result<Outcome>> Run(Job job);
 
  private:
-  class Attempt;
-  struct Line;
-
   [[nodiscard]] std::vector<Address> PickWorkers();
   Task<Result<std::unique_ptr<Line>>> TakeLine(Address wanted, Address avoided);
   [[nodiscard]] std::unique_ptr<Line> TakeIdle(const Address& address);

@@ -15,6 +15,14 @@ namespace neap::pool {
 using Input = table::Input;
 
 struct Job {
+  [[nodiscard]] std::uint64_t InputBytes() const {
+    std::uint64_t bytes = 0;
+    for (const auto& inputs : slices) {
+      for (const Input& input : inputs) bytes += input.source->size_bytes();
+    }
+    return bytes;
+  }
+
   schedule::Claim claim;  // Its tenant owns the outputs.
   table::Plan plan;
   // Each slice's runs, newest first. Only a rewrite may have several slices, in key order.

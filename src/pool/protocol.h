@@ -44,10 +44,21 @@ struct PatchOffer {
 
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.
 
+struct Pong {
+  static constexpr std::size_t kFieldsInV1 = 0;
+  static constexpr bool kAdvisory = true;
+
+  std::optional<Duration> held;  // How long the host has kept the job waiting so far.
+};
+
 // As soon as a job is queued, and then every kPulse until it is over.
 struct Ping {
   static constexpr rpc::Type kType = 32;
-  using Reply = rpc::Done;
+  static constexpr std::size_t kFieldsInV1 = 0;
+  static constexpr bool kAdvisory = true;
+  using Reply = Pong;
+
+  std::optional<std::uint64_t> taken_bytes;  // Of the inputs, so far.
 };
 
 struct Started {

@@ -3,93 +3,31 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <deque>
 #include <utility>
 
 #include "base/rare.h"
 #include "base/version.h"
+#include "pool/execution.h"
 #include "pool/watchdog.h"
 
 namespace neap::pool {
 namespace {
 
-// A host that answers pings, but not a read or a write, has a stuck disk.
-constexpr Duration kHostLimit = 60s;
-
 // Less than any core merges. It says how many slots a rate cap leaves work for.
 constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
-
-// One input, which is on the host unless it came with the offer.
-class HostFile final : public table::Source {
- public:
-  HostFile(rpc::Channel& channel, std::uint32_t number, Offer::File file)
-      : channel_(channel), number_(number), file_(std::move(file)) {}
-
-  [[nodiscard]] std::uint64_t size_bytes() const override {
-    return file_.bytes ? file_.bytes->size() : file_.size_bytes;
-  }
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane /*lane*/) override {
-    if (std::optional<Bytes> bytes = ReadCached(offset, size)) co_return *std::move(bytes);
-    if (size <= kMaxReadBytes) co_return co_await ReadPart(offset, size);
-    std::string joined;
-    for (std::size_t at = 0; at < size; at += kMaxReadBytes) {
-      NEAP_CO_LET(const Bytes part,
-                  co_await ReadPart(offset + at, std::min(size - at, kMaxReadBytes)));
-      joined += part.view();
-    }
-    co_return Bytes(std::move(joined));
-  }
-  std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
-    if (!file_.bytes) return std::nullopt;
-    return file_.bytes->Share(file_.bytes->view().substr(offset, size));
-  }
-  void ReportDamage() override { channel_.Send(InputDamaged{number_}); }
-
- private:
-  Task<Result<Bytes>> ReadPart(std::uint64_t offset, std::size_t size) {
-    return channel_.Call(ReadInput{number_, offset, size}, kHostLimit);
-  }
-
-  rpc::Channel& channel_;
-  std::uint32_t number_;
-  Offer::File file_;
-};
-
-table::Skimmer SkimmerOf(rpc::Channel& channel, std::uint32_t input) {
-  return
-      [&channel, input](std::uint64_t offset, std::size_t size, std::vector<table::Extent> parts) {
-        return channel.Call(SkimInput{{input, offset, size}, std::move(parts)}, kHostLimit);
-      };
-}
-
-std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer,
-                                                bool skims) {
-  std::vector<std::vector<table::Input>> slices;
-  std::uint32_t number = 0;
-  for (const auto& files : offer.slices) {
-    auto& inputs = slices.emplace_back();
-    for (const Offer::File& file : files) {
-      inputs.push_back({std::make_shared<HostFile>(channel, number, file), file.checksum});
-      if (skims && !file.bytes) inputs.back().skimmer = SkimmerOf(channel, number);
-      ++number;
-    }
-  }
-  return slices;
-}
 
 }  // namespace
 
 // From its offer until its reply, or until its channel closes and so cancels it.
-class Worker::Job final : public table::Outlet {
+class Worker::Job final : public Meter {
  public:
   enum class State : std::uint8_t { kQueued, kRefused, kRunning, kFinished };
 
-  Job(Worker& worker, rpc::Channel& channel, schedule::Share share, bool takes_patches)
+  Job(Worker& worker, rpc::Channel& channel, schedule::Share share)
       : worker_(worker),
         channel_(channel),
         ticket_(++worker.last_ticket_),
         merge_(share == schedule::Share::kMerge),
-        takes_patches_(takes_patches),
         watchdog_(worker.runtime_, channel, kSilentPulses, [this] { SendPing(); }) {
     worker_.jobs_.emplace(ticket_, this);
   }
@@ -129,38 +67,20 @@ class Worker::Job final : public table::Outlet {
     input_bytes_ += input_bytes;
   }
 
-  // Nothing waits for the last writes: the slot is free while the host syncs them.
-  Task<Result<>> Write(table::Piece piece) override {
-    if (writes_.size() == kWritesAhead) {
-      NEAP_CO_TRY(co_await writes_.front());
-      writes_.pop_front();
-    }
-    worker_.stats_.output_bytes += piece.size_bytes;
-    if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
-      writes_.push_back(channel_.Call(
-          WritePatch{std::move(*patch), piece.end, std::move(piece.holes)}, kHostLimit));
-    } else {
-      const WriteOutput write{{std::get<Bytes>(piece.content), piece.end}};
-      writes_.push_back(channel_.Call(write, kHostLimit));
-    }
-    co_return {};
-  }
-
-  [[nodiscard]] bool takes_patches() const override { return takes_patches_; }
+  void OnComputed(Duration /*time*/) override {}
+  void OnOutput(std::size_t bytes) override { worker_.stats_.output_bytes += bytes; }
 
  private:
   // The reply matters only to the watchdog, as bytes that arrive.
-  void SendPing() { std::ignore = channel_.Call(Ping{}, kPulse); }
+  void SendPing() { std::ignore = channel_.Call(Ping{input_bytes_}, kPulse); }
 
   Worker& worker_;
   rpc::Channel& channel_;
   schedule::Ticket ticket_;
   bool merge_;
-  bool takes_patches_;
   std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
-  std::deque<Task<Result<rpc::Done>>> writes_;
   Watchdog watchdog_;
 };
 
@@ -197,7 +117,7 @@ Task<Result<>> Worker::Run() {
 }
 
 Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, bool takes_patches) {
-  Job job(*this, channel, offer.claim.share, takes_patches);
+  Job job(*this, channel, offer.claim.share);
   const std::optional<schedule::Ticket> refused =
       stats_.draining ? job.ticket() : admission_.Offer(job.ticket(), offer.claim, runtime_.Now());
   if (refused) jobs_.at(*refused)->set_state(Job::State::kRefused);
@@ -209,8 +129,7 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, boo
 
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
-  const Result<> done =
-      co_await table::Compact(runtime_, offer.plan, InputsOf(channel, offer, takes_patches), job);
+  const Result<> done = co_await Execute(runtime_, channel, offer, takes_patches, job);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);

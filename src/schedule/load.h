@@ -9,6 +9,9 @@ namespace neap::schedule {
 
 // Sent with every refusal and with every finished job.
 struct Load {
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr bool kAdvisory = true;
+
   double busy = 0;  // The share of recent jobs that found no free slot, in [0, 1].
   // Since it was last offered a job that was later than promised, if it ever was.
   std::optional<Duration> since_flood;

@@ -61,7 +61,9 @@ Task<Result<>> CompactSlice(io::Runtime& runtime, const Plan& plan,
   Cursor& merge = compactor->merge();
   do {
     if (merge.blocked()) NEAP_CO_TRY(co_await merge.Load());
+    const Uptime began = runtime.Now();
     auto pieces = co_await io::Offload(runtime, [compactor] { return compactor->Step(); });
+    outlet.OnComputed(runtime.Now() - began);
     for (Piece& piece : pieces) NEAP_CO_TRY(co_await outlet.Write(std::move(piece)));
   } while (!merge.done());
   for (const auto& run : runs) NEAP_CO_TRY(co_await run->Finish());

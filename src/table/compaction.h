@@ -41,6 +41,8 @@ class Outlet {
  public:
   // Each byte of the inputs is counted here once, before it is used.
   virtual Task<> Pace(std::size_t input_bytes) = 0;
+  // The time that a step took, with its wait for a thread.
+  virtual void OnComputed(Duration /*time*/) {}
   virtual Task<Result<>> Write(Piece piece) = 0;
   [[nodiscard]] virtual bool takes_patches() const = 0;
 

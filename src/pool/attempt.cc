@@ -1,0 +1,146 @@
+#include "pool/attempt.h"
+
+#include <utility>
+
+#include "base/rare.h"
+#include "pool/watchdog.h"
+
+namespace neap::pool {
+namespace {
+
+// A job with no more input than this sends it with the offer, and so takes one round trip.
+constexpr std::size_t kSmallJobBytes = 256 * kKiB;
+// The watchdog is what limits a job.
+constexpr Duration kForever = std::chrono::years(1);
+
+Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
+  file.bytes = source.ReadCached(0, file.size_bytes);
+  if (!file.bytes) {
+    NEAP_CO_LET(file.bytes, co_await source.Read(0, file.size_bytes, io::Lane::kBulk));
+  }
+  co_return {};
+}
+
+Task<Result<rpc::Done>> Acknowledge(Task<Result<>> task) {
+  NEAP_CO_TRY(co_await task);
+  co_return rpc::Done{};
+}
+
+template <class T>
+Task<Result<T>> Ready(Result<T> result) {
+  co_return result;
+}
+
+template <class T>
+Task<T> Timed(std::shared_ptr<Progress> progress, Task<T> answer) {
+  const Stopwatch::Lap lap = progress->held.Start();
+  co_return co_await answer;
+}
+
+}  // namespace
+
+Task<Result<Offer>> MakeOffer(const Job& job, bool enclose) {
+  const bool small = job.InputBytes() <= kSmallJobBytes;
+  Offer offer{job.claim, job.plan};
+  for (const auto& inputs : job.slices) {
+    auto& files = offer.slices.emplace_back();
+    for (const Input& input : inputs) {
+      files.push_back({input.source->size_bytes(), input.checksum});
+      if (enclose && small) {
+        NEAP_CO_TRY(co_await Enclose(*input.source, files.back()));
+      }
+    }
+  }
+  co_return offer;
+}
+
+Line::Line(io::Runtime& runtime, io::Network& network, Address address)
+    : worker(std::move(address)),
+      channel(std::make_shared<rpc::Channel>(runtime, network.Dial(worker, io::Audience::kMembers),
+                                             &handlers)) {
+  const auto tell = [this](rpc::Channel&, auto message) {
+    if (attempt != nullptr) attempt->On(message);
+  };
+  const auto ask = [this]<class Message>(rpc::Channel&, Message message) {
+    if (attempt != nullptr) return Timed(attempt->progress_, attempt->On(std::move(message)));
+    return Ready<typename Message::Reply>(Fail(ErrorKind::kInvalid, "the job is over"));
+  };
+  handlers.On<Started>(tell);
+  handlers.On<InputDamaged>(tell);
+  handlers.On<ReadInput>(ask);
+  handlers.On<WriteOutput>(ask);
+  handlers.On<SkimInput>(ask);
+  handlers.On<WritePatch>(ask);
+  handlers.On<Ping>(ask);
+}
+
+Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, const Job& job)
+    : runtime_(runtime),
+      line_(line),
+      progress_(std::make_shared<Progress>(runtime)),
+      inputs_(job),
+      output_(store, inputs_, job.claim.tenant, job.floor) {
+  line_.attempt = this;
+}
+
+Task<Result<Outcome>> Attempt::Run(Offer offer) {
+  const Result<Offer::Reply> reply = co_await Call(offer);
+  if (inputs_.error()) co_return Failure(*inputs_.error());
+  if (!reply) {
+    Rare<"pool: a worker failed a job">();
+    NEAP_CO_TRY(output_.health());
+    const bool wrong = reply.error().kind == ErrorKind::kInvalid;
+    co_return Fail(wrong ? ErrorKind::kInvalid : ErrorKind::kUnavailable, "worker {}: {}",
+                   line_.worker, reply.error().message);
+  }
+  NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
+  co_return Outcome{reply->refused, reply->load, std::move(outputs)};
+}
+
+void Attempt::On(Started /*message*/) {
+  progress_->admitted = true;
+  progress_->started = runtime_.Now();
+  progress_->changed.NotifyAll();
+}
+
+Task<Result<Pong>> Attempt::On(Ping ping) {
+  progress_->admitted = true;
+  progress_->taken_bytes = ping.taken_bytes;
+  progress_->changed.NotifyAll();
+  return Ready<Pong>(Pong{progress_->held.total()});
+}
+
+Task<Result<Bytes>> Attempt::On(ReadInput read) {
+  return Own(inputs_.Serve({read.input, read.offset, read.size_bytes}));
+}
+
+Task<Result<Bytes>> Attempt::On(SkimInput skim) {
+  return Own(inputs_.Skim(skim.excerpt, std::move(skim.parts)));
+}
+
+Task<Result<rpc::Done>> Attempt::On(WriteOutput write) {
+  return Acknowledge(output_.Write({std::move(write.piece.bytes), write.piece.end}));
+}
+
+Task<Result<rpc::Done>> Attempt::On(WritePatch write) {
+  return Acknowledge(output_.Write(
+      {.content = std::move(write.patch), .end = write.end, .holes = std::move(write.holes)}));
+}
+
+Task<Result<Offer::Reply>> Attempt::Call(const Offer& offer) {
+  const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
+  if (line_.makes_patches) {
+    Result<Offer::Reply> reply = co_await line_.channel->Call(PatchOffer{offer}, kForever);
+    if (reply || progress_->started || reply.error().kind != ErrorKind::kInvalid) co_return reply;
+    line_.makes_patches = false;
+  }
+  co_return co_await line_.channel->Call(offer, kForever);
+}
+
+Task<Result<Bytes>> Attempt::Own(Task<Result<Bytes>> read) {
+  const Promise<Result<Bytes>> bytes;
+  scope_.Spawn(Fulfil(std::move(read), bytes));
+  return bytes.Get();
+}
+
+}  // namespace neap::pool
