@@ -15,6 +15,7 @@ from .full_size import LATENCY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
 from .main_job import catch_up, main_job, restart, steady
+from .metrics_fleet import METRICS_FLEET_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .width_operators import OPERATOR_CASES
@@ -32,6 +33,7 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     **LATENCY_CASES,
+    **METRICS_FLEET_CASES,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **TENANT_CASES,
