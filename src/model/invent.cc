@@ -1,8 +1,10 @@
 #include "model/invent.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <span>
 #include <utility>
 
 #include "base/result.h"
@@ -29,9 +31,13 @@ void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
   const std::size_t first_db = scenario.databases.size();
   const std::uint32_t originals = shape.databases - shape.clones;
   std::vector<double> weights(std::size_t{shape.databases} * shape.families);
-  for (std::size_t i = 0; i < weights.size(); ++i) {
-    const bool cloned = i / shape.families >= originals;
-    weights[i] = cloned ? weights[i % shape.families] : std::exp(shape.sigma * Normal(random));
+  const std::size_t sources = std::max(shape.templates, 1U);
+  const auto drawn = std::span(weights).first(std::size_t{originals} * shape.families);
+  for (double& weight : drawn) weight = std::exp(shape.sigma * Normal(random));
+  const double mean = std::reduce(drawn.begin(), drawn.end()) / static_cast<double>(drawn.size());
+  std::ranges::fill(drawn.first(std::size_t{shape.templates} * shape.families), mean);
+  for (std::size_t i = drawn.size(); i < weights.size(); ++i) {
+    weights[i] = weights[i % (sources * shape.families)];
   }
   const double scale =
       static_cast<double>(shape.bytes) / std::accumulate(weights.begin(), weights.end(), 0.0);
@@ -39,7 +45,7 @@ void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
   for (std::uint32_t i = 0; i < shape.databases; ++i) {
     Database& database = scenario.databases.emplace_back(NamedDatabase(fmt::format("db-{}", i)));
     if (i >= originals) {
-      database.identity.phase_seed = scenario.databases[first_db].identity.phase_seed;
+      database.identity.phase_seed = scenario.databases[first_db + i % sources].identity.phase_seed;
     }
     for (std::uint32_t family = 0; family < shape.families; ++family) {
       const double bytes = weights[std::size_t{i} * shape.families + family] * scale;

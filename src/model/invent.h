@@ -15,7 +15,9 @@ namespace neap::model {
 struct FleetShape {
   std::uint32_t databases = 0;
   std::uint32_t families = 0;  // In each database.
-  std::uint32_t clones = 0;    // This many of the databases are clones of the first.
+  std::uint32_t clones = 0;    // This many of the databases are clones of the first,
+  std::uint32_t templates =
+      0;  // or of this many at the start, whose families are of the mean size.
   std::uint64_t bytes = 0;
   double sigma = 0;  // Of the logarithm of a family's size.
   double age = 0;

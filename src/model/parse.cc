@@ -70,6 +70,7 @@ class Parser {
     shape.databases = fields.Count("databases", {1, kMostFamilies});
     shape.families = fields.Count("families", {1, std::floor(kMostFamilies / shape.databases)}, 1);
     shape.clones = fields.Count("clones", {0, shape.databases - 1.0}, 0);
+    shape.templates = fields.Count("templates", {0, 1.0 * shape.databases - shape.clones}, 0);
     shape.bytes = fields.Size("bytes", {1, kMostBytes});
     shape.sigma = fields.Number("sigma", {0, 10}, 0);
     shape.age = fields.Number("age", kTime, 0);
@@ -177,12 +178,32 @@ class Parser {
     if (fields.Finish()) AddScatteredBursts(scenario_, at, every, share, random_);
   }
 
+  void ReadWaves(Fields& fields, double at) {
+    const double tenants = fields.Number("tenants", kShare);
+    const double share = fields.Number("share", kShare);
+    const double room = kMostBursts - static_cast<double>(scenario_.events.size());
+    const std::uint32_t times = fields.Count(
+        "times", {1, std::floor(room / static_cast<double>(scenario_.families.size()))}, 1);
+    const double every =
+        fields.Number("every", kTime, times > 1 ? std::nullopt : std::optional(0.0));
+    const bool same_tenants = fields.Flag("same_tenants");
+    if (!fields.Finish()) return;
+    const Random first = random_;
+    for (std::uint32_t wave = 0; wave < times; ++wave) {
+      if (same_tenants) random_ = first;
+      AddWave(scenario_, at + wave * every, tenants, share, random_);
+    }
+  }
+
   void ReadEvent(Fields& fields) {
     const double at = fields.Number("at", kTime);
     const std::string kind = fields.Text("kind");
     const auto add = [&](auto what) { scenario_.events.emplace(at, what); };
     if (kind == "power_loss") {
-      add(PowerLoss{fields.Number("down", kTime), fields.Number("restart_within", kTime, 0)});
+      add(PowerLoss{fields.Number("down", kTime), fields.Number("restart_within", kTime, 0),
+                    fields.Number("hosts", kShare, 1)});
+    } else if (kind == "pool_pause") {
+      add(PoolPause{fields.Number("for", kTime)});
     } else if (kind == "pool_capacity") {
       add(PoolCapacity{fields.Number("factor", {0, 1000}), fields.Number("for", kTime)});
     } else if (kind == "set_interval") {
@@ -196,12 +217,12 @@ class Parser {
     } else if (kind == "scattered_bursts") {
       ReadScatteredBursts(fields, at);
     } else if (kind == "wave") {
-      const double tenants = fields.Number("tenants", kShare);
-      AddWave(scenario_, at, tenants, fields.Number("share", kShare), random_);
+      ReadWaves(fields, at);
     } else {
-      fields.Reject("kind", fmt::format("must be power_loss, pool_capacity, set_interval, burst, "
-                                        "clock_skew, migrate, scattered_bursts or wave, not '{}'",
-                                        kind));
+      fields.Reject(
+          "kind", fmt::format("must be power_loss, pool_capacity, pool_pause, set_interval, burst, "
+                              "clock_skew, migrate, scattered_bursts or wave, not '{}'",
+                              kind));
     }
   }
 

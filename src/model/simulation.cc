@@ -12,11 +12,15 @@ namespace {
 // Far enough from 1970 that no age or skew reaches back before it.
 constexpr int kIntervalsBeforeStart = 50000;
 
+// In intervals, between calls of Options::give_up.
+constexpr double kLookEvery = 0.02;
+
 // Plays a scenario's events on a fleet.
 class Director {
  public:
   Director(const Scenario& scenario, const Options& options)
       : scenario_(scenario),
+        options_(options),
         random_(~options.seed),
         agenda_(At(0), At(scenario.intervals)),
         fleet_(scenario, options, agenda_),
@@ -26,9 +30,10 @@ class Director {
     if (!BeginsInTheDark()) {
       for (std::uint32_t db = 0; db < returns_.size(); ++db) fleet_.ReturnToService(db);
     }
+    if (options_.give_up) agenda_.Set(At(0), Agenda::Kind::kLook, 0);
     for (const auto& [at, event] : scenario_.events) {
       if (at >= scenario_.intervals) break;
-      RunUntil(At(at));
+      if (!RunUntil(At(at))) return fleet_.Finish();
       std::visit([this](const auto& what) { Apply(what); }, event);
     }
     RunUntil(At(scenario_.intervals));
@@ -39,8 +44,9 @@ class Director {
   // Otherwise each database would return twice, and plan its catch-up before it is really back.
   [[nodiscard]] bool BeginsInTheDark() const {
     const auto first = scenario_.events.begin();
-    return first != scenario_.events.end() && first->first == 0 &&
-           std::holds_alternative<PowerLoss>(first->second);
+    if (first == scenario_.events.end() || first->first != 0) return false;
+    const auto* loss = std::get_if<PowerLoss>(&first->second);
+    return loss != nullptr && loss->hosts == 1;
   }
 
   [[nodiscard]] Duration Span(double intervals) const {
@@ -48,7 +54,8 @@ class Director {
   }
   [[nodiscard]] Instant At(double time) const { return StartOf(scenario_) + Span(time); }
 
-  void RunUntil(Instant limit) {
+  // False if the run was given up.
+  bool RunUntil(Instant limit) {
     const auto soon = [this](const Agenda::Alarm& alarm) {
       if (alarm.kind == Agenda::Kind::kSlice) fleet_.Prefetch(alarm.target);
     };
@@ -68,18 +75,33 @@ class Director {
         case Agenda::Kind::kCapacityEnds:
           UpdateSpeed();
           break;
+        case Agenda::Kind::kPauseEnds:
+          if (alarm->at == pause_ends_) fleet_.SetPaused(false);
+          break;
+        case Agenda::Kind::kLook:
+          if (options_.give_up(fleet_.lateness())) return false;
+          agenda_.Set(alarm->at + Span(kLookEvery), Agenda::Kind::kLook, 0);
+          break;
       }
     }
+    return true;
   }
 
   void Apply(const PowerLoss& event) {
-    // One power loss inside another cannot end it early.
-    power_returns_ = std::max(power_returns_, agenda_.now() + Span(event.down));
+    std::vector<bool> dark(scenario_.Hosts(), true);
+    if (event.hosts < 1)
+      std::generate(dark.begin(), dark.end(), [&] { return random_.Chance(event.hosts); });
+    power_returns_.resize(dark.size());
     for (std::uint32_t db = 0; db < returns_.size(); ++db) {
+      if (!dark[db % dark.size()]) continue;
+      // One power loss inside another cannot end it early.
+      Instant& power = power_returns_[db % dark.size()];
+      power = std::max(power, agenda_.now() + Span(event.down));
       fleet_.Stop(db);
-      const Instant back = power_returns_ + Span(event.restart_within * random_.Fraction());
+      const Instant back = power + Span(event.restart_within * random_.Fraction());
       returns_[db] = agenda_.Set(back, Agenda::Kind::kReturn, db);
     }
+    if (event.hosts < 1) return;
     // The workers restart too, and forget how busy they were.
     fleet_.pool().SetSpeed(0);
     UpdateSpeed();
@@ -89,6 +111,12 @@ class Director {
     const Instant end = agenda_.now() + Span(event.lasts);
     factors_.emplace(agenda_.Set(end, Agenda::Kind::kCapacityEnds, 0), event.factor);
     UpdateSpeed();
+  }
+
+  void Apply(const PoolPause& event) {
+    pause_ends_ = std::max(pause_ends_, agenda_.now() + Span(event.lasts));
+    agenda_.Set(pause_ends_, Agenda::Kind::kPauseEnds, 0);
+    fleet_.SetPaused(true);
   }
 
   void Apply(const auto& event) { fleet_.Apply(event); }
@@ -101,10 +129,12 @@ class Director {
   }
 
   const Scenario& scenario_;
+  const Options& options_;
   Random random_;
   Agenda agenda_;
   Fleet fleet_;
-  Instant power_returns_{};
+  Instant pause_ends_{};
+  std::vector<Instant> power_returns_;      // For each host.
   std::vector<Instant> returns_;            // When each database is next due back in service.
   std::multimap<Instant, double> factors_;  // On the pool's speed, by when they end.
 };

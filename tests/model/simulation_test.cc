@@ -189,7 +189,7 @@ Scenario RandomMix(Random& random) {
                     .workers = static_cast<std::uint32_t>(1 + random.Below(4)),
                     .headroom = 3,
                     .charge_bursts = random.Chance(0.5)};
-  AddFleet(scenario, {10, 2, 3, 1000 * kGiB, 2, 0, 2}, random);
+  AddFleet(scenario, {10, 2, 3, 0, 1000 * kGiB, 2, 0, 2}, random);
   for (int i = 0; i < 25; ++i) {
     const auto db = static_cast<std::uint32_t>(random.Below(10));
     const double size = std::pow(random.Fraction(), 3);

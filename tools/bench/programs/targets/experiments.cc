@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "model/parse.h"
-#include "model/sizing.h"
 
 namespace neap::targets {
 namespace {
@@ -68,13 +67,6 @@ Measure RetryPeak(std::size_t pool_returns) {
   };
 }
 
-Measure SmallestPool(model::SizingGoal goal) {
-  return [=](const Run& run) {
-    return SmallestHeadroom(run.scenario, run.options, goal, [](double, double) {})
-        .value_or(kNever);
-  };
-}
-
 Json PowerLoss(double at, double down, double restart_within = 120.0 / 604800) {
   return {{"at", at}, {"kind", "power_loss"}, {"down", down}, {"restart_within", restart_within}};
 }
@@ -87,15 +79,17 @@ Json Bursts(double from) {
   return {{"at", from}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
 }
 
-Json Wave(double at) { return {{"at", at}, {"kind", "wave"}, {"tenants", 0.3}, {"share", 1}}; }
+Json Waves(double first, int times, double every = 1.5, double tenants = 0.3) {
+  return {{"at", first}, {"kind", "wave"}, {"tenants", tenants},
+          {"share", 1},  {"times", times}, {"every", every}};
+}
+
+Json With(Json json, const Json& changes) {
+  json.merge_patch(changes);
+  return json;
+}
 
 Json Events(std::initializer_list<Json> events) { return {{"events", std::vector(events)}}; }
-
-// The pool does the rewrites that bursts cause, as a real one must.
-Json Charged(Json changes) {
-  changes["charge_bursts"] = true;
-  return changes;
-}
 
 Json Aged(double age) { return {{"fleet", {{"age", age}}}}; }
 
@@ -115,83 +109,188 @@ Json SlowReturns(double first, std::initializer_list<double> spreads) {
   return {{"events", events}};
 }
 
-// A search takes a dozen runs on a tight pool, so it uses larger slices.
-Experiment Sizing(std::string label, int intervals, Json changes, model::SizingGoal goal) {
-  changes["slice_bytes"] = 8 * kGiB;
-  return {intervals, std::move(changes), {{std::move(label), {}, SmallestPool(goal)}}};
+// A power loss of a whole interval at 6, and then twelve of 0.01 during the catch-up.
+Json RepeatedOutages() {
+  std::vector<Json> events = {PowerLoss(6, 1)};
+  for (int outage = 1; outage <= 12; ++outage) events.push_back(PowerLoss(7 + outage * 0.05, 0.01));
+  return {{"events", events}};
 }
 
-}  // namespace
+// The pool is closed for ten hours of each day.
+Json OfficeHours() {
+  std::vector<Json> events = {Capacity(0, 2, 6)};
+  for (int day = 0; day < 63; ++day)
+    events.push_back(Capacity((day + 8.0 / 24) / 7, 0, 10.0 / 24 / 7));
+  return {{"events", events}};
+}
+
+// A search takes dozens of runs on a tight pool, so it and the experiments beside it use larger
+// slices.
+Json Coarse(Json changes) { return With(std::move(changes), {{"slice_bytes", 8 * kGiB}}); }
 
 // Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
 // share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
-// k.
-std::vector<Experiment> Experiments() {
+// k. With a share s of the fleet back from an outage, it is s / 2.
+std::vector<Experiment> OnTwiceTheLoad() {
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
-  const Json ample = Capacity(0, 2, 6);  // While a fleet converges.
+  const Json pause = {{"at", 6}, {"kind", "pool_pause"}, {"for", 0.3}};
+  const auto part = [](double hosts) { return With(PowerLoss(6, 1), {{"hosts", hosts}}); };
+  const Json clones = {{"slice_bytes", 28e9}, {"fleet", {{"clones", 8000}, {"templates", 6}}}};
   return {
-      {16,
+      {"quiet",
+       16,
        Json::object(),
        {{"converged peak/average", 1.08, PeakOverAverage(12, 16)},
         {"waste %, quiet", 0.5, WastePercent(12, 16)},
         {"lateness, quiet", 0.05, Lateness(0, 16)},
         {"switched on with ages spread: peak", 2, PeakOverIdeal(0, 4)}}},
-      {12,
-       Events({Bursts(0)}),
+      {"scattered",
+       12,
+       Coarse(Events({Bursts(0)})),
        {{"waste %, bursts every 1.5 intervals", 2, WastePercent(6, 12)},
         {"lateness, with those bursts", 0.05, Lateness(0, 12)}}},
-      {10,
-       Events({Bursts(6)}),
+      {"onset",
+       10,
+       Coarse(Events({Bursts(6)})),
        {{"waste %, as they begin on a converged fleet", 2, WastePercent(7, 10)}}},
-      {12,
-       Events({Wave(4.5), Wave(6), Wave(7.5), Wave(9), Wave(10.5)}),
-       {{"waste %, bursts on 30% of tenants at once", 2, WastePercent(6, 12)}}},
-      {12, Aged(0), {{"intervals to converge, all new", 6, IntervalsToConverge}}},
-      {12, Aged(0.99), {{"intervals to converge, all due at once", 6, IntervalsToConverge}}},
-      {10,
-       Events({PowerLoss(5, 1)}),
-       {{"all restart overdue: peak", 2, PeakOverIdeal(5, 10)},
-        {"all restart overdue: lateness", 0.6, Lateness(5, 10)}},
-       /*charted=*/true},
-      {11,
-       SlowReturns(5, {0.05, 0.25}),
+      {"five-waves",
+       12,
+       Coarse(Events({Waves(4.5, 5)})),
+       {{"waste %, five waves", 2, WastePercent(6, 12)}}},
+      {"one-wave",
+       14,
+       Coarse(Events({Waves(6, 1)})),
+       {{"peak eight intervals after one wave", 1.15, PeakOverIdeal(13, 14)},
+        {"waste %, over those eight", 2, WastePercent(6, 14)}}},
+      {"daily",
+       14,
+       Coarse(Events({Waves(6, 56, 1.0 / 7, 0.09 / 7)})),
+       {{"peak under daily jobs", 1.15, PeakOverIdeal(7, 14)},
+        {"waste %, daily jobs", 2, WastePercent(7, 14)}}},
+      {"clones",
+       11,
+       clones,
+       {{"peak, a third cloned from six templates", 1.2, PeakOverIdeal(8, 11)}}},
+      {"all-new",
+       10,
+       Coarse(Aged(0)),
+       {{"intervals to converge, all new", 6, IntervalsToConverge}}},
+      {"all-due",
+       10,
+       Coarse(Aged(0.99)),
+       {{"intervals to converge, all due at once", 6, IntervalsToConverge}}},
+      {.name = "power-loss",
+       .intervals = 10,
+       .changes = Events({PowerLoss(5, 1)}),
+       .figures = {{"all restart overdue: peak", 2, PeakOverIdeal(5, 10)},
+                   {"all restart overdue: lateness", 0.6, Lateness(5, 10)}},
+       .charted = true},
+      {"slow-return",
+       11,
+       Coarse(SlowReturns(5, {0.05, 0.25})),
        {{"slow return, over up to 0.35: peak", 2, PeakOverIdeal(5, 11)},
         {"slow return: lateness", 0.6, Lateness(5, 11)}}},
-      {8,
-       Events({PowerLoss(5, 1), PowerLoss(6.1, 0.1)}),
+      {"second-loss",
+       8,
+       Coarse(Events({PowerLoss(5, 1), PowerLoss(6.1, 0.1)})),
        {{"a second power loss during the catch-up: peak", 2, PeakOverIdeal(5, 8)}}},
-      {14,
-       Events({PowerLoss(6, 0.02), PowerLoss(8, 0.1), PowerLoss(10, 0.3), PowerLoss(12, 0.7)}),
+      {"twelve-losses",
+       10,
+       Coarse(RepeatedOutages()),
+       {{"twelve more during the catch-up: peak", 2.1, PeakOverIdeal(7, 10)}}},
+      {"four-losses",
+       14,
+       Coarse(
+           Events({PowerLoss(6, 0.02), PowerLoss(8, 0.1), PowerLoss(10, 0.3), PowerLoss(12, 0.7)})),
        {{"lateness after a power loss of 0.02", 0.08, Lateness(6, 8)},
         {"lateness after a power loss of 0.1", 0.2, Lateness(8, 10)},
         {"lateness after a power loss of 0.3", 0.5, Lateness(10, 12)},
         {"lateness after a power loss of 0.7", 0.6, Lateness(12, 14)},
         {"peak through those four", 2, PeakOverIdeal(6, 14)}}},
-      {11,
-       Events({Capacity(5.7, 0, 0.3), Capacity(9, 0.25, 1)}),
-       {{"lateness beyond EDF, pool dead for 0.3", 0.1, Lateness(5, 9, 0.3)},
+      {"part-overdue",
+       8,
+       Coarse(Events({part(0.1)})),
+       {{"lateness beyond EDF, a tenth of the hosts overdue", 0.05, Lateness(7, 8, 0.05)}}},
+      {"third-overdue",
+       8,
+       Coarse(Events({part(0.3)})),
+       {{"lateness beyond EDF, 30% of the hosts overdue", 0.05, Lateness(7, 8, 0.15)}}},
+      {"pause",
+       8,
+       Coarse(Events({pause})),
+       {{"lateness beyond EDF, pool paused for 0.3", 0.05, Lateness(6, 8, 0.3)},
+        {"peak as it resumes", {}, PeakOverIdeal(6, 8)}}},
+      {"dead-pool",
+       11,
+       Coarse(Events({Capacity(5.7, 0, 0.3), Capacity(9, 0.25, 1)})),
+       {{"lateness beyond EDF, pool dead for 0.3", 0.05, Lateness(5, 9, 0.3)},
         {"lateness beyond EDF, a quarter of the pool for 1", 0.1, Lateness(9, 11, 0.5)},
         {"retries as the dead pool returns: peak/average", 3, RetryPeak(6)}}},
-      {8, Events({shorten}), {{"lateness beyond EDF, interval x 0.7", 0.1, Lateness(6, 8, 0.3)}}},
-      {9,
-       Events({ample}),
-       {{"smallest pool for a converged fleet", 1.05, SmallestPool({.after = 6})}}},
-      Sizing("smallest pool, bursts every 1.5 intervals", 10, Events({ample, Bursts(0)}),
-             {.after = 6}),
-      Sizing("smallest pool, bursts on 30% of tenants at once", 10,
-             Events({ample, Wave(6), Wave(7.5)}), {.after = 6}),
-      Sizing("smallest pool, the same with the pool doing the bursts' rewrites", 10,
-             Charged(Events({ample, Wave(6), Wave(7.5)})), {.after = 6}),
-      Sizing("smallest pool, switched on with ages spread", 4, Json::object(), {}),
-      Sizing("smallest pool, switched on all new", 4, Aged(0), {}),
-      Sizing("smallest pool, power loss of 0.1, for lateness 0.2", 8,
-             Events({ample, PowerLoss(6, 0.1)}), {.lateness = 0.2, .after = 6}),
-      Sizing("smallest pool, all restart overdue, for lateness 0.6", 9,
-             Events({ample, PowerLoss(6, 1)}), {.lateness = 0.6, .after = 6}),
+      {"shortened",
+       9,
+       Coarse(Events({shorten})),
+       {{"lateness beyond EDF, interval x 0.7", 0.1, Lateness(6, 9, 0.3)},
+        {"peak, interval x 0.7", 2, PeakOverIdeal(6, 9)}}},
   };
 }
 
-Run Perform(const Experiment& experiment, const Fleet& fleet, model::Rule rule) {
+std::vector<Experiment> OnOtherPools() {
+  const Json ample = Capacity(0, 2, 6);  // While a fleet converges.
+  const Json same_tenants = With(Waves(6.2, 8, 1), {{"share", 0.3}, {"same_tenants", true}});
+  const auto catch_up = [](int pool, double target) {
+    return Experiment{fmt::format("catch-up-{}x", pool),
+                      8,
+                      Coarse(With(Events({PowerLoss(6, 1)}), {{"pool", {{"headroom", pool}}}})),
+                      {{fmt::format("time to catch up, all overdue, on a pool of {}x", pool),
+                        target, Lateness(7, 8)}}};
+  };
+  // It is judged from `goal.after` on. Where bursts make it a question, so is the waste.
+  const auto size = [](std::string name, std::string_view what, std::optional<double> target,
+                       int intervals, Json changes, model::SizingGoal goal,
+                       bool with_waste = false) {
+    Experiment experiment{"pool-" + name,
+                          intervals,
+                          Coarse(std::move(changes)),
+                          {},
+                          Sizing{fmt::format("smallest pool, {}", what), target, goal}};
+    if (with_waste) {
+      experiment.figures = {
+          {fmt::format("waste % on that pool, {}", what), 2, WastePercent(goal.after, intervals)}};
+    }
+    return experiment;
+  };
+  return {
+      catch_up(4, 0.3),
+      catch_up(10, 0.15),
+      size("converged", "converged", 1.05, 9, Events({ample}), {.after = 6}),
+      size("new", "a new fleet", 1.05, 4, Aged(0), {}),
+      size("switch-on", "switched on with ages spread", 1.15, 4, Json::object(), {}),
+      size("short-loss", "power loss of 0.1, for lateness 0.2", {}, 8,
+           Events({ample, PowerLoss(6, 0.1)}), {.lateness = 0.2, .after = 6}),
+      size("overdue", "all restart overdue, for lateness 0.6", 1.72, 9,
+           Events({ample, PowerLoss(6, 1)}), {.lateness = 0.6, .after = 6, .at_least = 1.6}),
+      size("scattered", "bursts every 1.5 intervals", {}, 10, Events({ample, Bursts(0)}),
+           {.after = 6}, true),
+      size("two-waves", "two waves", 1.65, 10, Events({ample, Waves(6, 2)}), {.after = 6}, true),
+      size("charged", "two waves that the pool does", 1.5, 10,
+           With(Events({ample, Waves(6, 2)}), {{"charge_bursts", true}}), {.after = 6}, true),
+      size("five-waves", "five waves", 2, 12, Events({ample, Waves(4.5, 5)}), {.after = 6}, true),
+      size("weekly", "weekly jobs on the same tenants", 1.3, 14, Events({ample, same_tenants}),
+           {.after = 7}, true),
+      size("office", "closed 10 hours a day", 1.85, 9, OfficeHours(),
+           {.after = 6, .at_least = 1.7}),
+  };
+}
+
+}  // namespace
+
+std::vector<Experiment> Experiments() {
+  std::vector<Experiment> all = OnTwiceTheLoad();
+  std::ranges::move(OnOtherPools(), std::back_inserter(all));
+  return all;
+}
+
+Run Prepare(const Experiment& experiment, const Fleet& fleet, model::Rule rule) {
   const double scale = fleet.databases / 24000.0;
   Json json = {{"interval_s", 604800},
                {"intervals", experiment.intervals},
@@ -202,18 +301,23 @@ Run Perform(const Experiment& experiment, const Fleet& fleet, model::Rule rule) 
                  {"bytes", 2e15 * scale},
                  {"sigma", fleet.sigma}}}};
   json.merge_patch(experiment.changes);
+  if (Json& fleet_json = json["fleet"]; fleet_json.contains("clones")) {
+    fleet_json["clones"] = static_cast<int>(fleet_json["clones"].get<int>() * scale);
+  }
   Result<model::Scenario> scenario = model::ParseScenario(json.dump(), fleet.seed);
   NEAP_CHECK(scenario.has_value());
 
-  Run run{.scenario = *std::move(scenario),
+  return {.scenario = *std::move(scenario),
           .options = {.policy = {rule}, .seed = fleet.seed},
           .retries = std::vector<double>(experiment.intervals * kRetryBins)};
+}
+
+void Perform(Run& run) {
   model::Options watched = run.options;
   watched.on_ask = [&](Instant at, bool retry) {
     if (retry) ++run.retries[(at - StartOf(run.scenario)) / (run.scenario.interval / kRetryBins)];
   };
   run.outcome = Simulate(run.scenario, watched);
-  return run;
 }
 
 }  // namespace neap::targets

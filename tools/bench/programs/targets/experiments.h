@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/output.h"
-#include "model/simulation.h"
+#include "model/sizing.h"
 
 namespace neap::targets {
 
@@ -25,10 +25,19 @@ struct Figure {
   std::function<double(const Run&)> measure;
 };
 
+// The smallest pool that meets the goal for every seed.
+struct Sizing {
+  std::string label;
+  std::optional<double> target;
+  model::SizingGoal goal;
+};
+
 struct Experiment {
+  std::string name;
   int intervals = 0;
   cli::Json changes;  // To Harbor's scenario, as a merge patch.
   std::vector<Figure> figures;
+  std::optional<Sizing> sizing;  // Then the figures are taken on that pool.
   bool charted = false;
 };
 
@@ -40,6 +49,7 @@ struct Fleet {
   std::uint64_t seed = 0;
 };
 
-[[nodiscard]] Run Perform(const Experiment& experiment, const Fleet& fleet, model::Rule rule);
+[[nodiscard]] Run Prepare(const Experiment& experiment, const Fleet& fleet, model::Rule rule);
+void Perform(Run& run);
 
 }  // namespace neap::targets

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <fstream>
 #include <mutex>
+#include <regex>
 #include <thread>
 
 #include "experiments.h"
@@ -15,25 +16,50 @@ namespace {
 
 using model::kRules;
 
+constexpr double kLargestPool = 100;
+
 struct Options {
   int databases = 24000;
-  std::uint64_t first_seed = 201;
-  int seeds = 5;
+  std::uint64_t first_seed = 501;
+  int seeds = 10;
+  std::string only = ".*";
+  std::vector<model::Rule> rules = {model::Rule::kSteer, model::Rule::kFixed};
   unsigned jobs = std::thread::hardware_concurrency();
   std::string chart;
 };
 
 class Report {
  public:
-  explicit Report(Options options) : options_(std::move(options)) {}
+  explicit Report(Options options) : options_(std::move(options)) {
+    const std::regex wanted(options_.only);
+    std::erase_if(experiments_,
+                  [&](const Experiment& each) { return !std::regex_match(each.name, wanted); });
+  }
 
   void Fill() {
-    const std::size_t runs = experiments_.size() * kRules.size() * options_.seeds;
+    std::vector<std::function<void()>> tasks;
+    for (const Experiment& experiment : experiments_) {
+      for (const model::Rule rule : options_.rules) {
+        if (experiment.sizing) {
+          tasks.emplace_back([this, &experiment, rule] { Size(experiment, rule); });
+          continue;
+        }
+        for (int seed = 0; seed < options_.seeds; ++seed) {
+          tasks.emplace_back(
+              [this, &experiment, rule, seed] { Measure(experiment, rule, seed, {}); });
+        }
+      }
+    }
     std::atomic<std::size_t> next = 0;
     std::vector<std::jthread> threads(options_.jobs);
     for (std::jthread& thread : threads) {
       thread = std::jthread([&] {
-        for (std::size_t index = next++; index < runs; index = next++) Measure(index, runs);
+        // From the end, where the longest are.
+        for (std::size_t index = next++; index < tasks.size(); index = next++) {
+          tasks[tasks.size() - 1 - index]();
+          const std::scoped_lock lock(mutex_);
+          progress_.Show(fmt::format("{} of {} done", ++done_, tasks.size()));
+        }
       });
     }
   }
@@ -41,49 +67,73 @@ class Report {
   // Returns whether every target was met.
   bool Print() {
     progress_.Clear();
-    cli::Table table({"", "target", "steer", "none", "jitter", "fixed"});
+    cli::Table::Row header = {"experiment", "", "target"};
+    for (const model::Rule rule : options_.rules) header.emplace_back(RuleName(rule));
+    cli::Table table(std::move(header));
     bool met = true;
     for (const Experiment& experiment : experiments_) {
-      for (const Figure& figure : experiment.figures) {
-        cli::Table::Row row = {figure.label,
-                               figure.target ? fmt::format("{:g}", *figure.target) : ""};
-        for (const model::Rule rule : kRules) {
-          const double worst = worst_.at({figure.label, rule});
+      const auto add = [&](const std::string& label, std::optional<double> target) {
+        cli::Table::Row row = {experiment.name, label, target ? fmt::format("{:g}", *target) : ""};
+        for (const model::Rule rule : options_.rules) {
+          const double worst = worst_.at({label, rule});
           row.push_back(std::isinf(worst) ? "never" : fmt::format("{:.3f}", worst));
-          if (worst <= figure.target.value_or(worst)) continue;
+          if (worst <= target.value_or(worst)) continue;
           row.back() += " !";
           met = met && rule != model::Rule::kSteer;
         }
         table.Add(std::move(row));
-      }
+      };
+      if (experiment.sizing) add(experiment.sizing->label, experiment.sizing->target);
+      for (const Figure& figure : experiment.figures) add(figure.label, figure.target);
     }
     fmt::print("{}\n! misses the target\n", table.Text());
     return met;
   }
 
   [[nodiscard]] std::string Chart() const {
+    std::vector<model::Panel> panels;
+    for (const model::Rule rule : options_.rules)
+      panels.push_back(panels_[static_cast<std::size_t>(rule)]);
     return model::DrawChart("Demand on the pool through a power loss, as a multiple of the ideal",
-                            charted_, {panels_.begin(), panels_.end()});
+                            charted_, panels);
   }
 
  private:
-  void Measure(std::size_t index, std::size_t runs) {
-    const model::Rule rule = kRules[index % kRules.size()];
-    const int seed = static_cast<int>(index / kRules.size() % options_.seeds);
-    const Experiment& experiment = experiments_[index / kRules.size() / options_.seeds];
-    // Skews run from 1.5 to 2.5, and the first is in the middle.
+  // Skews run from 1.5 to 2.5, and the first is in the middle.
+  [[nodiscard]] Run PrepareSeed(const Experiment& experiment, model::Rule rule, int seed) const {
     const double sigma = 1.5 + 0.25 * ((seed + 2) % 5);
-    const Run run =
-        Perform(experiment, {options_.databases, sigma, options_.first_seed + seed}, rule);
-    for (const Figure& figure : experiment.figures) {
-      const double value = figure.measure(run);
-      const std::scoped_lock lock(mutex_);
-      double& worst = worst_.try_emplace({figure.label, rule}, value).first->second;
-      worst = std::max(worst, value);
+    return Prepare(experiment, {options_.databases, sigma, options_.first_seed + seed}, rule);
+  }
+
+  // Each seed's search starts from the pool that those before it need, so most take one run.
+  void Size(const Experiment& experiment, model::Rule rule) {
+    model::SizingGoal goal = experiment.sizing->goal;
+    for (int seed = 0; seed < options_.seeds && std::isfinite(goal.at_least); ++seed) {
+      Run run = PrepareSeed(experiment, rule, seed);
+      goal.at_least =
+          SmallestHeadroom(std::move(run.scenario), run.options, goal, [](double, double) {
+          }).value_or(std::numeric_limits<double>::infinity());
     }
+    Note(experiment.sizing->label, rule, goal.at_least);
+    for (int seed = 0; seed < options_.seeds && !experiment.figures.empty(); ++seed) {
+      Measure(experiment, rule, seed, std::min(goal.at_least, kLargestPool));
+    }
+  }
+
+  void Measure(const Experiment& experiment, model::Rule rule, int seed,
+               std::optional<double> pool) {
+    Run run = PrepareSeed(experiment, rule, seed);
+    run.scenario.headroom = pool.value_or(run.scenario.headroom);
+    Perform(run);
+    for (const Figure& figure : experiment.figures) Note(figure.label, rule, figure.measure(run));
     const std::scoped_lock lock(mutex_);
     if (experiment.charted && seed == 0) KeepPanel(run, rule);
-    progress_.Show(fmt::format("{} of {} runs", ++done_, runs));
+  }
+
+  void Note(const std::string& label, model::Rule rule, double value) {
+    const std::scoped_lock lock(mutex_);
+    double& worst = worst_.try_emplace({label, rule}, value).first->second;
+    worst = std::max(worst, value);
   }
 
   void KeepPanel(const Run& run, model::Rule rule) {
@@ -109,12 +159,19 @@ class Report {
 
 int Main(int argc, char** argv) {
   Options options;
-  CLI::App app("Measures the scheduler against its targets and against three other policies.");
+  CLI::App app("Measures the scheduler against its targets and against other policies.");
   app.option_defaults()->always_capture_default();
   app.add_option("--databases", options.databases, "Fewer run faster, and are lumpier")
       ->check(CLI::Range(1, 240000));
   app.add_option("--first-seed", options.first_seed);
   app.add_option("--seeds", options.seeds)->check(CLI::PositiveNumber);
+  app.add_option("--only", options.only, "A regular expression for the experiments' names");
+  std::map<std::string, model::Rule> rules;
+  for (const model::Rule rule : kRules) rules.emplace(RuleName(rule), rule);
+  app.add_option("--policies", options.rules)
+      ->delimiter(',')
+      ->transform(CLI::CheckedTransformer(rules))
+      ->default_str("steer,fixed");
   app.add_option("--jobs", options.jobs, "Runs at once")->check(CLI::PositiveNumber);
   app.add_option("--chart", options.chart, "Draw the power loss under each policy, as SVG");
   CLI11_PARSE(app, argc, argv);
