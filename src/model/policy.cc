@@ -19,7 +19,7 @@ Duration Since(Instant time, Duration period, double phase) {
 
 std::string_view RuleName(Rule rule) {
   constexpr std::array<std::string_view, kRules.size()> kNames = {"steer", "none", "jitter",
-                                                                  "fixed", "book", "hint"};
+                                                                  "fixed"};
   return kNames[static_cast<std::size_t>(rule)];
 }
 
