@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Most nodes, or all hosts, do not answer."}
 
+      - alert: NeapDatabasesUnreachable
+        expr: max(neap_host_unreachable_databases) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} databases are down, because none of their hosts answers."}
+
       - alert: NeapReplicasWaiting
         expr: sum(neap_host_waiting_replicas) > 0
         for: 2m
@@ -68,6 +74,24 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The catalog is older than the replicas on {{ $value }} hosts."}
+
+      - alert: NeapDiskFull
+        expr: neap_host_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is out of {{ $labels.lacks }}, so its databases refuse writes that grow."}
+
+      - alert: NeapDiskFailing
+        expr: neap_host_disk_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} keeps failing."}
+
+      - alert: NeapInodesLow
+        expr: neap_host_disk_free_inodes / neap_host_disk_inodes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its inodes free."}
 
       - alert: NeapDiskLow
         expr: neap_host_disk_free_bytes / neap_host_disk_size_bytes < 0.1

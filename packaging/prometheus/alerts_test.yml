@@ -136,6 +136,45 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has had to fetch damaged or missing files again."}
 
+  - name: a tenant loses all of its hosts, and disks fill up or fail
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_unreachable_databases{instance="a"}', values: '0x4 2x20'}
+      - {series: 'neap_host_disk_full{instance="a",lacks="space"}', values: '0x4 1x20'}
+      - {series: 'neap_host_disk_full{instance="b",lacks="inodes"}', values: '0x4 1x20'}
+      - {series: 'neap_host_disk_failing{instance="c"}', values: '0x4 1x20'}
+      - {series: 'neap_host_disk_free_inodes{instance="a"}', values: '0x24'}
+      - {series: 'neap_host_disk_inodes{instance="a"}', values: '0x24'}
+      - {series: 'neap_host_disk_free_inodes{instance="b"}', values: '50x4 2x20'}
+      - {series: 'neap_host_disk_inodes{instance="b"}', values: '100x24'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: NeapDatabasesUnreachable, exp_alerts: []}
+      - eval_time: 7m
+        alertname: NeapDatabasesUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 databases are down, because none of their hosts answers."}
+      - {eval_time: 4m, alertname: NeapDiskFull, exp_alerts: []}
+      - eval_time: 7m
+        alertname: NeapDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, lacks: space}
+            exp_annotations: {summary: "a is out of space, so its databases refuse writes that grow."}
+          - exp_labels: {severity: critical, instance: b, lacks: inodes}
+            exp_annotations: {summary: "b is out of inodes, so its databases refuse writes that grow."}
+      - {eval_time: 4m, alertname: NeapDiskFailing, exp_alerts: []}
+      - eval_time: 7m
+        alertname: NeapDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: c}
+            exp_annotations: {summary: "The disk of c keeps failing."}
+      - {eval_time: 4m, alertname: NeapInodesLow, exp_alerts: []}
+      - eval_time: 12m
+        alertname: NeapInodesLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b has 2% of its inodes free."}
+
   - name: an upgrade is left unfinished
     interval: 1m
     input_series:

@@ -23,33 +23,13 @@ Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
 }
 
 Task<Result<>> Admitter::Consult(NodeName host) {
-  const Result<host::LoadReport> report = co_await AskForLoad(host);
+  const Result<host::LoadReport> report = co_await cluster_.Call(host, host::DescribeLoad{});
   map_.SetUp(host, report.has_value());
   if (!report) co_return {};
   map_.SetLoad(host, report->load, report->nearly_full);
   if (report->sample) sample_ = report->sample;
   for (const auto& [id, name] : report->strays) strays_.emplace(name, id);
   co_return {};
-}
-
-Task<Result<host::LoadReport>> Admitter::AskForLoad(NodeName host) {
-  Result<host::LoadReport> report = co_await cluster_.Call(host, host::DescribeLoad{});
-  if (report || report.error().kind != ErrorKind::kInvalid) co_return report;
-
-  // A host of version 0.1 keeps no count, and does not know which of its databases are strays.
-  NEAP_CO_LET(const control::Usage usage, co_await cluster_.Call(host, control::GetUsage{}));
-  NEAP_CO_LET(
-      const auto replicas,
-      co_await cluster_.Call(host, host::DescribeReplicas{.with_records = true}, kBulkCall));
-  host::LoadReport counted{.nearly_full = usage.nearly_full};
-  for (const host::ReplicaReport& replica : replicas) {
-    if (!replica.record || !IsMember(*replica.record, host)) continue;
-    counted.load.Add(*replica.record, host);
-    counted.load.bytes += replica.bytes;
-    counted.sample = replica.id;
-    counted.strays.push_back({replica.id, replica.record->name});
-  }
-  co_return counted;
 }
 
 Task<Result<bool>> Admitter::CatalogLacks(DbId id) {

@@ -31,7 +31,6 @@ class Admitter {
  private:
   Task<Result<>> LookUp(const std::string& name);
   Task<Result<>> Consult(NodeName host);
-  Task<Result<host::LoadReport>> AskForLoad(NodeName host);
   Task<Result<bool>> CatalogLacks(DbId id);
   Task<Result<>> CheckCatalogNotLost();
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "base/units.h"
 
 namespace neap::admin {
 namespace {
@@ -91,15 +90,36 @@ Task<Result<catalog::Database>> Cluster::Update(
   co_return co_await Persevere([&] { return catalog_.Update(id, change); });
 }
 
+void Cluster::Report(std::string_view progress) {
+  reported_ = runtime_.Now();
+  options_.progress(progress);
+}
+
+Task<> Cluster::Stuck(Uptime news, Duration least) {
+  const Uptime earliest = runtime_.Now() + least;
+  while (true) {
+    const Uptime deadline = std::max(earliest, std::max(news, reported_) + patience());
+    if (runtime_.Now() >= deadline) co_return;
+    co_await io::Sleep(runtime_, deadline - runtime_.Now());
+  }
+}
+
 Task<bool> Cluster::PauseAfter(Error& error, Wait& wait) {
   if (error.kind != ErrorKind::kUnavailable && error.kind != ErrorKind::kUnknown) co_return false;
-  if (wait.seen.insert(Checksum(error.message)).second) wait.news = runtime_.Now();
-  if (runtime_.Now() - wait.news >= options_.patience) {
+  if (!wait.stuck) {
+    wait.message = error.message;
+    // Learning what there is to wait for is no progress.
+    const bool first = wait.seen.empty();
+    if (wait.seen.insert(Checksum(wait.stage ? wait.stage() : wait.message)).second) {
+      wait.news = first ? std::max(wait.news, reported_) : runtime_.Now();
+    }
+  }
+  if (wait.stuck || runtime_.Now() + wait.pause - wait.news >= patience()) {
     error.message = fmt::format("no progress in {}: {}. It is safe to run this again",
-                                FormatDuration(options_.patience), error.message);
+                                FormatDuration(patience()), wait.message);
     co_return false;
   }
-  Report(error.message);
+  options_.progress(wait.message);
   co_await io::Sleep(runtime_, wait.pause);
   wait.pause = std::min(Scale(wait.pause, 1.3), kLongestPause);
   co_return true;

@@ -4,6 +4,7 @@
 // can be cut off at any point and run again, and it rides out the death of any node.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <set>
 #include <string>
@@ -11,6 +12,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/units.h"
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
 #include "rpc/dialer.h"
@@ -53,7 +55,19 @@ class Cluster {
   [[nodiscard]] Result<catalog::Node> FindHost(const NodeName& name) const;
   void Learn(const catalog::Node& node);
 
-  void Report(std::string_view progress) const { options_.progress(progress); }
+  // Says that the operation has got further, which renews the patience.
+  void Report(std::string_view progress);
+  [[nodiscard]] Duration patience() const { return options_.patience; }
+
+  // Fails with kUnknown, blaming `node`, once the patience has passed with nothing reported.
+  template <class T>
+  Task<Result<T>> Patiently(NodeName node, Task<Result<T>> task) {
+    Wait wait{.news = runtime_.Now()};
+    Result<T> result = co_await UnlessStuck(std::move(task), wait, kLeastWait);
+    if (wait.stuck && !result)
+      result.error().message = fmt::format("{}: {}", node, result.error().message);
+    co_return result;
+  }
 
   // An error names the node.
   template <class Message>
@@ -81,13 +95,20 @@ class Cluster {
     co_return replies;
   }
 
+  // For a question about all of a host's replicas.
+  [[nodiscard]] Duration bulk_limit() const {
+    return std::clamp(patience(), kQuickCall, kBulkCall);
+  }
+
   // Repeats `attempt` for as long as it fails with kUnavailable or kUnknown. Each failure's message
-  // is reported as progress, and one that has not been seen before renews the patience.
-  template <class Attempt>
-  std::invoke_result_t<Attempt&> Persevere(Attempt attempt) {
-    Wait wait{.news = runtime_.Now()};
-    while (true) {
-      auto result = co_await attempt();
+  // is shown, and one that has not been seen before renews the patience. Where messages vary with
+  // no progress, `stage` gives what to go by instead. An attempt that outlasts the patience is
+  // cancelled.
+  template <class Attempt, class Outcome = std::invoke_result_t<Attempt&>>
+  Outcome Persevere(Attempt attempt, std::function<std::string()> stage = nullptr) {
+    Wait wait{.news = runtime_.Now(), .stage = std::move(stage)};
+    for (Duration least = kLeastWait;; least = {}) {
+      auto result = co_await UnlessStuck(attempt(), wait, least);
       if (result || !co_await PauseAfter(result.error(), wait)) co_return result;
     }
   }
@@ -99,18 +120,38 @@ class Cluster {
                                          catalog::Catalog::Change<catalog::Database> change);
 
  private:
+  // However little patience there is, a first try lasts long enough to learn who is silent.
+  static constexpr Duration kLeastWait = kQuickCall + 500ms;
+
   struct Wait {
     Uptime news;
+    std::function<std::string()> stage;
     Duration pause = 5ms;
-    std::set<std::uint64_t> seen;  // Checksums of messages.
+    std::set<std::uint64_t> seen;  // Checksums of stages.
+    std::string message = "the cluster does not answer";
+    bool stuck = false;
   };
 
+  // Returns once the patience has run out, counted from `news` or any later report, but not before
+  // `least` from now.
+  Task<> Stuck(Uptime news, Duration least);
+  template <class T>
+  Task<Result<T>> FailOnceStuck(Wait& wait, Duration least) {
+    co_await Stuck(wait.news, least);
+    wait.stuck = true;
+    co_return Fail(ErrorKind::kUnknown, "no progress in {}", FormatDuration(patience()));
+  }
+  template <class T>
+  Task<Result<T>> UnlessStuck(Task<Result<T>> task, Wait& wait, Duration least) {
+    return WhenEither(std::move(task), FailOnceStuck<T>(wait, least));
+  }
   // False if it is time to stop trying.
   Task<bool> PauseAfter(Error& error, Wait& wait);
 
   io::Runtime& runtime_;
   io::Network& network_;
   Options options_;
+  Uptime reported_{};
   catalog::Catalog catalog_;
   catalog::Directory directory_;
   bool directory_complete_ = false;

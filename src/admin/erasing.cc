@@ -55,9 +55,14 @@ Task<> AskToScour(Cluster& cluster, const DatabaseView& view, Instant target) {
   (void)co_await cluster.CallAll({hosts.begin(), hosts.end()}, host::Scour{view.record.id});
 }
 
-Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target) {
+Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target,
+                                       std::string& stage) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
-  if (view.Account().Behind(target).empty()) co_return view;
+  const std::size_t places = view.Account().Behind(target).size();
+  if (places == 0) co_return view;
+  // A retry that fails at another worker is no progress.
+  stage = fmt::format("{} {}", places,
+                      HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0);
   co_await AskToScour(cluster, view, target);
   co_return NotYet("{}: {}", view.record.name, view.WhyNotPurged(target));
 }
@@ -128,8 +133,9 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
     return {};
   }));
   if (wait) {
-    NEAP_CO_LET(purge.view, co_await cluster.Persevere(
-                                [&] { return CheckPurged(cluster, found.id, purge.requested); }));
+    std::string stage;
+    const auto check = [&] { return CheckPurged(cluster, found.id, purge.requested, stage); };
+    NEAP_CO_LET(purge.view, co_await cluster.Persevere(check, [&] { return stage; }));
   } else {
     purge.view = co_await View(cluster, std::move(marked));
   }

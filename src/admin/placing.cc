@@ -21,7 +21,7 @@ constexpr Duration kPingPause = 200ms;
 
 // A host that is only restarting is no reason to refuse.
 Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
-  const Uptime deadline = cluster.runtime().Now() + kRestartTime;
+  const Uptime deadline = cluster.runtime().Now() + std::min(kRestartTime, cluster.patience());
   while (true) {
     const Result<rpc::Done> pong = co_await cluster.Call(host, control::Ping{});
     if (pong) co_return {};

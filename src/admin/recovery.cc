@@ -52,7 +52,8 @@ Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
   if (!host.report) co_return {};
   const NodeName& name = host.node.name;
   NEAP_CO_LET(const auto replicas,
-              co_await cluster.Call(name, host::DescribeReplicas{.with_records = true}, kBulkCall));
+              co_await cluster.Call(name, host::DescribeReplicas{.with_records = true},
+                                    cluster.bulk_limit()));
   NEAP_CO_LET(const auto records, co_await cluster.catalog().ListHeldBy(name));
   std::map<DbId, std::uint64_t> versions;
   for (const host::ReplicaReport& replica : replicas) {

@@ -29,12 +29,13 @@ Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views
 Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
   if (!host.report) co_return {};
   const NodeName& name = host.node.name;
-  auto reports = co_await cluster.Call(name, host::DescribeReplicas{}, kBulkCall);
+  auto reports = co_await cluster.Call(name, host::DescribeReplicas{}, cluster.bulk_limit());
   const auto unknown = [&](const host::ReplicaReport& report) {
     return !views[report.id].in_catalog;
   };
   if (reports && std::ranges::any_of(*reports, unknown)) {
-    reports = co_await cluster.Call(name, host::DescribeReplicas{.with_records = true}, kBulkCall);
+    reports = co_await cluster.Call(name, host::DescribeReplicas{.with_records = true},
+                                    cluster.bulk_limit());
   }
   if (!reports) {
     host.report = Failure(reports.error());

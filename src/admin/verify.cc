@@ -17,10 +17,19 @@ void Compare(Verification& verification) {
   }
 }
 
-Task<> ShowProgress(Cluster& cluster, std::size_t replicas) {
-  for (int seconds = 0;; ++seconds) {
-    cluster.Report(fmt::format("reading {} replicas, for {} s so far", replicas, seconds));
-    co_await io::Sleep(cluster.runtime(), 1s);
+// A host of format 1 does not say how much it has read, so it gets the benefit of the doubt.
+Task<> ShowProgress(Cluster& cluster, NodeName host) {
+  for (std::optional<std::uint64_t> first, last;;) {
+    if (const auto report = co_await cluster.Call(host, host::DescribeHost{})) {
+      const std::optional<std::uint64_t> read = report->verified_bytes;
+      first = first ? first : read;
+      if (!read) {
+        cluster.Report(fmt::format("{} is reading", host));
+      } else if (std::exchange(last, read).value_or(*read) != *read) {
+        cluster.Report(fmt::format("{} has read {}", host, FormatSize(*read - *first)));
+      }
+    }
+    co_await io::Sleep(cluster.runtime(), 500ms);
   }
 }
 
@@ -36,7 +45,7 @@ Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
         WhileAlive(cluster, host, cluster.Call(host, host::Verify{record.id}, kLongCall)));
   }
   Scope progress;
-  progress.Spawn(ShowProgress(cluster, members.size()));
+  for (const NodeName& host : members) progress.Spawn(ShowProgress(cluster, host));
   auto replies = co_await WhenAll(std::move(calls));
 
   Verification verification;

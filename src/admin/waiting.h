@@ -42,10 +42,11 @@ Task<Result<T>> FailOnceSilent(Cluster& cluster, NodeName host) {
 // For calls whose length depends on the data. Use it with WhileAlive.
 inline constexpr Duration kLongCall = std::chrono::days(7);
 
-// Gives `task` as long as it needs, unless `host` stops answering.
+// Gives `task` as long as it needs, unless `host` stops answering or no progress is reported.
 template <class T>
 Task<Result<T>> WhileAlive(Cluster& cluster, NodeName host, Task<Result<T>> task) {
-  return WhenEither(std::move(task), internal::FailOnceSilent<T>(cluster, std::move(host)));
+  return WhenEither(cluster.Patiently(host, std::move(task)),
+                    internal::FailOnceSilent<T>(cluster, host));
 }
 
 }  // namespace neap::admin

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "control/steward.h"
 
 namespace neap::control {
 namespace {
@@ -40,8 +39,8 @@ std::vector<NodeName> HostsOtherThan(const catalog::Directory& directory, const 
 }  // namespace
 
 bool NearlyFull(const io::DiskSpace& space) {
-  return static_cast<double>(space.free_bytes) <
-         kLeastFreeShare * static_cast<double>(space.total_bytes);
+  return space.short_of_inodes() || static_cast<double>(space.free_bytes) <
+                                        kLeastFreeShare * static_cast<double>(space.total_bytes);
 }
 
 Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
@@ -76,10 +75,15 @@ Task<> Controller::Run() {
 
 Task<> Controller::HoldOffice() {
   spdlog::info("{} now does placement and repair", self_);
-  const Steward steward(runtime_, dialer_, catalog_, directory_);
+  steward_.emplace(runtime_, dialer_, catalog_, directory_);
   while (directory_.controller() == self_ && directory_.Find(self_) != nullptr) {
     co_await directory_.changed().Wait();
   }
+  steward_.reset();
+}
+
+std::size_t Controller::CountUnreachable() const {
+  return steward_ ? steward_->map().CountUnreachable() : 0;
 }
 
 Task<> Controller::StandBy() {

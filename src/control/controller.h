@@ -6,11 +6,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
 #include "control/messages.h"
+#include "control/steward.h"
 #include "io/disk.h"
 #include "rpc/dialer.h"
 
@@ -32,6 +34,10 @@ class Controller {
       rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas,
       std::function<Result<>()> fit = [] { return Result<>(); });
 
+  // The databases that no host can speak for, since none of their in-sync replicas answers. Zero
+  // unless this one is in office.
+  [[nodiscard]] std::size_t CountUnreachable() const;
+
  private:
   Task<> Run();
   Task<> HoldOffice();
@@ -45,6 +51,7 @@ class Controller {
   catalog::Directory& directory_;
   NodeName self_;
   rpc::Dialer dialer_;
+  std::optional<Steward> steward_;
   Scope scope_;
 };
 

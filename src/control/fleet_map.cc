@@ -104,6 +104,19 @@ std::vector<NodeName> FleetMap::Names(const HostList& hosts) const {
   return names;
 }
 
+std::size_t FleetMap::CountUnreachable() const {
+  const auto down = [this](HostIndex host) { return !hosts_[host].up; };
+  std::set<DbId> unreachable;
+  for (const Host& host : hosts_) {
+    if (host.up) continue;
+    for (const DbId id : host.databases) {
+      const HostList& in_sync = databases_.at(id).in_sync;
+      if (!in_sync.empty() && std::ranges::all_of(in_sync, down)) unreachable.insert(id);
+    }
+  }
+  return unreachable.size();
+}
+
 void FleetMap::Count(DbId id, const Database& database) {
   for (const HostIndex index : database.wanted) {
     Host& host = hosts_[index];

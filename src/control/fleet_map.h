@@ -80,6 +80,8 @@ class FleetMap {
   // Fewer than hosts(), which keeps those that were removed.
   [[nodiscard]] std::size_t registered_hosts() const { return registered_hosts_; }
   [[nodiscard]] std::size_t open_hosts() const { return open_hosts_; }
+  // Those none of whose in-sync replicas is up.
+  [[nodiscard]] std::size_t CountUnreachable() const;
 
  private:
   void Count(DbId id, const Database& database);

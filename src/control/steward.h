@@ -23,6 +23,8 @@ class Steward {
   Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
           catalog::Directory& directory);
 
+  [[nodiscard]] const FleetMap& map() const { return map_; }
+
  private:
   // It takes one of its target's slots until it has settled and its bytes' time is up.
   struct Move {

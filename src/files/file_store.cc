@@ -112,6 +112,7 @@ Task<Result<>> FileStore::Check(FileRef file, FileInfo info) {
     if (wait > Duration::zero()) co_await io::Sleep(runtime_, wait);
     NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, kChunkBytes, io::Lane::kBulk));
     checksum.Add(chunk.view());
+    verified_bytes_ += chunk.size();
   }
   if (FileInfo{info.id, file->size_bytes(), checksum.value()} == info) co_return {};
   co_return Fail(ErrorKind::kDamaged, "{} does not match its checksum",

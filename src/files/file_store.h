@@ -58,6 +58,7 @@ class FileStore {
   // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
   // kDamaged, which it also reports.
   Task<Result<>> Verify(DbId db, FileInfo info);
+  [[nodiscard]] std::uint64_t verified_bytes() const { return verified_bytes_; }
 
   // Hides the file until Fetch has repaired it, and calls back, later, from the loop.
   void ReportDamage(DbId db, FileId id);
@@ -81,6 +82,7 @@ class FileStore {
   FileFolder folder_;
   Fetcher fetcher_;
   Uptime verify_after_;
+  std::uint64_t verified_bytes_ = 0;
   std::set<std::pair<DbId, FileId>> rechecking_;
   Scope scope_;
 };

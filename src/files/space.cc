@@ -117,7 +117,8 @@ Task<> Space::Measure() {
   measure_after_bytes_ =
       written_bytes +
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
-  if (std::exchange(low_, spare == 0) != (spare == 0)) changed_();
+  const bool low = spare == 0 || measured_.short_of_inodes();
+  if (std::exchange(low_, low) != low) changed_();
 }
 
 Task<> Space::KeepMeasuring() {

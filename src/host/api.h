@@ -43,9 +43,12 @@ struct HostReport {
   redis::Counters tenants;
   log::SyncTimes syncs;
   std::optional<std::uint64_t> open_file_limit;
-  Format format = Format::kV1;  // That it writes.
-  std::string disk_trouble;     // The latest error, if its disk keeps failing.
-  std::uint64_t deaths = 0;     // In a row, each soon after it started.
+  Format format = Format::kV1;                  // That it writes.
+  std::string disk_trouble;                     // The latest error, if its disk keeps failing.
+  std::uint64_t deaths = 0;                     // In a row, each soon after it started.
+  std::optional<std::uint64_t> verified_bytes;  // Read by `db verify` and the scrub.
+  // If it is the controller, the databases none of whose in-sync replicas answer it.
+  std::uint64_t unreachable_databases = 0;
 };
 
 struct DescribeHost {

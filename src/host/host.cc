@@ -224,6 +224,8 @@ HostReport Host::Report() {
                     .format = runtime_.format(),
                     .disk_trouble = checkup_.trouble(),
                     .deaths = probation_.deaths()};
+  report.verified_bytes = files_.verified_bytes();
+  if (controller_) report.unreachable_databases = controller_->CountUnreachable();
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() != nullptr) ++report.primaries;

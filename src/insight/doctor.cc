@@ -156,12 +156,21 @@ void CheckFitness(const Survey& survey, Findings& findings) {
 
 void CheckRoom(const Survey& survey, Findings& findings) {
   Suspects disks;
+  Suspects names;
   Suspects files;
   for (const auto& [node, report, exchange] : survey.hosts) {
     if (!report) continue;
-    const auto [free, total] = report->disk;
+    const auto [free, total, free_inodes, inodes] = report->disk;
     const bool full = report->condition.disk_low;
-    if (full || static_cast<double>(free) < kLowDiskShare * static_cast<double>(total)) {
+    const bool no_inodes = report->disk.short_of_inodes();
+    if (static_cast<double>(free_inodes) < kLowDiskShare * static_cast<double>(inodes)) {
+      names.Add(node.name, -static_cast<double>(free_inodes),
+                no_inodes ? Severity::kProblem : Severity::kWarning,
+                fmt::format("{} has {} inodes free of {}{}.", node.name, free_inodes, inodes,
+                            no_inodes ? ", so its databases refuse to grow" : ""));
+    }
+    if ((full && !no_inodes) ||
+        static_cast<double>(free) < kLowDiskShare * static_cast<double>(total)) {
       disks.Add(node.name, -static_cast<double>(free),
                 full ? Severity::kProblem : Severity::kWarning,
                 fmt::format("{} has {} free of {}{}.", node.name, FormatSize(free),
@@ -177,6 +186,8 @@ void CheckRoom(const Survey& survey, Findings& findings) {
   }
   disks.Report(findings, "disk",
                "Free some space, add hosts, or run `neap db move` on a large database.");
+  names.Report(findings, "inodes",
+               "Remove other programs' files from that file system, or raise `--slice-size`.");
   files.Report(
       findings, "files",
       "Raise its hard limit (LimitNOFILE under systemd) to 65536 or more, and restart it.");

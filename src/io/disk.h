@@ -5,6 +5,7 @@
 // time may happen in any order. A missing path is kNotFound, and any other refusal is kSystem.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -44,8 +45,18 @@ struct FolderEntry {
 };
 
 struct DiskSpace {
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr bool kAdvisory = true;
+
+  // The last few are kept for the files that flushes and rewrites need in order to remove others.
+  [[nodiscard]] bool short_of_inodes() const {
+    return free_inodes < std::min<std::uint64_t>(total_inodes / 16, 4096);
+  }
+
   std::uint64_t free_bytes = 0;
   std::uint64_t total_bytes = 0;
+  std::uint64_t free_inodes = 0;
+  std::uint64_t total_inodes = 0;  // Zero if the file system has no such limit.
 };
 
 class Disk {

@@ -204,7 +204,8 @@ class Disk final : public io::Disk {
     return threads_.names.Await([root = root_.native()]() -> Result<io::DiskSpace> {
       struct statvfs status{};
       if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
-      return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+      return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
+                           status.f_favail, status.f_files};
     });
   }
 

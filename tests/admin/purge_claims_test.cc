@@ -191,6 +191,17 @@ TEST_F(PurgeClaims, ACreationFromAFastClockClaimsNothingOfTheFuture) {
   }
 }
 
+TEST_F(PurgeClaims, APrimaryWithAFastClockClaimsNothingOfTheFuture) {
+  rig.machine(0).runtime().SetClockError(3s);
+  rig.world().RunFor(10s);
+  rig.Fill(0, 10, "value");
+  rig.world().RunFor(1s);
+  EXPECT_LE(PurgeAndWait().view.replicas.at("host-0").purged_through, rig.world().WallTime());
+  const auto& slice = rig.replica(0).store().history();
+  rig.Do(0, {"SET", "k", "v"});
+  EXPECT_LE(slice.time(), rig.world().WallTime());
+}
+
 // Whatever was set going under a long interval must keep to a short one that follows.
 TEST(ShortenedInterval, EveryDeletionMeetsTheNewDeadline) {
   constexpr Duration kShort = 4s;

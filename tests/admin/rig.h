@@ -22,9 +22,9 @@ class Rig : public host::Cluster {
   [[nodiscard]] admin::Cluster& admin() { return *admin_; }
 
   // A new process on the operator's machine.
-  void Reconnect() {
+  void Reconnect(admin::Cluster::Options options = {}) {
     admin_ = &desk_.Start<admin::Cluster>(desk_.runtime(), desk_.network(), desk_.consensus(),
-                                          admin::Cluster::Options{});
+                                          std::move(options));
     NEAP_CHECK(world().Run(admin_->Connect(10s)));
   }
 

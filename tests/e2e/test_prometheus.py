@@ -73,6 +73,15 @@ def test_metrics_are_well_formed_documented_and_free_of_tenants(start_cluster):
             assert f"`{name}`" in manual
 
 
+def test_a_tenant_whose_hosts_are_all_dead_is_counted_by_another(start_cluster):
+    cluster = start_cluster("--hosts", 7, "--workers", 1)
+    cluster.create("acme")
+    dead = cluster.json("db", "show", "acme")["replicas"]
+    cluster.kill(*dead)
+    wait_until(lambda: any("\nneap_host_unreachable_databases 1\n" in cluster.get(host)
+                           for host in cluster.names("host") if host not in dead), timeout=90)
+
+
 def test_prometheus_scrapes_the_fleet_and_its_alerts_fire(start_cluster, tmp_path, port):
     cluster = start_cluster("--tls", "--interval", "2s", "--worker-rate", "1MiB")
     client = cluster.create("acme")

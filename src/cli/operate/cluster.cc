@@ -98,6 +98,7 @@ void AddClusterCommands(CLI::App& neap) {
   set.command.add_option("--replicas", set.options.replicas, "Copies of each new database")
       ->check(CLI::Range(2U, kMostReplicas));
   AddSettingsFlags(set.command, set.options.defaults);
+  AddTimeoutFlag(set.command, set.options);
 
   CLI::App& catalog = AddGroup(neap, "catalog", "Recover from the loss of etcd's data");
   auto rebuild = AddOperation(catalog, "rebuild",

@@ -26,7 +26,8 @@ std::vector<catalog::Node> Seeds(const ClusterFile& file) {
 }
 
 Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
-  if (needs == Needs::kCatalog) NEAP_CO_TRY(co_await cluster.Connect(kEtcdGrace));
+  if (needs == Needs::kCatalog)
+    NEAP_CO_TRY(co_await cluster.Connect(std::min(kEtcdGrace, cluster.patience())));
   co_return co_await operation(cluster);
 }
 

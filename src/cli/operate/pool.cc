@@ -79,8 +79,12 @@ void AddPoolCommands(CLI::App& neap) {
   AddSize(set, "--worker-rate", options.worker_bytes_per_s,
           "Input bytes a second for each worker; 0 for no cap")
       ->required();
-  AddOperation(pool, "pause", "Hold back periodic rewrites, but not merges", SetPaused<true>);
-  AddOperation(pool, "resume", "Let rewrites run again", SetPaused<false>);
+  AddTimeoutFlag(set, options);
+  for (auto [command, chosen] :
+       {AddOperation(pool, "pause", "Hold back periodic rewrites, but not merges", SetPaused<true>),
+        AddOperation(pool, "resume", "Let rewrites run again", SetPaused<false>)}) {
+    AddTimeoutFlag(command, chosen);
+  }
 }
 
 }  // namespace neap::cli

@@ -18,6 +18,17 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
   metrics.Gauge("primaries", "Databases that it leads.", report.primaries);
   metrics.Gauge("disk_free_bytes", "Free space on its disk.", report.disk.free_bytes);
   metrics.Gauge("disk_size_bytes", "The size of its disk.", report.disk.total_bytes);
+  metrics.Gauge("disk_free_inodes", "Files that its disk can still take.", report.disk.free_inodes);
+  metrics.Gauge("disk_inodes", "Files that its disk can hold, or 0.", report.disk.total_inodes);
+  const bool no_inodes = report.disk.short_of_inodes();
+  for (const auto& [lacks, full] : {std::pair("space", report.condition.disk_low && !no_inodes),
+                                    std::pair("inodes", no_inodes)}) {
+    metrics.Gauge("disk_full", "1 if its databases refuse to grow.", full, {{"lacks", lacks}});
+  }
+  metrics.Gauge("disk_failing", "1 if its disk keeps failing.", !report.disk_trouble.empty());
+  metrics.Gauge("unreachable_databases",
+                "On the controller, those none of whose in-sync replicas answer.",
+                report.unreachable_databases);
   metrics.Gauge("log_stall_seconds", "The age of the oldest pending sync of its log.",
                 ToSeconds(report.log_stalled_for));
   metrics.Gauge("log_memory_bytes", "Log entries kept in memory.", report.log_memory_bytes);

@@ -125,6 +125,7 @@ Task<Result<std::shared_ptr<io::File>>> Disk::Create(std::string path) {
   return Later(conditions_.latency, [=, this]() -> Result<std::shared_ptr<io::File>> {
     if (!files_.HasFolder(FileSystem::FolderOf(path))) return Missing(path);
     if (Fails(conditions_.write_error_chance, path)) return Broken(path);
+    if (FreeInodes() == 0) return Fail(ErrorKind::kSystem, "{}: No space left on device", path);
     const auto file = std::make_shared<File>(*this, path, files_.Create(path), true);
     NEAP_TRY(Report(path));
     return file;
@@ -207,12 +208,16 @@ Task<Result<std::vector<io::FolderEntry>>> Disk::List(std::string path) {
 Task<Result<io::DiskSpace>> Disk::Space() {
   return Later(conditions_.latency, [this]() -> Result<io::DiskSpace> {
     if (Fails(conditions_.name_error_chance, "")) return Broken(".");
-    return io::DiskSpace{FreeBytes(), conditions_.capacity_bytes};
+    return io::DiskSpace{FreeBytes(), conditions_.capacity_bytes, FreeInodes(), conditions_.inodes};
   });
 }
 
 std::uint64_t Disk::FreeBytes() const {
   return conditions_.capacity_bytes - std::min(UsedBytes(), conditions_.capacity_bytes);
+}
+
+std::uint64_t Disk::FreeInodes() const {
+  return conditions_.inodes - std::min<std::uint64_t>(files_.names().size(), conditions_.inodes);
 }
 
 bool Disk::Fails(double chance, const std::string& path) {

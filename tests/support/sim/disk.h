@@ -20,6 +20,7 @@ class Disk final : public io::Disk {
     Latency latency{20us, 200us};
     Latency sync_latency{200us, 2ms};
     std::uint64_t capacity_bytes = 1024 * std::uint64_t{kGiB};
+    std::uint64_t inodes = 1 << 20;
     double cache_hit_chance = 0.5;  // For ReadCached.
     double read_error_chance = 0;
     double write_error_chance = 0;  // Part of the bytes may be written. Create fails too.
@@ -77,6 +78,7 @@ class Disk final : public io::Disk {
   Task<std::invoke_result_t<Work>> Later(Latency latency, Work work);
   Task<Result<std::string>> ReadFile(std::string path);
   [[nodiscard]] std::uint64_t FreeBytes() const;
+  [[nodiscard]] std::uint64_t FreeInodes() const;
   [[nodiscard]] bool Fails(double chance, const std::string& path);
   // The outcome of a change that has been made.
   [[nodiscard]] Result<> Report(const std::string& path);
