@@ -119,6 +119,7 @@ void FileFolder::Drop(std::shared_ptr<Draft> draft) {
 
 Task<> FileFolder::RemoveDraft(std::shared_ptr<Draft> draft) {
   Rare<"files: abandoned">();
+  ++mishaps_;
   while (draft->busy) co_await draft->idle.Wait();
   draft->descriptor.reset();
   if (!draft->named) co_await RemoveDurably(draft->path);
@@ -225,6 +226,7 @@ bool FileFolder::IsDamaged(const StoredFile& file) {
 }
 
 void FileFolder::ReportDamage(DbId db, FileId id) {
+  ++mishaps_;
   if (const FileRef file = Find(db, id)) {
     spdlog::error("{} is damaged", PathOf(db, id));
     file->state_ = StoredFile::State::kDamaged;

@@ -48,6 +48,8 @@ class FileFolder {
   [[nodiscard]] std::size_t CountSound(DbId db) const;
   Task<> WaitRemoved(DbId db);
 
+  // How many files have been found damaged, or given up half written.
+  [[nodiscard]] std::uint64_t mishaps() const { return mishaps_; }
   void ReportDamage(DbId db, FileId id);
   void OnDamage(std::function<void(DbId, FileId)> callback) { on_damage_ = std::move(callback); }
   [[nodiscard]] static bool IsDamaged(const StoredFile& file);
@@ -93,6 +95,7 @@ class FileFolder {
   std::map<Key, std::shared_ptr<StoredFile>> files_;
   std::function<void(DbId, FileId)> on_damage_;
   Signal repaired_;
+  std::uint64_t mishaps_ = 0;
 
   internal::LinkedList<StoredFile> open_;  // The least recently read is first.
   std::size_t open_count_ = 0;

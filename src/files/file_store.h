@@ -60,6 +60,7 @@ class FileStore {
   Task<Result<>> Verify(DbId db, FileInfo info);
   [[nodiscard]] std::uint64_t verified_bytes() const { return verified_bytes_; }
 
+  [[nodiscard]] std::uint64_t mishaps() const { return folder_.mishaps(); }
   // Hides the file until Fetch has repaired it, and calls back, later, from the loop.
   void ReportDamage(DbId db, FileId id);
   void OnDamage(std::function<void(DbId, FileId)> callback);

@@ -8,7 +8,8 @@ namespace neap::files {
 // whoever waits for the last user of a file to let go waits for the write too.
 class PoliteDisk::File final : public io::File, public std::enable_shared_from_this<File> {
  public:
-  File(PoliteDisk& disk, std::shared_ptr<io::File> file) : disk_(disk), file_(std::move(file)) {}
+  File(PoliteDisk& disk, std::shared_ptr<io::File> file, std::uint64_t size_bytes = 0)
+      : disk_(disk), file_(std::move(file)), size_bytes_(size_bytes) {}
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
     return file_->Read(offset, size, lane);
@@ -42,12 +43,17 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
 
   PoliteDisk& disk_;
   std::shared_ptr<io::File> file_;
-  std::uint64_t size_bytes_ = 0;
+  std::uint64_t size_bytes_;  // Writes below this take no more space.
 };
 
 Task<Result<std::shared_ptr<io::File>>> PoliteDisk::Create(std::string path) {
   NEAP_CO_LET(std::shared_ptr<io::File> file, co_await line_.Run(disk_.Create(std::move(path))));
   co_return std::make_shared<File>(*this, std::move(file));
+}
+
+Task<Result<std::shared_ptr<io::File>>> PoliteDisk::Edit(std::string path) {
+  NEAP_CO_LET(std::shared_ptr<io::File> file, co_await disk_.Edit(std::move(path)));
+  co_return std::make_shared<File>(*this, std::move(file), UINT64_MAX);
 }
 
 // A sync that is under way may have missed the caller's change, so callers share the next one.

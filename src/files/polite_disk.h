@@ -22,6 +22,7 @@ class PoliteDisk final : public io::Disk {
   Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override {
     return disk_.Open(std::move(path));
   }
+  Task<Result<std::shared_ptr<io::File>>> Edit(std::string path) override;
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
     return disk_.ReadFiles(std::move(paths));
   }

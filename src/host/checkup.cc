@@ -46,13 +46,7 @@ Task<Result<>> Checkup::Examine() {
 
 // Whether something has gone wrong with a file since the last call. It may be no fault of the disk.
 bool Checkup::Suspicious() {
-  const engine::Counters& engines = context_.engines.counters;
-  const std::uint64_t mishaps =
-      engines.flush_failures + engines.jobs_failed + context_.counters.files_repaired;
-  return std::exchange(mishaps_, mishaps) != mishaps ||
-         std::ranges::any_of(replicas_.all(), [](const auto& entry) {
-           return entry.second->store().holdings().missing_files() > 0;
-         });
+  return std::exchange(mishaps_, context_.files.mishaps()) != context_.files.mishaps();
 }
 
 // All that happens to a file in its life.
@@ -106,6 +100,7 @@ Task<Result<>> Checkup::Refurnish() {
   NEAP_CO_TRY(co_await disk_.CreateFolder(kFilesFolder));
   NEAP_CO_TRY(co_await ReportVanishedFiles());
   NEAP_CO_TRY(co_await context_.log.Mend());
+  co_await rewrites_.Reopen();
   vanished_ = false;
   co_return {};
 }

@@ -81,6 +81,13 @@ Task<Result<>> RewriteLog::Open() {
   co_return {};
 }
 
+Task<> RewriteLog::Reopen() {
+  const Semaphore::Permit lock = co_await lock_.Acquire();
+  last_.reset();
+  sizes_.clear();
+  opened_ = false;
+}
+
 Task<Result<>> RewriteLog::StartFile() {
   last_.reset();
   NEAP_CO_TRY(co_await Open());

@@ -30,6 +30,8 @@ class RewriteLog {
 
   // Includes all that was added before the call.
   Task<Result<RewritePage>> Read(ListRewrites request);
+  // Looks at its folder afresh, for when files have vanished from it.
+  Task<> Reopen();
 
  private:
   Task<> WriteSoon();

@@ -67,6 +67,8 @@ class Disk {
   virtual Task<Result<std::shared_ptr<File>>> Create(std::string path) = 0;
   // For reading.
   virtual Task<Result<std::shared_ptr<File>>> Open(std::string path) = 0;
+  // For reading, and for writing over what it has.
+  virtual Task<Result<std::shared_ptr<File>>> Edit(std::string path) = 0;
   // The whole of each, in one go. For small files, which cost more to hand over than to read.
   virtual Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) = 0;
   virtual Task<Result<>> Rename(std::string from, std::string to) = 0;

@@ -163,6 +163,7 @@ Task<> Log::RunRounds() {
       round_outcome_ = co_await AdvanceRound();
     } else {
       forgetting_wanted_ = false;
+      const Semaphore::Permit permit = co_await using_files_.Acquire();
       round_outcome_ = co_await ForgetErased();
       if (!round_outcome_) forgetting_wanted_ = true;
     }
@@ -179,6 +180,7 @@ Task<> Log::RunRounds() {
 Task<Result<>> Log::AdvanceRound() {
   if (!round_) NEAP_CO_TRY(co_await BeginRound());
   const SegmentWriter::Boundary boundary = round_.value();
+  const Semaphore::Permit permit = co_await using_files_.Acquire();
   NEAP_CO_TRY(co_await WriteCheckpoints());
   NEAP_CO_TRY(co_await segments_.FreeBefore(boundary));
   freed_before_ = boundary.lsn;

@@ -167,6 +167,7 @@ class Log {
   bool forgetting_wanted_ = false;
   bool mending_wanted_ = false;
   Semaphore verifying_{1};
+  Semaphore using_files_{1};  // A file that is open is not gone, even if it has been removed.
   Signal round_asked_;
   Signal round_attempted_;
 

@@ -14,8 +14,9 @@ constexpr Duration kPausePerPiece = 2ms;
 
 // Returns what `parse` makes of the file, which it is given on another thread.
 template <class Parse>
-auto ReadBack(io::Runtime& runtime, io::Disk& disk, std::string path, Parse parse)
-    -> Task<std::invoke_result_t<Parse, Bytes>> {
+auto ReadBack(io::Runtime& runtime, io::Disk& disk, Semaphore& using_files, std::string path,
+              Parse parse) -> Task<std::invoke_result_t<Parse, Bytes>> {
+  const Semaphore::Permit permit = co_await using_files.Acquire();
   NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Open(path));
   std::vector<Bytes> pieces;
   for (;; co_await io::Sleep(runtime, kPausePerPiece)) {
@@ -56,7 +57,7 @@ Task<Result<>> Log::VerifyCheckpoint(DbId db) {
     if (checkpoint.last < *last) return Fail(ErrorKind::kDamaged, "it has gone back in time");
     return {};
   };
-  Result<> verified = co_await ReadBack(runtime_, disk_, CheckpointPath(db), check);
+  Result<> verified = co_await ReadBack(runtime_, disk_, using_files_, CheckpointPath(db), check);
   if (!expected()) co_return {};  // It was erased meanwhile.
   co_return co_await MendAfter(std::move(verified));
 }
@@ -74,8 +75,8 @@ Task<Result<>> Log::ReadBackSegments() {
   const std::uint64_t last_segment = span.last_segment;
   Lsn next = span.first_lsn;
   for (std::uint64_t number = span.first_segment; number <= last_segment; ++number) {
-    const Result<Lsn> reached =
-        co_await ReadBack(runtime_, disk_, SegmentPath(number), std::bind_front(SkipRecords, next));
+    const Result<Lsn> reached = co_await ReadBack(
+        runtime_, disk_, using_files_, SegmentPath(number), std::bind_front(SkipRecords, next));
     // It may have been freed meanwhile.
     if (number >= span.first_segment) NEAP_CO_TRY(reached);
     next = std::max(reached.value_or(next), span.first_lsn);

@@ -165,6 +165,10 @@ class Disk final : public io::Disk {
     return OpenFile(threads_.read, std::move(path), O_RDONLY);
   }
 
+  Task<Result<std::shared_ptr<io::File>>> Edit(std::string path) override {
+    return OpenFile(threads_.read, std::move(path), O_RDWR);
+  }
+
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
     for (std::string& path : paths) path = Full(path);
     return threads_.read.Await([paths = std::move(paths)] {

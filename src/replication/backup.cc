@@ -7,6 +7,7 @@ namespace neap::replication {
 Result<> Backup::OnAppend(Append append) {
   NEAP_TRY(store_.history().CheckFit(append.after, append.entries, store_.record()));
   matched_ = true;
+  if (!append.lost.empty()) store_.DoWithout(std::move(append.lost));
   store_.TruncateAfter(append.after);
   for (Entry& entry : append.entries) store_.Append(std::move(entry));
   store_.Persist();
@@ -18,7 +19,7 @@ Result<> Backup::OnAppend(Append append) {
 void Backup::Acknowledge() {
   if (!matched_) return;
   const LogIndex held = store_.held();
-  const bool caught_up = held >= target_ && store_.holdings().complete();
+  const bool caught_up = held >= target_ && store_.complete();
   if (caught_up) store_.MarkCurrent();
   const Ack ack{store_.id(), held, caught_up && store_.sound()};
   if (std::exchange(sent_, ack) != ack) session_.channel().Send(ack);

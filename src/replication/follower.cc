@@ -92,7 +92,7 @@ Task<Result<>> Follower::SendSnapshot() {
   co_return {};
 }
 
-void Follower::Send() {
+void Follower::Send(std::vector<FileId> lost) {
   rpc::Channel* const to = channel();
   if (to == nullptr) return;
   const History& history = store_.history();
@@ -102,8 +102,8 @@ void Follower::Send() {
   }
   do {
     if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
-    const Append append{store_.id(), sent_, history.committed(),
-                        history.After(sent_, kAppendBytes)};
+    const Append append{store_.id(), sent_, history.committed(), history.After(sent_, kAppendBytes),
+                        std::exchange(lost, {})};
     to->Send(append);
     sent_ += append.entries.size();
   } while (sent_ < history.last().index);

@@ -43,8 +43,8 @@ class Follower final : Link::Watcher {
   [[nodiscard]] bool failing() const;
   [[nodiscard]] std::optional<Instant> purged_through() const { return purged_through_; }
 
-  // Sends the entries and the commit that it lacks, as far as the link has room.
-  void Send();
+  // Sends the entries and the commit that it lacks, as far as the link has room. See Append.
+  void Send(std::vector<FileId> lost = {});
   void OnAck(const Ack& ack);
   void OnDetach();
   // Has it fetch the files. It must be attached. The task may outlive the follower.

@@ -76,6 +76,7 @@ Task<> Membership::Step() {
     co_await (turn ? HandOver() : AwaitTurn());
   } else {
     turn.reset();
+    if (LastCopyIsIncomplete()) ExcuseLostFiles();
     if (Steady() && !Heir()) {
       co_await changed_.Wait();
     } else {
@@ -119,6 +120,8 @@ bool Membership::Admissible(const Follower& follower) const {
 
 // Whether nothing will need doing until something changes.
 bool Membership::Steady() const {
+  // Nothing tells of a file that is found damaged.
+  if (store_.record().config.in_sync.size() == 1 && Blocked()) return false;
   return std::ranges::all_of(followers_, [this](const Follower& follower) {
     if (!follower.sound()) return !InSync(follower.name()) && (follower.failing() || !Blocked());
     const bool preferred = follower.name() == store_.record().wanted.front();
@@ -290,6 +293,24 @@ Task<> Membership::BeginAnew() {
   catalog::Database next = store_.record();
   ++next.config.epoch;
   return Propose(std::move(next));
+}
+
+// Only accepting loss leaves one replica in sync where a write needs two.
+bool Membership::LastCopyIsIncomplete() const {
+  return store_.record().config.in_sync.size() == 1 && Blocked() &&
+         store_.holdings().missing_files() > 0;
+}
+
+// No backup could ever catch up, and for want of one file the database would serve none of its
+// keys.
+void Membership::ExcuseLostFiles() {
+  std::vector<FileId> lost;
+  for (const FileInfo& file : engine::Files(store_.history().manifest())) {
+    if (store_.holdings().missing(file.id)) lost.push_back(file.id);
+  }
+  for (Follower& follower : followers_) {
+    if (follower.failing()) follower.Send(lost);
+  }
 }
 
 // If only this host is cut off from the catalog, a backup can unblock the database.

@@ -61,6 +61,8 @@ class Membership {
   Task<> Propose(catalog::Database next);
   [[nodiscard]] std::optional<LogIndex> LostEdit() const;
   Task<> BeginAnew();
+  [[nodiscard]] bool LastCopyIsIncomplete() const;
+  void ExcuseLostFiles();
   void OnCatalogSilent();
   void AskForTakeOver();
 

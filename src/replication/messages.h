@@ -66,6 +66,12 @@ struct Append {
   LogIndex after = 0;
   LogIndex committed = 0;
   std::vector<Entry> entries;
+
+  static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr bool kAdvisory = true;
+
+  // Files that no copy has, once an operator has accepted loss. A backup can catch up without them.
+  std::vector<FileId> lost;
 };
 
 struct Ack {

@@ -103,8 +103,15 @@ LogIndex Store::furnished() const {
   return unfurnished ? *unfurnished - 1 : history_.last().index;
 }
 
+bool Store::complete() const {
+  return holdings_.complete() ||
+         std::cmp_equal(holdings_.missing_files(), std::ranges::count_if(lost_, [this](FileId id) {
+                          return holdings_.missing(id);
+                        }));
+}
+
 bool Store::sound() const {
-  return standing_ == Standing::kCurrent && holdings_.complete() && !stripped_ &&
+  return standing_ == Standing::kCurrent && complete() && !stripped_ &&
          witness_lsn_ <= context_.log.durable();
 }
 

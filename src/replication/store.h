@@ -49,6 +49,8 @@ class Store {
   }
   // The entries up to here are durable, and so are the files that they add.
   [[nodiscard]] LogIndex held() const { return std::min(durable_, furnished()); }
+  // It has every file that it needs, but for those that it may do without.
+  [[nodiscard]] bool complete() const;
   // It is current, has all of its files, and would come back from a crash as a witness.
   [[nodiscard]] bool sound() const;
   // Where this host has any of the tenant's bytes, and how far each place is purged.
@@ -69,6 +71,7 @@ class Store {
   void Restore(Snapshot snapshot);
   // Notes that this replica has every committed entry.
   void MarkCurrent();
+  void DoWithout(std::vector<FileId> lost) { lost_ = std::move(lost); }
   // Its files or its log have vanished from the disk. What it has in memory is still right.
   void SetStripped(bool stripped);
 
@@ -116,6 +119,7 @@ class Store {
   Standing standing_ = Standing::kUnsound;
   History history_;
   Holdings holdings_;
+  std::vector<FileId> lost_;
 
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.

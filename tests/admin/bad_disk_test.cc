@@ -184,6 +184,8 @@ TEST_F(LastCopyTest, AcceptingLossKeepsTheReplicaThatHasTheData) {
   const std::size_t files = disk(2).Search("old-").size();
   EXPECT_EQ(rig.Must(AcceptLoss(rig.admin(), Rig::kDb, "host-2")).record.config.primary, "host-2");
   EXPECT_EQ(disk(2).Search("old-").size(), files);
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_EQ(rig.Do(0, {"GET", "logged-0"}), "v");
 }
 
 TEST_F(LastCopyTest, NoChoiceIsMadeBetweenALaterLogAndMoreFiles) {

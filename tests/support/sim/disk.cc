@@ -133,10 +133,18 @@ Task<Result<std::shared_ptr<io::File>>> Disk::Create(std::string path) {
 }
 
 Task<Result<std::shared_ptr<io::File>>> Disk::Open(std::string path) {
+  return OpenFile(std::move(path), false);
+}
+
+Task<Result<std::shared_ptr<io::File>>> Disk::Edit(std::string path) {
+  return OpenFile(std::move(path), true);
+}
+
+Task<Result<std::shared_ptr<io::File>>> Disk::OpenFile(std::string path, bool writable) {
   return Later(conditions_.latency, [=, this]() -> Result<std::shared_ptr<io::File>> {
     if (!files_.names().contains(path)) return Missing(path);
     if (Fails(conditions_.name_error_chance, path)) return Broken(path);
-    return std::make_shared<File>(*this, path, files_.names().at(path), false);
+    return std::make_shared<File>(*this, path, files_.names().at(path), writable);
   });
 }
 

@@ -36,6 +36,7 @@ class Disk final : public io::Disk {
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override;
   Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override;
+  Task<Result<std::shared_ptr<io::File>>> Edit(std::string path) override;
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override;
   Task<Result<>> Rename(std::string from, std::string to) override;
   Task<Result<>> Remove(std::string path) override;
@@ -76,6 +77,7 @@ class Disk final : public io::Disk {
 
   template <class Work>
   Task<std::invoke_result_t<Work>> Later(Latency latency, Work work);
+  Task<Result<std::shared_ptr<io::File>>> OpenFile(std::string path, bool writable);
   Task<Result<std::string>> ReadFile(std::string path);
   [[nodiscard]] std::uint64_t FreeBytes() const;
   [[nodiscard]] std::uint64_t FreeInodes() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "files/common.h"
 #include "torture/invariants.h"
 
 namespace neap::torture {
@@ -12,6 +13,23 @@ namespace {
 
 // Leases allow for clocks whose rates differ by far more.
 constexpr double kMostDrift = 0.01;
+
+// A host takes a moment to notice that they are gone.
+bool HasItsFiles(const Node& host) {
+  if (host.host == nullptr) return true;
+  const std::vector<std::string> paths = host.machine.disk().Paths();
+  const auto has = [&](const std::string& prefix) {
+    const auto found = std::ranges::lower_bound(paths, prefix);
+    return found != paths.end() && found->starts_with(prefix);
+  };
+  return has("log/") && std::ranges::all_of(host.host->replicas().all(), [&](const auto& entry) {
+           return std::ranges::all_of(
+               entry.second->store().NeededFiles(), [&](const FileInfo& file) {
+                 return has("files/" + files::NameOf<2>({static_cast<std::uint64_t>(entry.first),
+                                                         static_cast<std::uint64_t>(file.id)}));
+               });
+         });
+}
 
 }  // namespace
 
@@ -27,7 +45,8 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::UpsetConsensus, &Nemesis::StallDisk,
                             &Nemesis::FailDisk,       &Nemesis::FillDisk,
                             &Nemesis::EmptyDisk,      &Nemesis::RollBackDisk,
-                            &Nemesis::FlipBit,        &Nemesis::StepClock}) {
+                            &Nemesis::FlipBit,        &Nemesis::StepClock,
+                            &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost}) {
@@ -229,14 +248,35 @@ void Nemesis::StallDisk(Node& host) {
 
 void Nemesis::FailDisk(Node& host) {
   using Conditions = sim::Disk::Conditions;
-  constexpr std::array<std::pair<std::string_view, double Conditions::*>, 3> kFailures = {
+  constexpr std::array<std::pair<std::string_view, double Conditions::*>, 5> kFailures = {
       {{"reads", &Conditions::read_error_chance},
        {"writes", &Conditions::write_error_chance},
-       {"syncs", &Conditions::sync_error_chance}}};
+       {"syncs", &Conditions::sync_error_chance},
+       {"calls on names", &Conditions::name_error_chance},
+       {"changes that took effect", &Conditions::late_error_chance}}};
+  constexpr std::array kChances = {0.02, 0.3, 1.0};
+  constexpr std::array<const char*, 6> kPaths = {"", "", "files", "files", "log", "checkpoints"};
   const auto [what, member] = kFailures[random_.Below(kFailures.size())];
-  double& chance = host.machine.disk().conditions().*member;
-  chance = random_.Chance(0.5) ? 0.02 : 0.3;
-  Inflict(fmt::format("{} has {} fail", host.name(), what), [&chance] { chance = 0; });
+  Conditions& conditions = host.machine.disk().conditions();
+  double& chance = conditions.*member;
+  chance = kChances[random_.Below(kChances.size())];
+  conditions.failing_paths = kPaths[random_.Below(kPaths.size())];
+  Inflict(fmt::format("{} has {}% of {} fail under /{}", host.name(), 100 * chance, what,
+                      conditions.failing_paths),
+          [&chance] { chance = 0; });
+}
+
+// As when a storage network is slow to return after a power loss.
+void Nemesis::FailEveryDisk(Node& host) {
+  if (random_.Chance(0.5)) CutAllPower(host);
+  const auto fail_reads = [this](double chance) {
+    for (Node* node : cluster_.hosts()) {
+      node->machine.disk().conditions().read_error_chance = chance;
+      node->machine.disk().conditions().failing_paths.clear();
+    }
+  };
+  fail_reads(1);
+  Inflict("every host has reads fail", [fail_reads] { fail_reads(0); });
 }
 
 void Nemesis::FillDisk(Node& host) {
@@ -254,7 +294,8 @@ bool Nemesis::VictimRecovered() const {
     return file != image.files.end() && flip.offset < file->second.size() &&
            file->second[flip.offset] == flip.byte;
   };
-  return std::ranges::none_of(flips_, remains) && CheckSettled(cluster_).has_value();
+  return std::ranges::none_of(flips_, remains) && HasItsFiles(*victim_) &&
+         CheckSettled(cluster_).has_value();
 }
 
 bool Nemesis::MayDamage(Node& host) {
@@ -281,6 +322,14 @@ void Nemesis::EmptyDisk(Node& host) {
   Crash(host, true);
   spdlog::warn("FAULT {} has an empty disk", host.name());
   host.machine.disk().Restore({});
+}
+
+void Nemesis::EmptyFolder(Node& host) {
+  if (host.host == nullptr || !MayDamage(host)) return;
+  constexpr std::array<const char*, 4> kPrefixes = {"", "", "log", "files"};
+  const char* const prefix = kPrefixes[random_.Below(kPrefixes.size())];
+  host.machine.disk().RemoveAll(prefix);
+  Inflict(fmt::format("{} has /{} removed as it runs", host.name(), prefix), [] {});
 }
 
 // The first time takes the image, and a later time restores it.

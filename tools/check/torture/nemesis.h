@@ -57,8 +57,10 @@ class Nemesis {
 
   void StallDisk(Node& host);
   void FailDisk(Node& host);
+  void FailEveryDisk(Node& host);
   void FillDisk(Node& host);
   void EmptyDisk(Node& host);
+  void EmptyFolder(Node& host);
   void DestroyHost(Node& host);
   void RollBackDisk(Node& host);
   void FlipBit(Node& host);
