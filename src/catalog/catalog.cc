@@ -215,6 +215,18 @@ Task<Result<>> Catalog::RaiseFormat(Format format) {
   });
 }
 
+Task<Result<>> Catalog::NoteId(ClusterId id) {
+  return Edit<ClusterId>(layout::kClusterIds + ToString(id), [id](ClusterId& stored) -> Result<> {
+    stored = id;
+    return {};
+  });
+}
+
+Task<Result<bool>> Catalog::HasHadId(ClusterId id) {
+  NEAP_CO_LET(const auto had, co_await Read<ClusterId>(layout::kClusterIds + ToString(id)));
+  co_return had.has_value();
+}
+
 Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> change) {
   ClusterSettings settings;
   NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/cluster_id.h"
 #include "catalog/records.h"
 #include "io/consensus.h"
 #include "io/runtime.h"
@@ -79,6 +80,10 @@ class Catalog {
 
   // Never lowers it. Fails with kTooNew if the cluster is past what this program can read.
   Task<Result<>> RaiseFormat(Format format);
+
+  // The ids that the cluster has, or had under earlier credentials.
+  Task<Result<>> NoteId(ClusterId id);
+  Task<Result<bool>> HasHadId(ClusterId id);
 
   // Starts from the defaults if no settings were stored. Returns the new ones.
   Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);

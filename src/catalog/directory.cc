@@ -7,7 +7,14 @@
 
 namespace neap::catalog {
 
-Directory::Directory(io::Runtime& runtime, io::Consensus& consensus) : runtime_(runtime) {
+Directory::Directory(io::Runtime& runtime, io::Consensus& consensus)
+    : Directory(runtime, consensus, [&runtime](Format format) {
+        runtime.set_format(std::max(runtime.format(), format));
+      }) {}
+
+Directory::Directory(io::Runtime& runtime, io::Consensus& consensus,
+                     std::function<void(Format)> raise)
+    : raise_(std::move(raise)) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
                       {.listing = [this] { controller_.clear(); },
                        .changed = [this](const auto& item) { OnChanged(item); },
@@ -52,7 +59,7 @@ Result<> Directory::Store(const std::string& key, const std::string& value) {
     NEAP_LET(const auto format, layout::FromValue<Format>(key, value));
     format_ = std::max(format_, format);
     NEAP_TRY(CheckReadable(format_));
-    runtime_.set_format(std::max(runtime_.format(), format_));
+    raise_(format_);
   } else if (key == layout::kPoolResumed) {
     NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {

@@ -4,6 +4,7 @@
 // that replicas still find each other, and so that the catalog can be rebuilt from it.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -20,6 +21,8 @@ class Directory {
  public:
   // Starts following the store, and raises the runtime's format whenever the cluster's rises.
   Directory(io::Runtime& runtime, io::Consensus& consensus);
+  // For a node that must store a rise before it acts on it, and so raises the runtime's itself.
+  Directory(io::Runtime& runtime, io::Consensus& consensus, std::function<void(Format)> raise);
 
   // Until the store has been read once, it is empty and has the default settings.
   [[nodiscard]] bool ready() const { return listings_ > 0; }
@@ -52,7 +55,7 @@ class Directory {
   void OnChanged(const io::Consensus::Item& item);
   Result<> Store(const std::string& key, const std::string& value);
 
-  io::Runtime& runtime_;
+  std::function<void(Format)> raise_;
   std::uint64_t listings_ = 0;
   std::map<NodeName, Node> nodes_;
   std::set<NodeName> removed_;

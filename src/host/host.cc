@@ -30,7 +30,8 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       network_(network),
       options_(std::move(options)),
       catalog_(runtime, consensus),
-      directory_(runtime, consensus),
+      folder_(runtime, disk, catalog_, options_.self.name, options_.cluster),
+      directory_(runtime, consensus, [this](Format format) { folder_.Raise(format); }),
       files_(runtime, disk, network, {}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
@@ -56,7 +57,9 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
 }
 
 Task<Result<>> Host::Run() {
+  NEAP_CO_TRY(co_await folder_.Open());
   NEAP_CO_TRY(co_await replicas_.Open());
+  NEAP_CO_TRY(co_await folder_.Adopt(StoredRecords()));
   co_await probation_.Begin();
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
@@ -67,7 +70,15 @@ Task<Result<>> Host::Run() {
   room_keeper_.Start();
   scope_.Spawn(Scrub());
   scope_.Spawn(checkup_.Run());
-  co_return Failure(co_await replicas_.Run(handlers_));
+  co_return Failure(co_await WhenEither(replicas_.Run(handlers_), folder_.Keep()));
+}
+
+std::vector<catalog::Database> Host::StoredRecords() const {
+  std::vector<catalog::Database> records;
+  for (const auto& [id, replica] : replicas_.all()) {
+    if (replica->record().version > 0) records.push_back(replica->record());
+  }
+  return records;
 }
 
 void Host::ServePeers() {
@@ -104,6 +115,12 @@ Task<> Host::Register() {
   io::Patience patience(runtime_, 100ms, 2s);
   while (!co_await catalog_.Register(options_.self)) co_await patience.Pause();
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
+  // A catalog that was lost is listed again, and takes changes once it has been rebuilt.
+  for (std::uint64_t noted = 0;;) {
+    while (directory_.listings() == noted) co_await directory_.changed().Wait();
+    noted = directory_.listings();
+    while (!co_await catalog_.NoteId(options_.cluster)) co_await patience.Pause();
+  }
 }
 
 Task<> Host::FollowDirectory() {

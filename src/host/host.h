@@ -7,6 +7,7 @@
 #include "control/controller.h"
 #include "host/api.h"
 #include "host/checkup.h"
+#include "host/folder.h"
 #include "host/office.h"
 #include "host/probation.h"
 #include "host/rewrite_log.h"
@@ -26,6 +27,7 @@ struct Options {
   std::size_t cache_bytes = 512 * kMiB;
   redis::Server::Options tenants;
   std::optional<std::uint64_t> open_file_limit;  // The process's, for reports.
+  catalog::ClusterId cluster{};
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -48,6 +50,7 @@ class Host {
   void ServePeers();
   [[nodiscard]] LoadReport ReportLoad();
   [[nodiscard]] ClusterReport RecallCluster() const;
+  [[nodiscard]] std::vector<catalog::Database> StoredRecords() const;
   Task<> Register();
   Task<> FollowDirectory();
   Task<> Scrub();
@@ -59,6 +62,7 @@ class Host {
   Options options_;
 
   catalog::Catalog catalog_;
+  Folder folder_;
   catalog::Directory directory_;
   files::FileStore files_;
   table::Cache cache_;

@@ -4,7 +4,11 @@
 #include <absl/strings/escaping.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <openssl/x509v3.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
 #include "os/address.h"
@@ -140,6 +144,13 @@ Result<std::string> ReadSecret(const fs::path& folder) {
   if (secret.size() >= kSecretBytes) return secret;
   return Fail(ErrorKind::kInvalid, "{} is too short to be the cluster's secret",
               (folder / kSecretFile).native());
+}
+
+Result<std::uint64_t> ReadFingerprint(const fs::path& folder) {
+  NEAP_LET(const std::string secret, ReadSecret(folder));
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), digest.data());
+  return boost::endian::load_big_u64(digest.data());
 }
 
 std::string SecureRandomBytes(std::size_t size) {

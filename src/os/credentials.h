@@ -1,6 +1,7 @@
 // os/credentials.h: what proves that a process belongs to a cluster.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ Result<> IssueCredentials(const std::filesystem::path& authority,
                           const std::vector<std::string>& machine_names);
 
 Result<std::string> ReadSecret(const std::filesystem::path& folder);
+// The same for all credentials from one authority, and safe to show.
+Result<std::uint64_t> ReadFingerprint(const std::filesystem::path& folder);
 
 // From the system's secure generator.
 [[nodiscard]] std::string SecureRandomBytes(std::size_t size);

@@ -23,6 +23,11 @@ catalog::Node NodeOf(const sim::Machine& machine, catalog::Role role) {
 
 Task<> Ignore(Task<Result<>> run) { std::ignore = co_await run; }
 
+Task<> RunToExit(sim::Machine& machine, Host& host, std::string& why) {
+  why = (co_await host.Run()).error().message;
+  machine.runtime().After(0s, [&machine] { machine.Kill(); });
+}
+
 std::string Value(std::string_view tag, std::size_t key) {
   return fmt::format("{}-{:0200}", tag, key);
 }
@@ -32,6 +37,7 @@ std::string Value(std::string_view tag, std::size_t key) {
 Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
     : world_(seed),
       hosts_(hosts),
+      exits_(hosts),
       worker_(&world_.AddMachine("worker")),
       client_(&world_.AddMachine("client")),
       catalog_(client_->runtime(), client_->consensus()) {
@@ -69,13 +75,18 @@ std::vector<NodeName> Cluster::InSync() {
   return in_sync;
 }
 
-void Cluster::Start(std::size_t host) {
+Options Cluster::OptionsOf(std::size_t host) {
+  return {.self = NodeOf(machine(host), catalog::Role::kHost),
+          .memory_bytes = 256 * kKiB,
+          .cache_bytes = 64 * kKiB};
+}
+
+void Cluster::Start(std::size_t host, Options options) {
   sim::Machine& on = machine(host);
-  hosts_[host] = &on.Start<Host>(on.runtime(), on.disk(), on.network(), on.consensus(),
-                                 Options{.self = NodeOf(on, catalog::Role::kHost),
-                                         .memory_bytes = 256 * kKiB,
-                                         .cache_bytes = 64 * kKiB});
-  on.Spawn(Ignore(hosts_[host]->Run()));
+  hosts_[host] =
+      &on.Start<Host>(on.runtime(), on.disk(), on.network(), on.consensus(), std::move(options));
+  exits_[host].clear();
+  on.Spawn(RunToExit(on, *hosts_[host], exits_[host]));
 }
 
 void Cluster::StartWorker() {

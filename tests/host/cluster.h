@@ -33,7 +33,12 @@ class Cluster {
   [[nodiscard]] catalog::Database Record();
   [[nodiscard]] std::vector<NodeName> InSync();
 
-  void Start(std::size_t host);
+  void Start(std::size_t host) { Start(host, OptionsOf(host)); }
+  // Runs a host on that machine with other options: as another, or at another address.
+  void Start(std::size_t host, Options options);
+  [[nodiscard]] Options OptionsOf(std::size_t host);
+  // Why the machine's host stopped by itself. Empty if it has not, since it was last started.
+  [[nodiscard]] const std::string& exit(std::size_t host) const { return exits_[host]; }
   void StartWorker();
   void Change(const std::function<void(catalog::Database&)>& change);
   // Cuts a host off from the other hosts and the catalog, but not from clients.
@@ -61,6 +66,7 @@ class Cluster {
   sim::World world_;
   std::vector<sim::Machine*> machines_;
   std::vector<Host*> hosts_;
+  std::vector<std::string> exits_;
   sim::Machine* worker_;
   sim::Machine* client_;
   catalog::Catalog catalog_;

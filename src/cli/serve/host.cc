@@ -3,6 +3,7 @@
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
 #include "host/figures.h"
+#include "os/credentials.h"
 #include "os/disk.h"
 #include "os/limits.h"
 
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kProbePause = 5s;
 constexpr Duration kProbeLimit = 1s;
 
-host::Options OptionsFor(const NodeConfig& config) {
+host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   return {.self = {.name = config.name,
                    .zone = config.zone,
                    .peer = config.peer,
@@ -21,16 +22,16 @@ host::Options OptionsFor(const NodeConfig& config) {
                    .http = config.http},
           .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
           .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
-          .open_file_limit = os::OpenFileLimit()};
+          .open_file_limit = os::OpenFileLimit(),
+          .cluster = cluster};
 }
 
 class HostService final : public Service {
  public:
-  HostService(os::Environment& environment, std::unique_ptr<io::Disk> disk,
-              const NodeConfig& config)
+  HostService(os::Environment& environment, std::unique_ptr<io::Disk> disk, host::Options options)
       : disk_(std::move(disk)),
         host_(environment.runtime(), *disk_, environment.network(), environment.consensus(),
-              OptionsFor(config)) {}
+              std::move(options)) {}
 
   Task<Result<>> Run() override { return host_.Run(); }
   Task<> HandOver() override { return host_.HandOver(); }
@@ -66,8 +67,10 @@ class HostService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
+  NEAP_LET(const std::uint64_t fingerprint, os::ReadFingerprint(config.access.credentials));
   NEAP_LET(auto disk, os::OpenDisk(environment.runtime(), config.dir));
-  return std::make_unique<HostService>(environment, std::move(disk), config);
+  return std::make_unique<HostService>(environment, std::move(disk),
+                                       OptionsFor(config, catalog::ClusterId{fingerprint}));
 }
 
 }  // namespace neap::cli

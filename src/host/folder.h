@@ -1,0 +1,65 @@
+// host/folder.h: makes sure that a host's data folder is its own, and keeps it labelled so.
+//
+// A host erases what the catalog says it should not have. Given another's folder, that is
+// everything.
+#pragma once
+
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "host/label.h"
+
+namespace neap::host {
+
+class Folder {
+ public:
+  Folder(io::Runtime& runtime, io::Disk& disk, catalog::Catalog& catalog, NodeName host,
+         catalog::ClusterId cluster)
+      : runtime_(runtime),
+        disk_(disk),
+        catalog_(catalog),
+        host_(std::move(host)),
+        cluster_(cluster) {}
+
+  // Call it before anything else touches the folder. It changes nothing there, fails if the label
+  // is another's or too new, and raises the runtime's format to the label's. If the credentials are
+  // not those that the label was written under, it waits for the catalog.
+  Task<Result<>> Open();
+  // Call it with the records in the folder's log, before acting on any. They show whose a folder
+  // without a label is, for which it waits for the catalog. Otherwise it returns at once.
+  Task<Result<>> Adopt(std::vector<catalog::Database> records);
+  // Writes the label, and again whenever it is damaged or out of date. Returns if another's folder
+  // takes this one's place.
+  Task<Error> Keep();
+  // The runtime's format rises once Keep has stored this.
+  void Raise(Format format);
+
+  // Whether the label is still there. Fails with kNotFound if the folder has been emptied, kInvalid
+  // or kTooNew if another has taken its place, kDamaged, or kSystem if the disk refuses.
+  Task<Result<>> Check();
+  // Has Keep write the label again, once an emptied folder has been dealt with.
+  void Relabel();
+
+ private:
+  [[nodiscard]] Result<> CheckHost(const Label& label) const;
+  Task<Result<>> CheckWasOurs(catalog::ClusterId cluster);
+  [[nodiscard]] Label Wanted() const;
+  Task<Result<>> Write(Label label);
+  Task<Result<>> AskWhoseTheyAre(const std::vector<catalog::Database>& records);
+  // Repeats `ask` until the catalog answers.
+  template <class Ask>
+  std::invoke_result_t<Ask&> Insist(Ask ask);
+
+  io::Runtime& runtime_;
+  io::Disk& disk_;
+  catalog::Catalog& catalog_;
+  const NodeName host_;
+  const catalog::ClusterId cluster_;
+
+  bool proven_ = false;  // To be of this cluster.
+  Format format_ = Format::kV1;
+  std::optional<Label> stored_;
+  Signal outdated_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,58 @@
+#include "host/label.h"
+
+#include <map>
+#include <sstream>
+
+#include "base/checksum.h"
+#include "files/common.h"
+
+namespace neap::host {
+namespace {
+
+std::string Sealed(std::string_view lines) {
+  return fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
+}
+
+std::string ToText(const Label& label) {
+  std::string lines = fmt::format("format {}\nhost {}\n", NumberOf(label.format), label.host);
+  if (label.cluster) lines += fmt::format("cluster {}\n", ToString(*label.cluster));
+  return Sealed(lines);
+}
+
+Result<Label> FromText(std::string_view text) {
+  const std::string_view lines = text.substr(0, text.rfind("checksum "));
+  std::map<std::string, std::string> fields;
+  std::istringstream words{std::string(lines)};
+  for (std::string name; words >> name;) words >> fields[name];
+  int format = 0;
+  if (text != Sealed(lines) || !(std::istringstream(fields["format"]) >> format)) {
+    return Fail(ErrorKind::kDamaged, "the data folder's label is damaged");
+  }
+  if (format > NumberOf(kNewestFormat)) {
+    return Fail(ErrorKind::kTooNew,
+                "the data folder is at format {}, and this version of Neap reads only up to {}",
+                format, NumberOf(kNewestFormat));
+  }
+  Label label{.format = static_cast<Format>(format), .host = fields["host"]};
+  if (const auto id = files::ParseName<1>(fields["cluster"])) {
+    label.cluster = catalog::ClusterId{id->front()};
+  }
+  return label;
+}
+
+}  // namespace
+
+Task<Result<Label>> ReadLabel(io::Disk& disk) {
+  std::vector<std::string> paths{kLabelPath};
+  co_return (co_await disk.ReadFiles(std::move(paths))).front().and_then(FromText);
+}
+
+Task<Result<>> WriteLabel(io::Disk& disk, Label label) {
+  const std::string part = fmt::format("{}{}", kLabelPath, files::kPartSuffix);
+  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Create(part));
+  NEAP_CO_TRY(co_await file->WriteAndSync(0, Bytes(ToText(label)), io::Lane::kCommit));
+  NEAP_CO_TRY(co_await disk.Rename(part, kLabelPath));
+  co_return co_await disk.SyncFolder("");
+}
+
+}  // namespace neap::host

@@ -1,0 +1,29 @@
+// host/label.h: the file that says whose a data folder is. See docs/formats/label.md.
+#pragma once
+
+#include <optional>
+
+#include "base/format.h"
+#include "base/ids.h"
+#include "catalog/cluster_id.h"
+#include "io/disk.h"
+
+namespace neap::host {
+
+inline constexpr const char* kLabelPath = "label";
+
+struct Label {
+  Format format = Format::kV1;  // Nothing in the folder is newer.
+  // Absent while the folder is older than labels, and nothing has shown which cluster it is of.
+  std::optional<catalog::ClusterId> cluster;
+  NodeName host;
+
+  bool operator==(const Label&) const = default;
+};
+
+// Fails with kNotFound, kDamaged, kTooNew, or kSystem if the disk refuses.
+Task<Result<Label>> ReadLabel(io::Disk& disk);
+// Atomic, and durable on return.
+Task<Result<>> WriteLabel(io::Disk& disk, Label label);
+
+}  // namespace neap::host
