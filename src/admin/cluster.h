@@ -77,7 +77,8 @@ class Cluster {
     if (found == nodes().end()) {
       co_return Fail(ErrorKind::kUnavailable, "{} is not in the cluster", node);
     }
-    auto reply = co_await dialer_.Call(found->second.peer, std::move(message), limit);
+    auto reply =
+        co_await dialer_.Call(rpc::Peer{found->second.peer, node}, std::move(message), limit);
     if (!reply) reply.error().message = fmt::format("{}: {}", node, reply.error().message);
     co_return reply;
   }

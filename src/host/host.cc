@@ -82,6 +82,7 @@ std::vector<catalog::Database> Host::StoredRecords() const {
 }
 
 void Host::ServePeers() {
+  handlers_.AnswerAs(options_.self.name);
   files_.Serve(handlers_);
   office_.Serve(handlers_);
   router_.Serve(handlers_);
@@ -169,7 +170,8 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
   NEAP_CO_LET(CopiedImage copy,
-              co_await CopyImage(runtime_, network_, files_, primary->peer, source.id, record.id));
+              co_await CopyImage(runtime_, network_, files_, {primary->peer, primary->name},
+                                 source.id, record.id));
   co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
                               std::move(copy.files)};
 }

@@ -24,10 +24,9 @@ Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc
 }
 
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
-                                    files::FileStore& store, Address primary, DbId from,
+                                    files::FileStore& store, rpc::Peer primary, DbId from,
                                     DbId into) {
-  const auto channel = std::make_shared<rpc::Channel>(
-      runtime, network.Dial(primary, io::Audience::kMembers), nullptr);
+  const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2s));
   CopiedImage copy;
   NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));

@@ -23,7 +23,8 @@ Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc
 
 // Exports `from` at its primary's address, and copies the files.
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
-                                    files::FileStore& store, Address primary, DbId from, DbId into);
+                                    files::FileStore& store, rpc::Peer primary, DbId from,
+                                    DbId into);
 
 // The exporting side: keeps files on disk while a channel is busy copying them.
 class Loans {

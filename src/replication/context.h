@@ -48,7 +48,7 @@ struct Context : Services {
   Task<Result<typename Message::Reply>> Call(NodeName host, Message message, Duration limit) {
     const catalog::Node* node = directory.Find(host);
     if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
-    co_return co_await dialer.Call(node->peer, std::move(message), limit);
+    co_return co_await dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
   }
 
   // One compare-and-swap. Returns the record as it then is, whether or not that applied.

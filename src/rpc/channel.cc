@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/rare.h"
 
 namespace neap::rpc {
 namespace {
@@ -14,6 +15,10 @@ namespace {
 constexpr std::string_view kGreeting = "neap wire 1\n";
 constexpr std::size_t kPrefixBytes = 12;
 static_assert(kGreeting.size() == kPrefixBytes);
+
+// A dialer's first message is a call with the name of the node that it wants. It is answered only
+// to refuse. A node of version 0.1 answers that it takes no such message, and carries on.
+constexpr Type kWantedType = 0;
 
 // Past this, waiting for more messages saves nothing.
 constexpr std::size_t kFlushBytes = 64 * kKiB;
@@ -29,6 +34,29 @@ bool Fill(std::string& to, std::size_t size, std::string_view& from) {
 }
 
 }  // namespace
+
+void Handlers::AnswerAs(NodeName name) {
+  by_type_[kWantedType] = [name = std::move(name)](Channel& channel, std::uint64_t call,
+                                                   const Bytes& body) -> Result<> {
+    NEAP_LET(const auto wanted, Decode<NodeName>(body));
+    if (wanted == name) return {};
+    Rare<"rpc: another node had the address">();
+    const Failure refusal = Fail(ErrorKind::kUnavailable, "{} answers at its address", name);
+    channel.Write({Channel::Kind::kFailure, kWantedType, call}, refusal.value());
+    return refusal;
+  };
+}
+
+std::shared_ptr<Channel> Channel::Dial(io::Runtime& runtime, io::Network& network, const Peer& peer,
+                                       const Handlers* handlers) {
+  auto channel = std::make_shared<Channel>(
+      runtime, network.Dial(peer.address, io::Audience::kMembers), handlers);
+  if (!peer.name.empty()) {
+    channel->Write({Kind::kRequest, kWantedType, ++channel->last_call_},
+                   std::string_view(peer.name));
+  }
+  return channel;
+}
 
 Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers)
     : runtime_(runtime), stream_(std::move(stream)), handlers_(handlers), flush_(runtime) {
@@ -69,9 +97,11 @@ void Channel::Disconnect(const Error& why) {
   stream_.reset();
   why_closed_ = why.message;
   greeted_or_closed_.NotifyAll();
-  while (!pending_.empty()) {
-    pending_.begin()->second->Finish(Fail(ErrorKind::kUnknown, "{}", why.message));
-  }
+  FailCalls({ErrorKind::kUnknown, why.message});
+}
+
+void Channel::FailCalls(const Error& why) {
+  while (!pending_.empty()) pending_.begin()->second->Finish(Failure(why));
 }
 
 std::size_t Channel::unsent_bytes() const {
@@ -222,6 +252,13 @@ Result<> Channel::Dispatch(const Bytes& frame) {
     if (header.call == 0) return unknown;
     Write({Kind::kFailure, header.type, header.call}, unknown.value());
     return {};
+  }
+
+  if (header.type == kWantedType) {
+    NEAP_LET(const Error refusal, Decode<Error>(body));
+    if (refusal.kind != ErrorKind::kUnavailable) return {};
+    FailCalls(refusal);
+    return Failure(refusal);
   }
 
   const auto found = pending_.find(header.call);

@@ -20,7 +20,8 @@
 
 namespace neap::rpc {
 
-// Ranges: replication 1-19, files 20-29, pool 30-49, host 50-79, control 80-99.
+// Ranges: the channel itself 0, replication 1-19, files 20-29, pool 30-49, host 50-79, control
+// 80-99.
 using Type = std::uint8_t;
 
 // The reply to a call that has nothing to say.
@@ -32,6 +33,14 @@ inline constexpr Duration kDialPatience = 8s;
 
 inline constexpr std::size_t kMaxMessageBytes = kGiB;
 
+// Whom to dial. An address may have passed to another node since it was registered.
+struct Peer {
+  Address address;
+  NodeName name;  // Empty if any node will do, as when a checksum vouches for the answer.
+
+  auto operator<=>(const Peer&) const = default;
+};
+
 class Channel;
 
 // What to do with each type of message. It must outlive the channels that use it.
@@ -41,6 +50,8 @@ class Handlers {
   // cancelled if the channel closes, and which must not own the channel.
   template <class Message, class Handle>
   void On(Handle handle);
+  // Hangs up on a caller that wants a node of another name, before taking any of its messages.
+  void AnswerAs(NodeName name);
 
  private:
   friend class Channel;
@@ -54,6 +65,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   // Create with make_shared. It closes when its last owner lets go. `handlers` may be null.
   Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers);
   ~Channel();
+
+  // If another node answers, the channel closes and its calls fail with kUnavailable.
+  static std::shared_ptr<Channel> Dial(io::Runtime& runtime, io::Network& network, const Peer& peer,
+                                       const Handlers* handlers);
 
   // Messages sent in one turn of the loop leave together. Does nothing on a closed channel.
   template <class Message>
@@ -138,6 +153,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum);
   void Flush();
   void Disconnect(const Error& why);
+  void FailCalls(const Error& why);
 
   std::span<char> Room() override;
   void OnData(std::string_view bytes) override;

@@ -7,27 +7,32 @@ constexpr Duration kIdleLimit = 30s;
 
 }  // namespace
 
-Task<Result<std::shared_ptr<Channel>>> Dialer::Reach(const Address& address, Duration limit) {
-  Line& line = lines_[address];
+bool Dialer::IsOpen(const Peer& peer) const {
+  const auto found = lines_.find(peer);
+  return found != lines_.end() && !found->second.channel->closed() &&
+         found->second.channel->received_bytes() > 0;
+}
+
+Task<Result<std::shared_ptr<Channel>>> Dialer::Reach(const Peer& peer, Duration limit) {
+  Line& line = lines_[peer];
   line.used = true;
   if (!line.channel || line.channel->closed() ||
       (line.channel->received_bytes() == 0 && runtime_.Now() - line.dialled >= kDialPatience)) {
     line.dialled = runtime_.Now();
-    line.channel = std::make_shared<Channel>(
-        runtime_, network_.Dial(address, io::Audience::kMembers), nullptr);
+    line.channel = Channel::Dial(runtime_, network_, peer, nullptr);
   }
   if (!sweep_.pending()) sweep_.Set(kIdleLimit, [this] { Sweep(); });
 
   std::shared_ptr<Channel> channel = line.channel;
   if (const Result<> greeted = co_await channel->Greeted(limit); !greeted) {
-    co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: {}", address,
+    co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: {}", peer.address,
                    greeted.error().message);
   }
   co_return channel;
 }
 
-void Dialer::Forget(const Address& address, const Channel& channel) {
-  const auto found = lines_.find(address);
+void Dialer::Forget(const Peer& peer, const Channel& channel) {
+  const auto found = lines_.find(peer);
   if (found != lines_.end() && found->second.channel.get() == &channel) lines_.erase(found);
 }
 

@@ -166,6 +166,30 @@ TEST_F(RpcTest, TheDialerGivesUpOnASilentConnection) {
   EXPECT_EQ(Call({"z"}), "z");
 }
 
+TEST_F(RpcTest, ANodeOfAnotherNameTakesNoMessage) {
+  service.handlers.AnswerAs("new");
+  const auto channel = Channel::Dial(a.runtime(), a.network(), {"b", "old"}, nullptr);
+  channel->Send(Note{"for the old one"});
+  const Error error = world.Run(channel->Call(Echo{"x"}, 1s)).error();
+  EXPECT_EQ(error.kind, ErrorKind::kUnavailable);
+  EXPECT_EQ(error.message, "new answers at its address");
+  EXPECT_TRUE(service.heard.empty());
+
+  EXPECT_EQ(world.Run(dialer.Call(Peer{"b", "new"}, Echo{"x"}, 1s)), "x");
+  EXPECT_FALSE(world.Run(dialer.Call(Peer{"b", "old"}, Echo{"x"}, 1s)));
+}
+
+TEST_F(RpcTest, ANodeThatChecksNoNameAnswersAll) {
+  EXPECT_EQ(world.Run(dialer.Call(Peer{"b", "any"}, Echo{"x"}, 1s)), "x");
+}
+
+TEST_F(RpcTest, TheFirstCallAfterAPowerLossIsAnswered) {
+  ASSERT_EQ(Call({"before"}), "before");
+  b.LosePower();
+  b.Start<Service>(b);
+  EXPECT_EQ(Call({"after"}), "after");
+}
+
 TEST_F(RpcTest, TheDialerFindsARestartedServer) {
   ASSERT_TRUE(Call({"x"}));
   b.Kill();
