@@ -59,6 +59,21 @@ def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):
     assert "name the machine" in init(tmp_path / "other", port, hosts=["0.0.0.0"], run=refusal)
 
 
+def test_init_run_again_keeps_every_file_and_where_data_goes(tmp_path, port):
+    def again(run=neap):
+        return run("init", "--dir", tmp_path, "--etcd", ",".join(MACHINES),
+                   "--hosts", ",".join([*MACHINES, "127.0.0.4"]), "--workers", MACHINES[0])
+
+    init(tmp_path, port)
+    before = {path: path.read_text() for path in tmp_path.rglob("*.toml")}
+    again()
+    assert {path: path.read_text() for path in before} == before
+    assert "data/host-3" in (tmp_path / "machines/127.0.0.4/host-3.toml").read_text()
+
+    shutil.rmtree(tmp_path / "machines")
+    assert "Give --data" in again(run=refusal)
+
+
 @pytest.fixture
 def config(tmp_path, port):
     init(tmp_path, port)

@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "cli/serve/layout.h"
+#include "cli/serve/etcd_entry.h"
 #include "cli/serve/service.h"
 #include "os/credentials.h"
 #include "os/etcd.h"
@@ -17,30 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// etcd refuses to change its members until they have been connected for five seconds.
-constexpr Duration kRejoinLimit = 20s;
-constexpr Duration kQuorumProbeLimit = 1500ms;
-
-// A member that has lost its folder has also lost its votes, so it may only return as a new member.
-// Returns false if the others have no quorum, as when all are starting for the first time.
-Task<Result<bool>> Rejoin(os::Environment& environment, Address peer) {
-  io::Runtime& runtime = environment.runtime();
-  if (!co_await io::WithTimeout(runtime, kQuorumProbeLimit, environment.consensus().Get("/"))) {
-    co_return false;
-  }
-  for (const Uptime deadline = runtime.Now() + kRejoinLimit;; co_await io::Sleep(runtime, 250ms)) {
-    const Result<> replaced = co_await environment.etcd().ReplaceMember("https://" + peer);
-    if (replaced) co_return true;
-    if (runtime.Now() > deadline) co_return Failure(replaced.error());
-  }
-}
-
-Result<bool> JoinsOthers(const NodeConfig& config) {
-  NEAP_LET(const auto environment, os::Environment::Open(config.access));
-  if (config.members.size() == 1 || HasEtcdData(config.dir)) return false;
-  return environment->runtime().Run(Rejoin(*environment, config.peer));
-}
-
 // etcd listens only on IP addresses.
 std::string ListenUrl(const Address& address) {
   os::HostPort parts = os::SplitAddress(address).value();
@@ -48,7 +24,9 @@ std::string ListenUrl(const Address& address) {
   return "https://" + os::JoinAddress(parts);
 }
 
-std::vector<std::string> Command(const fs::path& program, const NodeConfig& config, bool joins) {
+// With a token it begins a new etcd.
+std::vector<std::string> Command(const fs::path& program, const NodeConfig& config,
+                                 const std::optional<std::string>& token) {
   std::vector<std::string> words{program};
   const auto set = [&](const std::string& flag, const auto& value) {
     words.push_back(fmt::format("--{}={}", flag, value));
@@ -62,9 +40,8 @@ std::vector<std::string> Command(const fs::path& program, const NodeConfig& conf
   set("initial-advertise-peer-urls", "https://" + config.peer);
   set("initial-cluster",
       absl::StrReplaceAll(absl::StrJoin(config.members, ","), {{"=", "=https://"}}));
-  set("initial-cluster-state", joins ? "existing" : "new");
-  // A lone member that lost its folder is a new cluster, and must not pass for the old one.
-  set("initial-cluster-token", alone ? NewEtcdToken() : config.token);
+  set("initial-cluster-state", token ? "new" : "existing");
+  if (token) set("initial-cluster-token", *token);
 
   for (const std::string link : {"", "peer-"}) {
     set(link + "cert-file", (config.access.credentials / os::kCertificateFile).native());
@@ -95,11 +72,14 @@ Result<> RunEtcd(const NodeConfig& config) {
   NEAP_LET(const fs::path program, FindEtcd());
   NEAP_TRY(os::CheckCanListen(config.client));
   NEAP_TRY(os::CheckCanListen(config.peer));
-  NEAP_LET(const bool joins, JoinsOthers(config));
   NEAP_TRY(os::CreatePrivateFolder(config.dir));
+  std::optional<std::string> token;
+  if (!HasEtcdData(config.dir)) {
+    NEAP_LET(token, AwaitEntry(config));
+  }
   // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
   setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
-  return os::Execute(Command(program, config, joins));
+  return os::Execute(Command(program, config, token));
 }
 
 Result<fs::path> FindEtcd() {

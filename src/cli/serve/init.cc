@@ -13,13 +13,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kUsualData = "/var/lib/neap";
+
 struct InitOptions {
   std::string dir;
   std::vector<std::string> etcd;
   std::vector<std::string> hosts;  // "MACHINE" or "MACHINE@ZONE".
   std::vector<std::string> workers;
   int port = kFirstPort;
-  std::string data = "/var/lib/neap";
+  std::optional<std::string> data;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> cache_bytes;
   bool no_tls = false;
@@ -68,6 +70,33 @@ Result<ClusterFile> Plan(const InitOptions& options) {
   return cluster;
 }
 
+fs::path ConfigFile(const fs::path& dir, const ClusterFile::Node& node) {
+  return dir / "machines" / MachineOf(node) / (node.name + ".toml");
+}
+
+// What the files that this run writes must share with those of an earlier one.
+struct Common {
+  fs::path data;
+  std::string etcd_token;
+};
+
+Result<Common> FindCommon(const InitOptions& options, const ClusterFile& cluster) {
+  for (const ClusterFile::Node& node : cluster.nodes) {
+    const fs::path file = ConfigFile(options.dir, node);
+    if (node.role != kEtcd || !fs::exists(file)) continue;
+    NEAP_LET(const fs::path dir, ReadSetting(file, "dir"));
+    NEAP_LET(std::string token, ReadSetting(file, "token"));
+    return Common{options.data.value_or(dir.parent_path()), std::move(token)};
+  }
+  if (!options.data && fs::exists(fs::path(options.dir) / "cluster.json")) {
+    return Fail(ErrorKind::kInvalid,
+                "{}/machines has lost etcd's files, which say where nodes keep their data. Give "
+                "--data as it was at first; the default is {}",
+                options.dir, kUsualData);
+  }
+  return Common{options.data.value_or(kUsualData), NewEtcdToken()};
+}
+
 // A folder from which commands can reach the cluster.
 Result<> WriteMember(const fs::path& authority, const fs::path& folder, const ClusterFile& cluster,
                      const std::vector<std::string>& machine_names) {
@@ -80,28 +109,28 @@ Result<> WriteMember(const fs::path& authority, const fs::path& folder, const Cl
 
 Result<> Init(const InitOptions& options) {
   NEAP_LET(const ClusterFile cluster, Plan(options));
+  NEAP_LET(const Common common, FindCommon(options, cluster));
   const fs::path dir = options.dir;
   const fs::path authority = dir / "authority";
   NEAP_TRY(os::CreateAuthority(authority));
 
-  const std::string etcd_token = NewEtcdToken();
   std::map<std::string, std::string> nodes_on;
   std::size_t hosts = 0;
   for (const ClusterFile::Node& node : cluster.nodes) {
     const std::string machine = MachineOf(node);
-    const fs::path folder = dir / "machines" / machine;
-    if (!nodes_on.contains(machine)) NEAP_TRY(WriteMember(authority, folder, cluster, {machine}));
+    const fs::path file = ConfigFile(dir, node);
+    if (!nodes_on.contains(machine))
+      NEAP_TRY(WriteMember(authority, file.parent_path(), cluster, {machine}));
     nodes_on[machine] += node.name + " ";
 
-    NodeConfig config = ConfigFor(cluster, node, etcd_token);
-    if (node.role != kWorker) config.dir = fs::path(options.data) / node.name;
+    NodeConfig config = ConfigFor(cluster, node, common.etcd_token);
+    if (node.role != kWorker) config.dir = common.data / node.name;
     if (node.role == kHost) {
       config.zone = ZoneIn(options.hosts[hosts++]);
       config.memory_bytes = options.memory_bytes;
       config.cache_bytes = options.cache_bytes;
     }
-    const fs::path file = folder / (node.name + ".toml");
-    if (node.role == kEtcd || !fs::exists(file)) NEAP_TRY(WriteNodeConfig(file, config));
+    if (!fs::exists(file)) NEAP_TRY(WriteNodeConfig(file, config));
   }
   NEAP_TRY(WriteMember(authority, dir, cluster, {}));
 
@@ -133,7 +162,8 @@ void AddInitCommand(CLI::App& neap) {
   add_list("--workers", options.workers, "The machine of each worker");
   AddCount(command, "--port", options.port, 1, UINT16_MAX,
            "The first port on each machine (default: 7400)");
-  AddPath(command, "--data", options.data, "Where nodes keep data (default: /var/lib/neap)");
+  AddPath(command, "--data", options.data,
+          "Where new nodes keep data (default: as the others do, or /var/lib/neap)");
   AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);
   command.add_flag("--no-tls", options.no_tls, "Do not encrypt between hosts and workers");
   command.add_flag("--no-client-tls", options.no_client_tls, "Do not encrypt for tenants or HTTP");

@@ -25,8 +25,7 @@ Result<> AddNodes(ClusterFile& cluster, const std::string& role,
 [[nodiscard]] NodeConfig ConfigFor(const ClusterFile& cluster, const ClusterFile::Node& node,
                                    const std::string& etcd_token);
 
-// etcd derives its cluster id from this. Each set-up makes a new one, so that nodes can tell an
-// etcd that started afresh from the one they knew. Members that have their data ignore it.
+// A new etcd derives its cluster id from some of these: see etcd_entry.h.
 [[nodiscard]] std::string NewEtcdToken();
 
 }  // namespace neap::cli

@@ -79,15 +79,18 @@ Result<> Apply(CLI::App& command, std::string key, const toml::node& value,
   return {};
 }
 
-Result<> ApplyFile(CLI::App& command, const fs::path& file) {
+Result<toml::table> ReadTable(const fs::path& file) {
   NEAP_LET(const std::string text, os::ReadFile(file));
-  toml::table table;
   try {
-    table = toml::parse(text);
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     return Fail(ErrorKind::kInvalid, "{}, line {}: not valid TOML in UTF-8: {}", file.native(),
                 error.source().begin.line, error.description());
   }
+}
+
+Result<> ApplyFile(CLI::App& command, const fs::path& file) {
+  NEAP_LET(const toml::table table, ReadTable(file));
   for (const auto& [key, value] : table) {
     const Result<> applied =
         Apply(command, std::string(key.str()), value, fs::absolute(file).parent_path());
@@ -129,7 +132,7 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
       ->type_name("URL");
   if (role == kEtcd) {
     AddList(command, "--members", config.members, "All members, as NAME=PEER_ADDRESS,...");
-    command.add_option("--token", config.token, "The same on all members, and new for a new etcd");
+    command.add_option("--token", config.token, "The same on all members");
     return;
   }
   AddAddress(command, "--http", config.http, "Where it serves /metrics and /ready");
@@ -168,6 +171,11 @@ Result<> CompleteNodeFlags(CLI::App& command, const std::optional<fs::path>& fil
                 option->get_single_name(), file ? file->native() : "a file named by --config");
   }
   return {};
+}
+
+Result<std::string> ReadSetting(const fs::path& file, std::string_view key) {
+  NEAP_LET(const toml::table table, ReadTable(file));
+  return table[key].value_or(std::string());
 }
 
 Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {

@@ -59,6 +59,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config);
 // none is missing. Paths in the file are relative to its folder.
 Result<> CompleteNodeFlags(CLI::App& command, const std::optional<std::filesystem::path>& file);
 
+// One that is text, as the file has it. Empty if it is not there.
+Result<std::string> ReadSetting(const std::filesystem::path& file, std::string_view key);
+
 Result<> WriteNodeConfig(const std::filesystem::path& file, const NodeConfig& config);
 
 }  // namespace neap::cli

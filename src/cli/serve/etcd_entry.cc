@@ -1,0 +1,128 @@
+#include "cli/serve/etcd_entry.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "cli/serve/layout.h"
+#include "os/environment.h"
+#include "os/etcd.h"
+#include "rpc/dialer.h"
+#include "rpc/server.h"
+
+namespace neap::cli {
+namespace {
+
+using Entry = Result<std::optional<std::string>>;
+
+constexpr Duration kAskLimit = 1500ms;
+constexpr Duration kAskPause = 100ms;
+constexpr Duration kQuietWait = 5s;
+constexpr Duration kReminderPause = 30s;
+// For its last answers to leave.
+constexpr Duration kLastWords = 50ms;
+
+// Between members that are waiting, at their peer addresses. Both sides learn from one call, so
+// neither needs the other again once that has turned into etcd.
+struct Empty {
+  static constexpr rpc::Type kType = 100;
+  using Reply = Empty;
+  NodeName member;
+  std::string share;  // Of the token.
+};
+
+class Waiting {
+ public:
+  Waiting(os::Environment& environment, const NodeConfig& config)
+      : environment_(environment),
+        runtime_(environment.runtime()),
+        config_(config),
+        own_{config.name, NewEtcdToken()} {
+    for (const std::string& member : config.members) {
+      const std::size_t equals = member.find('=');
+      addresses_[member.substr(0, equals)] = member.substr(equals + 1);
+    }
+    shares_[own_.member] = own_.share;
+    handlers_.On<Empty>([this](rpc::Channel&, Empty other) -> Task<Result<Empty>> {
+      Note(other);
+      co_return own_;
+    });
+  }
+
+  Task<Entry> Run() {
+    NEAP_CO_TRY(server_.Listen(environment_.network(), config_.peer));
+    Scope reminders;
+    reminders.Spawn(Remind());
+    co_return co_await WhenEither(Join(), BeginAfresh());
+  }
+
+ private:
+  Task<Entry> Join() {
+    for (;; co_await io::Sleep(runtime_, kAskPause)) {
+      Result<> taken = (co_await environment_.consensus().Get("/")).map([](const auto&) {});
+      // It refuses to change its members until they have been connected for five seconds.
+      if (taken) taken = co_await environment_.etcd().ReplaceMember("https://" + config_.peer);
+      if (taken) co_return std::nullopt;
+      obstacle_ = std::move(taken.error().message);
+    }
+  }
+
+  Task<Entry> BeginAfresh() {
+    for (; shares_.size() < addresses_.size(); co_await io::Sleep(runtime_, kAskPause)) {
+      std::vector<Task<Result<Empty>>> calls;
+      for (const auto& [member, address] : addresses_) {
+        if (member != own_.member) calls.push_back(dialer_.Call(address, own_, kAskLimit));
+      }
+      for (const Result<Empty>& other : co_await WhenAll(std::move(calls))) {
+        if (other) Note(*other);
+      }
+    }
+    co_await io::Sleep(runtime_, kLastWords);
+    std::string token = config_.token;
+    for (const auto& [member, share] : shares_) token += share;
+    co_return token;
+  }
+
+  void Note(const Empty& other) {
+    if (addresses_.contains(other.member)) shares_[other.member] = other.share;
+  }
+
+  Task<> Remind() {
+    for (Duration pause = kQuietWait;; pause = kReminderPause) {
+      co_await io::Sleep(runtime_, pause);
+      std::vector<NodeName> others;
+      for (const auto& [member, address] : addresses_) {
+        if (!shares_.contains(member)) others.push_back(member);
+      }
+      spdlog::warn(
+          "{} has no data, so it waits for a majority of etcd to let it in ({}). If etcd is new, "
+          "or "
+          "most members have lost their data, start {} with an empty folder too",
+          own_.member, obstacle_, fmt::join(others, " and "));
+    }
+  }
+
+  os::Environment& environment_;
+  io::Runtime& runtime_;
+  const NodeConfig& config_;
+  const Empty own_;
+  std::map<NodeName, Address> addresses_;
+  std::map<NodeName, std::string> shares_;
+  std::string obstacle_;
+  rpc::Handlers handlers_;
+  rpc::Dialer dialer_{runtime_, environment_.network()};
+  rpc::Server server_{runtime_, handlers_};
+};
+
+}  // namespace
+
+Entry AwaitEntry(const NodeConfig& config) {
+  os::Access access = config.access;
+  access.tls = true;  // As etcd's own links are.
+  NEAP_LET(const auto environment, os::Environment::Open(access));
+  Waiting waiting(*environment, config);
+  return environment->runtime().Run(waiting.Run());
+}
+
+}  // namespace neap::cli

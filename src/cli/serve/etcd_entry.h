@@ -1,0 +1,19 @@
+// cli/serve/etcd_entry.h: how a member of etcd that has no data may start.
+//
+// It may have lost its folder, and with it votes and entries that the others count on. Under its
+// old id it would help a member that is behind to lead. So it waits, until either the others have a
+// quorum and take it in as a new member, or every one of them says that it has no data either.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/serve/node_config.h"
+
+namespace neap::cli {
+
+// Returns nothing once the others expect it. If all are to begin afresh, it returns the token that
+// they have agreed on. That is new each time, so that nodes can tell the new etcd from the old.
+Result<std::optional<std::string>> AwaitEntry(const NodeConfig& config);
+
+}  // namespace neap::cli
