@@ -8,8 +8,8 @@ Task<Result<std::shared_ptr<rpc::Channel>>> Dial(Cluster& cluster, NodeName host
                                                  const rpc::Handlers* handlers) {
   const Result<catalog::Node> node = cluster.FindHost(host);
   if (!node) co_return NotYet("{}", node.error().message);
-  auto channel = std::make_shared<rpc::Channel>(
-      cluster.runtime(), cluster.network().Dial(node->peer, io::Audience::kMembers), handlers);
+  auto channel =
+      rpc::Channel::Dial(cluster.runtime(), cluster.network(), {node->peer, host}, handlers);
   NEAP_CO_TRY(co_await channel->Greeted(kQuickCall));
   co_return channel;
 }

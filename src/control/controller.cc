@@ -117,7 +117,7 @@ std::size_t Controller::PlaceInLine() const {
 Task<bool> Controller::Answers(NodeName host) {
   const catalog::Node* node = directory_.Find(host);
   if (node == nullptr) co_return false;
-  co_return (co_await dialer_.Call(node->peer, Ping{}, kPingLimit)).has_value();
+  co_return (co_await dialer_.Call(rpc::Peer{node->peer, host}, Ping{}, kPingLimit)).has_value();
 }
 
 // Whether half or more of a small sample of hosts, this one included, can be reached.

@@ -90,7 +90,8 @@ Task<> Steward::PingHosts() {
 
 Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay) {
   co_await io::Sleep(runtime_, delay);
-  const Result<rpc::Done> pong = co_await dialer_.Call(host.peer, Ping{}, kPingLimit);
+  const Result<rpc::Done> pong =
+      co_await dialer_.Call(rpc::Peer{host.peer, host.name}, Ping{}, kPingLimit);
   const bool up = pong.has_value();
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
@@ -117,7 +118,8 @@ Task<> Steward::GatherUsage() {
   }
   std::vector<Result<Usage>> usages(hosts.size());
   (void)co_await ForEach(hosts.size(), kUsagesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    usages[i] = co_await dialer_.Call(hosts[i].peer, GetUsage{}, kUsageLimit);
+    usages[i] =
+        co_await dialer_.Call(rpc::Peer{hosts[i].peer, hosts[i].name}, GetUsage{}, kUsageLimit);
     co_return {};
   });
   map_.BeginRound();

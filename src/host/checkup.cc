@@ -88,6 +88,7 @@ Result<> Checkup::CheckWorthKeeping() const {
 }
 
 Task<Result<>> Checkup::Refurnish() {
+  NEAP_CO_TRY(co_await folder_.Check());  // Another's folder lacks them too.
   Rare<"host: files vanished from its folder">();
   if (!std::exchange(vanished_, true)) {
     spdlog::error("files have vanished from this host's folder; putting them back");

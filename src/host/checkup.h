@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/folder.h"
 #include "host/rewrite_log.h"
 #include "io/disk.h"
 #include "replication/replicas.h"
@@ -16,8 +17,12 @@ namespace neap::host {
 
 class Checkup {
  public:
-  Checkup(io::Disk& disk, RewriteLog& rewrites, replication::Replicas& replicas)
-      : disk_(disk), rewrites_(rewrites), replicas_(replicas), context_(replicas.context()) {}
+  Checkup(io::Disk& disk, Folder& folder, RewriteLog& rewrites, replication::Replicas& replicas)
+      : disk_(disk),
+        folder_(folder),
+        rewrites_(rewrites),
+        replicas_(replicas),
+        context_(replicas.context()) {}
 
   // Once the replicas are open. It never returns.
   Task<> Run();
@@ -39,6 +44,7 @@ class Checkup {
   void NoteRefurnished();
 
   io::Disk& disk_;
+  Folder& folder_;
   RewriteLog& rewrites_;
   replication::Replicas& replicas_;
   replication::Context& context_;

@@ -15,6 +15,10 @@ using catalog::Database;
 
 constexpr Duration kCheckPause = 1s;
 
+bool Lost(const Result<Label>& label) {
+  return !label && label.error().kind == ErrorKind::kDamaged;
+}
+
 // A host stores a database's record only while it holds a replica.
 Result<> CheckHolds(const std::vector<Database>& records, const NodeName& host) {
   const auto foreign = std::ranges::find_if(
@@ -53,12 +57,8 @@ std::invoke_result_t<Ask&> Folder::Insist(Ask ask) {
 }
 
 Task<Result<>> Folder::Open() {
-  Result<Label> label = co_await ReadLabel(disk_);
-  if (!label && label.error().kind == ErrorKind::kNotFound) co_return {};
-  if (!label && label.error().kind == ErrorKind::kDamaged) {
-    spdlog::error("{}; going by what the folder holds", label.error().message);
-    co_return {};
-  }
+  Result<Label> label = co_await ReadLabel(runtime_, disk_);
+  if (Lost(label)) co_return {};
   NEAP_CO_LET(const Label found, std::move(label));
   if (found.cluster.value_or(cluster_) != cluster_) {
     NEAP_CO_TRY(co_await Insist([&] { return CheckWasOurs(*found.cluster); }));
@@ -115,23 +115,19 @@ Task<Result<>> Folder::AskWhoseTheyAre(const std::vector<Database>& records) {
                  records.front().name);
 }
 
-Task<Result<>> Folder::Check() {
+Task<Result<bool>> Folder::Check() {
   const std::optional<Label> expected = stored_;
-  const Result<Label> found = co_await ReadLabel(disk_);
-  if (!found && found.error().kind == ErrorKind::kNotFound && !expected) co_return {};
-  NEAP_CO_TRY(found.and_then([this](const Label& label) { return CheckHost(label); }));
-  if (found->cluster.value_or(cluster_) == cluster_ || expected == *found) co_return {};
+  Result<Label> label = co_await ReadLabel(runtime_, disk_);
+  if (Lost(label)) co_return false;
+  NEAP_CO_LET(const Label found, std::move(label));
+  NEAP_CO_TRY(CheckHost(found));
+  if (found.cluster.value_or(cluster_) == cluster_ || expected == found) co_return true;
   co_return Fail(ErrorKind::kInvalid, "the data folder now belongs to another cluster, {}",
-                 ToString(*found->cluster));
+                 ToString(*found.cluster));
 }
 
 void Folder::Raise(Format format) {
   format_ = std::max(format_, format);
-  outdated_.NotifyAll();
-}
-
-void Folder::Relabel() {
-  stored_.reset();
   outdated_.NotifyAll();
 }
 
@@ -149,10 +145,10 @@ Task<Result<>> Folder::Write(Label label) {
 
 Task<Error> Folder::Keep() {
   while (true) {
-    Result<> sound = co_await Check();
-    const auto is = [&](ErrorKind kind) { return !sound && sound.error().kind == kind; };
-    if (is(ErrorKind::kInvalid) || is(ErrorKind::kTooNew)) co_return sound.error();
-    if (sound ? stored_ != Wanted() : is(ErrorKind::kDamaged)) {
+    const Result<bool> labelled = co_await Check();
+    if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();
+    Result<> sound = labelled.map([](bool) {});
+    if (labelled && (!*labelled || stored_ != Wanted())) {
       sound = co_await Write(Wanted());
       if (!sound) spdlog::warn("cannot label the data folder: {}", sound.error().message);
     }

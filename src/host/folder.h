@@ -28,17 +28,15 @@ class Folder {
   // Call it with the records in the folder's log, before acting on any. They show whose a folder
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
-  // Writes the label, and again whenever it is damaged or out of date. Returns if another's folder
+  // Writes the label, and again whenever it is lost or out of date. Returns if another's folder
   // takes this one's place.
   Task<Error> Keep();
   // The runtime's format rises once Keep has stored this.
   void Raise(Format format);
 
-  // Whether the label is still there. Fails with kNotFound if the folder has been emptied, kInvalid
-  // or kTooNew if another has taken its place, kDamaged, or kSystem if the disk refuses.
-  Task<Result<>> Check();
-  // Has Keep write the label again, once an emptied folder has been dealt with.
-  void Relabel();
+  // Fails if another's folder has taken this one's place, or with kSystem if the disk refuses.
+  // Otherwise it says whether the label is still there, and sound.
+  Task<Result<bool>> Check();
 
  private:
   [[nodiscard]] Result<> CheckHost(const Label& label) const;

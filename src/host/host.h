@@ -73,7 +73,7 @@ class Host {
   Turns turns_;  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   replication::Replicas replicas_;
   RoomKeeper room_keeper_;
-  Checkup checkup_{disk_, rewrites_, replicas_};
+  Checkup checkup_{disk_, folder_, rewrites_, replicas_};
   Probation probation_{disk_, replicas_};
   Office office_;
   Router router_;

@@ -9,6 +9,8 @@
 namespace neap::host {
 namespace {
 
+constexpr std::size_t kLongestBytes = 4 * kKiB;
+
 std::string Sealed(std::string_view lines) {
   return fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
 }
@@ -42,9 +44,10 @@ Result<Label> FromText(std::string_view text) {
 
 }  // namespace
 
-Task<Result<Label>> ReadLabel(io::Disk& disk) {
-  std::vector<std::string> paths{kLabelPath};
-  co_return (co_await disk.ReadFiles(std::move(paths))).front().and_then(FromText);
+Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk) {
+  NEAP_CO_LET(const Bytes text,
+              co_await files::ReadWhole(runtime, disk, kLabelPath, kLongestBytes));
+  co_return FromText(text.view());
 }
 
 Task<Result<>> WriteLabel(io::Disk& disk, Label label) {

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "catalog/cluster_id.h"
 #include "io/disk.h"
+#include "io/runtime.h"
 
 namespace neap::host {
 
@@ -21,8 +22,9 @@ struct Label {
   bool operator==(const Label&) const = default;
 };
 
-// Fails with kNotFound, kDamaged, kTooNew, or kSystem if the disk refuses.
-Task<Result<Label>> ReadLabel(io::Disk& disk);
+// Waits out read errors. Fails with kDamaged if the label is missing or unsound, with kTooNew, or
+// with kSystem if it cannot be opened.
+Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk);
 // Atomic, and durable on return.
 Task<Result<>> WriteLabel(io::Disk& disk, Label label);
 

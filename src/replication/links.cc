@@ -103,8 +103,7 @@ void Links::Dial(const NodeName& peer, Link& link) {
   const catalog::Node* node = directory_.Find(peer);
   if (node == nullptr || muted_()) return;
   by_channel_.erase(link.channel_.get());
-  link.channel_ = std::make_shared<rpc::Channel>(
-      runtime_, network_.Dial(node->peer, io::Audience::kMembers), &handlers_);
+  link.channel_ = rpc::Channel::Dial(runtime_, network_, {node->peer, peer}, &handlers_);
   by_channel_[link.channel_.get()] = &link;
   link.answered_.reset();
   link.received_bytes_ = 0;

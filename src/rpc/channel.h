@@ -21,7 +21,7 @@
 namespace neap::rpc {
 
 // Ranges: the channel itself 0, replication 1-19, files 20-29, pool 30-49, host 50-79, control
-// 80-99.
+// 80-99, cli 100.
 using Type = std::uint8_t;
 
 // The reply to a call that has nothing to say.

@@ -49,7 +49,9 @@ class FolderTest : public testing::Test {
   }
 
   sim::Disk& disk(std::size_t host) { return cluster.machine(host).disk(); }
-  Label LabelOf(std::size_t host) { return world.Run(ReadLabel(disk(host))).value(); }
+  Label LabelOf(std::size_t host) {
+    return world.Run(ReadLabel(cluster.machine(host).runtime(), disk(host))).value();
+  }
 
   void ExpectAllKeys() {
     ASSERT_TRUE(cluster.Settle());
