@@ -144,15 +144,16 @@ Task<Result<>> Folder::Write(Label label) {
 }
 
 Task<Error> Folder::Keep() {
-  while (true) {
+  for (bool due = false;;) {
     const Result<bool> labelled = co_await Check();
     if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();
-    Result<> sound = labelled.map([](bool) {});
-    if (labelled && (!*labelled || stored_ != Wanted())) {
-      sound = co_await Write(Wanted());
-      if (!sound) spdlog::warn("cannot label the data folder: {}", sound.error().message);
+    due = due || !labelled.value_or(true) || stored_ != Wanted();
+    if (labelled && due) {
+      const Result<> written = co_await Write(Wanted());
+      if (!written) spdlog::warn("cannot label the data folder: {}", written.error().message);
+      due = !written;
     }
-    if (!sound || stored_ == Wanted()) co_await io::WaitAtMost(runtime_, kCheckPause, outdated_);
+    if (due || stored_ == Wanted()) co_await io::WaitAtMost(runtime_, kCheckPause, outdated_);
   }
 }
 
