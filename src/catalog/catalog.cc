@@ -215,6 +215,19 @@ Task<Result<>> Catalog::RaiseFormat(Format format) {
   });
 }
 
+Task<Result<std::optional<Start>>> Catalog::LatestStart(NodeName host) {
+  return Read<Start>(layout::kStarts + host);
+}
+
+Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next) {
+  Item guard{layout::kStarts + host, {}};
+  if (current) guard.value = layout::ToValue(*current);
+  std::vector<Item> writes{{guard.key, layout::ToValue(next)}};
+  NEAP_CO_LET(const auto swapped, co_await consensus_.Swap(std::move(guard), std::move(writes)));
+  if (swapped.applied) co_return {};
+  co_return Fail(ErrorKind::kUnavailable, "{} was started twice at once", host);
+}
+
 Task<Result<>> Catalog::NoteId(ClusterId id) {
   return Edit<ClusterId>(layout::kClusterIds + ToString(id), [id](ClusterId& stored) -> Result<> {
     stored = id;

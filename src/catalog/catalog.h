@@ -81,6 +81,10 @@ class Catalog {
   // Never lowers it. Fails with kTooNew if the cluster is past what this program can read.
   Task<Result<>> RaiseFormat(Format format);
 
+  Task<Result<std::optional<Start>>> LatestStart(NodeName host);
+  // Fails unless this very call replaced `current`.
+  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next);
+
   // The ids that the cluster has, or had under earlier credentials.
   Task<Result<>> NoteId(ClusterId id);
   Task<Result<bool>> HasHadId(ClusterId id);

@@ -112,6 +112,15 @@ struct Node {
   bool operator==(const Node&) const = default;
 };
 
+// One start of a host. See incarnation.h.
+struct Start {
+  std::uint64_t series = 0;  // Random, and new whenever the catalog has no earlier start.
+  std::uint64_t number = 0;
+  Address peer;
+
+  bool operator==(const Start&) const = default;
+};
+
 // Its address without the port. Nodes on one machine fail together.
 [[nodiscard]] std::string MachineOf(const Node& node);
 

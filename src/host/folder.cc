@@ -65,6 +65,7 @@ Task<Result<>> Folder::Open() {
   }
   NEAP_CO_TRY(CheckHost(found));
   proven_ = found.cluster.has_value();
+  if (proven_) accepted_.Set(true);
   stored_ = found;
   runtime_.set_format(std::max(runtime_.format(), found.format));
   co_return {};
@@ -90,10 +91,15 @@ Task<Result<>> Folder::CheckWasOurs(catalog::ClusterId cluster) {
 Task<Result<>> Folder::Adopt(std::vector<Database> records) {
   if (!stored_) NEAP_CO_TRY(CheckHolds(records, host_));
   proven_ = proven_ || records.empty();
-  if (proven_) co_return {};
-  Rare<"host: a folder without a label was adopted">();
-  co_return co_await Insist([&] { return AskWhoseTheyAre(records); });
+  if (!proven_) {
+    Rare<"host: a folder without a label was adopted">();
+    NEAP_CO_TRY(co_await Insist([&] { return AskWhoseTheyAre(records); }));
+  }
+  accepted_.Set(true);
+  co_return {};
 }
+
+Task<> Folder::Accepted() { co_await accepted_.Get(); }
 
 // Ids are random and the catalog forgets none, so knowing one is proof. Knowing none proves the
 // opposite only if the catalog was never lost.

@@ -28,6 +28,8 @@ class Folder {
   // Call it with the records in the folder's log, before acting on any. They show whose a folder
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
+  // Waits until one of those two has shown that the host may use the folder.
+  Task<> Accepted();
   // Writes the label, and again whenever it is lost or out of date. Returns if another's folder
   // takes this one's place.
   Task<Error> Keep();
@@ -54,6 +56,7 @@ class Folder {
   const NodeName host_;
   const catalog::ClusterId cluster_;
 
+  Promise<bool> accepted_;
   bool proven_ = false;  // To be of this cluster.
   Format format_ = Format::kV1;
   std::optional<Label> stored_;

@@ -32,6 +32,7 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       catalog_(runtime, consensus),
       folder_(runtime, disk, catalog_, options_.self.name, options_.cluster),
       directory_(runtime, consensus, [this](Format format) { folder_.Raise(format); }),
+      enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
       files_(runtime, disk, network, {}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
@@ -40,7 +41,8 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
                engine::MemoryBudget({options_.memory_bytes,
                                      std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
       turns_(runtime),
-      replicas_({options_.self.name, runtime, network, files_, catalog_, directory_, engines_,
+      replicas_({options_.self.name, runtime, network, files_, catalog_, directory_,
+                 enlistment_.incarnation(), engines_,
                  [this](catalog::Database record) { return CopySource(std::move(record)); }},
                 files_.errands().disk(),
                 {.log_bytes = kLogPerMemory * options_.memory_bytes,
@@ -58,6 +60,20 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
 
 Task<Result<>> Host::Run() {
   NEAP_CO_TRY(co_await folder_.Open());
+  co_return co_await WhenEither(Serve(), Enlist());
+}
+
+Task<Result<>> Host::Enlist() {
+  co_await folder_.Accepted();
+  NEAP_CO_TRY(co_await enlistment_.Begin());
+  replicas_.FollowCatalog();
+  co_await listening_.Get();
+  co_await enlistment_.Register();
+  controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
+  co_return Failure(co_await enlistment_.Keep());
+}
+
+Task<Result<>> Host::Serve() {
   NEAP_CO_TRY(co_await replicas_.Open());
   NEAP_CO_TRY(co_await folder_.Adopt(StoredRecords()));
   co_await probation_.Begin();
@@ -65,7 +81,7 @@ Task<Result<>> Host::Run() {
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
   spdlog::info("serving {} replicas", replicas_.all().size());
   ServePeers();
-  scope_.Spawn(Register());
+  listening_.Set(true);
   scope_.Spawn(FollowDirectory());
   room_keeper_.Start();
   scope_.Spawn(Scrub());
@@ -110,18 +126,6 @@ void Host::ServePeers() {
         return usage;
       },
       [this] { return checkup_.CheckWorthKeeping(); });
-}
-
-Task<> Host::Register() {
-  io::Patience patience(runtime_, 100ms, 2s);
-  while (!co_await catalog_.Register(options_.self)) co_await patience.Pause();
-  controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
-  // A catalog that was lost is listed again, and takes changes once it has been rebuilt.
-  for (std::uint64_t noted = 0;;) {
-    while (directory_.listings() == noted) co_await directory_.changed().Wait();
-    noted = directory_.listings();
-    while (!co_await catalog_.NoteId(options_.cluster)) co_await patience.Pause();
-  }
 }
 
 Task<> Host::FollowDirectory() {

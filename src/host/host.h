@@ -7,6 +7,7 @@
 #include "control/controller.h"
 #include "host/api.h"
 #include "host/checkup.h"
+#include "host/enlistment.h"
 #include "host/folder.h"
 #include "host/office.h"
 #include "host/probation.h"
@@ -51,7 +52,8 @@ class Host {
   [[nodiscard]] LoadReport ReportLoad();
   [[nodiscard]] ClusterReport RecallCluster() const;
   [[nodiscard]] std::vector<catalog::Database> StoredRecords() const;
-  Task<> Register();
+  Task<Result<>> Serve();
+  Task<Result<>> Enlist();
   Task<> FollowDirectory();
   Task<> Scrub();
   [[nodiscard]] std::size_t CountDuties() const;
@@ -64,6 +66,7 @@ class Host {
   catalog::Catalog catalog_;
   Folder folder_;
   catalog::Directory directory_;
+  Enlistment enlistment_;
   files::FileStore files_;
   table::Cache cache_;
   pool::Client pool_;
@@ -80,6 +83,7 @@ class Host {
   std::optional<control::Controller> controller_;
   rpc::Server peers_;
   redis::Server tenants_;
+  Promise<bool> listening_;
   Scope scope_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/incarnation.h"
 #include "catalog/load.h"
 #include "engine/engine.h"
 #include "files/file_store.h"
@@ -33,6 +34,7 @@ struct Services {
   files::FileStore& files;
   catalog::Catalog& catalog;
   const catalog::Directory& directory;
+  catalog::Incarnation& incarnation;
   engine::Shared& engines;
   // Copies the source named in a record's origin.
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;

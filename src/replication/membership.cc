@@ -231,9 +231,10 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
 }
 
 Task<> Membership::HandOver() {
-  if (!co_await CatalogAnswers()) co_return;
+  const std::optional<NodeName> asked = Heir();
+  if (!asked || !co_await CatalogAnswers() || !co_await Sounded(*asked)) co_return;
   const bool quiet = co_await leader_.Pause();
-  if (const std::optional<NodeName> heir = Heir(); quiet && heir) {
+  if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
     catalog::Database next = store_.record();
     ++next.config.epoch;
     next.config.primary = *heir;
@@ -255,6 +256,14 @@ Task<bool> Membership::CatalogAnswers() {
   obstacle_ = record.error().message;
   OnCatalogSilent();
   co_await io::Sleep(context_.runtime, kCatalogPause);
+  co_return false;
+}
+
+Task<bool> Membership::Sounded(NodeName heir) {
+  const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
+  if (able || able.error().kind == ErrorKind::kInvalid) co_return true;
+  obstacle_ = able.error().message;
+  co_await io::WaitAtMost(context_.runtime, kCatalogPause, changed_);
   co_return false;
 }
 

@@ -58,6 +58,7 @@ class Membership {
   Task<> ChangeInSync(std::vector<NodeName> in_sync);
   Task<> HandOver();
   Task<bool> CatalogAnswers();
+  Task<bool> Sounded(NodeName heir);
   Task<> Propose(catalog::Database next);
   [[nodiscard]] std::optional<LogIndex> LostEdit() const;
   Task<> BeginAnew();

@@ -147,4 +147,11 @@ struct FlushSoon {
   DbId db{};
 };
 
+// Before a handover, since the heir will have to ask the catalog whether it is its host's latest
+// start. A host of version 0.1 does not ask, and refuses this with kInvalid.
+struct CouldLead {
+  static constexpr rpc::Type kType = 19;
+  using Reply = rpc::Done;
+};
+
 }  // namespace neap::replication

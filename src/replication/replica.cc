@@ -194,6 +194,11 @@ bool Replica::Claimed() const {
          record().config.epoch > spent_epoch_;
 }
 
+bool Replica::Unvetted() const {
+  return record().config.primary == context_.self &&
+         record().config.epoch > std::max(spent_epoch_, vetted_epoch_);
+}
+
 // A restarted primary deposes nobody by raising the epoch, and will most likely lead again.
 bool Replica::MayClaim() const {
   return Orphaned() && !claimed_epoch_ && !Named() && store_.standing() == Standing::kRestarted &&
@@ -247,7 +252,9 @@ Task<> Replica::Campaign() {
 
   io::Patience patience(runtime, kTick / 2, kSilence);
   for (Uptime unled_since = runtime.Now(); Orphaned();) {
-    if (Named()) {
+    if (Unvetted()) {
+      co_await Vet();
+    } else if (Named()) {
       co_await TakeOffice();
     } else if (ExpectsWinner()) {
       co_await io::WaitAtMost(runtime, expected_until_ - runtime.Now(), changed_);
@@ -355,6 +362,14 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
   co_return {};
 }
 
+// The record names a host, of which two starts may be running. One that is the latest after the
+// epoch began has missed nothing that was acknowledged under its name, and any later one will find
+// the epoch in its first record, and count it as spent.
+Task<> Replica::Vet() {
+  const std::uint64_t epoch = record().config.epoch;
+  (co_await context_.incarnation.Confirm() ? vetted_epoch_ : spent_epoch_) = epoch;
+}
+
 Task<> Replica::TakeOffice() {
   const catalog::Config config = record().config;
   Votes votes = {{context_.self, OwnVote()}};
@@ -396,6 +411,10 @@ void Replica::Lead() {
     Rare<"replication: a new primary took over">();
     ++context_.counters.elections;
     spdlog::debug("{}: leading epoch {}", record().name, config.epoch);
+  }
+  // This host's last start may still be serving, on leases that the poll has only just cut off.
+  if (context_.incarnation.moved() && store_.standing() != Standing::kCurrent) {
+    granted_until_ = context_.runtime.Now() + kGrant;
   }
   store_.TruncateAfter(store_.furnished());
   store_.MarkCurrent();

@@ -55,10 +55,13 @@ class Replica final : Session::Watcher {
   [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
   [[nodiscard]] bool Named() const;
   [[nodiscard]] bool Claimed() const;
+  [[nodiscard]] bool Unvetted() const;
   [[nodiscard]] bool MayClaim() const;
   [[nodiscard]] bool Excused() const;
   [[nodiscard]] bool ExpectsWinner() const;
-  [[nodiscard]] bool Undecided() const { return Orphaned() && !Named() && !ExpectsWinner(); }
+  [[nodiscard]] bool Undecided() const {
+    return Orphaned() && !Named() && !Unvetted() && !ExpectsWinner();
+  }
   [[nodiscard]] bool NeedsSeed() const;
   [[nodiscard]] bool CanCommitItsLog() const;
   [[nodiscard]] bool BacksOver(const rpc::Channel& channel) const;
@@ -69,6 +72,7 @@ class Replica final : Session::Watcher {
   Task<bool> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
+  Task<> Vet();
   Task<> TakeOffice();
   void SpendEpoch(const Votes& votes);
   void Lead();
@@ -87,7 +91,8 @@ class Replica final : Session::Watcher {
   bool erasing_ = false;
   bool rejoined_ = false;  // Since it began to leave. It may have taken in data, and left again.
 
-  std::uint64_t spent_epoch_ = 0;  // It has led this epoch or a later one, or may have.
+  std::uint64_t spent_epoch_ = 0;   // It has led this epoch or a later one, or may have.
+  std::uint64_t vetted_epoch_ = 0;  // No later start of this host came before it.
   std::optional<std::uint64_t> excused_epoch_;  // An operator lets it lead this one as it is.
   std::optional<std::uint64_t> claimed_epoch_;  // Once in the life of a process.
   std::optional<Seed> seed_;

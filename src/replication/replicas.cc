@@ -20,10 +20,13 @@ Replicas::~Replicas() {
   context_.files.OnDamage([](DbId, FileId) {});
 }
 
-Task<Result<>> Replicas::Open() {
+void Replicas::FollowCatalog() {
   scope_.Spawn(context_.catalog.Follow(
       context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
       [this] { OnListed(); }, [this] { return PrepareForListing(); }));
+}
+
+Task<Result<>> Replicas::Open() {
   std::vector<Task<Result<>>> halves;
   halves.push_back(FindFiles());
   halves.push_back(log_.Open());
@@ -172,8 +175,12 @@ Task<> Replicas::Trace(DbId id) {
 
 void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) {
-    // A new caller may be a host that has just started, and that refused this one a moment ago.
-    if (sessions_.Find(channel) == nullptr) context_.links.Redial();
+    if (sessions_.Find(channel) == nullptr) {
+      // A new caller may be a host that has just started, and that refused this one a moment ago.
+      context_.links.Redial();
+      // Or this host may have been away, and another have had its name and address meanwhile.
+      context_.incarnation.Doubt();
+    }
     sessions_.OnPing(channel, ping);
   });
   handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
@@ -205,6 +212,10 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
     NEAP_CO_LET(const auto replica, Require(poll.record.id));
     co_return replica->OnPoll(std::move(poll));
+  });
+  handlers.On<CouldLead>([this](rpc::Channel&, CouldLead) -> Task<Result<rpc::Done>> {
+    if (co_await context_.incarnation.Confirm()) co_return rpc::Done{};
+    co_return Fail(ErrorKind::kUnavailable, "{} cannot reach the catalog", context_.self);
   });
   handlers.On<TakeOver>([this](rpc::Channel& channel, TakeOver asked) {
     if (Replica* replica = Find(asked.db)) replica->OnTakeOver(channel);

@@ -29,8 +29,10 @@ class Replicas final : log::Log::Owner {
   Replicas(Services services, io::Disk& disk, Limits limits);
   ~Replicas();
 
-  // Opens the file store and the log, and meanwhile fetches its part of the catalog.
+  // Opens the file store and the log.
   Task<Result<>> Open();
+  // Once this start is in the catalog. It may fetch its part while the log is still being opened.
+  void FollowCatalog();
   // Takes part in replication, until the log fails.
   Task<Error> Run(rpc::Handlers& handlers);
 

@@ -1,0 +1,49 @@
+// catalog/incarnation.h: tells one start of a host from another.
+//
+// Records name hosts, but what a replica knows of itself holds only for one process. A copy of a
+// frozen host may start under its name and acknowledge writes, which the first then wakes without.
+// So each start notes itself in the catalog before it reads any record, and only the latest leads.
+#pragma once
+
+#include <optional>
+
+#include "catalog/catalog.h"
+
+namespace neap::catalog {
+
+class Incarnation {
+ public:
+  Incarnation(io::Runtime& runtime, Catalog& catalog, NodeName host)
+      : runtime_(runtime), catalog_(catalog), host_(std::move(host)) {}
+
+  // Makes this start the latest, if `previous` still is. Call it until it succeeds.
+  Task<Result<>> Begin(std::optional<Start> previous, Address peer);
+  // Notes it again, if the catalog has lost it.
+  Task<Result<>> PutBack();
+  // The start before was at another address, so nothing shows that it has stopped.
+  [[nodiscard]] bool moved() const { return moved_; }
+
+  // Whether the catalog showed this as the latest start at some moment after the call. Callers
+  // share their reads.
+  Task<bool> Confirm() { return NextRead().Get(); }
+  // The same, for a caller that only has cause to wonder.
+  void Doubt() { (void)NextRead(); }
+  // Returns once a read has shown a later start. The process must then end.
+  Task<Error> Superseded() { return superseded_.Get(); }
+
+ private:
+  Promise<bool> NextRead();
+  Task<> ReadWhileWanted();
+  Task<bool> Read();
+
+  io::Runtime& runtime_;
+  Catalog& catalog_;
+  const NodeName host_;
+  std::optional<Start> own_;
+  bool moved_ = false;
+  std::optional<Promise<bool>> next_read_;
+  Promise<Error> superseded_;
+  Scope scope_;
+};
+
+}  // namespace neap::catalog
