@@ -18,6 +18,7 @@ from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
+from .shared_log import LOG_CASES
 from .width_operators import OPERATOR_CASES
 from .width_tenants import TENANT_CASES
 from .write_amp import write_amp
@@ -33,6 +34,7 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     **LATENCY_CASES,
+    **LOG_CASES,
     **METRICS_FLEET_CASES,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
