@@ -13,7 +13,7 @@ namespace neap::host {
 namespace {
 
 // Most of the log is then entries that have been flushed, which cost nothing to free.
-constexpr std::size_t kLogPerMemory = 2;
+constexpr std::size_t kLogPerMemory = 4;
 // A host backs about twice as many databases as it leads.
 constexpr std::size_t kReplicasPerPrimary = 3;
 constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
@@ -44,8 +44,8 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       replicas_({options_.self.name, runtime, network, files_, catalog_, directory_,
                  enlistment_.incarnation(), engines_,
                  [this](catalog::Database record) { return CopySource(std::move(record)); }},
-                files_.errands().disk(),
-                {.log_bytes = kLogPerMemory * options_.memory_bytes,
+                {.log_bytes =
+                     std::min(kLogPerMemory * options_.memory_bytes, log::Log::Options{}.max_bytes),
                  .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       room_keeper_(replicas_),
       office_(replicas_),

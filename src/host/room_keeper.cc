@@ -55,12 +55,9 @@ Task<> RoomKeeper::FlushWhileLow() {
   while (context_.condition.disk_low) {
     Rare<"host: flushed to make room">();
     for (const auto& [id, replica] : replicas_.all()) {
-      if (replica->store().history().memory_bytes() == 0) continue;
-      if (replica->primary() != nullptr) replica->primary()->FlushSoon();
-      if (replica->backup() != nullptr) {
-        replica->backup()->session().channel().Send(replication::FlushSoon{id});
-      }
+      if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
     }
+    context_.log.MakeRoom();
     co_await io::Sleep(context_.runtime, kFlushEvery);
   }
 }

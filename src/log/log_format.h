@@ -43,6 +43,14 @@ struct Record {
   std::string_view bytes;
 };
 
+// Where a record lies.
+struct Placed {
+  Lsn lsn = 0;
+  std::uint64_t segment = 0;
+};
+
+inline constexpr Duration kNoLimit = Duration::max();  // On how long a record may be kept.
+
 // The records that one write and one sync make durable.
 struct Batch {
   Lsn first_lsn = 0;

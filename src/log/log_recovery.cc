@@ -17,9 +17,6 @@ constexpr std::size_t kReadsAtOnce = 32;
 constexpr std::uint64_t kSmallBytes = 16 * kKiB;
 constexpr std::size_t kSmallPerRead = 32;
 
-// Each start adds a segment, however little is logged.
-constexpr std::size_t kMostSegments = 100;
-
 // Bounds what is read from disk, so that arithmetic on it cannot overflow.
 constexpr Duration kLongest = std::chrono::years(100);
 
@@ -27,13 +24,15 @@ constexpr Duration kLongest = std::chrono::years(100);
 
 class Log::Recovery {
  public:
-  explicit Recovery(Log& log) : log_(log) {}
+  explicit Recovery(Log& log) : log_(log), context_(log.context_) {}
 
   Task<Result<>> Run() {
     NEAP_CO_TRY(co_await ReadCheckpoints());
     NEAP_CO_LET(FoundSegments found,
-                co_await ReadSegments(log_.runtime_, log_.disk_, !log_.databases_.empty(),
-                                      [this](const Batch& batch) { return Replay(batch); }));
+                co_await ReadSegments(context_.runtime, context_.disk, !context_.databases.empty(),
+                                      [this](const Batch& batch, std::uint64_t segment) {
+                                        return Replay(batch, segment);
+                                      }));
     if (found.next_lsn <= checkpointed_) {
       Rare<"log: checkpoint past the end">();
       spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
@@ -45,20 +44,24 @@ class Log::Recovery {
                      found.next_lsn);
     }
     if (found.has_stray_bytes && !found.lost) Rare<"log: torn tail">();
-    log_.has_stray_bytes_ = found.has_stray_bytes;
-    if (found.has_stray_bytes || found.sizes_bytes.size() >= kMostSegments) log_.WantRound();
-
+    context_.has_stray_bytes = found.has_stray_bytes;
     const bool lost_any = found.lost;
-    NEAP_CO_TRY(co_await log_.segments_.Start(std::move(found)));
+    NEAP_CO_TRY(co_await context_.segments.Start(
+        std::move(found), [this](const Record& record, const Placed& placed) {
+          context_.Track(record.db).Place(placed, record.data_from);
+        }));
+    if (context_.has_stray_bytes) log_.rounds_.Want();
+    log_.rounds_.OnGrowth();
     if (!lost_any && broken_.empty()) co_return {};
     ReportLosses(lost_any);
-    co_return co_await log_.AdvanceRound();
+    log_.rounds_.Want(Duration::zero());
+    co_return co_await log_.rounds_.RunOne();
   }
 
  private:
   Task<Result<>> ReadCheckpoints() {
     NEAP_CO_LET(const std::vector<io::FolderEntry> entries,
-                co_await files::OpenFolder(log_.disk_, kCheckpointFolder));
+                co_await files::OpenFolder(context_.disk, kCheckpointFolder));
     std::vector<io::FolderEntry> small;
     std::vector<io::FolderEntry> singly;
     for (const io::FolderEntry& entry : entries) {
@@ -83,7 +86,7 @@ class Log::Recovery {
                               std::vector<io::FolderEntry>& left) {
     std::vector<std::string> paths;
     for (const io::FolderEntry& entry : entries) paths.push_back(CheckpointPath(OwnerOf(entry)));
-    std::vector<Result<std::string>> contents = co_await log_.disk_.ReadFiles(std::move(paths));
+    std::vector<Result<std::string>> contents = co_await context_.disk.ReadFiles(std::move(paths));
     for (std::size_t i = 0; i < entries.size(); ++i) {
       const Result<Checkpoint> checkpoint = std::move(contents[i]).and_then([&](std::string bytes) {
         return ParseCheckpoint(Bytes(std::move(bytes)), OwnerOf(entries[i]));
@@ -101,14 +104,14 @@ class Log::Recovery {
     const DbId db = OwnerOf(entry);
     const std::string path = CheckpointPath(db);
     const Result<Checkpoint> checkpoint =
-        (co_await files::ReadWhole(log_.runtime_, log_.disk_, path, entry.size_bytes))
+        (co_await files::ReadWhole(context_.runtime, context_.disk, path, entry.size_bytes))
             .and_then([db](const Bytes& bytes) { return ParseCheckpoint(bytes, db); });
     if (checkpoint) {
       NEAP_CO_TRY(Replay(*checkpoint));
     } else if (checkpoint.error().kind == ErrorKind::kDamaged) {
       Rare<"log: damaged checkpoint">();
       spdlog::error("{} is damaged: {}", path, checkpoint.error().message);
-      log_.Track(db);
+      context_.Track(db);
       broken_.insert(db);
     } else {
       co_return Fail(checkpoint.error().kind, "cannot read {}: {}", path,
@@ -118,31 +121,33 @@ class Log::Recovery {
   }
 
   Result<> Replay(const Checkpoint& checkpoint) {
-    Database& database = log_.Track(checkpoint.db);
+    Database& database = context_.Track(checkpoint.db);
     database.checkpointed = database.last = checkpoint.last;
     database.erased = checkpoint.erased;
-    database.in_checkpoint = checkpoint.data_from;
+    database.OnSummarized(checkpoint.data_from);
     checkpointed_ = std::max(checkpointed_, checkpoint.last);
-    if (!checkpoint.erased) return log_.owner_.Replay(checkpoint.db, checkpoint.summary);
+    if (!checkpoint.erased) return context_.owner.Replay(checkpoint.db, checkpoint.summary);
     Rare<"log: erasure resumed">();
-    log_.WantRound();
+    log_.scouring_.Want(checkpoint.db);
     return {};
   }
 
-  Result<> Replay(const Batch& batch) {
-    const Instant now = log_.runtime_.WallTime();
+  Result<> Replay(const Batch& batch, std::uint64_t segment) {
+    const Instant now = context_.runtime.WallTime();
     const Duration age = now - std::clamp(batch.written, now - kLongest, now);
     if (batch.keep_at_most <= kLongest) {
-      log_.KeepAtMost(log_.runtime_.Now() - age, std::max(batch.keep_at_most, Duration::zero()));
+      log_.rounds_.KeepAtMost(context_.runtime.Now() - age,
+                              std::max(batch.keep_at_most, Duration::zero()));
     }
     Lsn lsn = batch.first_lsn;
-    for (const Record& record : batch.records) NEAP_TRY(Replay(lsn++, record));
+    for (const Record& record : batch.records) NEAP_TRY(Replay({lsn++, segment}, record));
     return {};
   }
 
-  Result<> Replay(Lsn lsn, const Record& record) {
-    Database& database = log_.Track(record.db);
-    database.in_segments = files::Earlier(database.in_segments, record.data_from);
+  Result<> Replay(const Placed& placed, const Record& record) {
+    const Lsn lsn = placed.lsn;
+    Database& database = context_.Track(record.db);
+    database.Place(placed, record.data_from);
     if (lsn <= database.last) return {};  // Its checkpoint stands for this one.
     if (record.previous != database.previous() && broken_.insert(record.db).second) {
       Rare<"log: broken chain">();
@@ -150,22 +155,23 @@ class Log::Recovery {
     }
     database.last = lsn;
     database.erased = false;
-    database.changed = true;
+    database.Touch();
     if (broken_.contains(record.db)) return {};
-    return log_.owner_.Replay(record.db, Bytes(std::string(record.bytes)));
+    return context_.owner.Replay(record.db, Bytes(std::string(record.bytes)));
   }
 
   void ReportLosses(bool lost_any) {
     for (const DbId db : broken_) {
-      log_.Track(db).changed = true;
-      log_.owner_.OnLost(db);
+      context_.Track(db).Touch();
+      context_.owner.OnLost(db);
     }
     if (!lost_any) return;
-    for (auto& [id, database] : log_.databases_) database.changed = true;
-    log_.owner_.OnLost(std::nullopt);
+    for (auto& [id, database] : context_.databases) database.Touch();
+    context_.owner.OnLost(std::nullopt);
   }
 
   Log& log_;
+  Context& context_;
   Lsn checkpointed_ = 0;   // The latest record that any checkpoint stands for.
   std::set<DbId> broken_;  // No more of their records can be replayed.
 };
@@ -174,7 +180,8 @@ Task<Result<>> Log::Open() {
   Recovery recovery(*this);
   NEAP_CO_TRY(co_await recovery.Run());
   scope_.Spawn(Announce());
-  scope_.Spawn(RunRounds());
+  scope_.Spawn(rounds_.Run());
+  scope_.Spawn(scouring_.Run());
   co_return {};
 }
 

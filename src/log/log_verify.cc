@@ -14,10 +14,11 @@ constexpr Duration kPausePerPiece = 2ms;
 
 // Returns what `parse` makes of the file, which it is given on another thread.
 template <class Parse>
-auto ReadBack(io::Runtime& runtime, io::Disk& disk, Semaphore& using_files, std::string path,
-              Parse parse) -> Task<std::invoke_result_t<Parse, Bytes>> {
-  const Semaphore::Permit permit = co_await using_files.Acquire();
-  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Open(path));
+auto ReadBack(Context& context, std::string path, Parse parse)
+    -> Task<std::invoke_result_t<Parse, Bytes>> {
+  io::Runtime& runtime = context.runtime;
+  const Semaphore::Permit permit = co_await context.files.Acquire();
+  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await context.disk.Open(path));
   std::vector<Bytes> pieces;
   for (;; co_await io::Sleep(runtime, kPausePerPiece)) {
     NEAP_CO_LET(Bytes piece,
@@ -47,8 +48,8 @@ Result<Lsn> SkipRecords(Lsn next, Bytes segment) {
 
 Task<Result<>> Log::VerifyCheckpoint(DbId db) {
   const auto expected = [&]() -> std::optional<Lsn> {
-    const auto found = databases_.find(db);
-    return found == databases_.end() ? std::nullopt : found->second.checkpointed;
+    const auto found = context_.databases.find(db);
+    return found == context_.databases.end() ? std::nullopt : found->second.checkpointed;
   };
   const std::optional<Lsn> last = expected();
   if (!last) co_return {};
@@ -57,7 +58,7 @@ Task<Result<>> Log::VerifyCheckpoint(DbId db) {
     if (checkpoint.last < *last) return Fail(ErrorKind::kDamaged, "it has gone back in time");
     return {};
   };
-  Result<> verified = co_await ReadBack(runtime_, disk_, using_files_, CheckpointPath(db), check);
+  Result<> verified = co_await ReadBack(context_, CheckpointPath(db), check);
   if (!expected()) co_return {};  // It was erased meanwhile.
   co_return co_await MendAfter(std::move(verified));
 }
@@ -70,13 +71,13 @@ Task<Result<>> Log::VerifySegments() {
 Task<Result<>> Log::ReadBackSegments() {
   NEAP_CO_LET(const bool intact, co_await Intact());
   if (!intact) co_return Fail(ErrorKind::kDamaged, "some of the log's files are missing");
-  const Span& span = segments_.span();
+  const Span& span = context_.segments.span();
   const Lsn end = durable() + 1;
   const std::uint64_t last_segment = span.last_segment;
   Lsn next = span.first_lsn;
   for (std::uint64_t number = span.first_segment; number <= last_segment; ++number) {
-    const Result<Lsn> reached = co_await ReadBack(
-        runtime_, disk_, using_files_, SegmentPath(number), std::bind_front(SkipRecords, next));
+    const Result<Lsn> reached =
+        co_await ReadBack(context_, SegmentPath(number), std::bind_front(SkipRecords, next));
     // It may have been freed meanwhile.
     if (number >= span.first_segment) NEAP_CO_TRY(reached);
     next = std::max(reached.value_or(next), span.first_lsn);
@@ -93,17 +94,17 @@ Task<Result<>> Log::MendAfter(Result<> verified) {
 }
 
 Task<Result<bool>> Log::Intact() {
-  if (!round_outcome_ && round_outcome_.error().kind == ErrorKind::kNotFound) co_return false;
-  co_return co_await segments_.Intact();
+  if (const Result<> freed = freeing(); !freed && freed.error().kind == ErrorKind::kNotFound)
+    co_return false;
+  co_return co_await context_.segments.Intact();
 }
 
 Task<Result<>> Log::Mend() {
   Rare<"log: mended from memory">();
-  NEAP_CO_TRY(co_await disk_.CreateFolder(kLogFolder));
-  NEAP_CO_TRY(co_await disk_.CreateFolder(kCheckpointFolder));
-  segments_.Distrust();
-  mending_wanted_ = true;
-  co_return co_await WaitForRound();
+  NEAP_CO_TRY(co_await context_.disk.CreateFolder(kLogFolder));
+  NEAP_CO_TRY(co_await context_.disk.CreateFolder(kCheckpointFolder));
+  rounds_.DistrustEverything();
+  co_return co_await rounds_.Await();
 }
 
 }  // namespace neap::log

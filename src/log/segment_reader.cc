@@ -4,6 +4,7 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "log/span_file.h"
 
 namespace neap::log {
 namespace {
@@ -24,7 +25,7 @@ class SegmentReader {
       Lose("a segment is missing");
     }
     for (const auto& [number, size_bytes] : found_.sizes_bytes) {
-      NEAP_CO_TRY(co_await ReadSegment(SegmentPath(number), size_bytes));
+      NEAP_CO_TRY(co_await ReadSegment(number, size_bytes));
     }
     NEAP_CO_TRY(co_await VisitHeld());
     KeepLastBatch();
@@ -69,7 +70,8 @@ class SegmentReader {
     co_return co_await disk_.SyncFolder(kLogFolder);
   }
 
-  Task<Result<>> ReadSegment(std::string path, std::uint64_t size_bytes) {
+  Task<Result<>> ReadSegment(std::uint64_t number, std::uint64_t size_bytes) {
+    const std::string path = SegmentPath(number);
     Result<SegmentContents> contents =
         (co_await files::ReadWhole(runtime_, disk_, path, size_bytes)).and_then(ParseSegment);
     if (!contents) {
@@ -89,6 +91,7 @@ class SegmentReader {
     std::erase_if(held_.batches, [=](const Batch& batch) { return batch.first_lsn >= resumes_at; });
     NEAP_CO_TRY(co_await VisitHeld());
     held_ = std::move(*contents);
+    held_number_ = number;
     co_return {};
   }
 
@@ -101,8 +104,9 @@ class SegmentReader {
         // Going back would leave records that lie after the log's end, and are never durable.
         if (batch.first_lsn < found_.next_lsn) continue;
       }
-      NEAP_CO_TRY(visit_(batch));
+      NEAP_CO_TRY(visit_(batch, held_number_));
       found_.next_lsn = batch.first_lsn + batch.records.size();
+      found_.records += batch.records.size();
       records += batch.records.size();
       if (records >= kRecordsPerTurn) {
         records = 0;
@@ -116,8 +120,8 @@ class SegmentReader {
     if (held_.batches.empty()) return;
     const Batch& last = held_.batches.back();
     if (last.first_lsn + last.records.size() != found_.next_lsn) return;
-    BatchBuilder& copy = found_.last_batch.emplace(last.first_lsn, last.written);
-    for (const Record& record : last.records) copy.Add(record, last.keep_at_most);
+    found_.last_batch = last;
+    found_.last_segment = held_.bytes;
   }
 
   void Lose(std::string_view why) {
@@ -132,6 +136,7 @@ class SegmentReader {
   bool has_span_ = false;
   std::vector<std::string> leftovers_;
   SegmentContents held_;  // The latest with any batches. They have yet to be visited.
+  std::uint64_t held_number_ = 0;
 };
 
 }  // namespace
@@ -140,11 +145,6 @@ Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, b
                                          BatchVisitor visit) {
   SegmentReader reader(runtime, disk, std::move(visit));
   co_return co_await reader.Read(expected);
-}
-
-Task<Result<>> CreateSpan(io::Disk& disk, Span span) {
-  NEAP_CO_LET(const auto file, co_await disk.Create(SpanPath(span)));
-  co_return co_await files::Appender(file).Finish();
 }
 
 }  // namespace neap::log

@@ -17,20 +17,19 @@ struct FoundSegments {
   std::map<std::uint64_t, std::uint64_t> sizes_bytes;  // By number.
   Lsn next_lsn = 1;
   // Its sync may never have succeeded. Each earlier batch's did, or there would be no later one.
-  std::optional<BatchBuilder> last_batch;
+  std::optional<Batch> last_batch;
+  Bytes last_segment;  // That it points into.
+  std::uint64_t records = 0;
   bool lost = false;             // Records that were once durable are missing.
   bool has_stray_bytes = false;  // They may be any tenant's.
 };
 
-using BatchVisitor = std::function<Result<>(const Batch&)>;
+using BatchVisitor = std::function<Result<>(const Batch&, std::uint64_t segment)>;
 
 // Shows `visit` each sound batch, in order. Only when it has understood them all does it remove
 // files that a crash left behind, and nothing that shows a loss. `expected` says that something
 // else on the disk proves that there was a log.
 Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
                                          BatchVisitor visit);
-
-// In a folder that has none. The caller syncs the folder.
-Task<Result<>> CreateSpan(io::Disk& disk, Span span);
 
 }  // namespace neap::log

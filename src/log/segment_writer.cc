@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "files/common.h"
 
@@ -11,54 +12,76 @@ namespace neap::log {
 namespace {
 
 constexpr std::uint64_t kLeastSegmentBytes = 32 * kKiB;
-constexpr std::uint64_t kMostSegmentBytes = 16 * kMiB;
+constexpr std::uint64_t kMostSegmentBytes = 8 * kMiB;
+constexpr std::uint64_t kMostDiskShare = 256;
 constexpr std::uint64_t kGrowth = 4;
+
+// Replaying a record takes as long as replaying this many bytes.
+constexpr std::uint64_t kRecordWeight = 256;
 
 // The page cache keeps a large write as one large page, which every commit would then work on.
 constexpr std::size_t kZerosBytes = 128 * kKiB;
 
+// A file system refuses writes a little before it has no room at all.
+constexpr std::uint64_t kFullSlackBytes = kMiB;
+constexpr Duration kFullDiskPause = 100ms;
+
 }  // namespace
 
-Task<Result<>> SegmentWriter::Start(FoundSegments found) {
-  span_ = found.span;
+Task<Result<>> SegmentWriter::Start(FoundSegments found,
+                                    std::function<void(const Record&, const Placed&)> copied) {
+  span_.Adopt(found.span);
   next_lsn_ = found.next_lsn;
   for (const auto& [number, size_bytes] : found.sizes_bytes) {
-    on_disk_.push_back(number);
-    unrolled_bytes_ += size_bytes;
+    on_disk_.push_back({number, size_bytes});
+    weight_ += size_bytes;
   }
+  weight_ += found.records * kRecordWeight;
   NEAP_CO_TRY(co_await MakeSpare(kLeastSegmentBytes));
   current_ = std::move(spare_);
-  if (found.last_batch) {
+  if (const std::optional<Batch>& last = found.last_batch) {
     // A failed sync can leave bytes that reads return but no later sync saves. So write them anew.
-    Enqueue(std::move(*found.last_batch));
+    next_lsn_ = last->first_lsn;
+    Enqueue(last->written);
+    for (const Record& record : last->records) copied(record, Append(record, last->keep_at_most));
     NEAP_CO_TRY(co_await CommitNext());
   }
+  NEAP_CHECK(next_lsn_ == found.next_lsn && queue_.empty());
   durable_ = next_lsn_ - 1;
   scope_.Spawn(Commit());
   scope_.Spawn(KeepSpare());
   co_return {};
 }
 
-Lsn SegmentWriter::Append(const Record& record, Duration keep_at_most) {
+// ---- Commits
+
+Placed SegmentWriter::Append(const Record& record, Duration keep_at_most) {
   // Leave the last eighth, so that few batches run past the zeros.
-  if (spare_ && current_->used_bytes > current_->zeroed_bytes / 8 * 7) current_ = std::move(spare_);
-  if (queue_.empty() || queue_.back().segment != current_) {
-    Enqueue(BatchBuilder(next_lsn_, runtime_.WallTime()));
-  }
+  if (spare_ && current_->used_bytes > current_->zeroed_bytes / 8 * 7) MoveOn();
+  if (queue_.empty() || queue_.back().segment != current_) Enqueue(runtime_.WallTime());
   Queued& open = queue_.back();
   open.batch.Add(record, keep_at_most);
   const std::uint64_t end = open.offset + open.batch.size_bytes();
-  unrolled_bytes_ += end - std::exchange(current_->used_bytes, end);
+  const std::uint64_t added = end - std::exchange(current_->used_bytes, end);
+  unrolled_bytes_ += added;
+  weight_ += added + kRecordWeight;
   if (!spare_ && end > current_->zeroed_bytes / 2) spare_wanted_.NotifyAll();
-  return next_lsn_++;
+  return {next_lsn_++, current_->number};
 }
 
-void SegmentWriter::Enqueue(BatchBuilder batch) {
-  const std::uint64_t offset = current_->used_bytes;
-  current_->used_bytes += batch.size_bytes();
+void SegmentWriter::Enqueue(Instant written) {
   current_->has_batches = true;
-  queue_.push_back({current_, offset, runtime_.Now(), std::move(batch)});
+  queue_.push_back(
+      {current_, current_->used_bytes, runtime_.Now(), BatchBuilder(next_lsn_, written)});
   queued_.NotifyAll();
+}
+
+void SegmentWriter::MoveOn() {
+  const std::uint64_t size_bytes = std::max(current_->used_bytes, current_->zeroed_bytes);
+  weight_ += size_bytes - current_->used_bytes;
+  std::ranges::lower_bound(on_disk_, current_->number, {}, &OnDisk::number)->size_bytes =
+      size_bytes;
+  current_ = std::move(spare_);
 }
 
 Task<> SegmentWriter::Commit() {
@@ -82,15 +105,29 @@ Task<Result<>> SegmentWriter::CommitNext() {
   Queued next = std::move(queue_.front());
   queue_.pop_front();
   const Lsn last_lsn = next.batch.last_lsn();
+  NEAP_CHECK(last_lsn > durable_);
   committing_since_ = next.since;
-  Bytes bytes = std::move(next.batch).Finish(next.segment->salt, next.offset);
+  const Bytes bytes = std::move(next.batch).Finish(next.segment->salt, next.offset);
   const Uptime began = runtime_.Now();
-  NEAP_CO_TRY(
-      co_await next.segment->file->WriteAndSync(next.offset, std::move(bytes), io::Lane::kCommit));
+  // Each try writes every byte again, so nothing rests on what a failed one left behind.
+  for (bool warned = false;; co_await io::Sleep(runtime_, kFullDiskPause)) {
+    const Result<> written =
+        co_await next.segment->file->WriteAndSync(next.offset, bytes, io::Lane::kCommit);
+    if (written) break;
+    if (!co_await DiskIsFull(bytes.size())) co_return written;
+    Rare<"log: a commit waited for room">();
+    if (!std::exchange(warned, true))
+      spdlog::error("{}; waiting for room", written.error().message);
+  }
   sync_times_.Add(runtime_.Now() - began);
   committing_since_.reset();
   durable_ = last_lsn;
   co_return {};
+}
+
+Task<bool> SegmentWriter::DiskIsFull(std::size_t wanted_bytes) {
+  const Result<io::DiskSpace> space = co_await disk_.Space();
+  co_return errands_.space().low() || (space && space->free_bytes < wanted_bytes + kFullSlackBytes);
 }
 
 Duration SegmentWriter::stalled_for() const {
@@ -98,26 +135,48 @@ Duration SegmentWriter::stalled_for() const {
   return queue_.empty() ? Duration::zero() : runtime_.Now() - queue_.front().since;
 }
 
+// ---- Freeing
+
 Task<Result<SegmentWriter::Boundary>> SegmentWriter::Roll() {
   // An append can take the spare while this waits for it.
   const auto leaves = [this] { return current_->has_batches || distrusted_; };
-  while (leaves() && !spare_) NEAP_CO_TRY(co_await MakeSpare(unrolled_bytes_));
-  if (leaves()) current_ = std::move(spare_);
-  if (std::exchange(distrusted_, false)) span_vanished_ = false;
+  while (leaves() && !spare_) {
+    NEAP_CO_TRY(co_await MakeSpare(errands_.space().low() ? 0 : unrolled_bytes_));
+  }
+  if (leaves()) MoveOn();
+  if (std::exchange(distrusted_, false)) span_.Trust();
   unrolled_bytes_ = 0;
-  co_return Boundary{current_->number, next_lsn_};
+  co_return Boundary{current_->number, next_lsn_, weight_};
 }
 
-Task<Result<>> SegmentWriter::FreeBefore(Boundary boundary) {
-  {
-    const Semaphore::Permit permit = co_await changing_span_.Acquire();
-    NEAP_CO_TRY(co_await Publish({boundary.segment, span_.last_segment, boundary.lsn}));
-  }
-  for (; on_disk_.front() < boundary.segment; on_disk_.pop_front()) {
-    NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SegmentPath(on_disk_.front())));
-  }
-  co_return co_await disk_.SyncFolder(kLogFolder);
+Task<Result<>> SegmentWriter::Disown(Boundary boundary) {
+  NEAP_CHECK(boundary.lsn <= durable_ + 1);
+  const Semaphore::Permit permit = co_await changing_span_.Acquire();
+  NEAP_CO_TRY(co_await span_.Publish({boundary.segment, span().last_segment, boundary.lsn}));
+  disowned_weight_ = boundary.weight;
+  co_return {};
 }
+
+std::size_t SegmentWriter::CountBefore(const Boundary& boundary) const {
+  return std::ranges::lower_bound(on_disk_, boundary.segment, {}, &OnDisk::number) -
+         on_disk_.begin();
+}
+
+Task<Result<>> SegmentWriter::FreeOldest(Duration /*within*/) {
+  const OnDisk oldest = on_disk_.front();
+  NEAP_CHECK(oldest.number < span().first_segment);
+  NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, SegmentPath(oldest.number)));
+  on_disk_.pop_front();
+  co_return {};
+}
+
+void SegmentWriter::Distrust() {
+  distrusted_ = true;
+  span_.Distrust();
+  spare_.reset();
+}
+
+// ---- Making
 
 Task<> SegmentWriter::KeepSpare() {
   for (;;) {
@@ -134,8 +193,11 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes) {
   const Semaphore::Permit permit = co_await changing_span_.Acquire();
   if (spare_) co_return {};
   if (!unpublished_) {
+    if (const io::DiskSpace& disk = errands_.space().measured(); disk.total_bytes > 0) {
+      size_bytes = std::min({size_bytes, disk.total_bytes / kMostDiskShare, disk.free_bytes / 8});
+    }
     auto segment = std::make_shared<Segment>(
-        Segment{.number = span_.last_segment + 1,
+        Segment{.number = span().last_segment + 1,
                 .salt = runtime_.random().Next(),
                 .zeroed_bytes = std::clamp(size_bytes, kLeastSegmentBytes, kMostSegmentBytes)});
     if (const Result<> filled = co_await Fill(*segment); !filled) {
@@ -143,10 +205,11 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes) {
       std::ignore = co_await disk_.Remove(SegmentPath(segment->number));
       co_return filled;
     }
-    on_disk_.push_back(segment->number);
+    on_disk_.push_back({segment->number, segment->zeroed_bytes});
     unpublished_ = std::move(segment);
   }
-  NEAP_CO_TRY(co_await Publish({span_.first_segment, unpublished_->number, span_.first_lsn}));
+  NEAP_CO_TRY(
+      co_await span_.Publish({span().first_segment, unpublished_->number, span().first_lsn}));
   spare_ = std::move(unpublished_);
   co_return {};
 }
@@ -164,53 +227,6 @@ Task<Result<>> SegmentWriter::Fill(Segment& segment) {
   NEAP_CO_TRY(co_await appender.Finish());
   // The span must never name a segment that a crash could take away.
   co_return co_await disk_.SyncFolder(kLogFolder);
-}
-
-Task<Result<>> SegmentWriter::Publish(Span span) {
-  std::string path = SpanPath(span_);
-  // A rename that failed may have taken effect. Either span is true of the segments.
-  if (std::exchange(span_in_doubt_, true)) {
-    NEAP_CO_LET(path, co_await FindSpan());
-  }
-  if (path != SpanPath(span)) NEAP_CO_TRY(co_await disk_.Rename(path, SpanPath(span)));
-  span_in_doubt_ = false;
-  span_ = span;
-  co_return co_await disk_.SyncFolder(kLogFolder);
-}
-
-Task<Result<std::string>> SegmentWriter::FindSpan() {
-  Rare<"log: span looked for">();
-  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk_.List(kLogFolder));
-  for (const io::FolderEntry& entry : entries) {
-    if (files::ParseName<3>(entry.name)) co_return fmt::format("{}/{}", kLogFolder, entry.name);
-  }
-  span_vanished_ = true;
-  NEAP_CO_TRY(co_await CreateSpan(disk_, span_));
-  co_return SpanPath(span_);
-}
-
-Task<Result<bool>> SegmentWriter::Intact() {
-  const Span before = span_;
-  const bool publishing = !changing_span_.idle() || span_in_doubt_;
-  const Result<std::vector<io::FolderEntry>> entries = co_await disk_.List(kLogFolder);
-  if (!entries && entries.error().kind == ErrorKind::kNotFound) co_return false;
-  NEAP_CO_TRY(entries);
-  // A listing may miss a name that changes meanwhile.
-  const bool steady = !publishing && changing_span_.idle() && !span_in_doubt_ &&
-                      SpanPath(before) == SpanPath(span_);
-  const auto listed = [&](const std::string& path) {
-    return std::ranges::binary_search(*entries, path.substr(path.find('/') + 1), {},
-                                      &io::FolderEntry::name);
-  };
-  for (std::uint64_t number = span_.first_segment; number <= before.last_segment; ++number) {
-    if (!listed(SegmentPath(number))) co_return false;
-  }
-  co_return !span_vanished_ && (!steady || listed(SpanPath(span_)));
-}
-
-void SegmentWriter::Distrust() {
-  distrusted_ = span_in_doubt_ = true;
-  spare_.reset();
 }
 
 }  // namespace neap::log

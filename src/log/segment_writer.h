@@ -5,12 +5,14 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <functional>
 #include <memory>
 #include <optional>
 
 #include "base/sync.h"
+#include "files/errand.h"
 #include "log/segment_reader.h"
+#include "log/span_file.h"
 #include "log/sync_times.h"
 
 namespace neap::log {
@@ -21,35 +23,46 @@ class SegmentWriter {
   struct Boundary {
     std::uint64_t segment = 0;
     Lsn lsn = 0;
+    std::uint64_t weight = 0;  // Of all that was ever before it.
   };
 
-  SegmentWriter(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
+  SegmentWriter(io::Runtime& runtime, files::Errands& errands)
+      : runtime_(runtime), errands_(errands), disk_(errands.disk()), span_(disk_) {}
 
-  // Goes on in a new segment. What was found is durable on return.
-  Task<Result<>> Start(FoundSegments found);
+  // Goes on in a new segment. What was found is durable on return, for which the last batch is
+  // written again; `copied` is told where.
+  Task<Result<>> Start(FoundSegments found,
+                       std::function<void(const Record&, const Placed&)> copied);
 
-  Lsn Append(const Record& record, Duration keep_at_most);
+  Placed Append(const Record& record, Duration keep_at_most);
 
   // Later records go to another segment than any before.
   Task<Result<Boundary>> Roll();
-  // The segments are durably gone on return. After a failure, call it again.
-  Task<Result<>> FreeBefore(Boundary boundary);
+  // Durably takes the segments before the boundary out of the span. Then each can be freed, and the
+  // caller syncs the folder. After a failure, call either again.
+  Task<Result<>> Disown(Boundary boundary);
+  [[nodiscard]] std::size_t CountBefore(const Boundary& boundary) const;
+  Task<Result<>> FreeOldest(Duration within);
 
   // Whether the span and its segments all have their names on disk.
-  Task<Result<bool>> Intact();
+  Task<Result<bool>> Intact() { return span_.Intact(); }
   // The next Roll goes on in a segment that is made after this call.
   void Distrust();
 
-  [[nodiscard]] const Span& span() const { return span_; }
+  [[nodiscard]] const Span& span() const { return span_.span(); }
+  [[nodiscard]] std::size_t count() const { return on_disk_.size(); }
+  // What the span's segments cost in space and at a start: their bytes, and more for each record.
+  [[nodiscard]] std::uint64_t weight() const { return weight_ - disowned_weight_; }
+  [[nodiscard]] std::uint64_t WeightAfter(const Boundary& boundary) const {
+    return weight_ - boundary.weight;
+  }
+
   [[nodiscard]] Lsn durable() const { return durable_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
   // Notified when durable() or failure() changes.
   [[nodiscard]] Signal& progress() { return progress_; }
   [[nodiscard]] Duration stalled_for() const;
   [[nodiscard]] const SyncTimes& sync_times() const { return sync_times_; }
-
-  // What has been appended, or was found, since the last Roll.
-  [[nodiscard]] std::uint64_t unrolled_bytes() const { return unrolled_bytes_; }
 
  private:
   struct Segment {
@@ -60,6 +73,10 @@ class SegmentWriter {
     std::uint64_t used_bytes = 0;    // Queued batches count.
     bool has_batches = false;
   };
+  struct OnDisk {
+    std::uint64_t number = 0;
+    std::uint64_t size_bytes = 0;
+  };
   struct Queued {
     std::shared_ptr<Segment> segment;
     std::uint64_t offset = 0;
@@ -67,35 +84,38 @@ class SegmentWriter {
     BatchBuilder batch;
   };
 
-  void Enqueue(BatchBuilder batch);
+  void Enqueue(Instant written);
+  void MoveOn();
   Task<> Commit();
   Task<Result<>> CommitNext();
+  Task<bool> DiskIsFull(std::size_t wanted_bytes);
 
   Task<> KeepSpare();
   Task<Result<>> MakeSpare(std::uint64_t size_bytes);
   Task<Result<>> Fill(Segment& segment);
-  Task<Result<>> Publish(Span span);
-  Task<Result<std::string>> FindSpan();
 
   io::Runtime& runtime_;
+  files::Errands& errands_;
   io::Disk& disk_;
 
   Lsn next_lsn_ = 1;
   Lsn durable_ = 0;
   std::optional<Error> failure_;
-  std::uint64_t unrolled_bytes_ = 0;
   std::deque<Queued> queue_;
   std::optional<Uptime> committing_since_;
   SyncTimes sync_times_;
   Signal queued_;
   Signal progress_;
 
+  // Since Open, with what it found.
+  std::uint64_t weight_ = 0;
+  std::uint64_t disowned_weight_ = 0;
+  std::uint64_t unrolled_bytes_ = 0;
+
   Semaphore changing_span_{1};
-  Span span_;
-  bool span_in_doubt_ = false;  // Its file may have another name, or none.
-  bool span_vanished_ = false;
+  SpanFile span_;
   bool distrusted_ = false;  // Until the next Roll.
-  std::deque<std::uint64_t> on_disk_;
+  std::deque<OnDisk> on_disk_;
   std::shared_ptr<Segment> current_;
   std::shared_ptr<Segment> spare_;
   std::shared_ptr<Segment> unpublished_;  // Filled, but the span may not include it yet.

@@ -60,6 +60,11 @@ void Replica::OnHostChanged() {
   if (primary_) primary_->OnRecord();
 }
 
+void Replica::FlushSoon() {
+  if (primary_) primary_->FlushSoon();
+  if (backup_) backup_->session().channel().Send(replication::FlushSoon{store_.id()});
+}
+
 std::string Replica::Obstacle() const {
   if (const Result<> takes_part = CheckTakesPart(); !takes_part) return takes_part.error().message;
   if (primary_) return primary_->serving() ? "" : primary_->Obstacle();

@@ -41,6 +41,8 @@ class Replica final : Session::Watcher {
   // Gives a new database its first data. The copy is abandoned once that is no longer needed.
   Task<Result<>> Plant(Task<Result<Seed>> copy);
   void OnHostChanged();
+  // Asks its primary, if it has one.
+  void FlushSoon();
 
   Result<Attached> OnAttach(Session& session, Attach attach);
   Result<> OnRestore(Restore restore);

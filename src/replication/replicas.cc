@@ -8,9 +8,9 @@
 
 namespace neap::replication {
 
-Replicas::Replicas(Services services, io::Disk& disk, Limits limits)
+Replicas::Replicas(Services services, Limits limits)
     : limits_(limits),
-      log_(services.runtime, disk, *this, {.max_bytes = limits.log_bytes}),
+      log_(services.runtime, services.files.errands(), *this, {.max_bytes = limits.log_bytes}),
       context_(std::move(services), log_),
       sessions_(context_.runtime, context_.links.clock(), context_.condition,
                 [this] { return context_.stalled(); }),
@@ -121,6 +121,15 @@ void Replicas::OnLost(std::optional<DbId> db) {
 }
 
 log::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }
+
+std::uint64_t Replicas::UnflushedBytes(DbId db) const {
+  const Replica* const replica = Find(db);
+  return replica == nullptr ? 0 : replica->store().history().memory_bytes();
+}
+
+void Replicas::WantFlush(DbId db) {
+  if (Replica* replica = Find(db)) replica->FlushSoon();
+}
 
 void Replicas::OnDurable(DbId db) {
   if (Replica* replica = Find(db)) replica->store().OnDurable();
@@ -241,16 +250,16 @@ void Replicas::RelieveMemory() {
   const auto bytes = [](const Replica* replica) {
     return replica->store().history().memory_bytes();
   };
-  std::vector<const Replica*> backups;
+  std::vector<Replica*> backups;
   for (const auto& [id, replica] : replicas_) {
     if (replica->backup() != nullptr) backups.push_back(replica.get());
   }
   std::ranges::sort(backups, std::greater(), bytes);
   std::size_t left_bytes = context_.memory_bytes;
-  for (const Replica* replica : backups) {
+  for (Replica* replica : backups) {
     if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
     left_bytes -= bytes(replica);
-    replica->backup()->session().channel().Send(FlushSoon{replica->store().id()});
+    replica->FlushSoon();
   }
 }
 

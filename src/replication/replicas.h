@@ -17,7 +17,7 @@
 namespace neap::replication {
 
 // Cancel the tasks that use it or its replicas before destroying it.
-class Replicas final : log::Log::Owner {
+class Replicas final : log::Owner {
  public:
   using Map = std::map<DbId, std::shared_ptr<Replica>>;
   struct Limits {
@@ -26,7 +26,7 @@ class Replicas final : log::Log::Owner {
     std::size_t memory_bytes = 0;
   };
 
-  Replicas(Services services, io::Disk& disk, Limits limits);
+  Replicas(Services services, Limits limits);
   ~Replicas();
 
   // Opens the file store and the log.
@@ -60,6 +60,8 @@ class Replicas final : log::Log::Owner {
   Result<> Replay(DbId db, Bytes record) override;
   void OnLost(std::optional<DbId> db) override;
   log::Summary Summarize(DbId db) override;
+  [[nodiscard]] std::uint64_t UnflushedBytes(DbId db) const override;
+  void WantFlush(DbId db) override;
   void OnDurable(DbId db) override;
   void OnFailure(const Error& error) override { failure_.Set(error); }
 

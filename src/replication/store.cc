@@ -75,7 +75,8 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
 
 log::Summary Store::Summarize() const {
   const Record whole = Whole{record_, standing_ != Standing::kUnsound, history_.ToSnapshot()};
-  return {Serialize(whole), OldestWrite(std::get<Whole>(whole).snapshot.entries)};
+  return {[whole] { return Serialize(whole); },
+          OldestWrite(std::get<Whole>(whole).snapshot.entries)};
 }
 
 void Store::OnDurable() {
@@ -194,7 +195,7 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
 void Store::Restore(Snapshot snapshot) {
   Replace(History(std::move(snapshot)));
   const log::Summary summary = Summarize();
-  Write(summary.record, summary.data_from);
+  Write(summary.encode(), summary.data_from);
 }
 
 void Store::Replace(History history) {

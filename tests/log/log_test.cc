@@ -280,5 +280,69 @@ TEST_F(LogTest, VerifyingFindsDamageInAnyFileAndMendsIt) {
   }
 }
 
+TEST(Log, MakesRoomByAskingForFlushesOneByOneAndCopiesNothing) {
+  LoggedHost host(1, {.max_bytes = 8 * kMiB});
+  ASSERT_TRUE(host.Open());
+  for (std::uint64_t db = 1; db <= 8; ++db) host.Commit(DbId{db}, std::string(kMiB / 2, 'x'));
+  for (std::size_t asked = 1; asked <= 8; ++asked) {
+    ASSERT_TRUE(host.world.RunUntil([&] { return !host.flushes_wanted.empty(); }, 5s));
+    ASSERT_EQ(host.flushes_wanted.size(), 1);
+    EXPECT_THAT(host.disk.Search("xxx"), Not(testing::Contains(HasSubstr("checkpoints/"))));
+    host.Flush(host.flushes_wanted.extract(host.flushes_wanted.begin()).value(), 24h);
+  }
+  host.world.RunFor(1s);
+  EXPECT_THAT(host.disk.Search("xxx"), IsEmpty());
+}
+
+TEST(Log, CopiesWhatCannotBeFlushed) {
+  LoggedHost host(1, {.max_bytes = kMiB});
+  ASSERT_TRUE(host.Open());
+  host.Commit(kA, std::string(600 * kKiB, 'x'));
+  host.world.RunFor(1min);
+  EXPECT_THAT(host.disk.Search("xxx"), ElementsAre(HasSubstr("checkpoints/")));
+}
+
+TEST_F(LogTest, OverwritingALittleNeverFillsASmallDisk) {
+  host.disk.conditions().capacity_bytes = 64 * kMiB;
+  host.errands->space().Watch({}, [] {});
+  for (int i = 0; i < 2000; ++i) {
+    host.Commit(kA, std::string(50 * kKiB, 'x'));
+    host.Flush(kA, 24h);
+    ASSERT_LT(host.disk.UsedBytes(), 8 * kMiB);
+  }
+}
+
+TEST_F(LogTest, ItShrinksOnceWritesStop) {
+  for (int i = 0; i < 40; ++i) host.Commit(kA, std::string(kMiB, 'x'));
+  ASSERT_TRUE(host.world.RunUntil([&] { return !host.flushes_wanted.empty(); }, 15s));
+  host.Flush(kA, 24h);
+  host.world.RunFor(1s);
+  EXPECT_LE(host.disk.UsedBytes(), 17 * kMiB);
+}
+
+TEST_F(LogTest, ALowDiskFreesIt) {
+  host.errands->space().Watch({}, [&] { host.log->MakeRoom(); });
+  for (int i = 0; i < 8; ++i) host.Commit(kA, std::string(kMiB, 'x'));
+  host.Flush(kA, 24h);
+  host.world.RunFor(1min);
+  ASSERT_THAT(host.disk.Search("xxx"), Not(IsEmpty()));
+  host.disk.conditions().capacity_bytes = host.disk.UsedBytes() + (100 * kKiB);
+  host.world.RunFor(3s);
+  EXPECT_THAT(host.disk.Search("xxx"), IsEmpty());
+}
+
+TEST_F(LogTest, ACommitWaitsForRoom) {
+  host.disk.conditions().capacity_bytes = host.disk.UsedBytes();
+  const Lsn lsn = host.Append(kA, std::string(100 * kKiB, 'x'));
+  host.world.RunFor(10s);
+  EXPECT_FALSE(host.failed);
+  EXPECT_LT(host.log->durable(), lsn);
+
+  host.disk.conditions().capacity_bytes = kGiB;
+  host.world.Run(host.log->WaitDurable(lsn));
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records[kA].size(), 1);
+}
+
 }  // namespace
 }  // namespace neap::log

@@ -14,7 +14,7 @@ namespace neap::log {
 
 using Records = std::vector<std::string>;
 
-class LoggedHost final : Log::Owner {
+class LoggedHost final : Owner {
  public:
   explicit LoggedHost(std::uint64_t seed = 1, Log::Options options = {})
       : world(seed), options_(options) {}
@@ -24,7 +24,8 @@ class LoggedHost final : Log::Owner {
     records.clear();
     lost.clear();
     lost_any = failed = false;
-    log = &machine.Start<Log>(machine.runtime(), disk, static_cast<Owner&>(*this), options_);
+    errands = &machine.Start<files::Errands>(machine.runtime(), disk);
+    log = &machine.Start<Log>(machine.runtime(), *errands, static_cast<Owner&>(*this), options_);
   }
   Result<> Open() {
     Start();
@@ -53,11 +54,13 @@ class LoggedHost final : Log::Owner {
   sim::World world;
   sim::Machine& machine = world.AddMachine("host");
   sim::Disk& disk = machine.disk();
+  files::Errands* errands = nullptr;
   Log* log = nullptr;
 
   std::map<DbId, Records> records;
   std::map<DbId, Instant> data_from;
   std::map<DbId, int> durable_calls;
+  std::set<DbId> flushes_wanted;
   std::set<DbId> lost;
   bool lost_any = false;
   bool failed = false;
@@ -74,10 +77,14 @@ class LoggedHost final : Log::Owner {
     lost_any |= !db;
   }
   Summary Summarize(DbId db) override {
-    Summary summary{Encode(records[db])};
+    Summary summary{[encoded = Encode(records[db])] { return encoded; }};
     if (data_from.contains(db)) summary.data_from = data_from[db];
     return summary;
   }
+  [[nodiscard]] std::uint64_t UnflushedBytes(DbId db) const override {
+    return records.contains(db) ? Encode(records.at(db)).size() : 0;
+  }
+  void WantFlush(DbId db) override { flushes_wanted.insert(db); }
   void OnDurable(DbId db) override { ++durable_calls[db]; }
   void OnFailure(const Error&) override { failed = true; }
 

@@ -9,13 +9,14 @@ namespace neap {
 namespace {
 
 // A log whose owner keeps each database's last record.
-struct Host final : log::Log::Owner {
+struct Host final : log::Owner {
   explicit Host(const sim::Disk::Image& image) { machine.disk().Restore(image); }
 
   bool Open() {
     machine.LosePower();
     last.clear();
-    log = &machine.Start<log::Log>(machine.runtime(), machine.disk(), *this, log::Log::Options{});
+    auto& errands = machine.Start<files::Errands>(machine.runtime(), machine.disk());
+    log = &machine.Start<log::Log>(machine.runtime(), errands, *this, log::Log::Options{});
     return world.Run(log->Open()).has_value();
   }
   void Commit(DbId db, const std::string& record) {
@@ -28,7 +29,11 @@ struct Host final : log::Log::Owner {
     return {};
   }
   void OnLost(std::optional<DbId> /*db*/) override {}
-  log::Summary Summarize(DbId db) override { return {last[db]}; }
+  log::Summary Summarize(DbId db) override {
+    return {[record = last[db]] { return record; }};
+  }
+  [[nodiscard]] std::uint64_t UnflushedBytes(DbId /*db*/) const override { return 0; }
+  void WantFlush(DbId /*db*/) override {}
   void OnDurable(DbId /*db*/) override {}
   void OnFailure(const Error& /*error*/) override { NEAP_CHECK(false); }
 

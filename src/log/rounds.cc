@@ -1,0 +1,252 @@
+#include "log/rounds.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/rare.h"
+#include "files/common.h"
+
+namespace neap::log {
+namespace {
+
+// A round starts after this much of the time allowed, and has the rest to finish in.
+constexpr double kShareBeforeRound = 0.75;
+
+// Of the disk: the most that the segments may take, and the least that they are cut down to.
+constexpr std::uint64_t kMostDiskShare = 16;
+constexpr std::uint64_t kLeastDiskShare = 256;
+constexpr std::uint64_t kLeastLimitBytes = kMiB;
+// Each start and each purge may add one, however little is logged.
+constexpr std::size_t kMostSegments = 512;
+
+// Segments larger than this are freed early once writes have stopped, or if that copies next to
+// nothing.
+constexpr std::uint64_t kSmallLogBytes = 16 * kMiB;
+constexpr std::uint64_t kTrickleBytes = 64 * kKiB;
+constexpr std::uint64_t kNegligibleShare = 16;
+constexpr Duration kQuietTime = 10s;
+constexpr Duration kReviewEvery = 1s;
+
+// Every database has been asked to flush by the first, and those that can't are copied after the
+// second. Each comes sooner if the log fills.
+constexpr Duration kAskingTime = 10s;
+constexpr double kPressureToCopy = 2;
+constexpr Duration kFlushPoll = 20ms;
+
+}  // namespace
+
+Rounds::Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes)
+    : context_(context),
+      checkpoints_(checkpoints),
+      max_bytes_(max_bytes),
+      deadline_(context.runtime),
+      grew_(context.runtime.Now()),
+      last_began_(grew_),
+      review_(context.runtime) {}
+
+// ---- When
+
+void Rounds::KeepAtMost(Uptime logged, Duration keep_at_most) {
+  if (keep_at_most == kNoLimit) return;
+  data_since_ = std::min(data_since_.value_or(logged), logged);
+  const Uptime due = logged + Scale(keep_at_most, kShareBeforeRound);
+  if (due >= next_due_) return;
+  next_due_ = due;
+  deadline_.Set(std::max(due - context_.runtime.Now(), Duration::zero()),
+                [this, keep_at_most] { Want(Scale(keep_at_most, 1 - kShareBeforeRound)); });
+}
+
+void Rounds::ShortenKeep(Duration keep_at_most) {
+  if (data_since_) KeepAtMost(*data_since_, keep_at_most);
+}
+
+std::uint64_t Rounds::LimitBytes() const {
+  const std::uint64_t disk_bytes = context_.errands.space().measured().total_bytes;
+  if (disk_bytes == 0) return max_bytes_;
+  const std::uint64_t least = std::min(kLeastLimitBytes, disk_bytes / kLeastDiskShare);
+  return std::min({max_bytes_, disk_bytes / kMostDiskShare, std::max(room_bytes_, least)});
+}
+
+void Rounds::OnGrowth() {
+  const SegmentWriter& segments = context_.segments;
+  if (segments.weight() >= LimitBytes() / 2 || segments.count() >= kMostSegments) WantRoom();
+  if (segments.weight() > kTrickleBytes && !review_.pending()) {
+    review_.Set(kReviewEvery, [this] { Review(); });
+  }
+}
+
+void Rounds::Review() {
+  const Uptime now = context_.runtime.Now();
+  const std::uint64_t weight = context_.segments.weight();
+  room_bytes_ = (weight + context_.errands.space().spare_bytes()) / 2;
+  if (weight < weight_when_grew_ || weight > weight_when_grew_ + kTrickleBytes) {
+    grew_ = now;
+    weight_when_grew_ = weight;
+  }
+  if (weight >= LimitBytes() / 2) WantRoom();
+  if (weight <= kSmallLogBytes) return;
+  const bool cheap = now - last_began_ >= kQuietTime && CopyingBytes() <= weight / kNegligibleShare;
+  if (cheap && !round_) Want();
+  if (now - grew_ >= kQuietTime) WantRoom();
+  review_.Set(kReviewEvery, [this] { Review(); });
+}
+
+std::uint64_t Rounds::CopyingBytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [id, database] : context_.databases) {
+    if (database.changed()) bytes += checkpoints_.CostBytes(database);
+  }
+  return bytes;
+}
+
+void Rounds::WantRoom() {
+  if (round_ || std::exchange(room_wanted_, true)) return;
+  asked_.NotifyAll();
+}
+
+void Rounds::Want(Duration within) {
+  const Uptime due = context_.runtime.Now() + std::min(within, kUnhurried);
+  wanted_by_ = std::min(due, wanted_by_.value_or(due));
+  if (within < kUnhurried) checkpoints_.Hurry();
+  asked_.NotifyAll();
+}
+
+Task<Result<>> Rounds::Await() {
+  Want();
+  return attempts_.AwaitNext();
+}
+
+void Rounds::DistrustEverything() {
+  context_.segments.Distrust();
+  distrusted_ = true;
+}
+
+// ---- How
+
+Task<> Rounds::Run() {
+  for (;;) {
+    while (!wanted_by_ && !room_wanted_ && !round_) co_await asked_.Wait();
+    if (const Result<> done = co_await RunOne(); !done) {
+      Rare<"log: round retried">();
+      spdlog::warn("cannot free the log's old segments yet: {}", done.error().message);
+      co_await io::Sleep(context_.runtime, files::kDiskRetryDelay);
+    }
+  }
+}
+
+// Each step can be repeated, so a round that failed goes on from where it was.
+Task<Result<>> Rounds::RunOne() {
+  const auto advance = [this]() -> Task<Result<>> {
+    if (!round_) NEAP_CO_TRY(co_await Begin());
+    if (!round_->due) NEAP_CO_TRY(co_await AwaitFlushes());
+    if (!round_->due && wanted_by_) NEAP_CO_TRY(co_await Begin());
+    NEAP_CO_TRY(co_await checkpoints_.Write([](const Database&) { return true; }, TimeLeft() / 2));
+    NEAP_CO_TRY(co_await FreeSegments());
+    round_.reset();
+    co_return {};
+  };
+  attempts_.End(co_await advance());
+  if (!round_) OnGrowth();
+  co_return attempts_.outcome();
+}
+
+Task<Result<>> Rounds::Begin() {
+  NEAP_CO_LET(const SegmentWriter::Boundary boundary, co_await context_.segments.Roll());
+  attempts_.Begin();
+  last_began_ = context_.runtime.Now();
+  round_ = Round{boundary, last_began_, std::exchange(wanted_by_, std::nullopt)};
+  room_wanted_ = false;
+  // A round that waits for flushes promises nothing, so it leaves the deadline standing.
+  if (round_->due) {
+    deadline_.Clear();
+    next_due_ = Uptime::max();
+    data_since_.reset();
+  }
+  const bool everything = std::exchange(distrusted_, false);
+  for (auto& [id, database] : context_.databases) {
+    if (everything) database.Touch();
+    database.Owe();
+  }
+  // Not even a batch that the checkpoints cover may land in a segment after it is freed.
+  co_await context_.WaitDurable(boundary.lsn - 1);
+  co_return {};
+}
+
+Task<Result<>> Rounds::AwaitFlushes() {
+  std::map<DbId, Awaited> awaited;
+  for (const auto& [id, database] : context_.databases) {
+    if (database.owed()) awaited[id] = {};
+  }
+  for (const std::size_t of_all = awaited.size(); !wanted_by_;) {
+    std::set<DbId> ready;
+    for (auto& [id, seen] : awaited) {
+      const Database* const database = context_.Find(id);
+      const bool owed = database != nullptr && database->owed() && !database->erased;
+      const std::uint64_t bytes = owed ? context_.owner.UnflushedBytes(id) : 0;
+      const bool flushed = bytes < std::exchange(seen.unflushed_bytes, bytes);
+      if (flushed || bytes <= std::min(Checkpoints::kLightBytes, LimitBytes() / 64))
+        ready.insert(id);
+    }
+    for (const DbId id : ready) awaited.erase(id);
+    AskForFlushes(awaited, of_all);
+    if (!ready.empty()) {
+      const auto chosen = [&](const Database& database) { return ready.contains(database.id); };
+      NEAP_CO_TRY(co_await checkpoints_.Write(chosen, std::min<Duration>(TimeLeft(), 1s)));
+    }
+    if (awaited.empty()) break;
+    if (Pressure() >= kPressureToCopy) {
+      Rare<"log: copied what was not flushed in time">();
+      break;
+    }
+    co_await io::WaitAtMost(context_.runtime, kFlushPoll, asked_);
+  }
+  co_return {};
+}
+
+// The heaviest go first, since they were the nearest to flushing anyway.
+void Rounds::AskForFlushes(std::map<DbId, Awaited>& awaited, std::size_t of_all) {
+  std::vector<std::pair<std::uint64_t, DbId>> unasked;
+  for (const auto& [id, seen] : awaited) {
+    if (!seen.asked) unasked.emplace_back(seen.unflushed_bytes, id);
+  }
+  std::ranges::sort(unasked);
+  const double may_wait = std::max(0.0, 1 - Pressure()) * static_cast<double>(of_all);
+  for (; static_cast<double>(unasked.size()) > may_wait; unasked.pop_back()) {
+    Rare<"log: asked for a flush">();
+    awaited.at(unasked.back().second).asked = true;
+    context_.owner.WantFlush(unasked.back().second);
+  }
+}
+
+// From 0 as the round begins, to kPressureToCopy when the log is at its limit or time is up.
+double Rounds::Pressure() const {
+  const auto grown = static_cast<double>(context_.segments.WeightAfter(round_->boundary));
+  return std::max(kPressureToCopy * grown / static_cast<double>(1 + (LimitBytes() / 2)),
+                  ToSeconds(context_.runtime.Now() - round_->began) / ToSeconds(kAskingTime));
+}
+
+Duration Rounds::TimeLeft() const {
+  if (context_.segments.weight() >= LimitBytes()) return Duration::zero();
+  const Uptime now = context_.runtime.Now();
+  const Uptime due =
+      std::min(round_->due.value_or(now + kUnhurried), wanted_by_.value_or(Uptime::max()));
+  return std::max(due - now, Duration::zero());
+}
+
+Task<Result<>> Rounds::FreeSegments() {
+  SegmentWriter& segments = context_.segments;
+  const SegmentWriter::Boundary boundary = round_->boundary;
+  NEAP_CO_TRY(co_await segments.Disown(boundary));
+  for (std::size_t left = segments.CountBefore(boundary); left > 0; --left) {
+    const Semaphore::Permit permit = co_await context_.files.Acquire();
+    NEAP_CO_TRY(co_await segments.FreeOldest(TimeLeft() / left));
+  }
+  NEAP_CO_TRY(co_await context_.disk.SyncFolder(kLogFolder));
+  for (auto& [id, database] : context_.databases) database.ForgetBefore(boundary.segment);
+  context_.has_stray_bytes = false;
+  co_return {};
+}
+
+}  // namespace neap::log
