@@ -49,6 +49,7 @@ std::invoke_result_t<Ask&> Folder::Insist(Ask ask) {
                                   answer.error().kind != ErrorKind::kUnknown);
     if (heard) co_return answer;
     if (!warned) {
+      held_up_.Set(true);
       spdlog::warn("waiting for the catalog to say whose the data folder is: {}",
                    answer.error().message);
     }

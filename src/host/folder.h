@@ -30,6 +30,8 @@ class Folder {
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
   // Waits until one of those two has shown that the host may use the folder.
   Task<> Accepted();
+  // Set once either has found the catalog out of reach.
+  [[nodiscard]] const Promise<bool>& held_up() const { return held_up_; }
   // Writes the label, and again whenever it is lost or out of date. Returns if another's folder
   // takes this one's place.
   Task<Error> Keep();
@@ -57,6 +59,7 @@ class Folder {
   const catalog::ClusterId cluster_;
 
   Promise<bool> accepted_;
+  Promise<bool> held_up_;
   bool proven_ = false;  // To be of this cluster.
   Format format_ = Format::kV1;
   std::optional<Label> stored_;

@@ -63,6 +63,8 @@ Task<Result<>> Host::Run() {
   co_return co_await WhenEither(Serve(), Enlist());
 }
 
+Task<> Host::Started() { co_await WhenEither(listening_.Get(), folder_.held_up().Get()); }
+
 Task<Result<>> Host::Enlist() {
   co_await folder_.Accepted();
   NEAP_CO_TRY(co_await enlistment_.Begin());

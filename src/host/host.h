@@ -39,6 +39,8 @@ class Host {
 
   // Recovers from the disk and serves. Returns only if it cannot go on.
   Task<Result<>> Run();
+  // Waits until Run has opened the folder and listens, or can get no further without the catalog.
+  Task<> Started();
   // Gives up its primaries and its places in in-sync sets, as far as others can take them, and
   // sees off its tenants. Then it can stop without holding anyone up.
   Task<> HandOver();

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <vector>
 
 #include "os/descriptor.h"
 
@@ -57,6 +58,23 @@ Result<> CreatePrivateFolder(const fs::path& path) {
   }
   // Even if it exists: whoever made it may have died before syncing.
   return SyncFolder(parent);
+}
+
+Result<> PrepareDataFolder(const fs::path& path) {
+  NEAP_TRY(CreatePrivateFolder(path));
+  std::vector<fs::path> folders{path};
+  std::error_code error;  // What can't be listed fails the check below.
+  for (const fs::directory_entry& entry : fs::directory_iterator(path, error)) {
+    // A folder that is the root of a file system has this one, for root alone.
+    if (entry.is_directory(error) && entry.path().filename() != "lost+found") {
+      folders.push_back(entry.path());
+    }
+  }
+  for (const fs::path& folder : folders) {
+    if (access(folder.c_str(), R_OK | W_OK | X_OK) != 0)
+      return Refused("write in", folder.native());
+  }
+  return {};
 }
 
 Result<Descriptor> LockFolder(const fs::path& path) {

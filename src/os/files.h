@@ -23,6 +23,10 @@ Result<> WritePrivateFile(const std::filesystem::path& path, std::string_view te
 // Creates the folder, for its owner alone, and any missing parents. Durable on return.
 Result<> CreatePrivateFolder(const std::filesystem::path& path);
 
+// Creates a node's data folder if need be, and checks that this process may write there and in each
+// folder directly below.
+Result<> PrepareDataFolder(const std::filesystem::path& path);
+
 // Keeps other processes that ask the same out of a folder, for as long as the result lives.
 Result<Descriptor> LockFolder(const std::filesystem::path& path);
 

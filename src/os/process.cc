@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -93,6 +95,18 @@ std::optional<std::filesystem::path> FindProgram(std::string_view name) {
     if (access(program.c_str(), X_OK) == 0) return program;
   }
   return std::nullopt;
+}
+
+void NotifyStarted() {
+  constexpr std::string_view kReady = "READY=1";
+  const char* const path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // An abstract name.
+  const Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(sender.get(), kReady.data(), kReady.size(), MSG_NOSIGNAL,
+         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
 }  // namespace neap::os

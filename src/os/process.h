@@ -31,4 +31,7 @@ Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::p
 // Looks through PATH.
 [[nodiscard]] std::optional<std::filesystem::path> FindProgram(std::string_view name);
 
+// Tells systemd, if that started this process, that the start has succeeded. See sd_notify(3).
+void NotifyStarted();
+
 }  // namespace neap::os

@@ -72,7 +72,9 @@ Result<> RunEtcd(const NodeConfig& config) {
   NEAP_LET(const fs::path program, FindEtcd());
   NEAP_TRY(os::CheckCanListen(config.client));
   NEAP_TRY(os::CheckCanListen(config.peer));
-  NEAP_TRY(os::CreatePrivateFolder(config.dir));
+  NEAP_TRY(os::PrepareDataFolder(config.dir));
+  // Not when it has a quorum, since its members are started one after the other.
+  os::NotifyStarted();
   std::optional<std::string> token;
   if (!HasEtcdData(config.dir)) {
     NEAP_LET(token, AwaitEntry(config));

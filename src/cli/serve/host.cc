@@ -5,6 +5,7 @@
 #include "host/figures.h"
 #include "os/credentials.h"
 #include "os/disk.h"
+#include "os/files.h"
 #include "os/limits.h"
 
 namespace neap::cli {
@@ -34,6 +35,7 @@ class HostService final : public Service {
               std::move(options)) {}
 
   Task<Result<>> Run() override { return host_.Run(); }
+  Task<> Started() override { return host_.Started(); }
   Task<> HandOver() override { return host_.HandOver(); }
 
   [[nodiscard]] bool ready() override {
@@ -68,6 +70,7 @@ class HostService final : public Service {
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
   NEAP_LET(const std::uint64_t fingerprint, os::ReadFingerprint(config.access.credentials));
+  NEAP_TRY(os::PrepareDataFolder(config.dir));
   NEAP_LET(auto disk, os::OpenDisk(environment.runtime(), config.dir));
   return std::make_unique<HostService>(environment, std::move(disk),
                                        OptionsFor(config, catalog::ClusterId{fingerprint}));

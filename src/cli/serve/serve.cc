@@ -13,6 +13,7 @@
 #include "os/limits.h"
 #include "os/log_sink.h"
 #include "os/network.h"
+#include "os/process.h"
 #include "os/signals.h"
 
 namespace neap::cli {
@@ -72,6 +73,11 @@ Task<os::HttpResponse> Answer(std::string_view role, Service& service, const os:
   co_return {.status = 503, .body = "not ready\n"};
 }
 
+Task<> AnnounceStart(Service& service) {
+  co_await service.Started();
+  os::NotifyStarted();
+}
+
 // Stopping at once is as safe as a crash, and is what a cluster that is stopping whole wants.
 Task<Result<>> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Service& service) {
   if (co_await signals.Wait() == SIGTERM) {
@@ -107,6 +113,8 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);
 
+  Scope starting;
+  starting.Spawn(AnnounceStart(*service));
   return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
 }
 

@@ -16,6 +16,8 @@ class Service {
 
   // Returns only on a fatal error.
   virtual Task<Result<>> Run() = 0;
+  // Waits until Run has done all that can go wrong on this machine alone.
+  virtual Task<> Started() { co_return; }
   // Passes its work to other nodes, in a bounded time.
   virtual Task<> HandOver() = 0;
 
