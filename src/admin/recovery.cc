@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
+#include "admin/set_aside.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -14,8 +16,6 @@ using catalog::Database;
 
 constexpr Duration kSecondCopyWait = 15s;
 constexpr std::size_t kAtOnce = 64;
-// A host that did not answer may know of later versions and epochs, but not of this many.
-constexpr std::uint64_t kLeap = 1'000'000;
 
 Task<Result<DatabaseView>> CheckLeads(Cluster& cluster, DbId id, Uptime serve_by) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -45,6 +45,27 @@ std::vector<NodeName> MissingWitnesses(const DatabaseView& view, bool all_answer
     });
   }
   return missing;
+}
+
+// Which of the databases of one name should have it, if that can be told. A host that missed a drop
+// remembers an earlier one. That is marked dropped only if a later one's record proves it so; a
+// clock proves nothing.
+const DatabaseView* ChooseOwner(std::span<DatabaseView> namesakes, bool all_answered,
+                                bool accept_loss) {
+  std::vector<const DatabaseView*> claimants;
+  for (DatabaseView& view : namesakes) {
+    view.record.dropped |= std::ranges::any_of(namesakes, [&](const DatabaseView& other) {
+      return std::ranges::count(other.record.predecessors, view.record.id) > 0;
+    });
+    if (!view.record.dropped) claimants.push_back(&view);
+  }
+  const auto claim = [&](const DatabaseView* view) {
+    return std::tuple(view->in_catalog, MissingWitnesses(*view, all_answered).empty(),
+                      view->replicas.size());
+  };
+  std::ranges::sort(claimants, std::greater(), claim);
+  const bool tied = claimants.size() > 1 && claim(claimants[0]) == claim(claimants[1]);
+  return claimants.empty() || (tied && !accept_loss) ? nullptr : claimants.front();
 }
 
 // The host is asked first, so a catalog that was never wound back is at least as new.
@@ -189,20 +210,20 @@ Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
   NEAP_CO_TRY(co_await PutBackDirectory(cluster, std::move(recalled), rebuilt));
 
   std::vector<const DatabaseView*> lost;
-  for (std::size_t i = 0; i < survey.databases.size(); ++i) {
-    DatabaseView& view = survey.databases[i];
-    // A host that missed a drop may remember an older database of the same name, which sorts first.
-    const bool superseded = i + 1 < survey.databases.size() &&
-                            survey.databases[i + 1].record.name == view.record.name &&
-                            !view.record.dropped;
-    if (view.in_catalog) {
-      ++rebuilt.present;
-    } else if (superseded && !accept_loss) {
-      rebuilt.frozen.push_back(
-          {view.record.name, "a later database has its name; overriding drops this one"});
-    } else {
-      view.record.dropped |= superseded;
-      lost.push_back(&view);
+  for (auto first = survey.databases.begin(); first != survey.databases.end();) {
+    const auto last = std::find_if(first, survey.databases.end(), [&](const DatabaseView& view) {
+      return view.record.name != first->record.name;
+    });
+    const std::span namesakes(std::exchange(first, last), last);
+    const DatabaseView* const owner = ChooseOwner(namesakes, all_answered, accept_loss);
+    for (const DatabaseView& view : namesakes) {
+      if (view.in_catalog) {
+        ++rebuilt.present;
+      } else if (view.record.dropped || &view == owner) {
+        lost.push_back(&view);
+      } else {
+        rebuilt.frozen.push_back({view.record.name, "another database has its name"});
+      }
     }
   }
   NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {

@@ -49,11 +49,27 @@ Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
   co_return {};
 }
 
+// Format 1 has no versions. There it goes by how many hosts agree, and one that has restarted since
+// the catalog was lost, and so knows only the defaults, has no say, except that a doubt never stops
+// the purging.
+catalog::ClusterSettings Newest(const std::vector<catalog::ClusterSettings>& copies) {
+  if (copies.empty()) return {};
+  catalog::ClusterSettings newest = std::ranges::max(copies, {}, [&](const auto& copy) {
+    const bool known = copy != catalog::ClusterSettings{};
+    return std::pair(copy.version, known ? std::ranges::count(copies, copy) : 0);
+  });
+  if (newest.version == 0) {
+    newest.pool_paused = std::ranges::all_of(copies, &catalog::ClusterSettings::pool_paused);
+  }
+  return newest;
+}
+
 }  // namespace
 
 Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
   host::ClusterReport recalled{.settings = cluster.directory().settings()};
   std::map<NodeName, catalog::Node> nodes;
+  std::vector<catalog::ClusterSettings> copies;
   // A few hosts are enough, unless they have restarted since the loss and know only of each other.
   std::vector<NodeName> unasked = cluster.Names(Role::kHost);
   const auto all_recalled = [&, known = unasked] {
@@ -67,10 +83,10 @@ Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
       if (!report) continue;
       recalled.format = std::max(recalled.format, report->format);
       for (const catalog::Node& node : report->nodes) nodes[node.name] = node;
-      // One that has restarted since the catalog was lost knows only the defaults.
-      if (recalled.settings == catalog::ClusterSettings{}) recalled.settings = report->settings;
+      copies.push_back(report->settings);
     }
   }
+  if (recalled.settings == catalog::ClusterSettings{}) recalled.settings = Newest(copies);
   for (const auto& [name, node] : nodes) {
     cluster.Learn(node);
     recalled.nodes.push_back(node);

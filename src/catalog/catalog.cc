@@ -30,6 +30,13 @@ void AddMissingHolders(Database& database) {
   }
 }
 
+void NotePredecessor(Database& database, const Database& dropped) {
+  constexpr std::size_t kMostPredecessors = 8;
+  database.predecessors = dropped.predecessors;
+  database.predecessors.insert(database.predecessors.begin(), dropped.id);
+  database.predecessors.resize(std::min(database.predecessors.size(), kMostPredecessors));
+}
+
 // The record under its own key and under each holder's, and no longer under a former holder's.
 std::vector<Item> Writes(const Database& next, const std::vector<Holder>& former) {
   const std::string value = layout::ToValue(next);
@@ -107,13 +114,13 @@ Task<Result<std::vector<Database>>> Catalog::ListUnder(std::string prefix) {
 Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
   ++database.version;
   AddMissingHolders(database);
-  std::vector<Item> writes = Writes(database, {});
   // A name outlives its database, so a delayed try can never find it free a second time.
   // A tombstone, as a rebuild adds, claims no name.
   Item guard{database.dropped ? layout::DatabaseKey(database.id) : layout::NameKey(database.name),
              {}};
-  if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
   while (true) {
+    std::vector<Item> writes = Writes(database, {});
+    if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
     NEAP_CO_LET(auto swapped, co_await consensus_.Swap(guard, writes));
     if (swapped.applied) co_return Swapped{true, std::move(database)};
     guard.value = std::move(swapped.found);
@@ -124,6 +131,7 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
     }
     NEAP_CO_LET(Database owner, co_await Get(id));
     if (id == database.id || !owner.dropped) co_return Swapped{false, std::move(owner)};
+    if (runtime_.format() >= Format::kV2) NotePredecessor(database, owner);
   }
 }
 
@@ -243,7 +251,9 @@ Task<Result<bool>> Catalog::HasHadId(ClusterId id) {
 Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> change) {
   ClusterSettings settings;
   NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
+    const ClusterSettings before = stored;
     NEAP_TRY(change(stored));
+    if (stored != before && runtime_.format() >= Format::kV2) ++stored.version;
     settings = stored;
     return {};
   }));

@@ -79,6 +79,8 @@ struct Database {
   std::vector<Holder> removed;
   // The phase seeds of the databases that it was created from, directly or not.
   std::vector<std::uint64_t> templates;
+  // The last few databases to have had its name, which proves that those were dropped.
+  std::vector<DbId> predecessors;
 
   bool operator==(const Database&) const = default;
 };
@@ -125,11 +127,14 @@ struct Start {
 [[nodiscard]] std::string MachineOf(const Node& node);
 
 struct ClusterSettings {
+  static constexpr std::size_t kFieldsInV1 = 5;
+
   engine::Settings defaults;  // For new databases: interval, slice size, compression and limits.
   std::uint32_t replicas = 3;
   std::uint64_t worker_bytes_per_s = 0;  // Zero means no cap.
   bool pool_paused = false;              // Holds back rewrites, not merges.
   Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
+  std::uint64_t version = 0;             // From format 2 on, it rises with each change.
 
   bool operator==(const ClusterSettings&) const = default;
 };

@@ -3,6 +3,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/set_aside.h"
 #include "admin/survivor.h"
 #include "admin/verify.h"
 #include "cli/commands.h"
@@ -154,10 +155,34 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
 
 struct DropOptions : NamedOptions {
   bool yes = false;
+  bool set_aside = false;
 };
 
+Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& options) {
+  NEAP_CO_LET(const auto found, co_await admin::FindSetAside(cluster, options.name));
+  std::vector<NodeName> hosts;
+  std::vector<NodeName> away;
+  for (const admin::DatabaseView& view : found) {
+    for (const auto& [host, replica] : view.replicas) hosts.push_back(host);
+  }
+  NEAP_CO_TRY(Confirm(
+      fmt::format("erase the database '{}' that is set aside on {}", options.name, Join(hosts)),
+      options.yes));
+  for (const admin::DatabaseView& view : found) {
+    NEAP_CO_LET(const auto left, co_await admin::DropSetAside(cluster, view.record));
+    away.insert(away.end(), left.away.begin(), left.away.end());
+  }
+  co_return Outcome{
+      {{"name", options.name}, {"still_held_by", away}},
+      fmt::format("Dropped the {} that was set aside on {}.\n", options.name, Join(hosts))};
+}
+
 Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) {
-  NEAP_CO_LET(const catalog::Database record, co_await cluster.FindLatest(options.name));
+  const Result<catalog::Database> latest = co_await cluster.FindLatest(options.name);
+  if (options.set_aside || (!latest && latest.error().kind == ErrorKind::kNotFound)) {
+    co_return co_await DropSetAside(cluster, options);
+  }
+  NEAP_CO_LET(const catalog::Database record, latest);
   if (!record.dropped) {
     NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
                         options.yes));
@@ -248,6 +273,8 @@ void AddDbCommands(CLI::App& neap) {
                          "Return when deleted data has left every disk, logs included");
 
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
+  drop.command.add_flag("--set-aside", drop.options.set_aside,
+                        "Erase only an earlier database of this name, which the catalog lacks");
   AddYesFlag(drop.command, drop.options.yes);
 
   auto loss = AddNamed(db, "accept-loss",

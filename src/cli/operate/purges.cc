@@ -28,7 +28,7 @@ struct Row {
   [[nodiscard]] Duration interval() const { return view->record.settings.interval; }
 };
 
-Row RowOf(const DatabaseView& view, const purge::Kinship& kinship) {
+Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, bool catalog_read) {
   const purge::Account account = view.Account();
   Row row{&view, "on time", account.Through(), account.Overdue(), "", kinship.Of(view.record)};
   if (account.InDoubt()) row.late_by.reset();
@@ -36,6 +36,13 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship) {
   if (view.record.dropped) {
     row.state = "dropped";
     row.why = view.WhyNotPurged(Instant::max());
+  } else if (catalog_read && !view.in_catalog) {
+    row.state = "set aside";
+    if (row.late_by == Duration::zero()) row.late_by.reset();
+    row.why = fmt::format(
+        "the catalog lacks it. `neap catalog rebuild` puts it back, or `neap db drop {} "
+        "--set-aside` erases it",
+        view.record.name);
   } else if (row.late_by != Duration::zero()) {
     row.state = row.late_by ? "late" : "unknown";
     row.why = view.WhyOverdue();
@@ -95,7 +102,7 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
   for (const DatabaseView& view : survey.databases) kinship.Add(view.record);
   std::vector<Row> rows;
   for (const DatabaseView& view : survey.databases) {
-    Row row = RowOf(view, kinship);
+    Row row = RowOf(view, kinship, survey.catalog.has_value());
     if (!options.only_late || row.late_by != Duration::zero()) rows.push_back(std::move(row));
   }
   // The latest come first, and then those that may be late.
