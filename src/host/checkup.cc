@@ -38,8 +38,9 @@ Task<Result<>> Checkup::Examine() {
   // A full disk refuses writes too, and has remedies of its own.
   if (context_.condition.disk_low) co_return {};
   NEAP_CO_TRY(context_.log.freeing());
-  if (!Suspicious() && !failing_since_) co_return {};
+  if (!Suspicious() && !failing_since_ && !probe_failed_) co_return {};
   const Result<> probed = co_await Probe();
+  probe_failed_ = !probed;
   vanished_ = !probed && probed.error().kind == ErrorKind::kNotFound;
   co_return probed;
 }

@@ -49,7 +49,8 @@ class Checkup {
   replication::Replicas& replicas_;
   replication::Context& context_;
 
-  bool vanished_ = false;  // Some files have, and Refurnish has yet to succeed.
+  bool vanished_ = false;      // Some files have, and Refurnish has yet to succeed.
+  bool probe_failed_ = false;  // And may have left its file behind.
   std::uint64_t mishaps_ = 0;
   std::optional<Uptime> failing_since_;
   Uptime failed_last_{};

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -200,6 +201,7 @@ Task<> Membership::Enlist() {
 
 Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
   const catalog::Config before = store_.record().config;
+  NEAP_CHECK(before.primary == context_.self && std::ranges::count(in_sync, context_.self) == 1);
   catalog::Database next = store_.record();
   next.config.in_sync = std::move(in_sync);
   next.accept_loss_on.reset();

@@ -1,5 +1,5 @@
-// replication/replica.h: one host's copy of one database, and the role that it plays: primary,
-// backup, or neither while it looks for a primary.
+// replication/replica.h: one host's copy of one database, and the role that it plays.
+// state.h has its states, and campaign.cc how it finds a primary.
 #pragma once
 
 #include <memory>
@@ -10,6 +10,7 @@
 #include "replication/election.h"
 #include "replication/primary.h"
 #include "replication/scourer.h"
+#include "replication/state.h"
 
 namespace neap::replication {
 
@@ -25,16 +26,15 @@ class Replica final : Session::Watcher {
   [[nodiscard]] const Backup* backup() const { return backup_ ? &*backup_ : nullptr; }
   // Why it neither serves nor backs a primary. Empty if it does.
   [[nodiscard]] std::string Obstacle() const;
-  [[nodiscard]] bool confirmed() const { return confirmed_; }
+  [[nodiscard]] bool confirmed() const { return state_ != State::kUnconfirmed; }
   // It has no primary, and is asking the other members about that.
-  [[nodiscard]] bool campaigning() const { return confirmed_ && Orphaned(); }
+  [[nodiscard]] bool campaigning() const { return Orphaned(); }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
   // This host has erased its copy, and the catalog says so.
-  [[nodiscard]] bool gone() const { return erased_; }
+  [[nodiscard]] bool gone() const { return state_ == State::kGone; }
 
-  // A record read from the catalog since this process started. Until the first, the replica takes
-  // no part in anything: its disk may be old, and remember a primary that was deposed long ago.
+  // A record read from the catalog since this process started.
   void Confirm(const catalog::Database& record);
   // A record from anywhere. Only a newer one counts.
   void Learn(catalog::Database record);
@@ -52,9 +52,11 @@ class Replica final : Session::Watcher {
   void OnTakeOver(const rpc::Channel& channel);
 
  private:
+  void Enter(State next);
+  void FollowMembership();
   Task<> Run();
   [[nodiscard]] Result<> CheckTakesPart() const;
-  [[nodiscard]] bool Orphaned() const { return store_.member() && !primary_ && !backup_; }
+  [[nodiscard]] bool Orphaned() const { return state_ == State::kSeeking; }
   [[nodiscard]] bool Named() const;
   [[nodiscard]] bool Claimed() const;
   [[nodiscard]] bool Unvetted() const;
@@ -83,15 +85,13 @@ class Replica final : Session::Watcher {
   void StopBacking();
   void OnSessionEnded(bool silent) override;
   void OnStored();
-  Task<> Leave();
+  Task<> Erase();
+  Task<> Withdraw();
 
   Context& context_;
   Store store_;
   Scourer scourer_{context_, store_};
-  bool confirmed_ = false;
-  bool erased_ = false;  // Since it was last a member.
-  bool erasing_ = false;
-  bool rejoined_ = false;  // Since it began to leave. It may have taken in data, and left again.
+  State state_ = State::kUnconfirmed;
 
   std::uint64_t spent_epoch_ = 0;   // It has led this epoch or a later one, or may have.
   std::uint64_t vetted_epoch_ = 0;  // No later start of this host came before it.

@@ -82,6 +82,7 @@ log::Summary Store::Summarize() const {
 void Store::OnDurable() {
   while (!unsynced_.empty() && unsynced_.front().lsn <= context_.log.durable()) {
     durable_ = unsynced_.front().last;
+    NEAP_CHECK(durable_ <= persisted_ && persisted_ <= history_.last().index);
     unsynced_.pop_front();
   }
   progressed_();
@@ -135,7 +136,7 @@ void Store::NoteHolders(catalog::Database& next) const {
 }
 
 void Store::SetRecord(catalog::Database record) {
-  NEAP_CHECK(record.id == id());
+  NEAP_CHECK(record.id == id() && record.version > record_.version);
   if (record.settings.interval < record_.settings.interval && context_.log.OldestData(id())) {
     context_.log.ShortenKeep(record.settings.interval / 4);
   }
@@ -209,6 +210,7 @@ void Store::Replace(History history) {
 }
 
 void Store::MarkCurrent() {
+  NEAP_CHECK(member_ && !erasing_);
   if (std::exchange(standing_, Standing::kCurrent) == Standing::kUnsound) {
     Write(Serialize(Witness{}));
     witness_lsn_ = last_lsn_;

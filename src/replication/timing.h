@@ -24,11 +24,16 @@ inline constexpr int kTicksPerPing = 3;
 inline constexpr int kSilentTicks = 10;
 inline constexpr Duration kSilence = kSilentTicks * kTick;
 
+// A primary that is alive, or was just elected, attaches within this.
+inline constexpr Duration kFirstWait = 3 * kTick;
+
 // A host whose log has been stuck this long falls silent, so that others take over from it.
 inline constexpr Duration kLogStall = 3s;
 
 // How long an in-sync backup that can be heard may take to catch up before it is evicted.
 inline constexpr Duration kCatchUp = 5s;
+
+static_assert(kTicksPerPing * kTick * 2 < kLease && kSilence < kLogStall && kLogStall < kCatchUp);
 
 // A client's request ends within this, which is less than stock clients wait before they resend.
 inline constexpr Duration kRequestLimit = 4s;
