@@ -156,7 +156,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     return std::nullopt;
   }
   const bool wanted = lane == kSplit
-                          ? Oversize(slice)
+                          ? slice.wasteful || Oversize(slice)
                           : RunsToMerge(slice.FreeSizes(slice.runs), settings.slice_bytes) > 0;
   return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
 }

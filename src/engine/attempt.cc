@@ -247,6 +247,8 @@ bool Attempt::OutdatedBy(const Memtable& memtable) const {
 Bytes Attempt::TakeWrites() {
   // They stay in memory until the flush, and so would any spare capacity.
   if (writes_.capacity() > writes_.size() + writes_.size() / 4 + 32) writes_.shrink_to_fit();
+  own_.reset();
+  own_bytes_ = 0;
   return Bytes(std::exchange(writes_, {}));
 }
 

@@ -7,9 +7,11 @@
 #include "engine/agenda.h"
 #include "engine/attempt.h"
 #include "engine/context.h"
+#include "engine/dead_space.h"
 #include "engine/flusher.h"
 #include "engine/jobs.h"
 #include "engine/memtable.h"
+#include "engine/quota.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
 #include "engine/watchlist.h"
@@ -41,7 +43,6 @@ class Turn {
 struct Engine::Parts {
   explicit Parts(const Context& given) : context(given) {}
 
-  [[nodiscard]] Result<> CheckQuota();
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, Fence* fence);
 
@@ -52,6 +53,9 @@ struct Engine::Parts {
   Flusher flusher{context, memtables, tree, [this] { return agenda.behind(); }};
   Jobs jobs{context, memtables, tree, flusher};
   Agenda agenda{context, tree, jobs};
+  DeadSpace dead_space{context, memtables, tree, flusher,
+                       [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
+  Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
@@ -73,11 +77,13 @@ void Engine::Start() {
   parts_->memtables.Inherit(parts_->context.manifest.flushed_index);
   parts_->flusher.Start();
   parts_->agenda.Start();
+  parts_->dead_space.Start();
 }
 
 void Engine::OnEdit(const Edit& edit) {
   Parts& parts = *parts_;
   if (!parts.tree.Apply(edit, [&](const SliceRef& slice) { parts.agenda.OnSlice(slice); })) return;
+  parts.dead_space.OnChange();
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
     parts.memtables.ForgetFrozen();
@@ -88,17 +94,21 @@ void Engine::OnEdit(const Edit& edit) {
 void Engine::OnSettings() {
   parts_->flusher.OnSettings();
   parts_->agenda.OnSettings();
+  parts_->dead_space.OnChange();
 }
+
+void Engine::OnShortOfSpace() { parts_->dead_space.OnChange(); }
 
 Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Parts& parts = *parts_;
-  if (intent.grows) NEAP_CO_TRY(parts.CheckQuota());
+  if (intent.grows) NEAP_CO_TRY(parts.quota.CheckGrowth());
   if (intent.writes && parts.throttle.engaged()) NEAP_CO_TRY(co_await parts.throttle.Wait());
 
   Turn turn(parts.context);
   {
     Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
     NEAP_CO_TRY(co_await body(attempt));
+    if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await parts.quota.Vet(attempt));
     if (parts.MustWaitForTurn(attempt)) co_await turn.Take(parts.writers);
     if (!attempt.Outdated()) co_return parts.Log(attempt, intent.fence);
   }
@@ -110,22 +120,8 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
   parts.context.exclusive_since = attempt.now();
   NEAP_CO_TRY(co_await body(attempt));
+  if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await parts.quota.Vet(attempt));
   co_return parts.Log(attempt, intent.fence);
-}
-
-Result<> Engine::Parts::CheckQuota() {
-  const std::uint64_t limit = context.settings.max_bytes;
-  if (limit == 0 || tree.size_bytes() + memtables.memory_bytes() < limit) return {};
-  // Unflushed writes shrink when they are flushed, so only files count for certain.
-  if (tree.size_bytes() < limit) {
-    if (memtables.active()->memory_bytes() > limit / 16) flusher.Request();
-    return {};
-  }
-  return Fail(
-      ErrorKind::kInvalid,
-      "the database's files hold {} bytes and its limit is {}; deleted data counts until it "
-      "is purged",
-      tree.size_bytes(), limit);
 }
 
 bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
@@ -147,6 +143,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
     watchlist.OnWrites(writes.view(), index);
     memtables.active()->Add(index, journal.logged_time(), std::move(writes));
     flusher.OnMemory();
+    dead_space.OnWrite();
     return index;
   }
   if (!attempt.last_expired()) return attempt.observed_index();
@@ -193,6 +190,7 @@ EngineReport Engine::Report() const {
     }
     report.families.push_back(std::move(family));
   }
+  report.dead_bytes = parts_->dead_space.dead_bytes();
   parts_->agenda.Describe(report);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
   return report;

@@ -61,6 +61,8 @@ class Engine {
   void OnEdit(const Edit& edit);
   // The Settings changed, or Shared::pool_paused did.
   void OnSettings();
+  // A backup's disk has filled up.
+  void OnShortOfSpace();
 
   // Runs `body`, again if it has to, and logs its writes. Returns the entry that must commit before
   // the result is told; zero if there is none. It does not suspend after logging, and after a

@@ -1,6 +1,7 @@
 // engine/journal.h: what a primary's engine needs from the replicated log.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -26,6 +27,8 @@ class Journal {
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;
   [[nodiscard]] virtual LogIndex committed() const = 0;
+  // A host that one of the copies is on and that is short of disk space.
+  [[nodiscard]] virtual std::optional<NodeName> ShortOfSpace() const { return std::nullopt; }
 
   // Logs encoded writes at Now(), as entry last().index + 1. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

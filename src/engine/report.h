@@ -40,6 +40,10 @@ struct EngineReport {
   std::optional<Instant> catch_up_until;
   // The longest that any slice is past both its deadline and its turn in a catch-up.
   Duration held_up{};
+  std::uint64_t dead_bytes = 0;  // Of its files, from a sample.
+
+  static constexpr std::size_t kFieldsInV1 = 12;
+  static constexpr bool kAdvisory = true;
 };
 
 // One slice's rewrites to come.

@@ -69,6 +69,14 @@ Task<Result<>> AwaitRepairs(Runs runs) {
   co_return {};
 }
 
+Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe) {
+  for (const auto& run : runs) {
+    NEAP_CO_LET(table::Found found, co_await run->reader().Get(probe));
+    if (found.kind != table::Found::Kind::kNothing) co_return found;
+  }
+  co_return table::Found{};
+}
+
 std::uint64_t SizeBytes(RunSpan runs) {
   std::uint64_t bytes = 0;
   for (const auto& run : runs) bytes += run->size_bytes();

@@ -52,6 +52,8 @@ using RunSpan = std::span<const std::shared_ptr<RunFile>>;
 
 Task<Result<>> OpenAll(Runs runs);
 Task<Result<>> AwaitRepairs(Runs runs);
+// What the newest of the open runs that knows of the key says. They must outlive the task.
+Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe);
 [[nodiscard]] std::uint64_t SizeBytes(RunSpan runs);
 
 }  // namespace neap::engine

@@ -25,14 +25,6 @@ bool IsOpen(LiveSlice& slice) {
   return true;
 }
 
-Task<Result<table::Found>> GetFrom(const Runs& runs, table::Probe probe) {
-  for (const auto& run : runs) {
-    NEAP_CO_LET(table::Found found, co_await run->reader().Get(probe));
-    if (found.kind != table::Found::Kind::kNothing) co_return found;
-  }
-  co_return table::Found{};
-}
-
 Splice Describe(const Change& change) {
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
@@ -193,6 +185,7 @@ void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
     const SliceRef& slice =
         after.emplace_back(same ? same.mapped() : std::make_shared<LiveSlice>());
     slice->family = splice.family;
+    if (slice->state.purged_through != record.state.purged_through) slice->wasteful = false;
     slice->state = record.state;
     slice->ahead_index = record.ahead_index;
     for (const Run& run : record.runs) {

@@ -46,6 +46,7 @@ struct LiveSlice : Stack {
   FamilyIndex family = 0;
   std::uint32_t position = 0;
   bool gone = false;
+  bool wasteful = false;  // So much of it is dead that it is due. Until it is next rewritten.
   std::optional<std::string_view> bound;  // Known once all its runs are open.
   std::unique_ptr<Reservation> reservation;
 };

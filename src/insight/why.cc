@@ -42,6 +42,19 @@ void ExplainService(const DatabaseView& view, Findings& findings) {
   }
 }
 
+std::string QuotaRemedy(const DatabaseView& view, const PoolHealth& pool) {
+  const engine::EngineReport& engine = *view.engine();
+  if (engine.dead_bytes < view.Bytes() / 20 ||
+      view.Bytes() >= view.record.settings.max_bytes + engine.dead_bytes) {
+    return fmt::format(
+        "Delete a twentieth of its data or more, or run `neap db set {} --max-bytes`.",
+        view.record.name);
+  }
+  if (pool.up == 0) return PoolRemedy(pool);
+  return fmt::format("Wait: about {} of it is dead, and the pool reclaims that unasked.",
+                     FormatSize(engine.dead_bytes));
+}
+
 void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& findings) {
   if (view.engine() == nullptr) return;
   if (const std::string& why = view.engine()->why_slowed; !why.empty()) {
@@ -54,11 +67,10 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
   if (quota > 0 && view.Bytes() + view.engine()->unflushed_bytes >= quota) {
     // Unflushed writes may shrink, so the engine refuses only once the files alone are too large.
     const bool refuses = view.Bytes() >= quota;
-    findings.push_back(
-        {Severity::kWarning, "quota",
-         fmt::format("It has reached its limit of {}, and {} to grow.", FormatSize(quota),
-                     refuses ? "refuses" : "may soon refuse"),
-         fmt::format("Delete some data, or run `neap db set {} --max-bytes`.", view.record.name)});
+    findings.push_back({Severity::kWarning, "quota",
+                        fmt::format("It has reached its limit of {}, and {} to grow.",
+                                    FormatSize(quota), refuses ? "refuses" : "may soon refuse"),
+                        QuotaRemedy(view, pool)});
   }
 }
 

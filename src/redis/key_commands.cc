@@ -111,15 +111,15 @@ std::span<const DataCommand> KeyCommands() {
       {{"unlink", -2, Access::kShrink, Keys::kAll}, Del},
       {{"exists", -2, Access::kRead, Keys::kAll}, Exists},
       {{"type", 2, Access::kRead, Keys::kFirst}, Type},
-      {{"expire", -3, Access::kShrink, Keys::kFirst}, Expire<kSeconds>},
-      {{"pexpire", -3, Access::kShrink, Keys::kFirst}, Expire<kMilliseconds>},
-      {{"expireat", -3, Access::kShrink, Keys::kFirst}, Expire<kUnixSeconds>},
-      {{"pexpireat", -3, Access::kShrink, Keys::kFirst}, Expire<kUnixMilliseconds>},
+      {{"expire", -3, Access::kRestate, Keys::kFirst}, Expire<kSeconds>},
+      {{"pexpire", -3, Access::kRestate, Keys::kFirst}, Expire<kMilliseconds>},
+      {{"expireat", -3, Access::kRestate, Keys::kFirst}, Expire<kUnixSeconds>},
+      {{"pexpireat", -3, Access::kRestate, Keys::kFirst}, Expire<kUnixMilliseconds>},
       {{"ttl", 2, Access::kRead, Keys::kFirst}, TimeToLive<kSeconds>},
       {{"pttl", 2, Access::kRead, Keys::kFirst}, TimeToLive<kMilliseconds>},
       {{"expiretime", 2, Access::kRead, Keys::kFirst}, TimeToLive<kUnixSeconds>},
       {{"pexpiretime", 2, Access::kRead, Keys::kFirst}, TimeToLive<kUnixMilliseconds>},
-      {{"persist", 2, Access::kShrink, Keys::kFirst}, Persist},
+      {{"persist", 2, Access::kRestate, Keys::kFirst}, Persist},
   });
   return kCommands;
 }

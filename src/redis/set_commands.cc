@@ -146,7 +146,7 @@ std::span<const DataCommand> SetCommands() {
       {{"psetex", 4, Access::kGrow, Keys::kFirst}, SetExpiring<kMilliseconds>},
       {{"setnx", 3, Access::kGrow, Keys::kFirst}, SetIfAllNew},
       {{"getset", 3, Access::kGrow, Keys::kFirst}, GetSet},
-      {{"getex", -2, Access::kShrink, Keys::kFirst}, GetEx},
+      {{"getex", -2, Access::kRestate, Keys::kFirst}, GetEx},
       {{"mset", -3, Access::kGrow, Keys::kPairs}, MSet},
       {{"msetnx", -3, Access::kGrow, Keys::kPairs}, SetIfAllNew},
   });

@@ -13,7 +13,8 @@
 namespace neap::redis {
 
 // What a command does to the database. Each level may be refused while those before it still work.
-enum class Access : std::uint8_t { kNone, kRead, kShrink, kGrow };
+// kRestate stores a value again as it is, with another expiry.
+enum class Access : std::uint8_t { kNone, kRead, kShrink, kRestate, kGrow };
 
 // Which arguments are keys.
 enum class Keys : std::uint8_t { kNone, kFirst, kFirstTwo, kAll, kPairs };

@@ -189,6 +189,7 @@ void Primary::OnFollowerChanged() {
     return follower.required && follower.channel() != nullptr;
   });
   abandoned_ = followed ? Uptime::max() : std::min(abandoned_, context_.runtime.Now());
+  if (started_ && ShortOfSpace()) engine_.OnShortOfSpace();
   membership_.Wake();
   followers_.Wake();
   readiness_.NotifyAll();

@@ -39,7 +39,7 @@ class Primary final : engine::Journal, Membership::Leader {
   // Whether an in-sync backup follows it, or did a moment ago.
   [[nodiscard]] bool Accompanied() const;
   // A host that one of its copies is on and that is short of disk space.
-  [[nodiscard]] std::optional<NodeName> ShortOfSpace() const;
+  [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
 
   void OnStored() { Advance(); }
   void OnRecord();

@@ -75,6 +75,23 @@ Task<Result<Found>> Run::Get(Probe probe) {
   co_return Reported(*source_, Learn(*line, slot, stored, probe));
 }
 
+Task<Result<std::optional<BlockSpan>>> Run::BlockAt(std::uint64_t offset) {
+  if (!outline_.has_entries() || offset >= outline_.root.offset) co_return std::nullopt;
+  const auto line_in = [offset](const Index& page) -> const Child& {
+    const std::span<const Child> lines = page.children();
+    return *std::partition_point(lines.begin(), lines.end() - 1,
+                                 [&](const Child& line) { return line.extent.end() <= offset; });
+  };
+  NEAP_CO_LET(const Ref<Index> root, co_await LoadPage<Index>(root_line_, root_slot_));
+  const Child& section = line_in(*root);
+  const Result<Ref<Index>> index = co_await LoadPage<Index>(section, root->slot(section));
+  if (!index && index.error().kind != ErrorKind::kDamaged) co_return Failure(index.error());
+  const Child& line = index ? line_in(**index) : section;
+  const bool last = !index || (*index)->After(line) == nullptr;
+  co_return BlockSpan{std::string(line.first_key), std::string(line.last_key), line.entries,
+                      std::max((last ? section : line).extent.end(), offset + 1)};
+}
+
 std::optional<Found> Run::Recall(const Child& line, Cache::Slot& slot, const Probe& probe) {
   if (const Ref<Rows> rows = slot.Peek<Rows>()) return Rows::Find(rows, probe);
   // One hot key must not hold a block of cold ones in the cache. It will come back as a row.

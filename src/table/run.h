@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "table/cache.h"
@@ -17,6 +18,15 @@ namespace neap::table {
 
 class Block;
 class Index;
+
+// One block, as its index tells of it.
+struct BlockSpan {
+  std::string first_key;
+  std::string last_key;
+  // Zero if its index page is damaged. The span is then that of all the page's blocks.
+  std::uint32_t entries = 0;
+  std::uint64_t end = 0;  // The offset at which to ask for the next.
+};
 
 // Holds only its summary; all else is paged through the cache. Used only on the loop.
 class Run : public std::enable_shared_from_this<Run> {
@@ -36,6 +46,10 @@ class Run : public std::enable_shared_from_this<Run> {
   // it is used. Only the first blocks that it reads enter the cache.
   [[nodiscard]] std::unique_ptr<Cursor> Scan(std::string_view start = {},
                                              Contents contents = Contents::kKeysAndValues);
+
+  // The block that has the file's byte at `offset`, or whose index page does. Absent after the
+  // last.
+  Task<Result<std::optional<BlockSpan>>> BlockAt(std::uint64_t offset);
 
  private:
   class Scanner;

@@ -1,0 +1,170 @@
+#include "engine/dead_space.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare.h"
+
+namespace neap::engine {
+namespace {
+
+struct Policy {
+  double database_share;  // No slice is looked at unless this much of the database is dead.
+  double slice_share;     // A slice is rewritten once this much of it is.
+  std::size_t samples;
+  Duration delay;  // From a write to the look that follows it.
+};
+
+// Files stay under twice the live data, and a rewrite writes 1.5 bytes for each that it frees.
+constexpr Policy kUsual{0.30, 0.40, 128, 10s};
+// When writes are being refused, a little space is worth a lot of work.
+constexpr Policy kPressed{0.02, 0.05, 256, 1s};
+
+// Most looks end after this many samples, having found at most two that will ever die. A database
+// that is half dead passes that once in five hundred million times.
+constexpr std::size_t kGlanceSamples = 40;
+constexpr std::size_t kGlanceMortals = 2;
+
+// Less dead data than this share of a memtable is not worth a job.
+constexpr std::size_t kLeastDeadShareOfMemtable = 8;
+
+// A database that has been emptied must not take over the pool.
+constexpr std::size_t kMostMarked = 4;
+constexpr std::size_t kMostSlicesJudged = 2 * kMostMarked;
+
+constexpr Duration kChangeDelay = 250ms;
+
+double ShareDeadBy(const std::vector<Fate>& fates, Expiry time) {
+  const auto dead =
+      std::ranges::count_if(fates, [&](const Fate& fate) { return fate.dies <= time; });
+  return static_cast<double>(dead) / static_cast<double>(std::max<std::size_t>(fates.size(), 1));
+}
+
+// When that share will be dead, if it ever will.
+Expiry TimeOfShare(std::vector<Fate> fates, double share) {
+  if (fates.empty()) return Expiry::max();
+  const auto nth =
+      fates.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(fates.size()));
+  std::ranges::nth_element(fates, nth, {}, &Fate::dies);
+  return nth->dies;
+}
+
+}  // namespace
+
+DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree,
+                     Flusher& flusher, Tree::Observer marked)
+    : context_(context),
+      tree_(tree),
+      flusher_(flusher),
+      marked_(std::move(marked)),
+      sampler_(context, memtables),
+      timer_(context.shared.runtime) {}
+
+// After a power loss every database starts at once.
+void DeadSpace::Start() {
+  started_ = true;
+  if (WorthLooking()) LookWithin(context_.shared.runtime.random().Between(0s, kUsual.delay));
+}
+
+void DeadSpace::OnWrite() {
+  if (WorthLooking()) LookWithin((Pressed() ? kPressed : kUsual).delay);
+}
+
+void DeadSpace::OnChange() {
+  if (WorthLooking()) {
+    LookWithin(kChangeDelay);
+  } else {
+    dead_bytes_ = 0;
+  }
+}
+
+bool DeadSpace::Pressed() const {
+  const std::uint64_t quota = context_.settings.max_bytes;
+  return (quota > 0 && tree_.size_bytes() >= quota) || context_.journal.ShortOfSpace();
+}
+
+bool DeadSpace::WorthLooking() const {
+  const std::size_t least_bytes =
+      context_.shared.memory.limits().flush_bytes / kLeastDeadShareOfMemtable;
+  return started_ && (tree_.size_bytes() >= least_bytes || (tree_.size_bytes() > 0 && Pressed()));
+}
+
+void DeadSpace::LookWithin(Duration delay) {
+  const Uptime due = context_.shared.runtime.Now() + delay;
+  if (timer_.pending() && due_ <= due) return;
+  due_ = due;
+  timer_.Set(delay, [this] {
+    wanted_ = true;
+    if (scope_.empty()) scope_.Spawn(LookWhileWanted());
+  });
+}
+
+Task<> DeadSpace::LookWhileWanted() {
+  while (std::exchange(wanted_, false) && WorthLooking()) co_await Look();
+}
+
+Task<> DeadSpace::Look() {
+  const bool pressed = Pressed();
+  const Policy& policy = pressed ? kPressed : kUsual;
+  std::vector<Fate> fates = co_await sampler_.Draw(AllSlices(), kGlanceSamples);
+  const auto mortal = [](const Fate& fate) { return fate.dies < Expiry::max(); };
+  if (pressed || std::cmp_greater(std::ranges::count_if(fates, mortal), kGlanceMortals)) {
+    fates = co_await sampler_.Draw(AllSlices(), policy.samples);
+  }
+  const Expiry now = ToExpiry(context_.Horizon());
+  const double share = ShareDeadBy(fates, now);
+  dead_bytes_ = static_cast<std::uint64_t>(share * static_cast<double>(tree_.size_bytes()));
+
+  // It looks again when more has expired, and soon if enough is dead: the slices' samples may err.
+  if (const Expiry ripe = TimeOfShare(fates, policy.slice_share); ripe < Expiry::max()) {
+    const auto wait = std::clamp<Expiry::duration>(
+        std::max(ripe, now) - now, std::chrono::ceil<Expiry::duration>(policy.delay),
+        std::chrono::days(1));
+    LookWithin(wait);
+  }
+  if (share < policy.database_share) co_return;
+
+  std::erase_if(fates, [now](const Fate& fate) { return fate.dies > now; });
+  // A flush drops the runs that ranges cover, with no job, and lets the log go of the deletes.
+  if (std::ranges::any_of(fates, &Fate::by_unflushed)) std::ignore = co_await flusher_.Flush();
+  co_await MarkWorst(std::move(fates), policy.slice_share);
+}
+
+// The more dead bytes a slice has, the more of the dead samples fell in it.
+Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
+  std::vector<std::pair<std::size_t, SliceRef>> suspects;
+  for (const Fate& fate : fates) {
+    if (suspects.empty() || suspects.back().second != fate.slice)
+      suspects.emplace_back(0, fate.slice);
+    ++suspects.back().first;
+  }
+  std::ranges::sort(suspects, std::greater(), [](const auto& each) { return each.first; });
+
+  std::size_t judged = 0;
+  for (const auto& [samples, slice] : suspects) {
+    std::erase_if(wasteful_, [](const SliceRef& each) { return each->gone || !each->wasteful; });
+    if (wasteful_.size() == kMostMarked || judged == kMostSlicesJudged) break;
+    if (slice->gone || slice->wasteful || slice->reservation) continue;
+    ++judged;
+    const Instant purged = slice->state.purged_through;
+    const std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
+    if (slice->gone || slice->reservation || slice->state.purged_through != purged ||
+        ShareDeadBy(own, ToExpiry(context_.Horizon())) < least_share) {
+      continue;
+    }
+    Rare<"engine: a slice is mostly dead">();
+    slice->wasteful = true;
+    wasteful_.push_back(slice);
+    marked_(slice);
+  }
+}
+
+std::vector<SliceRef> DeadSpace::AllSlices() const {
+  std::vector<SliceRef> slices;
+  for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+    slices.insert(slices.end(), tree_.slices(family).begin(), tree_.slices(family).end());
+  }
+  return slices;
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,59 @@
+// engine/dead_space.h: finds the slices that are worth rewriting because so much of them is dead,
+// and marks them for the Agenda.
+//
+// It looks when something was written, when the files changed, and when enough may have expired.
+// So an idle database has no timer, unless its keys have times to live.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/sync.h"
+#include "engine/context.h"
+#include "engine/flusher.h"
+#include "engine/sampler.h"
+#include "engine/tree.h"
+#include "io/runtime.h"
+
+namespace neap::engine {
+
+class DeadSpace {
+ public:
+  // `marked` is told of each slice that it marks as wasteful.
+  DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Flusher& flusher,
+            Tree::Observer marked);
+
+  void Start();
+  void OnWrite();
+  // The files changed, or the quota did, or a disk filled up.
+  void OnChange();
+
+  // In the files, as of the last look. Zero for a database that is too small to look at.
+  [[nodiscard]] std::uint64_t dead_bytes() const { return dead_bytes_; }
+
+ private:
+  // Whether writes are refused, or soon will be, for want of space.
+  [[nodiscard]] bool Pressed() const;
+  [[nodiscard]] bool WorthLooking() const;
+  void LookWithin(Duration delay);
+  Task<> LookWhileWanted();
+  Task<> Look();
+  Task<> MarkWorst(std::vector<Fate> fates, double least_share);
+  [[nodiscard]] std::vector<SliceRef> AllSlices() const;
+
+  const Context& context_;
+  Tree& tree_;
+  Flusher& flusher_;
+  Tree::Observer marked_;
+  Sampler sampler_;
+  std::vector<SliceRef> wasteful_;  // Marked, and perhaps not yet rewritten.
+  std::uint64_t dead_bytes_ = 0;
+  bool started_ = false;
+  bool wanted_ = false;
+  Uptime due_{};
+  io::Timer timer_;
+  Scope scope_;
+};
+
+}  // namespace neap::engine

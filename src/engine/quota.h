@@ -1,0 +1,40 @@
+// engine/quota.h: what a database may still write once it has reached `max_bytes`, or a disk is
+// full.
+#pragma once
+
+#include "base/result.h"
+#include "base/task.h"
+#include "engine/attempt.h"
+#include "engine/context.h"
+#include "engine/flusher.h"
+
+namespace neap::engine {
+
+class Quota {
+ public:
+  Quota(const Context& context, const Memtables& memtables, const Tree& tree, Flusher& flusher)
+      : context_(context), memtables_(memtables), tree_(tree), flusher_(flusher) {}
+
+  // Before a transaction that may store more.
+  [[nodiscard]] Result<> CheckGrowth();
+  // After one that may not. Its writes take space all the same, until what they replace is
+  // reclaimed. So at the limit it loses the range deletes that would delete nothing, and some way
+  // past it, it may only delete.
+  Task<Result<>> Vet(Attempt& attempt);
+
+ private:
+  [[nodiscard]] std::uint64_t held_bytes() const {
+    return tree_.size_bytes() + memtables_.memory_bytes();
+  }
+  // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
+  [[nodiscard]] bool Reached();
+  [[nodiscard]] Result<> CheckReplacement() const;
+  [[nodiscard]] Failure Refusal() const;
+
+  const Context& context_;
+  const Memtables& memtables_;
+  const Tree& tree_;
+  Flusher& flusher_;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,80 @@
+#include "engine/sampler.h"
+
+#include <utility>
+
+namespace neap::engine {
+
+Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::size_t count) {
+  std::vector<Fate> fates;
+  for (const Byte& byte : Choose(slices, count)) {
+    Fate& fate = fates.emplace_back(byte.slice);
+    if (SurelyAlive(byte)) continue;
+    fate = (co_await Judge(byte)).value_or(fate);
+    co_await io::Yield(context_.shared.runtime);
+  }
+  co_return fates;
+}
+
+// One from each of `count` equal parts, which errs less than independent draws.
+std::vector<Sampler::Byte> Sampler::Choose(const std::vector<SliceRef>& slices, std::size_t count) {
+  std::uint64_t total = 0;
+  for (const SliceRef& slice : slices) total += SizeBytes(slice->runs);
+  const std::uint64_t stride = total / count + 1;
+  Random& random = context_.shared.runtime.random();
+
+  std::vector<Byte> bytes;
+  std::uint64_t start = 0;
+  std::uint64_t next = random.Below(stride);
+  for (const SliceRef& slice : slices) {
+    for (auto run = slice->runs.begin(); run != slice->runs.end();
+         start += (*run++)->size_bytes()) {
+      while (next < start + (*run)->size_bytes()) {
+        bytes.push_back({slice, {slice->runs.begin(), run + 1}, next - start});
+        next = bytes.size() * stride + random.Below(stride);
+      }
+    }
+  }
+  return bytes;
+}
+
+bool Sampler::SurelyAlive(const Byte& byte) const {
+  const table::Counts& counts = byte.runs.back()->record().counts;
+  return byte.runs.size() == 1 && memtables_.memory_bytes() == 0 && counts.tombstones == 0 &&
+         counts.deleted_ranges == 0 && !counts.first_expiry;
+}
+
+Task<Result<Fate>> Sampler::Judge(const Byte& byte) {
+  const Fate dead{byte.slice, Expiry::min()};
+  NEAP_CO_TRY(co_await OpenAll(byte.runs));
+  table::Run& run = byte.runs.back()->reader();
+  NEAP_CO_LET(const std::optional<table::BlockSpan> block, co_await run.BlockAt(byte.offset));
+  // The end of a file is its deleted ranges, if it has any.
+  if (!block && !run.summary().deleted.empty()) co_return dead;
+  if (!block || block->entries == 0) co_return Fate{byte.slice};
+
+  const std::unique_ptr<table::Cursor> cursor = run.Scan(block->first_key);
+  NEAP_CO_TRY(co_await cursor->Load());
+  for (auto left = context_.shared.runtime.random().Below(block->entries); left > 0; --left) {
+    cursor->Next();
+  }
+  const table::Entry& entry = cursor->entry();
+  if (entry.tombstone) co_return dead;
+  NEAP_CO_LET(
+      const table::Found newer,
+      co_await GetFrom(RunSpan(byte.runs).first(byte.runs.size() - 1), table::Probe(entry.key)));
+  co_return newer.kind != table::Found::Kind::kNothing ? dead : AfterUnflushed(byte, entry);
+}
+
+// A value that is merely replaced frees nothing, since its successor has yet to be stored.
+Fate Sampler::AfterUnflushed(const Byte& byte, const table::Entry& entry) const {
+  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+    const FamilyKeys* keys = memtable ? memtable->keys(byte.slice->family) : nullptr;
+    const auto hit = keys != nullptr ? keys->Find(memtables_.Hash(entry.key)) : std::nullopt;
+    if (!hit) continue;
+    const bool frees = hit->entry.tombstone || hit->entry.value.size() < entry.value.size() / 2;
+    return {byte.slice, frees ? Expiry::min() : hit->entry.expiry.value_or(Expiry::max()), true};
+  }
+  return {byte.slice, entry.expiry.value_or(Expiry::max())};
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,50 @@
+// engine/sampler.h: how much of some slices is dead, from a sample of their bytes.
+//
+// Summaries cannot tell an overwrite from a new key, nor how large the value was that a tombstone
+// hides. Looking up a few bytes, drawn evenly, judges every way of dying alike, at a cost that does
+// not grow with the data.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/context.h"
+#include "engine/memtable.h"
+#include "engine/tree.h"
+
+namespace neap::engine {
+
+// What becomes of one stored byte if nothing more is written.
+struct Fate {
+  SliceRef slice;
+  Expiry dies = Expiry::max();  // Expiry::min() if it is deleted or overwritten.
+  bool by_unflushed = false;    // A write that is only in memory decides it.
+};
+
+class Sampler {
+ public:
+  Sampler(const Context& context, const Memtables& memtables)
+      : context_(context), memtables_(memtables) {}
+
+  // Draws `count` bytes of the slices' runs. One that cannot be read counts as alive.
+  Task<std::vector<Fate>> Draw(const std::vector<SliceRef>& slices, std::size_t count);
+
+ private:
+  // A byte of `runs.back()`. The others lie above it.
+  struct Byte {
+    SliceRef slice;
+    Runs runs;
+    std::uint64_t offset = 0;
+  };
+
+  [[nodiscard]] std::vector<Byte> Choose(const std::vector<SliceRef>& slices, std::size_t count);
+  [[nodiscard]] bool SurelyAlive(const Byte& byte) const;
+  Task<Result<Fate>> Judge(const Byte& byte);
+  [[nodiscard]] Fate AfterUnflushed(const Byte& byte, const table::Entry& entry) const;
+
+  const Context& context_;
+  const Memtables& memtables_;
+};
+
+}  // namespace neap::engine

@@ -1,0 +1,166 @@
+// Space comes back with no operator, however the data died, and a quota holds meanwhile.
+#include <gmock/gmock.h>
+
+#include "tests/engine/rig.h"
+
+namespace neap::engine {
+namespace {
+
+constexpr std::uint64_t kKeys = 4000;
+constexpr std::size_t kValueBytes = 1000;
+constexpr std::uint64_t kLoadedBytes = kKeys * kValueBytes;
+
+std::string Key(std::uint64_t number) { return fmt::format("key{:06}", number); }
+
+class DeadSpaceTest : public testing::Test {
+ protected:
+  using Action = std::function<void(Transaction&, const std::string& key)>;
+
+  // For nineteen keys in twenty, or for all. Small transactions, as from a client.
+  void ForKeys(bool all, const Action& action) {
+    for (std::uint64_t first = 0; first < kKeys; first += 100) {
+      ASSERT_TRUE(rig_.Write(db_, [&](Transaction& transaction) {
+        for (std::uint64_t key = first; key < first + 100; ++key) {
+          if (all || key % 20 != 0) action(transaction, Key(key));
+        }
+      }));
+    }
+  }
+  Action Putting(std::size_t bytes, std::optional<Duration> life = {}) {
+    return [this, bytes, life](Transaction& transaction, const std::string& key) {
+      std::optional<Expiry> expiry;
+      if (life) expiry = std::chrono::ceil<Expiry::duration>(transaction.now() + *life);
+      transaction.Put(0, key, Noise(rig_.world.random(), bytes), expiry);
+    };
+  }
+  void Load(std::optional<Duration> life = {}) {
+    ForKeys(true, Putting(kValueBytes, life));
+    rig_.Flush(db_);
+    rig_.world.RunFor(20s);
+    rig_.shared().counters = {};
+  }
+  void SetQuota(std::uint64_t bytes) {
+    db_.settings.max_bytes = bytes;
+    rig_.engine(db_).OnSettings();
+  }
+  [[nodiscard]] std::uint64_t FileBytes() const {
+    std::uint64_t bytes = 0;
+    for (const FileInfo& file : Files(db_.manifest)) bytes += file.size_bytes;
+    return bytes;
+  }
+  void ExpectReclaimed(std::uint64_t live_bytes) {
+    rig_.world.RunFor(30s);
+    EXPECT_LT(FileBytes(), 2 * live_bytes);
+    for (std::uint64_t key = 0; key < kKeys; key += 20)
+      ASSERT_TRUE(rig_.Get(db_, Key(key)).value());
+  }
+
+  Rig rig_{{.memory = {.flush_bytes = kMiB}}};
+  Stored& db_ = rig_.Create({.slice_bytes = 512 * kKiB});
+};
+
+TEST_F(DeadSpaceTest, AfterDeletesThatAreStillUnflushed) {
+  Load();
+  ForKeys(false, [](Transaction& t, const std::string& key) { t.Delete(0, key); });
+  ExpectReclaimed(kLoadedBytes / 20);
+}
+
+TEST_F(DeadSpaceTest, AfterRangeDeletes) {
+  Load();
+  ForKeys(false,
+          [](Transaction& t, const std::string& key) { t.DeleteRange(0, {key, key + "+"}); });
+  ExpectReclaimed(kLoadedBytes / 20);
+}
+
+TEST_F(DeadSpaceTest, AfterOverwrites) {
+  Load();
+  for (int round = 0; round < 2; ++round) ForKeys(true, Putting(kValueBytes));
+  ExpectReclaimed(kLoadedBytes);
+}
+
+TEST_F(DeadSpaceTest, AfterExpiryInAnIdleDatabaseWithANewPrimary) {
+  Load(1h);
+  for (std::uint64_t key = 0; key < kKeys; key += 20) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) { Putting(kValueBytes)(t, Key(key)); }));
+  }
+  rig_.StopHost();
+  rig_.StartHost();
+  rig_.world.RunFor(59min);
+  EXPECT_GT(FileBytes(), kLoadedBytes);
+  rig_.world.RunFor(1min);
+  ExpectReclaimed(kLoadedBytes / 20);
+}
+
+TEST_F(DeadSpaceTest, AfterAFewLargeValuesAmongManySmallAreDeleted) {
+  ForKeys(true, Putting(10));
+  for (const bool deleting : {false, true}) {
+    for (std::uint64_t key = 1; key < kKeys; key += 200) {
+      ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) {
+        deleting ? t.Delete(0, Key(key)) : Putting(100 * kKiB)(t, Key(key));
+      }));
+    }
+    rig_.Flush(db_);
+  }
+  ExpectReclaimed(100 * kKiB);
+}
+
+TEST_F(DeadSpaceTest, ALittleDeadDataStartsNoJobAndLeavesNoTimer) {
+  Load();
+  for (std::uint64_t key = 0; key < kKeys; key += 10) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) { t.Delete(0, Key(key)); }));
+  }
+  rig_.world.RunFor(1min);
+  EXPECT_NEAR(rig_.engine(db_).Report().dead_bytes, kLoadedBytes / 10, kLoadedBytes / 10);
+  rig_.StopPool();
+  rig_.world.RunFor(1min);
+  const std::uint64_t events = rig_.world.timeline().events_run();
+  rig_.world.RunFor(1h);
+  EXPECT_LT(rig_.world.timeline().events_run() - events, 10);
+  EXPECT_EQ(rig_.shared().counters.merges, 0);
+}
+
+TEST_F(DeadSpaceTest, AtItsQuotaADatabaseResumesOnceALittleIsDeleted) {
+  Load();
+  SetQuota(FileBytes() * 19 / 20);
+  rig_.world.RunFor(30s);
+  EXPECT_FALSE(rig_.world.Run(rig_.Put(db_, "new", "v")));
+  EXPECT_EQ(rig_.shared().counters.merges, 0);
+  for (std::uint64_t key = 0; key < kKeys; key += 8) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) { t.Delete(0, Key(key)); }));
+  }
+  rig_.world.RunFor(10s);
+  EXPECT_TRUE(rig_.world.Run(rig_.Put(db_, "new", "v")));
+}
+
+TEST_F(DeadSpaceTest, StoringValuesAgainCannotGoFarPastTheQuota) {
+  Load();
+  SetQuota(FileBytes());
+  rig_.StopPool();
+  Result<> stored;
+  std::uint64_t key = 0;
+  for (; stored && key < kKeys; ++key) {
+    stored = rig_.Write(db_, [&](Transaction& t) { Putting(kValueBytes, 1h)(t, Key(key)); });
+  }
+  ASSERT_FALSE(stored);
+  EXPECT_THAT(stored.error().message, testing::HasSubstr("its limit"));
+  EXPECT_THAT(key, testing::AllOf(testing::Gt(kKeys / 8), testing::Lt(kKeys / 3)));
+  EXPECT_TRUE(rig_.Write(db_, [](Transaction& t) { t.Delete(0, Key(0)); }));
+}
+
+TEST_F(DeadSpaceTest, AtTheQuotaOnlyRangesThatDeleteSomethingAreLogged) {
+  Load();
+  SetQuota(FileBytes() / 2);
+  const LogIndex before = db_.last.index;
+  for (std::uint64_t key = 0; key < 100; ++key) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) {
+      t.DeleteRange(0, {Key(key) + std::string(kKiB, 'a'), Key(key) + std::string(kKiB, 'b')});
+    }));
+  }
+  EXPECT_EQ(db_.last.index, before);
+  ASSERT_TRUE(rig_.Write(db_, [](Transaction& t) { t.DeleteRange(0, {Key(5), Key(7)}); }));
+  EXPECT_FALSE(rig_.Get(db_, Key(6)).value());
+  EXPECT_TRUE(rig_.Get(db_, Key(7)).value());
+}
+
+}  // namespace
+}  // namespace neap::engine
