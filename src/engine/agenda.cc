@@ -25,9 +25,10 @@ constexpr Duration kResumeRetry = 1s;
 
 }  // namespace
 
-Agenda::Agenda(const Context& context, Tree& tree, Jobs& jobs)
+Agenda::Agenda(const Context& context, Tree& tree, Editor& editor, Jobs& jobs)
     : context_(context),
       tree_(tree),
+      editor_(editor),
       jobs_(jobs),
       last_active_(context.journal.logged_time()),
       timer_(context.shared.runtime) {}
@@ -65,8 +66,7 @@ void Agenda::OnSchedule() {
 // Periodic rewrites wait until the schedule has stored how it will catch up, so that restarting
 // again and again cannot put them off.
 Task<> Agenda::Resume(bool retimed) {
-  for (;; co_await io::Sleep(context_.shared.runtime, kResumeRetry)) {
-    const Semaphore::Permit lock = co_await context_.journal.LockManifest();
+  const auto store = [&]() -> Task<Result<>> {
     const Settings& settings = context_.settings;
     std::vector<std::vector<schedule::SliceState>> states(tree_.families());
     std::vector<schedule::FamilySlices> families;
@@ -80,8 +80,9 @@ Task<> Agenda::Resume(bool retimed) {
         retimed ? schedule::Retimed(now)
                 : schedule::Resume(stored, settings.identity, settings.interval, families, now,
                                    LastActive());
-    if (resumed == stored || co_await tree_.Commit({}, {.schedule = resumed})) break;
-  }
+    co_return resumed == stored ? Result<>() : co_await tree_.Commit({.schedule = resumed});
+  };
+  while (!co_await editor_.Run(store)) co_await io::Sleep(context_.shared.runtime, kResumeRetry);
   --resuming_;
   Wake();
 }
@@ -157,7 +158,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
   }
   const bool wanted = lane == kSplit
                           ? slice.wasteful || Oversize(slice)
-                          : RunsToMerge(slice.FreeSizes(slice.runs), settings.slice_bytes) > 0;
+                          : RunsToMerge(LiveSlice::FreeSizes(slice.runs), settings.slice_bytes) > 0;
   return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
 }
 
@@ -178,14 +179,6 @@ Instant Agenda::NextRewrite(const LiveSlice& slice) const {
 
 bool Agenda::HeldBack(Lane lane) const {
   return lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused);
-}
-
-bool Agenda::behind() const {
-  for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
-    if (HeldBack(lane) || queues_[lane].empty()) continue;
-    if (queues_[lane].begin()->first <= context_.journal.Now()) return true;
-  }
-  return false;
 }
 
 void Agenda::Wake() {

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "engine/context.h"
+#include "engine/editor.h"
 #include "engine/jobs.h"
 #include "engine/report.h"
 #include "engine/tree.h"
@@ -26,7 +27,7 @@ namespace neap::engine {
 
 class Agenda {
  public:
-  Agenda(const Context& context, Tree& tree, Jobs& jobs);
+  Agenda(const Context& context, Tree& tree, Editor& editor, Jobs& jobs);
 
   void Start();
   void OnSettings();
@@ -37,8 +38,6 @@ class Agenda {
 
   // The runs in the tallest slice, if that is taller than the merge policy wants. Otherwise zero.
   [[nodiscard]] std::size_t tallest_pile() const { return piles_.empty() ? 0 : *piles_.rbegin(); }
-  // Whether some job is due, and waits only because so many others are running.
-  [[nodiscard]] bool behind() const;
   // Why the last merge or split failed. Empty if it did not.
   [[nodiscard]] const std::string& merge_failure() const { return merge_failure_; }
   // When the slice is next to be rewritten.
@@ -89,6 +88,7 @@ class Agenda {
 
   const Context& context_;
   Tree& tree_;
+  Editor& editor_;
   Jobs& jobs_;
   bool started_ = false;
   std::optional<Settings> reviewed_;  // As of the last ReviewAll.

@@ -102,7 +102,7 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
     if (memtable) co_await memtable->Order(context_.shared.runtime, family);
   }
   NEAP_CO_LET(const Place place, co_await tree_.Locate(family, range.start));
-  View view(family, std::move(range), place,
+  View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
             {.values = limit, .visits = kVisitsPerCall});
   observed_index_ = std::max(observed_index_, view.newest_index());

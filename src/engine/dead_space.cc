@@ -57,7 +57,7 @@ DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& t
       tree_(tree),
       flusher_(flusher),
       marked_(std::move(marked)),
-      sampler_(context, memtables),
+      sampler_(context, memtables, tree),
       timer_(context.shared.runtime) {}
 
 // After a power loss every database starts at once.
@@ -144,11 +144,11 @@ Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
   for (const auto& [samples, slice] : suspects) {
     std::erase_if(wasteful_, [](const SliceRef& each) { return each->gone || !each->wasteful; });
     if (wasteful_.size() == kMostMarked || judged == kMostSlicesJudged) break;
-    if (slice->gone || slice->wasteful || slice->reservation) continue;
+    if (slice->gone || slice->wasteful || slice->reserved()) continue;
     ++judged;
     const Instant purged = slice->state.purged_through;
     const std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
-    if (slice->gone || slice->reservation || slice->state.purged_through != purged ||
+    if (slice->gone || slice->reserved() || slice->state.purged_through != purged ||
         ShareDeadBy(own, ToExpiry(context_.Horizon())) < least_share) {
       continue;
     }

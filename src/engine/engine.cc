@@ -50,9 +50,11 @@ struct Engine::Parts {
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
   Watchlist watchlist{context.shared.runtime.random().Next()};
   Tree tree{context};
-  Flusher flusher{context, memtables, tree, [this] { return agenda.behind(); }};
-  Jobs jobs{context, memtables, tree, flusher};
-  Agenda agenda{context, tree, jobs};
+  Editor editor{context, memtables, tree};
+  Drainer drainer{context, tree, editor};
+  Flusher flusher{context, memtables, tree, editor, drainer};
+  Jobs jobs{context, memtables, tree, editor, flusher};
+  Agenda agenda{context, tree, editor, jobs};
   DeadSpace dead_space{context, memtables, tree, flusher,
                        [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
   Quota quota{context, memtables, tree, flusher};
@@ -76,6 +78,7 @@ void Engine::Start() {
   parts_->context.in_service = parts_->context.journal.Now();
   parts_->memtables.Inherit(parts_->context.manifest.flushed_index);
   parts_->flusher.Start();
+  parts_->drainer.Wake();
   parts_->agenda.Start();
   parts_->dead_space.Start();
 }
@@ -93,6 +96,7 @@ void Engine::OnEdit(const Edit& edit) {
 
 void Engine::OnSettings() {
   parts_->flusher.OnSettings();
+  parts_->drainer.Wake();
   parts_->agenda.OnSettings();
   parts_->dead_space.OnChange();
 }
@@ -188,11 +192,19 @@ EngineReport Engine::Report() const {
       ++report.due_slices;
       report.due_bytes += SizeBytes(slice->runs);
     }
+    for (const LiveTopRun& top : parts_->tree.top(index)) {
+      family.bytes += top.run->size_bytes();
+      ++family.runs;
+      family.purged_through = std::min(family.purged_through.value_or(top.floor), top.floor);
+    }
     report.families.push_back(std::move(family));
   }
   report.dead_bytes = parts_->dead_space.dead_bytes();
   parts_->agenda.Describe(report);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
+  if (const std::optional<NodeName> full = context.journal.ShortOfSpace()) {
+    report.why_slowed = fmt::format("{} is short of disk space", *full);
+  }
   return report;
 }
 

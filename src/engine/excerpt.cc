@@ -17,6 +17,11 @@ Items From(Items items, std::string_view start) {
           items.end()};
 }
 
+Items Inside(Items items, const table::KeyRange& bounds) {
+  const Items rest = From(items, bounds.start);
+  return bounds.end ? rest.first(rest.size() - From(rest, *bounds.end).size()) : rest;
+}
+
 Ranges From(Ranges ranges, std::string_view start) {
   return {std::partition_point(ranges.begin(), ranges.end(),
                                [&](const auto& each) { return !each.range.EndsAfter(start); }),
@@ -49,6 +54,12 @@ LogIndex Excerpt::newest_index() const {
   return newest;
 }
 
+bool Excerpt::Holds(std::size_t bytes) const {
+  std::size_t held = 0;
+  return std::ranges::any_of(
+      items, [&](const Item& item) { return (held += item.write.size()) >= bytes; });
+}
+
 std::optional<std::string> Excerpt::FirstKeyFrom(std::string_view start) const {
   std::optional<std::string> first;
   if (const Items rest = From(items, start); !rest.empty()) first = EntryOf(rest[0].write).key;
@@ -59,9 +70,12 @@ std::optional<std::string> Excerpt::FirstKeyFrom(std::string_view start) const {
   return first;
 }
 
+std::size_t Excerpt::CountWithin(const table::KeyRange& bounds) const {
+  return Inside(items, bounds).size();
+}
+
 Excerpt Excerpt::Within(const table::KeyRange& bounds) const {
-  Items inside = From(items, bounds.start);
-  if (bounds.end) inside = inside.first(inside.size() - From(inside, *bounds.end).size());
+  const Items inside = Inside(items, bounds);
   Excerpt part{.owner = owner, .items = {inside.begin(), inside.end()}};
   for (const Deleted& each : From(deleted, bounds.start)) {
     if (!bounds.EndsAfter(each.range.start)) break;

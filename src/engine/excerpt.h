@@ -25,9 +25,12 @@ struct Excerpt {
 
   [[nodiscard]] bool empty() const { return items.empty() && deleted.empty(); }
   [[nodiscard]] LogIndex newest_index() const;
+  // Whether its items take at least this much.
+  [[nodiscard]] bool Holds(std::size_t bytes) const;
 
   // The least key from `start` on that it writes or deletes.
   [[nodiscard]] std::optional<std::string> FirstKeyFrom(std::string_view start) const;
+  [[nodiscard]] std::size_t CountWithin(const table::KeyRange& bounds) const;
   // Its items in `bounds`, and the whole of each deleted range that reaches into them.
   [[nodiscard]] Excerpt Within(const table::KeyRange& bounds) const;
   // Forgets the range deletes logged up to `index`, and the items that were, from `first` to

@@ -2,13 +2,16 @@
 // request.
 #pragma once
 
-#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/sync.h"
 #include "engine/context.h"
+#include "engine/drainer.h"
+#include "engine/editor.h"
 #include "engine/engine.h"
+#include "engine/intake.h"
 #include "engine/memory_budget.h"
 #include "engine/memtable.h"
 #include "engine/tree.h"
@@ -16,17 +19,10 @@
 
 namespace neap::engine {
 
-// Removes from a slice's part of the memtable what its last rewrite has already taken in. Writing
-// that again would bring back the names of deleted keys. The slice's runs must be open.
-void ForgetRewritten(Excerpt& excerpt, const Stack& slice);
-
-// A flush holds the manifest's lock from start to end. So no slice changes under it, and whoever
-// else holds the lock finds no frozen memtable.
 class Flusher {
  public:
-  // `jobs_behind` tells whether due jobs are waiting for earlier ones to finish.
-  Flusher(const Context& context, Memtables& memtables, Tree& tree,
-          std::function<bool()> jobs_behind);
+  Flusher(const Context& context, Memtables& memtables, Tree& tree, Editor& editor,
+          Drainer& drainer);
 
   void Start();
   // Call after each change to the memtables.
@@ -45,31 +41,25 @@ class Flusher {
  private:
   void SetAgeTimer();
   Task<> FlushWhileWanted();
-  Task<> LetJobsCatchUp();
-  Task<Result<>> FlushLocked();
+  Task<Result<>> Step();
   Task<Result<>> Write(LogIndex through);
-  Task<Result<>> WriteAndShip(std::vector<Task<Result<>>> tasks,
-                              const std::vector<Change>& changes);
-  // Gives each slice that the frozen memtable touches in this family a task that adds its change.
-  Task<Result<>> Distribute(FamilyIndex family, std::vector<Task<Result<>>>& tasks,
-                            std::vector<Change>& changes);
-  Task<Result<>> FlushSlice(FamilyIndex family, Place place, Excerpt excerpt,
-                            std::vector<Change>& changes);
-  // Makes the excerpt a slice of its own, after `previous`.
-  Task<Result<>> AddSlice(SliceRef previous, Excerpt excerpt, std::vector<Change>& changes);
-  Task<Result<>> StoreReserved(LiveSlice& slice, Runs& runs, Excerpt& excerpt);
+  // Shares out one family's writes between its slices and its top. Returns how many slices' parts
+  // it left in the top.
+  Task<Result<std::size_t>> Distribute(FamilyIndex family, std::shared_ptr<const Excerpt> all,
+                                       Intake& intake);
+  Task<std::shared_ptr<const Excerpt>> Sort(FamilyIndex family);
   [[nodiscard]] Snapshot Capture() const;
 
   const Context& context_;
   Memtables& memtables_;
   Tree& tree_;
-  std::function<bool()> jobs_behind_;
+  Editor& editor_;
+  Drainer& drainer_;
   MemoryBudget::Account account_;
   io::Timer timer_;
   bool started_ = false;
   bool wanted_ = false;
   bool hurried_ = false;  // The timer is set for a cleared family.
-  Uptime jobs_turn_until_{};
   std::string failure_;
   std::vector<Promise<Result<>>> flush_waiters_;
   std::vector<Promise<Result<Snapshot>>> snapshot_waiters_;

@@ -3,26 +3,21 @@
 #include <algorithm>
 #include <iterator>
 #include <span>
-#include <unordered_set>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "engine/stacking.h"
 
 namespace neap::engine {
 namespace {
 
-std::span<const SliceRef> SlicesOf(const std::variant<Merged, Rewritten>& result) {
-  if (const auto* merged = std::get_if<Merged>(&result)) return {&merged->slice, 1};
-  return std::get<Rewritten>(result).slices;
-}
-
 // The runs that were flushed onto a rewrite's slices while it ran.
 Runs Latecomers(const Rewritten& rewritten) {
   Runs runs;
   for (const SliceRef& slice : rewritten.slices) {
     std::copy_if(slice->runs.begin(), slice->runs.end(), std::back_inserter(runs),
-                 [&](const auto& run) { return !slice->Reserves(*run); });
+                 [](const RunRef& run) { return !run->reserved; });
   }
   return runs;
 }
@@ -32,67 +27,53 @@ bool DeleteRanges(const Runs& runs) {
                      [](const auto& run) { return run->record().counts.deleted_ranges > 0; });
 }
 
+Result<Change> PlanMerge(const Merged& merged) {
+  Stack stack = static_cast<const Stack&>(*merged.slice);
+  Runs& runs = stack.runs;
+  const auto found = std::ranges::search(runs, merged.inputs);
+  if (found.empty() || merged.inputs.back()->reserved) {
+    Rare<"engine: merge overtaken">();
+    return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the merge's inputs");
+  }
+  runs.insert(runs.erase(found.begin(), found.end()), merged.outputs.begin(), merged.outputs.end());
+  return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
+}
+
 }  // namespace
 
-Task<Result<>> Installer::Install(std::variant<Merged, Rewritten> result) {
-  if (scope_.empty()) scope_.Spawn(InstallWaiting());
-  waiting_.push_back({std::move(result)});
-  return waiting_.back().done.Get();
+std::span<const SliceRef> SlicesOf(const Finished& result) {
+  if (const auto* merged = std::get_if<Merged>(&result)) return {&merged->slice, 1};
+  return std::get<Rewritten>(result).slices;
 }
 
-Task<> Installer::InstallWaiting() {
-  while (!waiting_.empty()) {
-    const Semaphore::Permit lock = co_await context_.journal.LockManifest();
-    const std::vector<Waiting> batch = TakeBatch();
-    std::vector<Change> changes;
-    Numbers numbers;
-    for (const Waiting& each : batch) {
-      Result<Change> change = co_await std::visit(
-          [&](const auto& result) { return Plan(result, numbers); }, each.result);
-      if (change) {
-        changes.push_back(std::move(*change));
-      } else {
-        each.done.Set(Failure(std::move(change.error())));
-      }
-    }
-    if (changes.empty()) continue;
-    const Result<> committed = co_await tree_.Commit(std::move(changes), {});
-    // Before the lock is released, so that rewrites end their reservations ahead of its next
-    // holder.
-    for (const Waiting& each : batch) each.done.Set(committed);
+std::vector<SliceRef> SlicesThatTradeKeys(const Tree& tree, const Finished& result) {
+  const std::span<const SliceRef> own = SlicesOf(result);
+  const auto* merged = std::get_if<Merged>(&result);
+  const std::optional<std::string_view> least =
+      LeastKey(merged != nullptr ? merged->outputs : std::get<Rewritten>(result).outputs);
+  // Cutting later runs at a rewrite's new bounds may drop some of them, or all of an output.
+  const bool plain = merged != nullptr || (own.size() == 1 && !DeleteRanges(own.front()->runs));
+  if (plain && least && least <= LeastKey(merged != nullptr ? merged->inputs : own.front()->runs)) {
+    return {};
   }
-}
-
-std::vector<Installer::Waiting> Installer::TakeBatch() {
-  std::vector<Waiting> batch;
-  std::unordered_set<SliceRef> taken;
-  for (Waiting& each : std::exchange(waiting_, {})) {
-    const std::span<const SliceRef> slices = SlicesOf(each.result);
-    const bool clashes = std::any_of(slices.begin(), slices.end(),
-                                     [&](const SliceRef& slice) { return taken.contains(slice); });
-    taken.insert(slices.begin(), slices.end());
-    (clashes ? waiting_ : batch).push_back(std::move(each));
+  std::vector<SliceRef> slices;
+  for (const SliceRef& slice : own) {
+    if (!slice->gone) slices.insert(slices.end(), {tree.Before(*slice), slice, tree.After(*slice)});
   }
-  return batch;
+  std::erase(slices, nullptr);
+  return slices;
 }
 
-Task<Result<Change>> Installer::Plan(const Merged& merged, Numbers& /*numbers*/) {
-  const LiveSlice& slice = *merged.slice;
-  Stack stack = static_cast<const Stack&>(slice);
-  Runs& runs = stack.runs;
-  const auto first =
-      std::search(runs.begin(), runs.end(), merged.inputs.begin(), merged.inputs.end());
-  if (first == runs.end() || slice.Reserves(*merged.inputs.back())) {
-    Rare<"engine: merge overtaken">();
-    co_return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the merge's inputs");
+Task<Result<Change>> Installer::Plan(const Finished& result) {
+  if (const auto* merged = std::get_if<Merged>(&result)) co_return PlanMerge(*merged);
+  co_return co_await PlanRewrite(std::get<Rewritten>(result));
+}
+
+Task<Result<Change>> Installer::PlanRewrite(const Rewritten& rewritten) {
+  if (std::ranges::any_of(rewritten.inputs, &RunFile::left)) {
+    co_return Fail(ErrorKind::kUnavailable, "a range delete took the rewrite's inputs");
   }
-  runs.insert(runs.erase(first, first + std::ssize(merged.inputs)), merged.outputs.begin(),
-              merged.outputs.end());
-  co_return Change{slice.family, {merged.slice}, {std::move(stack)}};
-}
-
-Task<Result<Change>> Installer::Plan(const Rewritten& rewritten, Numbers& numbers) {
-  Change change{rewritten.slices.front()->family, rewritten.slices, NewStacks(rewritten, numbers)};
+  Change change{rewritten.slices.front()->family, rewritten.slices, NewStacks(rewritten)};
   std::vector<Stack>& stacks = change.after;
   if (rewritten.slices.size() > 1) Rare<"engine: slices joined">();
   const Runs late = Latecomers(rewritten);
@@ -121,11 +102,11 @@ Task<Result<Change>> Installer::Plan(const Rewritten& rewritten, Numbers& number
 }
 
 // There is always one, if only for the latecomers.
-std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, Numbers& numbers) const {
+std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
   std::vector<Stack> stacks{{.state = rewritten.state}};
   if (rewritten.outputs.size() > 1) {
     const FamilyIndex family = rewritten.slices.front()->family;
-    std::vector<std::uint32_t>& taken = numbers[family];
+    std::vector<std::uint32_t>& taken = numbers_[family];
     if (taken.empty()) {
       for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state.number);
     }
@@ -135,10 +116,14 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, Numbers& num
       taken.push_back(state.number);
     }
   }
-  for (std::size_t i = 0; i < rewritten.outputs.size(); ++i) {
-    stacks[i].runs = {rewritten.outputs[i]};
+  for (std::size_t i = 0; i < stacks.size(); ++i) {
+    if (i < rewritten.outputs.size()) stacks[i].runs = {rewritten.outputs[i]};
     if (rewritten.ahead_index > context_.manifest.flushed_index) {
       stacks[i].ahead_index = rewritten.ahead_index;
+    }
+    for (const SliceRef& slice : rewritten.slices) {
+      NEAP_CHECK(rewritten.slices.size() == 1 || tree_.Above(*slice).empty());
+      stacks[i].top_index = std::max(stacks[i].top_index, slice->top_index);
     }
   }
   return stacks;
@@ -147,7 +132,7 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, Numbers& num
 Task<Result<>> Installer::Restack(Stack& stack, Runs newer, table::KeyRange bounds) {
   table::RangeSet deleted;
   for (const auto& run : newer) deleted.Add(run->summary().deleted);
-  DropCovered(stack.runs, deleted, 0);
+  DropCovered(stack.runs, deleted, bounds);
   NEAP_CO_LET(stack.runs,
               co_await StackRun(context_, {.runs = std::move(newer), .bounds = std::move(bounds)},
                                 std::move(stack.runs), stack.state.purged_through));

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "engine/context.h"
+#include "engine/editor.h"
 #include "engine/flusher.h"
-#include "engine/installer.h"
 #include "engine/memtable.h"
 #include "engine/tree.h"
 #include "pool/job.h"
@@ -23,7 +23,8 @@ struct Ask {
 
 class Jobs {
  public:
-  Jobs(const Context& context, Memtables& memtables, Tree& tree, Flusher& flusher);
+  Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
+       Flusher& flusher);
 
   // Merges whichever runs the policy picks, if any, and calls `on_taken` once it has marked them.
   Task<Result<>> Merge(SliceRef slice, Ask ask, std::function<void()> on_taken);
@@ -32,37 +33,26 @@ class Jobs {
   Task<Result<>> Rewrite(std::vector<SliceRef> slices, schedule::Cause cause, Ask ask);
 
  private:
-  // A slice as a rewrite found it.
-  struct Before {
-    schedule::SliceState state;
-    std::uint64_t bytes = 0;
-  };
-  struct Taken {
-    pool::Job job;
-    std::vector<Before> before;
-    Instant time{};
-    LogIndex index = 0;
-  };
   struct Done {
     Runs outputs;
     schedule::Load load;
   };
 
   Task<Result<>> MergeInPool(SliceRef slice, Runs inputs, Ask ask);
-  Task<Result<Taken>> Reserve(std::vector<SliceRef>& slices);
-  // Returns nothing if the slices have more than `most_keys` unflushed.
-  Task<Result<std::optional<Taken>>> ReserveLocked(std::vector<SliceRef>& slices,
-                                                   std::size_t most_keys);
-  Task<Result<>> RewriteReserved(std::vector<SliceRef>& slices, schedule::Cause cause, Ask ask);
+  Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
+                                                     schedule::Cause cause);
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;
-  Task<Result<Done>> RunInPool(pool::Job job);
-  void Tell(FamilyIndex family, const Taken& taken, Ask ask) const;
+  // It gives the job up as soon as one of its inputs has left the manifest.
+  Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs);
+  Task<Result<Done>> AwaitLoss(Runs inputs);
+  Task<Result<Done>> AwaitOutputs(pool::Job job, std::optional<Expiry> gone_by);
+  void Tell(FamilyIndex family, const Reservation& reservation, Ask ask) const;
 
   const Context& context_;
-  Memtables& memtables_;
+  const Memtables& memtables_;
   Tree& tree_;
+  Editor& editor_;
   Flusher& flusher_;
-  Installer installer_;
 };
 
 }  // namespace neap::engine

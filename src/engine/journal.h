@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
-#include "base/sync.h"
+#include "base/task.h"
 #include "base/time.h"
 #include "engine/transaction.h"
 
@@ -37,11 +37,9 @@ class Journal {
   // Copies new local files to the other replicas, so that Commit has nothing large to wait for.
   virtual Task<> Ship(std::vector<FileInfo> files) = 0;
 
-  // The manifest changes only inside a Commit, and only the holder of this permit may call that.
-  virtual Task<Semaphore::Permit> LockManifest() = 0;
-
   // Makes the edit's new files durable on every in-sync replica, logs the edit at Now() and waits
-  // until it is committed and applied. After a failure the edit was not logged.
+  // until it is committed and applied. After a failure the edit was not logged. The manifest
+  // changes only in here, and there is one call at a time.
   virtual Task<Result<>> Commit(Edit edit) = 0;
 
  protected:

@@ -12,8 +12,21 @@ namespace {
 // Far more than a database may have. It keeps a malformed edit from allocating without bound.
 constexpr FamilyIndex kFamilyLimit = 1 << 16;
 
+bool Has(const std::vector<FileId>& ids, FileId id) { return std::ranges::count(ids, id) > 0; }
+
 bool AllHaveRuns(const std::vector<Slice>& slices) {
   return std::ranges::none_of(slices, [](const Slice& slice) { return slice.runs.empty(); });
+}
+
+bool NewestFirst(const std::vector<TopRun>& top) {
+  return std::ranges::adjacent_find(top, std::less_equal(), &TopRun::index) == top.end();
+}
+
+bool Sound(const Family& family) { return AllHaveRuns(family.slices) && NewestFirst(family.top); }
+
+bool Fits(const Manifest& manifest, const TopChange& change) {
+  return change.family < manifest.families.size() &&
+         change.before == Ids(manifest.families[change.family].top) && NewestFirst(change.after);
 }
 
 bool Fits(const Manifest& manifest, const Splice& splice) {
@@ -39,7 +52,9 @@ bool Fits(const Manifest& manifest, const Edit& edit) {
     if (!Fits(manifest, edit.splices[i])) return false;
     if (i > 0 && !Precedes(edit.splices[i - 1], edit.splices[i])) return false;
   }
-  return true;
+  return std::ranges::adjacent_find(edit.tops, std::greater_equal(), &TopChange::family) ==
+             edit.tops.end() &&
+         std::ranges::all_of(edit.tops, [&](const TopChange& top) { return Fits(manifest, top); });
 }
 
 void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) {
@@ -67,15 +82,16 @@ void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) 
 
 Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex last) {
   if (manifest.families.size() > families || manifest.flushed_index > last ||
-      !std::ranges::all_of(manifest.families, AllHaveRuns, &Family::slices)) {
+      !std::ranges::all_of(manifest.families, Sound)) {
     return Fail(ErrorKind::kInvalid, "it has a manifest that no engine could make");
   }
   return {};
 }
 
 Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last) {
-  const auto known = [families](const Splice& splice) { return splice.family < families; };
-  if (edit.flushed_index > last || !std::ranges::all_of(edit.splices, known)) {
+  const auto known = [families](const auto& change) { return change.family < families; };
+  if (edit.flushed_index > last || !std::ranges::all_of(edit.splices, known) ||
+      !std::ranges::all_of(edit.tops, known)) {
     return Fail(ErrorKind::kInvalid, "it has an edit that no engine could make");
   }
   return {};
@@ -88,6 +104,11 @@ std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
   // Backwards, so that each splice leaves the positions of the rest alone.
   for (const Splice& splice : std::views::reverse(edit.splices)) {
     Apply(manifest, splice, left);
+  }
+  for (const TopChange& change : edit.tops) {
+    std::ranges::copy_if(change.before, std::back_inserter(left),
+                         [kept = Ids(change.after)](FileId id) { return !Has(kept, id); });
+    manifest.families[change.family].top = change.after;
   }
   if (edit.schedule) manifest.schedule = *edit.schedule;
   if (edit.flushed_index) {
@@ -105,6 +126,7 @@ std::vector<FileInfo> Files(const Manifest& manifest) {
     for (const Slice& slice : family.slices) {
       for (const Run& run : slice.runs) files.push_back(run.file);
     }
+    for (const TopRun& top : family.top) files.push_back(top.run.file);
   }
   return files;
 }
@@ -120,6 +142,11 @@ std::vector<FileInfo> NewFiles(const Edit& edit) {
       }
     }
   }
+  for (const TopChange& change : edit.tops) {
+    for (const TopRun& top : change.after) {
+      if (!Has(change.before, top.run.file.id)) files.push_back(top.run.file);
+    }
+  }
   return files;
 }
 
@@ -129,6 +156,7 @@ std::optional<Instant> PurgedThrough(const Manifest& manifest) {
     for (const Slice& slice : family.slices) {
       least = std::min(least.value_or(Instant::max()), slice.state.purged_through);
     }
+    for (const TopRun& top : family.top) least = std::min(least.value_or(top.floor), top.floor);
   }
   return least;
 }
@@ -138,6 +166,20 @@ std::vector<FileId> Ids(const std::vector<Run>& runs) {
   ids.reserve(runs.size());
   for (const Run& run : runs) ids.push_back(run.file.id);
   return ids;
+}
+
+std::vector<FileId> Ids(const std::vector<TopRun>& top) {
+  std::vector<FileId> ids;
+  ids.reserve(top.size());
+  for (const TopRun& each : top) ids.push_back(each.run.file.id);
+  return ids;
+}
+
+std::uint64_t SizeBytes(const Family& family) {
+  std::uint64_t bytes = 0;
+  for (const Slice& slice : family.slices) bytes += SizeBytes(slice);
+  for (const TopRun& top : family.top) bytes += top.run.file.size_bytes;
+  return bytes;
 }
 
 std::uint64_t SizeBytes(const Slice& slice) {

@@ -2,6 +2,7 @@
 // changes it by the same edits. Neither names a key (docs/formats/manifest.md).
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -15,25 +16,44 @@
 namespace neap::engine {
 
 struct Run {
+  static constexpr std::size_t kFieldsInV1 = 2;
+
   FileInfo file;
   table::Counts counts;
+  std::optional<table::Expiry> gone_by;  // If set, none of its values outlives this.
 
   bool operator==(const Run&) const = default;
 };
 
 // A key belongs to the last slice whose least key is not after it, or else to the first.
 struct Slice {
+  static constexpr std::size_t kFieldsInV1 = 3;
+
   schedule::SliceState state;
   std::vector<Run> runs;  // Newest first. The oldest has at least one entry.
-  // A rewrite also takes in the slice's unflushed writes. Until the next flush, this is the last
-  // log entry that the oldest run accounts for.
+  // Before a rewrite, a slice takes in its unflushed writes. Until the next flush, this is the last
+  // log entry that its runs account for.
   LogIndex ahead_index = 0;
+  // It has taken in its part of the top runs up to this one. Later ones shadow its own.
+  LogIndex top_index = 0;
 
   bool operator==(const Slice&) const = default;
 };
 
+// The writes of one flush that were too scattered to give each slice a file. It deletes no range.
+struct TopRun {
+  Run run;
+  LogIndex index = 0;  // The flush's `flushed_index`.
+  Instant floor{};     // It holds no write from before this.
+
+  bool operator==(const TopRun&) const = default;
+};
+
 struct Family {
+  static constexpr std::size_t kFieldsInV1 = 1;
+
   std::vector<Slice> slices;  // In key order.
+  std::vector<TopRun> top;    // Newest first.
 
   bool operator==(const Family&) const = default;
 };
@@ -59,11 +79,23 @@ struct Splice {
   bool operator==(const Splice&) const = default;
 };
 
+// Replaces all of one family's top runs.
+struct TopChange {
+  FamilyIndex family = 0;
+  std::vector<FileId> before;
+  std::vector<TopRun> after;
+
+  bool operator==(const TopChange&) const = default;
+};
+
 struct Edit {
+  static constexpr std::size_t kFieldsInV1 = 3;
+
   // In order of family and position, which are those before the edit. No two overlap.
   std::vector<Splice> splices;
   std::optional<LogIndex> flushed_index;
   std::optional<schedule::DatabaseState> schedule;
+  std::vector<TopChange> tops;  // In order of family.
 
   bool operator==(const Edit&) const = default;
 };
@@ -84,6 +116,8 @@ std::vector<FileId> Apply(Manifest& manifest, const Edit& edit);
 [[nodiscard]] std::optional<Instant> PurgedThrough(const Manifest& manifest);
 
 [[nodiscard]] std::vector<FileId> Ids(const std::vector<Run>& runs);
+[[nodiscard]] std::vector<FileId> Ids(const std::vector<TopRun>& top);
 [[nodiscard]] std::uint64_t SizeBytes(const Slice& slice);
+[[nodiscard]] std::uint64_t SizeBytes(const Family& family);
 
 }  // namespace neap::engine

@@ -16,10 +16,6 @@ constexpr std::uint64_t kDiskBlockBytes = 4 * kKiB;
 // Most families are small and quiet. Up to this size they are kept in one file.
 constexpr std::uint64_t kOneFileBytes = 32 * kKiB;
 
-std::uint64_t FoldLimit(std::uint64_t slice_bytes) {
-  return std::min<std::uint64_t>(4 * kMiB, slice_bytes / 4);
-}
-
 // How many of the newest runs total no more than `limit`.
 std::size_t CountWithin(std::span<const std::uint64_t> sizes, std::uint64_t limit) {
   std::size_t count = 0;
@@ -47,6 +43,10 @@ std::size_t RunsToJoin(std::span<const std::uint64_t> sizes) {
 }
 
 }  // namespace
+
+std::uint64_t FoldLimit(std::uint64_t slice_bytes) {
+  return std::min<std::uint64_t>(4 * kMiB, slice_bytes / 4);
+}
 
 std::size_t RunsToFold(std::span<const std::uint64_t> sizes, std::uint64_t slice_bytes) {
   const std::uint64_t limit = FoldLimit(slice_bytes);

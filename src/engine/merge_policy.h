@@ -15,6 +15,9 @@ inline constexpr std::size_t kMostRuns = 12;
 [[nodiscard]] std::size_t RunsToFold(std::span<const std::uint64_t> sizes,
                                      std::uint64_t slice_bytes);
 
+// The most that a host reads of a slice's runs, to write it again.
+[[nodiscard]] std::uint64_t FoldLimit(std::uint64_t slice_bytes);
+
 // How many runs the pool should merge: none, or more bytes than a flush would fold.
 [[nodiscard]] std::size_t RunsToMerge(std::span<const std::uint64_t> sizes,
                                       std::uint64_t slice_bytes);

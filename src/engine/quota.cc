@@ -29,7 +29,7 @@ Task<Result<>> Quota::Vet(Attempt& attempt) {
     const auto [family, entry, deletes_range, end] = TakeWrite(rest);
     if (deletes_range) {
       KeyRange range{std::string(entry.key), std::optional<std::string>(end)};
-      NEAP_CO_LET(const Page page, co_await attempt.Scan(family, range, 1));
+      NEAP_CO_LET(const Page page, co_await attempt.Scan(family, range, 1, Contents::kKeys));
       if (!page.items.empty() || page.next) attempt.DeleteRange(family, std::move(range));
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
@@ -50,6 +50,7 @@ bool Quota::Reached() {
 
 Result<> Quota::CheckReplacement() const {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
+    ++context_.shared.counters.writes_refused;
     return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
   }
   const std::uint64_t limit = context_.settings.max_bytes;

@@ -1,5 +1,6 @@
 #include "engine/run_file.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/rare.h"
@@ -12,23 +13,39 @@ namespace {
 // Enough to fetch a small file from a peer, and less than stock clients wait for a reply.
 constexpr Duration kRepairWait = 1500ms;
 
+// A rewrite may have thousands of outputs.
+constexpr std::size_t kOpenedAtOnce = 16;
+
 }  // namespace
 
 RunFile::RunFile(const Context& context, const Run& record)
-    : context_(context), record_(record), file_(context.shared.store.Find(context.db, id())) {}
+    : context_(context),
+      record_(record),
+      file_(context.shared.store.FindEvenIfDamaged(context.db, id())) {}
 
 Task<Result<>> RunFile::Open() {
-  for (bool retried = false; !reader_; retried = true) {
-    NEAP_CO_TRY(co_await AwaitRepair());
-    auto opened = co_await table::Run::Open(AsInput().source, context_.shared.cache);
-    if (!opened && (retried || opened.error().kind != ErrorKind::kDamaged)) {
-      co_return Failure(std::move(opened.error()));
-    }
-    // Another task may have opened it meanwhile, and be pointing into its summary.
-    if (opened && !reader_) reader_ = std::move(*opened);
+  if (reader_) co_return {};
+  Result<> read = co_await Read();
+  if (read || read.error().kind != ErrorKind::kDamaged) co_return read;
+  read = co_await AwaitRepair();
+  if (read) {
+    read = co_await Read();
+    if (read || read.error().kind != ErrorKind::kDamaged) co_return read;
   }
+  unreadable_ = !reader_;
+  co_return read;
+}
+
+Task<Result<>> RunFile::Read() {
+  if (!file_) co_return Fail(ErrorKind::kDamaged, "a run file is missing");
+  NEAP_CO_LET(auto opened, co_await table::Run::Open(AsInput().source, context_.shared.cache));
+  // Another task may have opened it meanwhile, and be pointing into its summary.
+  if (!reader_) reader_ = std::move(opened);
+  unreadable_ = false;
   co_return {};
 }
+
+bool RunFile::damaged() const { return !context_.shared.store.Find(context_.db, id()); }
 
 Task<Result<>> RunFile::AwaitRepair() {
   files::FileStore& store = context_.shared.store;
@@ -54,14 +71,20 @@ pool::Input RunFile::AsInput() const {
 }
 
 Task<Result<>> OpenAll(Runs runs) {
-  // A few at a time: a rewrite may have thousands of outputs.
-  constexpr std::size_t kAtOnce = 16;
-  std::vector<Task<Result<>>> opening;
-  for (const auto& run : runs) {
-    if (!run->is_open()) opening.push_back(run->Open());
-    if (opening.size() == kAtOnce) NEAP_CO_TRY(co_await AllSucceed(std::exchange(opening, {})));
-  }
-  co_return co_await AllSucceed(std::move(opening));
+  std::erase_if(runs, [](const RunRef& run) { return run->is_open(); });
+  if (runs.empty()) co_return {};
+  co_return co_await ForEach(runs.size(), kOpenedAtOnce,
+                             [&](std::size_t i) { return runs[i]->Open(); });
+}
+
+Task<Result<>> OpenAllReadable(Runs runs) {
+  std::erase_if(runs, [](const RunRef& run) { return run->is_open() || run->unreadable(); });
+  if (runs.empty()) co_return {};
+  const auto open = [&](std::size_t i) -> Task<Result<>> {
+    const Result<> opened = co_await runs[i]->Open();
+    co_return runs[i]->unreadable() ? Result<>() : opened;
+  };
+  co_return co_await ForEach(runs.size(), kOpenedAtOnce, open);
 }
 
 Task<Result<>> AwaitRepairs(Runs runs) {
@@ -71,10 +94,43 @@ Task<Result<>> AwaitRepairs(Runs runs) {
 
 Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe) {
   for (const auto& run : runs) {
+    if (!run->is_open()) NEAP_CO_TRY(co_await run->Open());
     NEAP_CO_LET(table::Found found, co_await run->reader().Get(probe));
     if (found.kind != table::Found::Kind::kNothing) co_return found;
   }
   co_return table::Found{};
+}
+
+void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
+               std::string_view start, table::Contents contents) {
+  for (const RunRef& run : runs)
+    layers.push_back({run->reader().Scan(start, contents), &run->summary().deleted});
+}
+
+std::optional<std::string_view> LeastKey(RunSpan runs) {
+  std::optional<std::string_view> least;
+  for (const RunRef& run : runs) {
+    if (!run->is_open() || run->record().counts.entries == 0) continue;
+    if (!least || run->summary().first_key < *least) least = run->summary().first_key;
+  }
+  return least;
+}
+
+std::string_view GreatestKey(RunSpan runs) {
+  std::string_view greatest;
+  for (const RunRef& run : runs) {
+    if (run->is_open()) greatest = std::max<std::string_view>(greatest, run->summary().last_key);
+  }
+  return greatest;
+}
+
+std::optional<table::Expiry> GoneBy(RunSpan runs) {
+  table::Expiry last{};
+  for (const RunRef& run : runs) {
+    if (!run->record().gone_by) return std::nullopt;
+    last = std::max(last, *run->record().gone_by);
+  }
+  return last;
 }
 
 std::uint64_t SizeBytes(RunSpan runs) {

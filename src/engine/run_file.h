@@ -2,7 +2,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -11,6 +13,7 @@
 #include "engine/manifest.h"
 #include "files/file_store.h"
 #include "pool/client.h"
+#include "table/merging_cursor.h"
 #include "table/run.h"
 
 namespace neap::engine {
@@ -26,34 +29,55 @@ class RunFile {
   [[nodiscard]] const files::FileRef& file() const { return file_; }
 
   [[nodiscard]] bool is_open() const { return reader_ != nullptr; }
+  // The last try to open it met damage, so which keys it has is unknown.
+  [[nodiscard]] bool unreadable() const { return unreadable_; }
+  // A damaged file opens all the same, if its end is sound.
   Task<Result<>> Open();
   // These two need it open.
   [[nodiscard]] table::Run& reader() const { return *reader_; }
   [[nodiscard]] const table::Summary& summary() const { return reader_->summary(); }
 
-  // Returns at once unless the file is missing or known to be damaged. Then it waits a little.
+  // Missing, or known to be damaged.
+  [[nodiscard]] bool damaged() const;
+  // Waits a little if it is.
   Task<Result<>> AwaitRepair();
   // After AwaitRepair.
   [[nodiscard]] pool::Input AsInput() const;
 
   bool merging = false;    // It is an input of a merge in the pool.
+  bool reserved = false;   // Or of a rewrite. Such runs are their slice's oldest.
+  bool left = false;       // It is no longer in the manifest.
   bool rewritten = false;  // A rewrite made it, so another would not split it further.
 
  private:
+  Task<Result<>> Read();
+
+  bool unreadable_ = false;
   const Context& context_;
   Run record_;
   files::FileRef file_;
   std::shared_ptr<table::Run> reader_;
 };
 
+using RunRef = std::shared_ptr<RunFile>;
 // Newest first.
-using Runs = std::vector<std::shared_ptr<RunFile>>;
-using RunSpan = std::span<const std::shared_ptr<RunFile>>;
+using Runs = std::vector<RunRef>;
+using RunSpan = std::span<const RunRef>;
 
 Task<Result<>> OpenAll(Runs runs);
+// The same, except that it is no failure for a run to prove unreadable.
+Task<Result<>> OpenAllReadable(Runs runs);
 Task<Result<>> AwaitRepairs(Runs runs);
-// What the newest of the open runs that knows of the key says. They must outlive the task.
+// What the newest of the runs that knows of the key says. They must outlive the task.
 Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe);
+// Scans the open runs from `start`, as further layers of a merge.
+void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
+               std::string_view start, table::Contents contents);
+// These two are of those that are open.
+[[nodiscard]] std::optional<std::string_view> LeastKey(RunSpan runs);
+[[nodiscard]] std::string_view GreatestKey(RunSpan runs);
+// The time that none of their values outlives, if that is known.
+[[nodiscard]] std::optional<table::Expiry> GoneBy(RunSpan runs);
 [[nodiscard]] std::uint64_t SizeBytes(RunSpan runs);
 
 }  // namespace neap::engine

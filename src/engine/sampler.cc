@@ -29,7 +29,9 @@ std::vector<Sampler::Byte> Sampler::Choose(const std::vector<SliceRef>& slices, 
     for (auto run = slice->runs.begin(); run != slice->runs.end();
          start += (*run++)->size_bytes()) {
       while (next < start + (*run)->size_bytes()) {
-        bytes.push_back({slice, {slice->runs.begin(), run + 1}, next - start});
+        Runs layers = tree_.Layers(*slice);
+        layers.resize(layers.size() - (slice->runs.end() - run - 1));
+        bytes.push_back({slice, std::move(layers), next - start});
         next = bytes.size() * stride + random.Below(stride);
       }
     }

@@ -24,8 +24,8 @@ struct Fate {
 
 class Sampler {
  public:
-  Sampler(const Context& context, const Memtables& memtables)
-      : context_(context), memtables_(memtables) {}
+  Sampler(const Context& context, const Memtables& memtables, const Tree& tree)
+      : context_(context), memtables_(memtables), tree_(tree) {}
 
   // Draws `count` bytes of the slices' runs. One that cannot be read counts as alive.
   Task<std::vector<Fate>> Draw(const std::vector<SliceRef>& slices, std::size_t count);
@@ -45,6 +45,7 @@ class Sampler {
 
   const Context& context_;
   const Memtables& memtables_;
+  const Tree& tree_;
 };
 
 }  // namespace neap::engine

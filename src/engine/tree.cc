@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -10,31 +9,30 @@
 namespace neap::engine {
 namespace {
 
-// Whether all its runs are open, in which case it has its bound.
-bool IsOpen(LiveSlice& slice) {
-  if (slice.bound) return true;
-  if (!std::all_of(slice.runs.begin(), slice.runs.end(),
-                   [](const auto& run) { return run->is_open(); })) {
-    return false;
+// A key's slice is found by comparing it with bounds, so no slice may reach into the next.
+void CheckOrder(const std::vector<Stack>& stacks) {
+  std::optional<std::string_view> last;
+  for (const Stack& stack : stacks) {
+    const std::optional<std::string_view> least = LeastKey(stack.runs);
+    if (!least) continue;
+    NEAP_CHECK(last < least);
+    last = GreatestKey(stack.runs);
   }
-  slice.bound = slice.runs.back()->summary().first_key;
-  for (const auto& run : slice.runs) {
-    if (run->record().counts.entries == 0) continue;
-    slice.bound = std::min<std::string_view>(*slice.bound, run->summary().first_key);
-  }
-  return true;
 }
 
 Splice Describe(const Change& change) {
+  CheckOrder(change.after);
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
   for (const SliceRef& slice : change.before) {
+    NEAP_CHECK(!slice->gone);
     std::vector<FileId>& ids = splice.before.emplace_back();
-    for (const auto& run : slice->runs) ids.push_back(run->id());
+    for (const RunRef& run : slice->runs) ids.push_back(run->id());
   }
   for (const Stack& stack : change.after) {
-    Slice slice{.state = stack.state, .ahead_index = stack.ahead_index};
-    for (const auto& run : stack.runs) slice.runs.push_back(run->record());
+    Slice slice{
+        .state = stack.state, .ahead_index = stack.ahead_index, .top_index = stack.top_index};
+    for (const RunRef& run : stack.runs) slice.runs.push_back(run->record());
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
     if (!slice.runs.empty()) splice.after.push_back(std::move(slice));
   }
@@ -43,10 +41,10 @@ Splice Describe(const Change& change) {
 
 }  // namespace
 
-std::vector<std::uint64_t> LiveSlice::FreeSizes(const Runs& stack) const {
+std::vector<std::uint64_t> LiveSlice::FreeSizes(const Runs& stack) {
   std::vector<std::uint64_t> sizes;
-  for (const auto& run : stack) {
-    if (run->merging || Reserves(*run)) break;
+  for (const RunRef& run : stack) {
+    if (run->merging || run->reserved || run->unreadable() || run->damaged()) break;
     sizes.push_back(run->size_bytes());
   }
   return sizes;
@@ -58,91 +56,71 @@ Tree::Tree(const Context& context)
       edits_(context.manifest.edits) {
   std::vector<SliceRef> ignored;
   for (FamilyIndex family = 0; family < context.manifest.families.size(); ++family) {
-    Apply({.family = family, .after = context.manifest.families[family].slices}, ignored, ignored);
+    const Family& stored = context.manifest.families[family];
+    Apply({.family = family, .after = stored.slices}, ignored, ignored);
+    Apply({.family = family, .after = stored.top});
   }
 }
 
 std::size_t Tree::slice_count() const {
   std::size_t count = 0;
-  for (const auto& slices : families_) count += slices.size();
+  for (const LiveFamily& family : families_) count += family.slices.size();
   return count;
 }
 
-Tree::Route Tree::Search(FamilyIndex family, std::string_view key) const {
-  const std::vector<SliceRef>& slices = families_[family];
-  std::size_t low = 0;
-  for (std::size_t high = slices.size(); high - low > 1;) {
-    const std::size_t middle = low + (high - low) / 2;
-    if (!IsOpen(*slices[middle])) return {slices[middle], false};
-    (*slices[middle]->bound <= key ? low : high) = middle;
-  }
-  return {slices[low], IsOpen(*slices[low])};
+SliceRef Tree::Before(const LiveSlice& slice) const {
+  return slice.position > 0 ? slices(slice.family)[slice.position - 1] : nullptr;
 }
 
 SliceRef Tree::After(const LiveSlice& slice) const {
-  const std::vector<SliceRef>& slices = families_[slice.family];
-  return slice.position + 1 < slices.size() ? slices[slice.position + 1] : nullptr;
+  const std::vector<SliceRef>& all = slices(slice.family);
+  return slice.position + 1 < all.size() ? all[slice.position + 1] : nullptr;
 }
 
-std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {
-  if (families_[family].empty()) return table::Found{};
-  const Route route = Search(family, probe.key);
-  if (!route.arrived) return std::nullopt;
-  for (const auto& run : route.slice->runs) {
-    std::optional<table::Found> found = run->reader().GetCached(probe);
-    if (!found || found->kind != table::Found::Kind::kNothing) return found;
-  }
-  return table::Found{};
+std::span<const LiveTopRun> Tree::Above(const LiveSlice& slice) const {
+  const auto untaken = [&](const LiveTopRun& each) { return each.index > slice.top_index; };
+  const Top& all = top(slice.family);
+  return {all.begin(), std::ranges::partition_point(all, untaken)};
 }
 
-Task<Result<table::Found>> Tree::Get(FamilyIndex family, table::Probe probe) {
-  NEAP_CO_LET(const Place place, co_await Locate(family, probe.key));
-  if (!place.slice) co_return table::Found{};
-  const Runs runs = place.slice->runs;
-  Result<table::Found> found = co_await GetFrom(runs, probe);
-  if (found || found.error().kind != ErrorKind::kDamaged) co_return found;
-  NEAP_CO_TRY(co_await AwaitRepairs(runs));
-  co_return co_await GetFrom(runs, probe);
+Runs Tree::Layers(const LiveSlice& slice) const {
+  Runs runs;
+  for (const LiveTopRun& each : Above(slice)) runs.push_back(each.run);
+  runs.insert(runs.end(), slice.runs.begin(), slice.runs.end());
+  return runs;
 }
 
-Task<Result<Place>> Tree::Locate(FamilyIndex family, std::string_view key) {
-  // An edit may come during each wait, so the search starts again after it.
-  while (!families_[family].empty()) {
-    const Route route = Search(family, key);
-    // A search that arrives has opened both the slice and the next, so this does not wait.
-    if (route.arrived) co_return co_await Locate(route.slice);
-    NEAP_CO_TRY(co_await OpenAll(route.slice->runs));
-  }
-  co_return Place{};
-}
-
-Task<Result<Place>> Tree::Locate(SliceRef slice) {
-  const SliceRef next = After(*slice);
-  for (const SliceRef& each : {slice, next}) {
-    while (each && !IsOpen(*each)) NEAP_CO_TRY(co_await OpenAll(each->runs));
-  }
-  Place place{.slice = slice};
-  if (slice->position > 0) place.bounds.start = *slice->bound;
-  if (next) place.bounds.end = *next->bound;
-  co_return place;
-}
-
-Task<Result<>> Tree::Commit(std::vector<Change> changes, Edit edit) {
-  for (const Change& change : changes) {
+Task<Result<>> Tree::Commit(Draft draft) {
+  NEAP_CHECK(!std::exchange(committing_, true));
+  Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
+  for (const Change& change : draft.changes) {
     Splice splice = Describe(change);
     if (splice.before.empty() && splice.after.empty()) continue;
     edit.splices.push_back(std::move(splice));
     for (const Stack& stack : change.after) {
-      for (const auto& run : stack.runs) committing_.emplace(run->id(), run);
+      for (const RunRef& run : stack.runs) arriving_.emplace(run->id(), run);
     }
   }
-  std::sort(edit.splices.begin(), edit.splices.end(), [](const Splice& left, const Splice& right) {
-    return std::tie(left.family, left.position) < std::tie(right.family, right.position);
-  });
+  std::ranges::sort(edit.splices, {},
+                    [](const Splice& splice) { return std::pair(splice.family, splice.position); });
+  for (const auto& [family, top] : draft.tops) {
+    TopChange& change = edit.tops.emplace_back(family, Ids(context_.manifest.families[family].top));
+    for (const LiveTopRun& each : top) {
+      NEAP_CHECK(each.run->record().counts.deleted_ranges == 0);
+      change.after.push_back({each.run->record(), each.index, each.floor});
+      arriving_.emplace(each.run->id(), each.run);
+    }
+  }
+
   const std::uint64_t edits = edits_;
-  Result<> committed = co_await context_.journal.Commit(std::move(edit));
-  NEAP_CHECK(edits_ == edits + (committed ? 1 : 0));
-  committing_.clear();
+  Result<> committed;
+  if (edit != Edit{}) {
+    committed = co_await context_.journal.Commit(std::move(edit));
+    // It was drafted from this very manifest, so it must have fitted.
+    NEAP_CHECK(edits_ == edits + (committed ? 1 : 0));
+  }
+  arriving_.clear();
+  committing_ = false;
   co_return committed;
 }
 
@@ -150,32 +128,56 @@ bool Tree::Apply(const Edit& edit, const Observer& observer) {
   if (std::exchange(edits_, context_.manifest.edits) == context_.manifest.edits) return false;
   std::vector<SliceRef> removed;
   std::vector<SliceRef> changed;
-  for (const Splice& splice : std::views::reverse(edit.splices)) {
-    Apply(splice, removed, changed);
-  }
+  for (const Splice& splice : std::views::reverse(edit.splices)) Apply(splice, removed, changed);
+  for (const TopChange& change : edit.tops) Apply(change);
   if (edit.flushed_index) {
-    for (const auto& slices : families_) {
-      for (const SliceRef& slice : slices) slice->ahead_index = 0;
+    for (const LiveFamily& family : families_) {
+      for (const SliceRef& slice : family.slices) slice->ahead_index = 0;
     }
   }
   for (const SliceRef& slice : removed) observer(slice);
   for (const SliceRef& slice : changed) observer(slice);
+  edited_.NotifyAll();
   return true;
+}
+
+RunRef Tree::Adopt(const Run& record, RunsById& leaving) {
+  size_bytes_ += record.file.size_bytes;
+  if (auto staying = leaving.extract(record.file.id)) {
+    staying.mapped()->left = false;
+    return std::move(staying.mapped());
+  }
+  const auto arrived = arriving_.find(record.file.id);
+  return arrived != arriving_.end() ? arrived->second : std::make_shared<RunFile>(context_, record);
+}
+
+void Tree::Release(RunRef run, RunsById& leaving) {
+  size_bytes_ -= run->size_bytes();
+  run->left = true;
+  leaving.emplace(run->id(), std::move(run));
+}
+
+void Tree::Apply(const TopChange& change) {
+  Top& top = families_[change.family].top;
+  RunsById leaving;
+  for (LiveTopRun& each : std::exchange(top, {})) Release(std::move(each.run), leaving);
+  for (const TopRun& record : change.after) {
+    top.push_back({Adopt(record.run, leaving), record.index, record.floor});
+  }
 }
 
 void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
                  std::vector<SliceRef>& changed) {
   NEAP_CHECK(splice.family < families_.size());
-  std::vector<SliceRef>& slices = families_[splice.family];
+  std::vector<SliceRef>& slices = families_[splice.family].slices;
   const auto first = slices.begin() + splice.position;
   const auto last = first + std::ssize(splice.before);
 
   std::map<std::uint32_t, SliceRef> leaving;
-  RunsById known;
+  RunsById leaving_runs;
   for (const SliceRef& slice : std::span(first, last)) {
-    size_bytes_ -= SizeBytes(slice->runs);
     slice->bound.reset();
-    for (const auto& run : std::exchange(slice->runs, {})) known.emplace(run->id(), run);
+    for (RunRef& run : std::exchange(slice->runs, {})) Release(std::move(run), leaving_runs);
     leaving.emplace(slice->state.number, slice);
   }
 
@@ -185,16 +187,14 @@ void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
     const SliceRef& slice =
         after.emplace_back(same ? same.mapped() : std::make_shared<LiveSlice>());
     slice->family = splice.family;
-    if (slice->state.purged_through != record.state.purged_through) slice->wasteful = false;
+    if (slice->state.purged_through != record.state.purged_through) {
+      slice->wasteful = false;
+      slice->readied.reset();
+    }
     slice->state = record.state;
     slice->ahead_index = record.ahead_index;
-    for (const Run& run : record.runs) {
-      const RunsById& holder = known.contains(run.file.id) ? known : committing_;
-      const auto held = holder.find(run.file.id);
-      slice->runs.push_back(held != holder.end() ? held->second
-                                                 : std::make_shared<RunFile>(context_, run));
-    }
-    size_bytes_ += SizeBytes(slice->runs);
+    slice->top_index = record.top_index;
+    for (const Run& run : record.runs) slice->runs.push_back(Adopt(run, leaving_runs));
     changed.push_back(slice);
   }
   for (const auto& [number, slice] : leaving) {

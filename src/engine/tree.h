@@ -2,6 +2,9 @@
 //
 // No bound is stored anywhere. A slice's is the least key of its runs, read from their files when a
 // search first passes it. Bounds only ever move up, except the first slice's, which means nothing.
+//
+// A slice with an unreadable run is *blind*. It is taken to begin just after the last key of the
+// slice before, so it gets every key that the run might hold and no key of any other run.
 #pragma once
 
 #include <cstdint>
@@ -9,10 +12,12 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/sync.h"
 #include "engine/context.h"
 #include "engine/manifest.h"
 #include "engine/run_file.h"
@@ -24,38 +29,47 @@ struct Stack {
   schedule::SliceState state;
   Runs runs;
   LogIndex ahead_index = 0;  // See Slice.
+  LogIndex top_index = 0;
 };
 
-// A rewrite's hold on a slice. Reserved runs are the slice's oldest, and nothing else replaces
-// them.
-struct Reservation {
-  std::set<FileId> runs;
-  // The slice's unflushed writes up to `index`, as a run in memory. Empty if there were none.
-  Bytes unflushed;
+// A point in the database's history, by its time and by its log.
+struct Moment {
+  Instant time{};
   LogIndex index = 0;
 };
 
 // It stays the same object through edits for as long as its number is in use.
 struct LiveSlice : Stack {
-  [[nodiscard]] bool Reserves(const RunFile& run) const {
-    return reservation && reservation->runs.contains(run.id());
-  }
-  // The sizes of the newest in `stack`, as far as the first that a job has taken.
-  [[nodiscard]] std::vector<std::uint64_t> FreeSizes(const Runs& stack) const;
+  // The sizes of the newest in `stack`, as far as the first that is damaged or that a job has.
+  [[nodiscard]] static std::vector<std::uint64_t> FreeSizes(const Runs& stack);
+  // Whether a rewrite has taken its inputs.
+  [[nodiscard]] bool reserved() const { return !runs.empty() && runs.back()->reserved; }
 
   FamilyIndex family = 0;
   std::uint32_t position = 0;
   bool gone = false;
   bool wasteful = false;  // So much of it is dead that it is due. Until it is next rewritten.
+  bool forsaken = false;  // An operator is giving up all of its keys.
+  // A rewrite that has yet to succeed had its runs take in every write up to here.
+  std::optional<Moment> readied;
   std::optional<std::string_view> bound;  // Known once all its runs are open.
-  std::unique_ptr<Reservation> reservation;
 };
 
 using SliceRef = std::shared_ptr<LiveSlice>;
 
+// See TopRun.
+struct LiveTopRun {
+  RunRef run;
+  LogIndex index = 0;
+  Instant floor{};
+};
+
+// Newest first.
+using Top = std::vector<LiveTopRun>;
+
 // Where a key belongs. It holds until the next edit.
 struct Place {
-  SliceRef slice;          // With all its runs open. Null in an empty family.
+  SliceRef slice;          // Each of its runs is open or unreadable. Null in an empty family.
   table::KeyRange bounds;  // Of all the keys that belong there.
 };
 
@@ -67,6 +81,14 @@ struct Change {
   std::vector<Stack> after;
 };
 
+// An Edit, before it is committed.
+struct Draft {
+  std::vector<Change> changes;
+  std::map<FamilyIndex, Top> tops;
+  std::optional<LogIndex> flushed_index;
+  std::optional<schedule::DatabaseState> schedule;
+};
+
 class Tree {
  public:
   // Told of each slice that an edit removed, and then of each that it made or changed.
@@ -75,11 +97,20 @@ class Tree {
   explicit Tree(const Context& context);
 
   [[nodiscard]] const std::vector<SliceRef>& slices(FamilyIndex family) const {
-    return families_[family];
+    return families_[family].slices;
   }
+  [[nodiscard]] const Top& top(FamilyIndex family) const { return families_[family].top; }
   [[nodiscard]] FamilyIndex families() const { return static_cast<FamilyIndex>(families_.size()); }
   [[nodiscard]] std::size_t slice_count() const;
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // Null at the family's ends.
+  [[nodiscard]] SliceRef Before(const LiveSlice& slice) const;
+  [[nodiscard]] SliceRef After(const LiveSlice& slice) const;
+
+  // The top runs that the slice has yet to take in.
+  [[nodiscard]] std::span<const LiveTopRun> Above(const LiveSlice& slice) const;
+  // Those and then its own: all the runs that speak for its keys.
+  [[nodiscard]] Runs Layers(const LiveSlice& slice) const;
 
   // What the files say about a key, if that can be had without waiting.
   [[nodiscard]] std::optional<table::Found> GetCached(FamilyIndex family,
@@ -88,31 +119,53 @@ class Tree {
 
   // `key` must stay valid until the task ends.
   Task<Result<Place>> Locate(FamilyIndex family, std::string_view key);
-  // These two are for the holder of the manifest's lock.
+  // These two are for the Editor's steps. The place's bounds are fit to take in the top by.
   Task<Result<Place>> Locate(SliceRef slice);
-  Task<Result<>> Commit(std::vector<Change> changes, Edit edit);
+  Task<Result<>> Commit(Draft draft);
 
   // Follows the manifest. Returns false if the edit did not change that.
   bool Apply(const Edit& edit, const Observer& observer);
+  [[nodiscard]] Signal& edited() { return edited_; }
+
+  // Whether guessing a blind slice's bound could send a key to the wrong runs: the slice next to it
+  // is blind too, or it matters which of two slices has taken in the top.
+  [[nodiscard]] bool MustNotGuess(const LiveSlice& blind) const;
 
  private:
-  using RunsById = std::map<FileId, std::shared_ptr<RunFile>>;
+  using RunsById = std::map<FileId, RunRef>;
 
-  // The key's slice in a family that has some, or else one on the way there that is not open.
+  struct LiveFamily {
+    std::vector<SliceRef> slices;
+    Top top;
+  };
+  // The key's slice in a family that has some, or else one whose runs must be opened to find it.
   struct Route {
     const SliceRef& slice;
     bool arrived;
   };
 
   [[nodiscard]] Route Search(FamilyIndex family, std::string_view key) const;
-  [[nodiscard]] SliceRef After(const LiveSlice& slice) const;
+  // The nearest slice, from this one down, that is not blind; or else the first.
+  [[nodiscard]] const SliceRef& Anchor(const LiveSlice& slice) const;
+  // These need the anchors' runs to have been tried.
+  [[nodiscard]] std::string StartOf(const LiveSlice& slice) const;
+  [[nodiscard]] Place PlaceOf(const SliceRef& slice) const;
+
+  [[nodiscard]] RunRef Adopt(const Run& record, RunsById& leaving);
+  void Release(RunRef run, RunsById& leaving);
   void Apply(const Splice& splice, std::vector<SliceRef>& removed, std::vector<SliceRef>& changed);
+  void Apply(const TopChange& change);
 
   const Context& context_;
-  std::vector<std::vector<SliceRef>> families_;
+  std::vector<LiveFamily> families_;
   std::uint64_t edits_;
   std::uint64_t size_bytes_ = 0;
-  RunsById committing_;  // Already open, so that no read has to wait for a new run.
+  bool committing_ = false;
+  RunsById arriving_;  // Already open, so that no read has to wait for a new run.
+  Signal edited_;
 };
+
+// Whether one of its runs is unreadable, and the others are open.
+[[nodiscard]] bool IsBlind(const LiveSlice& slice);
 
 }  // namespace neap::engine

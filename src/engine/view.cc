@@ -7,11 +7,11 @@
 
 namespace neap::engine {
 
-View::View(FamilyIndex family, KeyRange range, const Place& place,
+View::View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
            std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
     : rest_(std::move(range)), visits_left_(limits.visits) {
   StopAt(place.bounds.end);
-  if (place.slice) runs_ = place.slice->runs;
+  if (place.slice) runs_ = tree.Layers(*place.slice);
   for (const std::shared_ptr<Memtable>& memtable : memtables) {
     FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
     if (keys == nullptr) continue;
@@ -39,6 +39,7 @@ LogIndex View::newest_index() const {
 std::optional<std::string> View::Beyond() const { return cut_short_ ? rest_.end : std::nullopt; }
 
 Task<Result<std::optional<std::string>>> View::Walk(Contents contents, Visitor visit) {
+  NEAP_CO_TRY(co_await OpenAll(runs_));
   Result<bool> ended = co_await Advance(contents, visit);
   if (!ended && ended.error().kind == ErrorKind::kDamaged) {
     NEAP_CO_TRY(co_await AwaitRepairs(runs_));
@@ -57,9 +58,7 @@ Task<Result<bool>> View::Advance(Contents contents, Visitor visit) {
       layer.cursor->SkipTo(rest_.start);
     }
   }
-  for (const auto& run : runs_) {
-    layers.push_back({run->reader().Scan(rest_.start, contents), &run->summary().deleted});
-  }
+  AddLayers(layers, runs_, rest_.start, contents);
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;
@@ -71,7 +70,7 @@ Task<Result<bool>> View::Advance(Contents contents, Visitor visit) {
 }
 
 const table::Counts* View::WholeRun() const {
-  if (!unflushed_.empty() || runs_.size() != 1) return nullptr;
+  if (!unflushed_.empty() || runs_.size() != 1 || !runs_.front()->is_open()) return nullptr;
   const table::Summary& summary = runs_.front()->summary();
   const bool whole = rest_.Contains(summary.first_key) && rest_.Contains(summary.last_key);
   return whole ? &summary.counts : nullptr;

@@ -24,7 +24,7 @@ class View {
   using Visitor = absl::FunctionRef<bool(const table::Entry&)>;
 
   // `place` is where the range starts. The memtables come newest first, and may be null.
-  View(FamilyIndex family, KeyRange range, const Place& place,
+  View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
        std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
 
   [[nodiscard]] LogIndex newest_index() const;

@@ -51,8 +51,13 @@ std::string FileFolder::PathOf(DbId db, FileId id) const {
 }
 
 FileRef FileFolder::Find(DbId db, FileId id) const {
+  FileRef file = FindEvenIfDamaged(db, id);
+  return file && !IsDamaged(*file) ? file : nullptr;
+}
+
+FileRef FileFolder::FindEvenIfDamaged(DbId db, FileId id) const {
   const auto found = files_.find({db, id});
-  if (found == files_.end() || found->second->state_ != StoredFile::State::kSound) return nullptr;
+  if (found == files_.end() || found->second->state_ == StoredFile::State::kAbsent) return nullptr;
   return found->second->ref_.lock();
 }
 

@@ -42,6 +42,7 @@ class FileFolder {
 
   // Null unless the file is sound.
   [[nodiscard]] FileRef Find(DbId db, FileId id) const;
+  [[nodiscard]] FileRef FindEvenIfDamaged(DbId db, FileId id) const;
   // A ref, whatever the file's state, and even if there is no such file yet.
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;

@@ -40,6 +40,10 @@ class FileStore {
 
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);
+  // For a reader that checks each block, and so can use those that are still sound.
+  [[nodiscard]] FileRef FindEvenIfDamaged(DbId db, FileId id) const {
+    return folder_.FindEvenIfDamaged(db, id);
+  }
   [[nodiscard]] std::size_t CountSound(DbId db) const { return folder_.CountSound(db); }
   // Whatever takes an errand is done as part of that. With none, it is a flush, and due now.
   [[nodiscard]] Errands& errands() { return errands_; }

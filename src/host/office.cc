@@ -44,7 +44,7 @@ ReplicaReport Describe(const Replica& replica, const replication::Context& conte
 std::uint64_t FileBytes(const Replica& replica) {
   std::uint64_t bytes = 0;
   for (const engine::Family& family : replica.store().history().manifest().families) {
-    for (const engine::Slice& slice : family.slices) bytes += engine::SizeBytes(slice);
+    bytes += engine::SizeBytes(family);
   }
   return bytes;
 }

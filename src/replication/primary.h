@@ -61,7 +61,6 @@ class Primary final : engine::Journal, Membership::Leader {
   [[nodiscard]] LogIndex committed() const override { return store_.history().committed(); }
   LogIndex Append(Bytes writes) override { return Log(false, std::move(writes)); }
   Task<> Ship(std::vector<FileInfo> files) override;
-  Task<Semaphore::Permit> LockManifest() override { return manifest_lock_.Acquire(); }
   Task<Result<>> Commit(engine::Edit edit) override;
 
   // For the followers and the membership.
@@ -96,7 +95,6 @@ class Primary final : engine::Journal, Membership::Leader {
 
   Signal committed_;
   Signal readiness_;
-  Semaphore manifest_lock_{1};
   io::Timer dispatch_;
   Followers followers_;
   Membership membership_;

@@ -242,7 +242,7 @@ TEST(EngineTest, AJoinIsGivenUpIfAFlushBeginsASliceInItsMidst) {
   // Once they are all overdue, a flush and then a join wait for the manifest.
   rig.shared().pool_paused = true;
   rig.world.RunFor(100s);
-  Semaphore::Permit lock = rig.world.Run(rig.copy(db).LockManifest());
+  Semaphore::Permit lock = rig.world.Run(rig.copy(db).HoldEdits());
   ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
     for (const std::string& key : between) transaction.Put(0, key, value, std::nullopt);
   }));
@@ -397,15 +397,17 @@ TEST(ScheduleTest, AnErasureRewritesEverySliceOnceAndResultsShareCommits) {
   db.settings.purge_before = rig.world.WallTime();
   rig.engine(db).OnSettings();
 
-  // The first jobs all finish while the manifest is locked.
+  // The first jobs all finish while a flush is waiting to commit.
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
-  Semaphore::Permit lock = rig.world.Run(rig.copy(db).LockManifest());
+  Semaphore::Permit lock = rig.world.Run(rig.copy(db).HoldEdits());
+  rig.copy(db).Append({});
+  rig.host().Spawn(Succeed(rig.engine(db).Flush()));
   rig.world.RunFor(1s);
   const std::uint64_t edits = db.manifest.edits;
   lock.reset();
   ASSERT_TRUE(rig.world.RunUntil([&] { return rig.shared().counters.rewrites > 0; }));
   EXPECT_EQ(rig.shared().counters.rewrites, 8);
-  EXPECT_EQ(db.manifest.edits, edits + 1);
+  EXPECT_EQ(db.manifest.edits, edits + 2);
 
   rig.world.RunFor(10s);
   EXPECT_GE(PurgedThrough(db.manifest), db.settings.purge_before);

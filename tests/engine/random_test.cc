@@ -297,6 +297,10 @@ class Trial {
           CheckPurged(family, run.file.id, slice.state.purged_through);
         }
       }
+      for (const TopRun& top : db_.manifest.families[family].top) {
+        if (checked_.emplace(top.run.file.id, top.floor).second)
+          CheckPurged(family, top.run.file.id, top.floor);
+      }
     }
   }
 
@@ -355,9 +359,10 @@ TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
   }
   if (seeds < 30 || HasFailure()) return;
   for (const std::string_view path :
-       {"engine: transaction run again", "engine: flush during a rewrite", "engine: flush failed",
-        "engine: cut runs again after a rewrite", "engine: merge overtaken", "engine: job failed",
-        "engine: slices joined"}) {
+       {"engine: transaction run again", "engine: flush failed",
+        "engine: cut runs again after a rewrite", "engine: job given up", "engine: merge overtaken",
+        "engine: a flush wrote to the top", "engine: a slice took in the top for its neighbour",
+        "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined"}) {
     EXPECT_GT(RarePaths().at(path), 0) << path;
   }
 }

@@ -70,7 +70,7 @@ Task<> OneCopy::Ship(std::vector<FileInfo> /*files*/) {
 }
 
 Task<Result<>> OneCopy::Commit(Edit edit) {
-  NEAP_CHECK(!lock_.idle());
+  const Semaphore::Permit permit = co_await lock_.Acquire();
   co_await Ship({});
   if (shared_.runtime.random().Chance(commit_failure_chance)) {
     co_return Fail(ErrorKind::kUnavailable, "a backup would not take the files");

@@ -48,8 +48,10 @@ class OneCopy final : public Journal {
   [[nodiscard]] LogIndex committed() const override { return stored_.committed; }
   LogIndex Append(Bytes writes) override { return Log({.writes = std::move(writes)}); }
   Task<> Ship(std::vector<FileInfo> files) override;
-  Task<Semaphore::Permit> LockManifest() override { return lock_.Acquire(); }
   Task<Result<>> Commit(Edit edit) override;
+
+  // No edit is logged while the permit lives.
+  Task<Semaphore::Permit> HoldEdits() { return lock_.Acquire(); }
 
   double commit_failure_chance = 0;
 

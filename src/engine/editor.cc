@@ -1,0 +1,176 @@
+#include "engine/editor.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "base/rare.h"
+#include "engine/intake.h"
+#include "engine/stacking.h"
+
+namespace neap::engine {
+
+Reservation::Reservation(const std::vector<SliceRef>& slices, Moment at) : moment(at) {
+  for (const SliceRef& slice : slices) {
+    if (slice->gone) continue;
+    NEAP_CHECK(!slice->reserved());
+    slice->readied = moment;
+    held.push_back({slice, slice->state, slice->runs});
+  }
+  for (const RunRef& run : inputs()) run->reserved = true;
+}
+
+Reservation::~Reservation() {
+  for (const RunRef& run : inputs()) run->reserved = false;
+}
+
+Runs Reservation::inputs() const {
+  Runs runs;
+  for (const Held& each : held) runs.insert(runs.end(), each.runs.begin(), each.runs.end());
+  return runs;
+}
+
+Task<Result<>> Editor::Install(Finished result) {
+  Wake();
+  return installing_.emplace_back(std::move(result)).done.Get();
+}
+
+Task<Result<std::unique_ptr<Reservation>>> Editor::Reserve(std::vector<SliceRef> slices,
+                                                           std::size_t most_keys, Instant recent) {
+  Wake();
+  return reserving_.emplace_back(std::move(slices), most_keys, recent).done.Get();
+}
+
+Task<Result<>> Editor::Run(Step step) {
+  Wake();
+  return steps_.emplace_back(std::move(step)).done.Get();
+}
+
+void Editor::Wake() {
+  if (scope_.empty()) scope_.Spawn(Work());
+}
+
+Task<> Editor::Work() {
+  while (!installing_.empty() || !reserving_.empty() || !steps_.empty()) {
+    if (!installing_.empty()) {
+      const std::vector<Installing> batch = TakeResults();
+      const Result<> installed = co_await InstallAll(batch);
+      for (const Installing& each : batch) each.done.Set(installed);
+    }
+    if (!reserving_.empty()) co_await ReserveAll(std::exchange(reserving_, {}));
+    if (!steps_.empty()) {
+      const Running running = std::move(steps_.front());
+      steps_.pop_front();
+      running.done.Set(co_await running.step());
+    }
+  }
+}
+
+std::vector<Editor::Installing> Editor::TakeResults() {
+  std::vector<Installing> batch;
+  std::set<SliceRef> taken;
+  for (Installing& each : std::exchange(installing_, {})) {
+    const std::span<const SliceRef> slices = SlicesOf(each.result);
+    const bool clashes =
+        std::ranges::any_of(slices, [&](const SliceRef& slice) { return taken.contains(slice); });
+    taken.insert(slices.begin(), slices.end());
+    (clashes ? installing_ : batch).push_back(std::move(each));
+  }
+  return batch;
+}
+
+Task<Result<>> Editor::InstallAll(const std::vector<Installing>& batch) {
+  // Keys may pass only between slices that have taken in as much of the top as each other.
+  Intake intake(context_, tree_, {});
+  std::set<SliceRef> levelled;
+  for (const Installing& each : batch) {
+    for (const SliceRef& slice : SlicesThatTradeKeys(tree_, each.result)) {
+      if (tree_.Above(*slice).empty() || !levelled.insert(slice).second) continue;
+      NEAP_CO_TRY(co_await intake.Add(slice));
+    }
+  }
+  NEAP_CO_TRY(co_await intake.Commit());
+
+  Installer installer(context_, tree_);
+  Draft draft;
+  const auto plan = [&](const Installing& each) -> Task<Result<>> {
+    if (Result<Change> change = co_await installer.Plan(each.result)) {
+      draft.changes.push_back(std::move(*change));
+    } else {
+      each.done.Set(Failure(std::move(change.error())));
+    }
+    co_return {};
+  };
+  std::vector<Task<Result<>>> planning;
+  for (const Installing& each : batch) planning.push_back(plan(each));
+  NEAP_CO_TRY(co_await RunSideBySide(planning));
+  co_return co_await tree_.Commit(std::move(draft));
+}
+
+Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
+  std::vector<Reserving> ready;
+  for (Reserving& request : batch) {
+    const std::optional<Moment> earlier = request.slices.front()->readied;
+    if (request.slices.size() == 1 && earlier && earlier->time >= request.recent) {
+      request.done.Set(std::make_unique<Reservation>(request.slices, *earlier));
+    } else if (Result<> readied = co_await Ready(request)) {
+      ready.push_back(std::move(request));
+    } else {
+      request.done.Set(Failure(std::move(readied.error())));
+    }
+  }
+
+  // Nothing suspends until every excerpt is cut, so they are all of this moment.
+  const Moment moment{context_.Horizon(), context_.journal.last().index};
+  std::vector<std::pair<SliceRef, Excerpt>> parts;
+  std::erase_if(ready, [&](const Reserving& request) {
+    std::optional<std::vector<Excerpt>> excerpts = Unflushed(request);
+    if (!excerpts) request.done.Set(nullptr);
+    for (std::size_t i = 0; excerpts && i < excerpts->size(); ++i) {
+      parts.emplace_back(request.slices[i], std::move((*excerpts)[i]));
+    }
+    return !excerpts;
+  });
+
+  Intake intake(context_, tree_, {.fold = true});
+  Result<> taken;
+  for (auto& [slice, excerpt] : parts) {
+    const LogIndex ahead_index = excerpt.empty() ? 0 : moment.index;
+    if (taken) taken = co_await intake.Add(slice, std::move(excerpt), ahead_index);
+  }
+  if (taken) taken = co_await intake.Commit();
+  for (const Reserving& request : ready) {
+    request.done.Set(
+        taken.map([&] { return std::make_unique<Reservation>(request.slices, moment); }));
+  }
+}
+
+Task<Result<>> Editor::Ready(Reserving& request) {
+  std::vector<SliceRef>& slices = request.slices;
+  std::erase_if(slices, [](const SliceRef& slice) { return slice->gone; });
+  if (slices.empty()) co_return {};
+  if (slices.back()->position - slices.front()->position >= slices.size()) {
+    Rare<"engine: slice begun during a join">();
+    co_return Fail(ErrorKind::kUnavailable, "a flush began a slice between those being joined");
+  }
+  for (const SliceRef& slice : slices) {
+    NEAP_CO_LET(request.places.emplace_back(), co_await tree_.Locate(slice));
+  }
+  co_await memtables_.active()->Order(context_.shared.runtime, slices.front()->family);
+  co_return {};
+}
+
+std::optional<std::vector<Excerpt>> Editor::Unflushed(const Reserving& request) const {
+  std::vector<Excerpt> excerpts;
+  for (const Place& place : request.places) {
+    FamilyKeys* keys = memtables_.active()->keys(place.slice->family);
+    Excerpt& excerpt = excerpts.emplace_back();
+    if (keys != nullptr) excerpt = keys->Cut(place.bounds, {.visits = request.most_keys});
+    if (excerpt.stop) return std::nullopt;
+    excerpt.owner = memtables_.active();
+  }
+  return excerpts;
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,166 @@
+#include "engine/intake.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare.h"
+#include "engine/merge_policy.h"
+#include "engine/run_builder.h"
+#include "engine/stacking.h"
+#include "engine/writes.h"
+
+namespace neap::engine {
+namespace {
+
+// A flush smaller than this share of a slice is no sign of a load, and begins no slice.
+constexpr std::uint64_t kFlushesToFillSlice = 64;
+
+}  // namespace
+
+// Outside the keys that it has, a write may have come to it from a neighbour since.
+void ForgetTaken(Excerpt& excerpt, const Stack& slice) {
+  const std::optional<std::string_view> first = LeastKey(slice.runs);
+  if (slice.ahead_index == 0) return;
+  excerpt.ForgetRanges(slice.ahead_index);
+  if (first) excerpt.ForgetItems(slice.ahead_index, *first, GreatestKey(slice.runs));
+}
+
+Task<Result<>> Intake::Add(SliceRef slice, Excerpt excerpt, LogIndex ahead_index) {
+  if (!added_.insert(slice.get()).second) {
+    co_return Fail(ErrorKind::kUnavailable, "a slice's bounds changed as its file was repaired");
+  }
+  NEAP_CO_LET(Place place, co_await tree_.Locate(slice));
+  ForgetTaken(excerpt, *slice);
+  tasks_.push_back(BeginsSlice(excerpt, *slice)
+                       ? Begin(slice->family, slice, std::move(excerpt))
+                       : Settle(std::move(place), std::move(excerpt), ahead_index));
+  co_return {};
+}
+
+void Intake::AddFirst(FamilyIndex family, Excerpt excerpt) {
+  tasks_.push_back(Begin(family, nullptr, std::move(excerpt)));
+}
+
+void Intake::AddTop(FamilyIndex family, Excerpt excerpt) {
+  topped_.insert(family);
+  tasks_.insert(tasks_.begin(), WriteTop(family, std::move(excerpt)));
+}
+
+void Intake::RetireTop(FamilyIndex family, std::size_t count) {
+  const Top& top = tree_.top(family);
+  draft_.tops[family].assign(top.begin(), top.end() - static_cast<std::ptrdiff_t>(count));
+}
+
+Task<Result<>> Intake::Commit() {
+  while (!tasks_.empty()) {
+    std::vector<Task<Result<>>> tasks = std::exchange(tasks_, {});
+    NEAP_CO_TRY(co_await RunSideBySide(tasks));
+    for (const SliceRef& heir : std::exchange(heirs_, {})) {
+      if (!heir || added_.contains(heir.get()) || tree_.Above(*heir).empty()) continue;
+      Rare<"engine: a slice took in the top for its neighbour">();
+      NEAP_CO_LET(const Place place, co_await tree_.Locate(heir));
+      NEAP_CO_TRY(co_await Add(heir, options_.part ? options_.part(place) : Excerpt{}));
+    }
+  }
+  draft_.flushed_index = options_.flushed_index;
+  co_return co_await tree_.Commit(std::move(draft_));
+}
+
+LogIndex Intake::TopIndex(FamilyIndex family) const {
+  if (topped_.contains(family)) return options_.flushed_index.value_or(0);
+  return tree_.top(family).empty() ? 0 : tree_.top(family).front().index;
+}
+
+// Keys that come in order would be merged in their slice and then split off it, so written three
+// times. Once the slice is large enough never to be joined again, they begin the next one instead.
+bool Intake::BeginsSlice(const Excerpt& excerpt, const LiveSlice& slice) const {
+  const std::uint64_t slice_bytes = context_.settings.slice_bytes;
+  if (!options_.flushed_index || excerpt.items.empty() || !excerpt.deleted.empty() ||
+      slice.reserved() || IsBlind(slice) || !tree_.Above(slice).empty() ||
+      SizeBytes(slice.runs) <= slice_bytes / 2 ||
+      EntryOf(excerpt.items.front().write).key <= GreatestKey(slice.runs)) {
+    return false;
+  }
+  return excerpt.Holds(slice_bytes / kFlushesToFillSlice);
+}
+
+std::size_t Intake::CountFolded(const LiveSlice& slice, const Runs& runs) const {
+  const std::uint64_t slice_bytes = context_.settings.slice_bytes;
+  const std::vector<std::uint64_t> sizes = LiveSlice::FreeSizes(runs);
+  // A rewrite that is refused again and again must not add a run each time.
+  const bool again = slice.readied && !slice.reserved() && !sizes.empty() &&
+                     sizes.front() <= FoldLimit(slice_bytes);
+  return std::max<std::size_t>(RunsToFold(sizes, slice_bytes), again ? 1 : 0);
+}
+
+Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index) {
+  const LiveSlice& slice = *place.slice;
+  Stack stack = static_cast<const Stack&>(slice);
+  stack.ahead_index = std::max(stack.ahead_index, ahead_index);
+  stack.top_index = TopIndex(slice.family);
+  DropCovered(stack.runs, excerpt.DeletedRanges(), place.bounds);
+
+  Newer newer{std::move(excerpt), {}, std::move(place.bounds)};
+  for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
+  const bool owed = !newer.runs.empty();
+  if (options_.fold && (owed || !newer.excerpt.empty())) {
+    const auto end =
+        stack.runs.begin() + static_cast<std::ptrdiff_t>(CountFolded(slice, stack.runs));
+    newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);
+    stack.runs.erase(stack.runs.begin(), end);
+  }
+  if (slice.forsaken) {
+    stack.runs.clear();
+  } else {
+    NEAP_CO_LET(stack.runs, co_await StackRun(context_, std::move(newer), std::move(stack.runs),
+                                              stack.state.purged_through));
+  }
+  if (stack.runs == slice.runs && !owed && !topped_.contains(slice.family)) co_return {};
+
+  const std::optional<std::string_view> least = LeastKey(stack.runs);
+  if (!least || least > LeastKey(slice.runs) || IsBlind(slice))
+    heirs_.push_back(tree_.Before(slice));
+  if (!least) heirs_.push_back(tree_.After(slice));
+  draft_.changes.push_back({slice.family, {place.slice}, {std::move(stack)}});
+  co_return {};
+}
+
+Task<Result<>> Intake::Begin(FamilyIndex family, SliceRef previous, Excerpt excerpt) {
+  Stack stack{.state = schedule::FirstSlice(options_.oldest_write), .top_index = TopIndex(family)};
+  if (previous) {
+    // It is scheduled like the output of the split that it saves.
+    const Instant fresh = std::max(options_.oldest_write, previous->state.purged_through);
+    stack.state = SteeringOf(context_, family)
+                      .Rewritten({&previous->state, 1}, fresh, schedule::Cause::kWrites, {});
+  }
+  NEAP_CO_LET(stack.runs,
+              co_await StackRun(context_, {std::move(excerpt)}, {}, stack.state.purged_through));
+  if (!previous) {
+    draft_.changes.push_back({family, {}, {std::move(stack)}});
+    co_return {};
+  }
+
+  Rare<"engine: a flush began a slice">();
+  std::vector<std::uint32_t> taken;
+  for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state.number);
+  for (const Change& change : draft_.changes) {
+    if (change.family == family) taken.push_back(change.after.back().state.number);
+  }
+  stack.state = schedule::SplitOff(stack.state, 1, taken).front();
+  Stack unchanged = static_cast<const Stack&>(*previous);
+  unchanged.top_index = stack.top_index;
+  draft_.changes.push_back({family, {previous}, {std::move(unchanged), std::move(stack)}});
+  co_return {};
+}
+
+Task<Result<>> Intake::WriteTop(FamilyIndex family, Excerpt excerpt) {
+  Rare<"engine: a flush wrote to the top">();
+  RunBuilder builder(context_, Reach::Everything(), options_.oldest_write);
+  NEAP_CO_TRY(co_await builder.AddAll(excerpt));
+  NEAP_CO_LET(RunRef run, co_await builder.Finish({}));
+  Top& top = draft_.tops[family] = tree_.top(family);
+  top.insert(top.begin(), {std::move(run), TopIndex(family), options_.oldest_write});
+  co_return {};
+}
+
+}  // namespace neap::engine

@@ -1,0 +1,131 @@
+// The half of Tree that finds a key's slice and reads its runs.
+#include <algorithm>
+#include <utility>
+
+#include "base/rare.h"
+#include "engine/tree.h"
+
+namespace neap::engine {
+namespace {
+
+// Whether all its runs are open, in which case it has its bound.
+bool IsOpen(LiveSlice& slice) {
+  if (!slice.bound && std::ranges::all_of(slice.runs, &RunFile::is_open)) {
+    slice.bound = LeastKey(slice.runs);
+  }
+  return slice.bound.has_value();
+}
+
+bool IsTried(LiveSlice& slice) { return IsOpen(slice) || IsBlind(slice); }
+
+}  // namespace
+
+bool IsBlind(const LiveSlice& slice) {
+  const auto tried = [](const RunRef& run) { return run->is_open() || run->unreadable(); };
+  return !slice.bound && std::ranges::any_of(slice.runs, &RunFile::unreadable) &&
+         std::ranges::all_of(slice.runs, tried);
+}
+
+Tree::Route Tree::Search(FamilyIndex family, std::string_view key) const {
+  const std::vector<SliceRef>& slices = families_[family].slices;
+  std::size_t low = 0;
+  for (std::size_t high = slices.size(); high - low > 1;) {
+    const std::size_t middle = low + (high - low) / 2;
+    LiveSlice& slice = *slices[middle];
+    if (IsOpen(slice)) {
+      (*slice.bound <= key ? low : high) = middle;
+    } else if (const SliceRef& anchor = Anchor(slice); IsTried(*anchor)) {
+      (StartOf(slice) <= key ? low : high) = middle;
+    } else {
+      return {anchor, false};
+    }
+  }
+  return {slices[low], IsTried(*slices[low])};
+}
+
+const SliceRef& Tree::Anchor(const LiveSlice& slice) const {
+  const std::vector<SliceRef>& slices = families_[slice.family].slices;
+  std::size_t at = slice.position;
+  while (at > 0 && IsBlind(*slices[at])) --at;
+  return slices[at];
+}
+
+std::string Tree::StartOf(const LiveSlice& slice) const {
+  LiveSlice& anchor = *Anchor(slice);
+  if (slice.position == 0 || !IsOpen(anchor)) return "";
+  if (&anchor == &slice) return std::string(*slice.bound);
+  Rare<"engine: guessed a blind slice's bound">();
+  return std::string(GreatestKey(anchor.runs)) + '\0';
+}
+
+Place Tree::PlaceOf(const SliceRef& slice) const {
+  Place place{slice, {StartOf(*slice)}};
+  if (const SliceRef next = After(*slice)) place.bounds.end = StartOf(*next);
+  return place;
+}
+
+bool Tree::MustNotGuess(const LiveSlice& blind) const {
+  const SliceRef before = Before(blind);
+  const SliceRef after = After(blind);
+  if (after && IsBlind(*after)) return true;
+  return before && (IsBlind(*before) || !Above(*before).empty() || !Above(blind).empty());
+}
+
+std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {
+  if (slices(family).empty()) return table::Found{};
+  const Route route = Search(family, probe.key);
+  if (!route.arrived || !route.slice->bound) return std::nullopt;
+  for (const LiveTopRun& top : Above(*route.slice)) {
+    if (!top.run->is_open()) return std::nullopt;
+    std::optional<table::Found> found = top.run->reader().GetCached(probe);
+    if (!found || found->kind != table::Found::Kind::kNothing) return found;
+  }
+  for (const RunRef& run : route.slice->runs) {
+    std::optional<table::Found> found = run->reader().GetCached(probe);
+    if (!found || found->kind != table::Found::Kind::kNothing) return found;
+  }
+  return table::Found{};
+}
+
+Task<Result<table::Found>> Tree::Get(FamilyIndex family, table::Probe probe) {
+  NEAP_CO_LET(const Place place, co_await Locate(family, probe.key));
+  if (!place.slice) co_return table::Found{};
+  const Runs runs = Layers(*place.slice);
+  Result<table::Found> found = co_await GetFrom(runs, probe);
+  if (found || found.error().kind != ErrorKind::kDamaged) co_return found;
+  NEAP_CO_TRY(co_await AwaitRepairs(runs));
+  co_return co_await GetFrom(runs, probe);
+}
+
+Task<Result<Place>> Tree::Locate(FamilyIndex family, std::string_view key) {
+  // An edit may come during each wait, so the search starts again after it.
+  while (!slices(family).empty()) {
+    const Route route = Search(family, key);
+    if (!route.arrived) {
+      NEAP_CO_TRY(co_await OpenAllReadable(route.slice->runs));
+    } else if (IsBlind(*route.slice) && MustNotGuess(*route.slice)) {
+      NEAP_CO_TRY(co_await OpenAll(route.slice->runs));
+    } else {
+      // A search that arrives has passed the next slice too.
+      co_return PlaceOf(route.slice);
+    }
+  }
+  co_return Place{};
+}
+
+Task<Result<Place>> Tree::Locate(SliceRef slice) {
+  for (const SliceRef& each : {slice, After(*slice)}) {
+    while (each && !IsOpen(*each)) {
+      if (const SliceRef anchor = Anchor(*each); !IsTried(*anchor)) {
+        NEAP_CO_TRY(co_await OpenAllReadable(anchor->runs));
+      } else if (MustNotGuess(*each) && !each->forsaken) {
+        NEAP_CO_TRY(co_await OpenAll(each->runs));
+      } else {
+        break;
+      }
+    }
+  }
+  co_return PlaceOf(slice);
+}
+
+}  // namespace neap::engine

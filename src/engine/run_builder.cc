@@ -1,0 +1,157 @@
+#include "engine/run_builder.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "engine/writes.h"
+#include "table/writer.h"
+
+namespace neap::engine {
+namespace {
+
+// Writes go to another thread to be compressed, this many bytes at a time. Copying the smaller
+// amount takes the loop about a quarter of a millisecond.
+constexpr std::size_t kInPlaceBatchBytes = 2 * kMiB;
+constexpr std::size_t kCopiedBatchBytes = 256 * kKiB;
+// Less than this is quicker to compress than to hand over.
+constexpr std::size_t kInlineBytes = 16 * kKiB;
+
+// A memtable's writes lie in the order of the log, so each would otherwise miss the CPU's cache.
+void PrefetchAhead(std::span<const Excerpt::Item> items) {
+  constexpr std::size_t kAhead = 8;
+  constexpr std::size_t kCacheLineBytes = 64;
+  if (items.size() <= kAhead) return;
+  const std::string_view write = items[kAhead].write;
+  __builtin_prefetch(&write.front());
+  __builtin_prefetch(&write[std::min(write.size() - 1, kCacheLineBytes)]);
+  __builtin_prefetch(&write.back());
+}
+
+}  // namespace
+
+Reach::Reach(RunSpan runs) {
+  for (const RunRef& run : runs) {
+    if (!run->is_open()) {
+      keys_.Add(table::KeyRange{});
+    } else if (const table::Summary& summary = run->summary(); summary.counts.entries > 0) {
+      keys_.Add({summary.first_key, summary.last_key + '\0'});
+    }
+  }
+}
+
+Reach Reach::Everything() {
+  Reach reach({});
+  reach.keys_.Add(table::KeyRange{});
+  return reach;
+}
+
+table::RangeSet Reach::Trim(const table::RangeSet& deleted) const {
+  table::RangeSet trimmed;
+  for (table::KeyRange range : deleted.ranges()) {
+    const table::KeyRange* reached = keys_.From(range.start);
+    if (reached == nullptr || !range.EndsAfter(reached->start)) continue;
+    if (range.start <= keys_.ranges().front().start) range.start.clear();
+    if (range.end && keys_.From(*range.end) == nullptr) range.end.reset();
+    trimmed.Add(std::move(range));
+  }
+  return trimmed;
+}
+
+// Turns encoded writes into the bytes of a run. One thread at a time may use it.
+class RunBuilder::Packer {
+ public:
+  Packer(const Context& context, Reach older)
+      : writer_(context.settings.compression),
+        reach_(std::move(older)),
+        now_(ToExpiry(context.Horizon())) {}
+
+  void Add(std::span<const Excerpt::Item> items) {
+    for (; !items.empty(); items = items.subspan(1)) {
+      PrefetchAhead(items);
+      Add(EntryOf(items.front().write));
+    }
+  }
+
+  void Add(const table::Entry& entry) {
+    const bool gone = entry.GoneAt(now_);
+    if (gone && !reach_.Has(entry.key)) return;
+    if (!gone) gone_by_ = std::max(gone_by_, entry.expiry.value_or(Expiry::max()));
+    writer_.Add(gone ? table::Entry::Tombstone(entry.key) : entry);
+    empty_ = false;
+  }
+
+  void Finish(const table::RangeSet& deleted) {
+    const table::RangeSet trimmed = reach_.Trim(deleted);
+    empty_ = empty_ && trimmed.empty();
+    if (!empty_) counts_ = writer_.Finish(trimmed);
+  }
+
+  // A run that holds nothing has no bytes.
+  [[nodiscard]] std::string Take() { return empty_ ? "" : writer_.Take(); }
+  [[nodiscard]] const table::Counts& counts() const { return counts_; }
+  [[nodiscard]] Expiry gone_by() const { return gone_by_; }
+
+ private:
+  table::Writer writer_;
+  Reach reach_;
+  Expiry now_;
+  Expiry gone_by_{};
+  bool empty_ = true;
+  table::Counts counts_;
+};
+
+RunBuilder::RunBuilder(const Context& context, Reach older, Instant floor)
+    : context_(context),
+      floor_(floor),
+      packer_(std::make_shared<Packer>(context, std::move(older))) {}
+
+RunBuilder::~RunBuilder() = default;
+
+void RunBuilder::Add(const table::Entry& entry) { AppendWrite(copied_, 0, entry); }
+
+bool RunBuilder::full() const { return copied_.size() >= kCopiedBatchBytes; }
+
+Task<Result<>> RunBuilder::AddAll(const Excerpt& excerpt) {
+  for (const Excerpt::Item& item : excerpt.items) {
+    if (batch_bytes_ >= kInPlaceBatchBytes) NEAP_CO_TRY(co_await Spill());
+    if (batch_.items.empty()) batch_.owner = excerpt.owner;
+    batch_.items.push_back(item);
+    batch_bytes_ += item.write.size();
+  }
+  co_return {};
+}
+
+Task<Result<RunRef>> RunBuilder::Finish(table::RangeSet deleted) {
+  NEAP_CO_TRY(co_await Pack(std::move(deleted)));
+  if (!file_) co_return nullptr;
+  NEAP_CO_LET(const files::WrittenFile written, co_await file_->Finish());
+  Run record{written.info, packer_->counts()};
+  if (context_.shared.runtime.format() >= Format::kV2 && packer_->gone_by() < Expiry::max()) {
+    record.gone_by = packer_->gone_by();
+  }
+  auto run = std::make_shared<RunFile>(context_, record);
+  NEAP_CO_TRY(co_await run->Open());
+  co_return run;
+}
+
+Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
+  const bool trivial = std::exchange(batch_bytes_, 0) + copied_.size() < kInlineBytes;
+  auto work = [packer = packer_, batch = std::exchange(batch_, {}),
+               copied = std::exchange(copied_, {}), deleted = std::move(deleted)] {
+    packer->Add(batch.items);
+    for (std::string_view rest = copied; !rest.empty();) packer->Add(TakeWrite(rest).entry);
+    if (deleted) packer->Finish(*deleted);
+    return packer->Take();
+  };
+  Shared& shared = context_.shared;
+  std::string packed = trivial ? work() : co_await io::Offload(shared.runtime, std::move(work));
+  if (packed.empty()) co_return {};
+  if (!file_) {
+    NEAP_CO_LET(file_, co_await shared.store.Create(context_.db, floor_));
+  }
+  shared.counters.flush_output_bytes += packed.size();
+  co_return co_await file_->Append(Bytes(std::move(packed)));
+}
+
+}  // namespace neap::engine
