@@ -59,6 +59,26 @@ std::uint64_t DatabaseView::Bytes() const {
   return most;
 }
 
+// A flush is due within a quarter of the interval.
+Duration DatabaseView::Unflushed() const {
+  const host::ReplicaReport* leader = primary();
+  if (leader == nullptr || !leader->oldest_unflushed) return {};
+  const Duration age = Account().now() - *leader->oldest_unflushed;
+  const Duration interval = record.settings.interval;
+  return age > interval / 4 + schedule::Allowance(interval) ? age : Duration::zero();
+}
+
+bool DatabaseView::Ailing() const {
+  const purge::Account account = Account();
+  if (account.Overdue() > 0s || account.InDoubt() ||
+      !account.Behind(record.settings.purge_before).empty()) {
+    return true;
+  }
+  return !record.dropped &&
+         (!serving() || LiveCopies() < record.wanted.size() || Unflushed() > 0s ||
+          (engine() != nullptr && !engine()->why_slowed.empty()));
+}
+
 bool DatabaseView::Measured() const {
   return record.config.in_sync.empty() ||
          std::ranges::any_of(record.config.in_sync,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/reach.h"
 #include "purge/elsewhere.h"
 
 namespace neap::admin {
@@ -13,14 +14,15 @@ using Views = std::map<DbId, DatabaseView>;
 
 constexpr std::size_t kHostsAtOnce = 32;
 
-template <class Message, class NodeView>
-Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views) {
+template <class Message, class NodeView, class Reply>
+Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views,
+                       Reply NodeView::* reply) {
   for (const NodeName& name : cluster.Names(role)) views.push_back({cluster.nodes().at(name)});
-  return ForEach(views.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    auto& [node, reply, exchange] = views[i];
-    exchange.asked = cluster.runtime().WallTime();
-    reply = co_await cluster.Call(node.name, Message{});
-    exchange.answered = cluster.runtime().WallTime();
+  return ForEach(views.size(), kCallsAtOnce, [&, reply](std::size_t i) -> Task<Result<>> {
+    NodeView& view = views[i];
+    view.exchange.asked = cluster.runtime().WallTime();
+    view.*reply = co_await cluster.Call(view.node.name, Message{});
+    view.exchange.answered = cluster.runtime().WallTime();
     co_return {};
   });
 }
@@ -100,8 +102,10 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
   survey.taken = cluster.runtime().WallTime();
   std::vector<Task<Result<>>> asking;
-  asking.push_back(AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts));
-  asking.push_back(AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers));
+  asking.push_back(
+      AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts, &HostView::report));
+  asking.push_back(
+      AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers, &WorkerView::stats));
   (void)co_await AllSucceed(std::move(asking));
   survey.format = cluster.directory().format();
   for (const HostView& host : survey.hosts) {
@@ -141,6 +145,15 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
     return std::tie(view.record.name, view.record.created);
   });
+  co_await CheckReach(cluster, survey);
+  co_return survey;
+}
+
+Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name) {
+  NEAP_CO_LET(DatabaseView view, co_await SurveyDatabase(cluster, std::move(name)));
+  Survey survey = co_await SurveyNodes(cluster);
+  survey.databases.push_back(std::move(view));
+  co_await CheckReach(cluster, survey);
   co_return survey;
 }
 

@@ -23,6 +23,7 @@ struct HostView {
   catalog::Node node;
   Result<host::HostReport> report;
   Exchange exchange;
+  host::Reach reach;  // Empty unless it was asked: see admin/reach.h.
 };
 
 struct WorkerView {
@@ -46,6 +47,8 @@ struct Survey {
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name);
+// The nodes, and that one database.
+Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 
 // Fails if neither the catalog nor any host answered, so that the survey says nothing.
 [[nodiscard]] Result<> CheckAnyAnswer(const Survey& survey);

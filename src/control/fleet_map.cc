@@ -28,6 +28,10 @@ void FleetMap::Set(const catalog::Database& record) {
   SetWanted(record.id, Indexes(record.wanted));
   database.in_sync = Indexes(record.config.in_sync);
   database.version = record.version;
+  // A host that has rejoined was not among those that were seen.
+  if (record.removed.size() < std::exchange(database.removed_hosts, record.removed.size())) {
+    database.purged_through = {};
+  }
   database.pinned = record.pinned;
   database.settled = Settled(record);
   database.has_former_holder = record.holders.size() > record.wanted.size();

@@ -48,6 +48,7 @@ class FleetMap {
     bool pinned = false;
     bool settled = false;
     bool has_former_holder = false;
+    std::size_t removed_hosts = 0;
     // The latest time that all of its replicas were seen to have purged through, in one round.
     Instant purged_through{};
 

@@ -49,7 +49,8 @@ void Registrar::OnDatabase(DbId id, const Database* record) {
   const auto former = [&](const Holder& holder) { return !IsMember(*record, holder.host); };
   if (!record->removed.empty() || std::ranges::any_of(record->holders, former)) {
     watched_[id] = *record;
-  } else if (!record->holders.empty()) {
+  }
+  if (!record->dropped && !record->holders.empty()) {
     notable_[id] = std::ranges::min(record->holders, {}, &Holder::purged_through).purged_through +
                    record->settings.interval;
   }
@@ -104,10 +105,11 @@ Task<> Registrar::NoteFigures() {
     }
     last = next->first;
     const Instant reached = next->second.purged_through;
-    (void)co_await catalog_.Update(last, [reached](Database& record) -> Result<> {
-      purge::NoteReached(record, reached);
-      return {};
-    });
+    (void)co_await catalog_.Update(
+        last, [reached, version = next->second.version](Database& record) -> Result<> {
+          if (record.version == version) purge::NoteReached(record, reached);
+          return {};
+        });
     co_await io::Sleep(runtime_, kPausePerNote);
   }
 }

@@ -111,6 +111,7 @@ struct ReplicaReport {
   std::uint64_t stored_files = 0;  // In its manifest or not, so it shows how far a clone has come.
   purge::Places places;            // What purged_through is the least of.
   std::optional<Instant> wall_time;
+  std::optional<Instant> oldest_unflushed;  // The time of that write.
 };
 
 struct DescribeReplicas {
@@ -118,6 +119,19 @@ struct DescribeReplicas {
   using Reply = std::vector<ReplicaReport>;  // Those that it lacks are left out.
   std::vector<DbId> ids;                     // Empty means all.
   bool with_records = false;
+};
+
+struct Reach {
+  bool catalog_silent = false;
+  std::vector<NodeName> silent_peers;
+};
+
+// Since format 2. The host tries the catalog and these peers now.
+struct CheckReach {
+  static constexpr rpc::Type kType = 67;
+  static constexpr Duration kLimit = 2s;
+  using Reply = Reach;
+  std::vector<NodeName> peers;
 };
 
 // How demand is laid out: see schedule::Measures.

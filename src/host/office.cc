@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "host/figures.h"
+#include "host/reach.h"
 
 namespace neap::host {
 namespace {
@@ -29,7 +30,8 @@ ReplicaReport Describe(const Replica& replica, const replication::Context& conte
                        .purged_through = store.PurgedThrough(),
                        .stored_files = context.files.CountSound(store.id()),
                        .places = store.Places(),
-                       .wall_time = context.runtime.WallTime()};
+                       .wall_time = context.runtime.WallTime(),
+                       .oldest_unflushed = store.OldestUnflushed()};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
@@ -77,6 +79,8 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify>(handlers);
+  handlers.On<CheckReach>(
+      [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
   handlers.On<Export>(
       [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
   handlers.On<Import>([this](rpc::Channel& channel, Import request) {

@@ -76,6 +76,25 @@ void CheckReach(const Survey& survey, const Health& health, Findings& findings) 
   silent.Report(findings, "down", "Start it or, if it is gone for good, run `neap host remove`.");
 }
 
+void CheckNetwork(const Survey& survey, Findings& findings) {
+  Suspects cut;
+  Suspects blind;
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
+    if (!reach.silent_peers.empty()) {
+      cut.Add(node.name, static_cast<double>(reach.silent_peers.size()), Severity::kProblem,
+              fmt::format("{} gets no answer from {}, though this machine does.", node.name,
+                          fmt::join(reach.silent_peers, " or ")));
+    }
+    if (reach.catalog_silent && survey.catalog) {
+      blind.Add(node.name, 0, Severity::kProblem,
+                fmt::format("{} gets no answer from etcd, though this machine does.", node.name));
+    }
+  }
+  cut.Report(findings, "network", "Mend the network between them.");
+  blind.Report(findings, "catalog",
+               "Mend its way to etcd. Until then it can't lead anew, and hears of no change.");
+}
+
 // A clock is judged against the median, since this machine's may be the wrong one.
 void CheckClocks(const Survey& survey, Findings& findings) {
   struct Clock {
@@ -90,7 +109,7 @@ void CheckClocks(const Survey& survey, Findings& findings) {
     clocks.push_back(
         {node.name, read - (exchange.asked + half), half, node.role == catalog::Role::kHost});
   };
-  for (const auto& [node, report, exchange] : survey.hosts) {
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (report) add(node, report->wall_time, exchange);
   }
   for (const auto& [node, stats, exchange] : survey.workers) {
@@ -116,7 +135,7 @@ void CheckClocks(const Survey& survey, Findings& findings) {
 
 void CheckSyncs(const Survey& survey, Findings& findings) {
   Suspects slow;
-  for (const auto& [node, report, exchange] : survey.hosts) {
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (!report) continue;
     if (const Duration stall = report->log_stalled_for; stall > replication::kLogStall) {
       slow.Add(node.name, ToSeconds(stall), Severity::kProblem,
@@ -158,7 +177,7 @@ void CheckRoom(const Survey& survey, Findings& findings) {
   Suspects disks;
   Suspects names;
   Suspects files;
-  for (const auto& [node, report, exchange] : survey.hosts) {
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (!report) continue;
     const auto [free, total, free_inodes, inodes] = report->disk;
     const bool full = report->condition.disk_low;
@@ -260,7 +279,7 @@ void CheckPlacement(const Survey& survey, Findings& findings) {
 
 void CheckVersions(const Survey& survey, Findings& findings) {
   std::map<std::string, std::vector<NodeName>> nodes;
-  for (const auto& [node, report, exchange] : survey.hosts) {
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (report) nodes[report->version].push_back(node.name);
   }
   for (const auto& [node, stats, exchange] : survey.workers) {
@@ -332,7 +351,7 @@ void CheckHerds(const Survey& survey, const Health& health, Findings& findings) 
 
 }  // namespace
 
-std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
+std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
   Findings findings;
   CheckReach(survey, health, findings);
   CheckClocks(survey, findings);
@@ -340,6 +359,14 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckFitness(survey, findings);
   CheckRoom(survey, findings);
   CheckPool(health, findings);
+  CheckNetwork(survey, findings);
+  std::ranges::sort(findings, Precedes);
+  return findings;
+}
+
+std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
+  Findings findings = FindFaults(survey, health);
+  std::ranges::copy(Ailments(health), std::back_inserter(findings));
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);

@@ -10,5 +10,7 @@ namespace neap::insight {
 
 // The most severe come first. However large the fleet, each check gives at most one finding.
 [[nodiscard]] std::vector<Finding> Diagnose(const admin::Survey& survey, const Health& health);
+// The part of that which can stop a database: faults of nodes, the catalog and the pool.
+[[nodiscard]] std::vector<Finding> FindFaults(const admin::Survey& survey, const Health& health);
 
 }  // namespace neap::insight

@@ -21,7 +21,8 @@ void AddPurge(Health& health, const DatabaseView& view) {
   health.most_overdue = std::max(health.most_overdue, account.Overdue());
   if (account.InDoubt()) health.in_doubt.push_back({view.record.name, view.WhyOverdue()});
   if (purge == Purge::kLate) health.late.push_back({view.record.name, view.WhyOverdue()});
-  if (purge == Purge::kCatchingUp) ++health.catching_up;
+  if (purge == Purge::kCatchingUp)
+    health.catching_up.push_back({view.record.name, view.WhyOverdue()});
 
   const engine::EngineReport* engine = view.engine();
   if (engine == nullptr) return;
@@ -43,6 +44,11 @@ void AddService(Health& health, const DatabaseView& view) {
   }
   if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
     health.slowed.push_back({record.name, view.engine()->why_slowed});
+  }
+  if (const Duration age = view.Unflushed(); age > 0s) {
+    health.unflushed.push_back(
+        {record.name, fmt::format("{} has a write from {} ago that is in no file yet",
+                                  record.config.primary, FormatDuration(age))});
   }
 }
 
@@ -160,6 +166,26 @@ Purge PurgeOf(const DatabaseView& view) {
 std::optional<double> Health::fullness() const {
   if (!measured() || pool.capacity.value_or(0) <= 0) return std::nullopt;
   return load / *pool.capacity;
+}
+
+std::vector<Finding> Ailments(const Health& health) {
+  using enum Severity;
+  std::vector<Finding> findings;
+  for (const auto& [troubles, severity, topic, predicate] :
+       {std::tuple(&health.unavailable, kProblem, "unavailable", "is not serving"),
+        std::tuple(&health.slowed, kProblem, "stalled", "has its writes held back"),
+        std::tuple(&health.unflushed, kProblem, "unflushed", "is not flushing"),
+        std::tuple(&health.late, kProblem, "late", "is late with its purge"),
+        std::tuple(&health.in_doubt, kWarning, "unknown", "may be late with its purge"),
+        std::tuple(&health.catching_up, kWarning, "catching_up",
+                   "is catching up after an outage")}) {
+    if (troubles->empty()) continue;
+    const auto& [name, why] = troubles->front();
+    findings.push_back({severity, topic, fmt::format("{} {}: {}.", name, predicate, why),
+                        fmt::format("Run `neap why {}`.", name)});
+    for (const Trouble& trouble : *troubles) findings.back().names.push_back(trouble.name);
+  }
+  return findings;
 }
 
 Health Assess(const admin::Survey& survey) {

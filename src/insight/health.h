@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/survey.h"
+#include "insight/finding.h"
 
 namespace neap::insight {
 
@@ -62,12 +63,13 @@ struct Health {
   std::uint64_t bytes = 0;
   std::vector<Trouble> unavailable;
   std::vector<Trouble> slowed;
+  std::vector<Trouble> unflushed;
 
   Purge purge = Purge::kKept;  // The worst.
   std::string why_at_risk;
   std::vector<Trouble> late;
   std::vector<Trouble> in_doubt;  // Neither known to be late, nor to be on time.
-  std::size_t catching_up = 0;
+  std::vector<Trouble> catching_up;
   Duration most_overdue{};
   std::uint64_t due_bytes = 0;
   Backlog backlog;
@@ -89,5 +91,8 @@ struct Health {
 };
 
 [[nodiscard]] Health Assess(const admin::Survey& survey);
+
+// One finding for each of its lists of databases in trouble.
+[[nodiscard]] std::vector<Finding> Ailments(const Health& health);
 
 }  // namespace neap::insight

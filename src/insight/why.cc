@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "insight/doctor.h"
 
 namespace neap::insight {
 namespace {
@@ -74,6 +75,14 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
   }
 }
 
+void ExplainFlushes(const DatabaseView& view, Findings& findings) {
+  if (view.Unflushed() == Duration::zero()) return;
+  findings.push_back({Severity::kProblem, "unflushed",
+                      fmt::format("It is not flushing: a write from {} ago is in no file yet.",
+                                  FormatDuration(view.Unflushed())),
+                      "A flush needs room on the disk of every replica. Run `neap doctor`."});
+}
+
 std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
   const engine::EngineReport* engine = view.engine();
   const bool due = engine != nullptr && engine->due_slices > 0;
@@ -140,6 +149,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
   Findings& findings = explanation.findings;
   ExplainService(view, findings);
   ExplainWrites(view, pool, findings);
+  ExplainFlushes(view, findings);
   ExplainPurge(view, pool, findings);
   if (findings.empty()) {
     findings.push_back(
@@ -149,6 +159,22 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
   if (view.engine() == nullptr) return explanation;
   for (const engine::FamilyReport& family : view.engine()->families) {
     explanation.rewrites.push_back({family, WhyThen(family, view.record.settings)});
+  }
+  return explanation;
+}
+
+Explanation Explain(const DatabaseView& view, const admin::Survey& survey) {
+  Explanation explanation = Explain(view, AssessPool(survey));
+  if (!view.Ailing()) return explanation;
+  admin::Survey near{.taken = survey.taken,
+                     .catalog = survey.catalog,
+                     .settings = survey.settings,
+                     .workers = survey.workers,
+                     .databases = {view}};
+  std::ranges::copy_if(survey.hosts, std::back_inserter(near.hosts),
+                       [&](const auto& host) { return Holds(view.record, host.node.name); });
+  for (Finding& fault : FindFaults(near, Assess(near))) {
+    if (fault.severity == Severity::kProblem) explanation.findings.push_back(std::move(fault));
   }
   return explanation;
 }

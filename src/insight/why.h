@@ -21,5 +21,7 @@ struct Explanation {
 };
 
 [[nodiscard]] Explanation Explain(const admin::DatabaseView& view, const PoolHealth& pool);
+// If the database ails, this adds the faults of its own hosts, the catalog and the pool.
+[[nodiscard]] Explanation Explain(const admin::DatabaseView& view, const admin::Survey& survey);
 
 }  // namespace neap::insight

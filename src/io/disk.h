@@ -50,7 +50,7 @@ struct DiskSpace {
 
   // The last few are kept for the files that flushes and rewrites need in order to remove others.
   [[nodiscard]] bool short_of_inodes() const {
-    return free_inodes < std::min<std::uint64_t>(total_inodes / 16, 4096);
+    return total_inodes > 0 && free_inodes <= std::min<std::uint64_t>(total_inodes / 16, 4096);
   }
 
   std::uint64_t free_bytes = 0;

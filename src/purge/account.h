@@ -37,6 +37,9 @@ class Account {
   Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
           Instant asked);
 
+  // The time of the asking, as far as no one clock can put it forward.
+  [[nodiscard]] Instant now() const { return now_; }
+
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
   [[nodiscard]] Instant Through() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;

@@ -29,12 +29,7 @@ Instant Scourer::Target() const {
 bool Scourer::LogIsBehind() const {
   const std::optional<Instant> oldest = context_.log.OldestData(store_.id());
   const Instant target = Target();
-  if (!oldest || *oldest >= target) return false;
-  const History& history = store_.history();
-  for (LogIndex index = history.base() + 1; index <= history.last().index; ++index) {
-    if (history.at(index).has_writes()) return history.at(index).time >= target;
-  }
-  return true;
+  return oldest && *oldest < target && store_.OldestUnflushed().value_or(target) >= target;
 }
 
 // A spare was fetched for an edit that has not come. If it does, the file is only fetched again.

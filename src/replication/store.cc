@@ -128,6 +128,13 @@ purge::Places Store::Places() const {
   return places;
 }
 
+std::optional<Instant> Store::OldestUnflushed() const {
+  for (LogIndex index = history_.base() + 1; index <= history_.last().index; ++index) {
+    if (history_.at(index).has_writes()) return history_.at(index).time;
+  }
+  return std::nullopt;
+}
+
 void Store::NoteHolders(catalog::Database& next) const {
   const io::Runtime& runtime = context_.runtime;
   if (record_.config.in_sync.empty()) purge::NoteBeginning(next, runtime.WallTime());

@@ -58,6 +58,8 @@ class Store {
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
   // has none of the tenant's data.
   [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
+  // The time of the first write that no file has yet.
+  [[nodiscard]] std::optional<Instant> OldestUnflushed() const;
   // Keeps what `next` says of its holders' purging true. See purge/holders.h.
   void NoteHolders(catalog::Database& next) const;
 

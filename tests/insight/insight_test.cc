@@ -100,7 +100,7 @@ TEST_F(Insight, ClonesAreAHerdOnlyIfTheirSlicesCannotFanOut) {
 
 TEST_F(Insight, AStallNamesItsCause) {
   EngineOf(survey.databases[0]).why_slowed = "runs are waiting";
-  const Finding stall = Explain(survey.databases[0], {.workers = 4}).findings.at(0);
+  const Finding stall = Explain(survey.databases[0], PoolHealth{.workers = 4}).findings.at(0);
   EXPECT_EQ(stall.what, "Its writes are held back: runs are waiting.");
   EXPECT_THAT(stall.remedy, HasSubstr("No worker is up"));
 }
@@ -109,7 +109,7 @@ TEST_F(Insight, OnlyFilesMakeAQuotaRefuse) {
   admin::DatabaseView& view = survey.databases[0];
   const auto what = [&view] {
     std::string all;
-    for (const Finding& finding : Explain(view, {}).findings) all += finding.what;
+    for (const Finding& finding : Explain(view, PoolHealth{}).findings) all += finding.what;
     return all;
   };
   EngineOf(view).unflushed_bytes = 1;

@@ -54,7 +54,7 @@ Json PastJson(const insight::Past& past) {
 
 Json HostsJson(const admin::Survey& survey) {
   Json hosts = Json::array();
-  for (const auto& [node, report, exchange] : survey.hosts) {
+  for (const auto& [node, report, exchange, reach] : survey.hosts) {
     Json& host = hosts.emplace_back(Json{{"name", node.name},
                                          {"zone", node.zone},
                                          {"up", report.has_value()},
@@ -173,8 +173,7 @@ class Dashboard {
 
   [[nodiscard]] Result<Json> Why(const std::string& name) const {
     for (const DatabaseView& view : survey_.databases) {
-      if (view.record.name == name && !view.record.dropped)
-        return WhyOf(view, insight::AssessPool(survey_)).json;
+      if (view.record.name == name && !view.record.dropped) return WhyOf(view, survey_).json;
     }
     return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
   }

@@ -25,9 +25,8 @@ struct WhyOptions : OperatingOptions {
 };
 
 Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
-  NEAP_CO_LET(const admin::DatabaseView view,
-              co_await admin::SurveyDatabase(cluster, options.name));
-  co_return WhyOf(view, insight::AssessPool(co_await admin::SurveyNodes(cluster)));
+  NEAP_CO_LET(const admin::Survey survey, co_await admin::SurveyAround(cluster, options.name));
+  co_return WhyOf(survey.databases.front(), survey);
 }
 
 Task<Result<Outcome>> Doctor(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -89,8 +88,8 @@ std::string FindingsText(const std::vector<Finding>& findings) {
   return table.Text();
 }
 
-Outcome WhyOf(const admin::DatabaseView& view, const insight::PoolHealth& pool) {
-  const insight::Explanation explanation = insight::Explain(view, pool);
+Outcome WhyOf(const admin::DatabaseView& view, const admin::Survey& survey) {
+  const insight::Explanation explanation = insight::Explain(view, survey);
   const Duration interval = view.record.settings.interval;
   Outcome outcome{{{"name", view.record.name},
                    {"time", TimeJson(view.asked)},

@@ -39,8 +39,8 @@ std::string PurgeClause(const Health& health) {
   if (health.purge == Purge::kAtRisk) return "at risk: " + health.why_at_risk;
   std::vector<std::string> counts;
   if (!health.late.empty()) counts.push_back(fmt::format("{} late", health.late.size()));
-  if (health.catching_up > 0)
-    counts.push_back(fmt::format("{} catching up after an outage", health.catching_up));
+  if (!health.catching_up.empty())
+    counts.push_back(fmt::format("{} catching up after an outage", health.catching_up.size()));
   return fmt::format("{}; up to {} past the deadline", fmt::join(counts, ", "),
                      FormatDuration(health.most_overdue));
 }
@@ -93,15 +93,29 @@ void AddTroubles(Table& table, std::string heading, const std::vector<Trouble>& 
   if (!others.empty()) table.Add({"", "also " + SomeOf(others)});
 }
 
-// The rest of the screen already tells of the other topics.
-std::vector<std::string> DoctorsTopics(const admin::Survey& survey, const Health& health) {
+// What `doctor` would add to the rest of the screen: its faults in full, and the topics of the
+// rest.
+struct Extras {
+  std::vector<insight::Finding> faults;
   std::vector<std::string> topics;
-  for (const insight::Finding& finding : insight::Diagnose(survey, health)) {
+};
+
+Extras DoctorsExtras(const admin::Survey& survey, const Health& health) {
+  const std::vector<insight::Finding> shown = insight::Ailments(health);
+  Extras extras;
+  for (insight::Finding& finding : insight::Diagnose(survey, health)) {
     const std::string& topic = finding.topic;
-    if (topic == "catalog" || topic == "down" || topic == "paused") continue;
-    if (std::ranges::count(topics, topic) == 0) topics.push_back(topic);
+    if (topic == "down" || topic == "paused" || (topic == "catalog" && finding.names.empty()) ||
+        std::ranges::count(shown, topic, &insight::Finding::topic) > 0) {
+      continue;
+    }
+    if (finding.severity == insight::Severity::kProblem && !finding.names.empty()) {
+      extras.faults.push_back(std::move(finding));
+    } else if (std::ranges::count(extras.topics, topic) == 0) {
+      extras.topics.push_back(topic);
+    }
   }
-  return topics;
+  return extras;
 }
 
 struct StatusOptions : OperatingOptions {
@@ -160,12 +174,13 @@ Json HealthJson(const Health& health) {
             {"unmeasured", health.unmeasured},
             {"bytes", if_measured(health.bytes)},
             {"unavailable", TroublesJson(health.unavailable)},
-            {"slowed", TroublesJson(health.slowed)}}},
+            {"slowed", TroublesJson(health.slowed)},
+            {"unflushed", TroublesJson(health.unflushed)}}},
           {"purge",
            {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
             {"late", TroublesJson(health.late)},
             {"unknown", TroublesJson(health.in_doubt)},
-            {"catching_up", health.catching_up},
+            {"catching_up", health.catching_up.size()},
             {"most_late_s", ToSeconds(health.most_overdue)},
             {"due_bytes", if_measured(health.due_bytes)},
             {"overdue_bytes", if_measured(health.backlog.bytes)},
@@ -192,16 +207,24 @@ Result<Outcome> StatusOf(const admin::Survey& survey) {
   const Health health = insight::Assess(survey);
   Table table;
   for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
-  if (const auto topics = DoctorsTopics(survey, health); !topics.empty()) {
+  const auto [faults, topics] = DoctorsExtras(survey, health);
+  if (!topics.empty()) {
     table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
   }
   Table troubles;
   AddTroubles(troubles, "Not serving", health.unavailable);
   AddTroubles(troubles, "Slowed", health.slowed);
+  AddTroubles(troubles, "Not flushing", health.unflushed);
   AddTroubles(troubles, "Late", health.late);
+  AddTroubles(troubles, "Maybe late", health.in_doubt);
   AddTroubles(troubles, "Hosts down", health.hosts_down);
+  std::string heading = "Faults";
+  for (const insight::Finding& fault : faults)
+    troubles.Add({std::exchange(heading, ""), fault.what});
   const std::string details = troubles.Text();
-  return Outcome{HealthJson(health), table.Text() + (details.empty() ? "" : "\n" + details)};
+  Json json = HealthJson(health);
+  json["faults"] = FindingsJson(faults);
+  return Outcome{std::move(json), table.Text() + (details.empty() ? "" : "\n" + details)};
 }
 
 void AddStatusCommand(CLI::App& neap) {

@@ -25,6 +25,7 @@ class ConsensusStore {
 
   // While it is down no machine reaches it.
   void SetDown(bool down) { down_ = down; }
+  [[nodiscard]] bool down() const { return down_; }
   // Forgets past changes, which ends the watches that are behind.
   void Compact();
   // Forgets everything, even the swaps that are on their way, and ends all watches.

@@ -48,6 +48,7 @@ class Disk final : public io::Disk {
   [[nodiscard]] Conditions& conditions() { return conditions_; }
   // Operations that start from now on end no sooner than `duration` from now.
   void Stall(Duration duration);
+  [[nodiscard]] bool stalled() const { return runtime_.timeline().now() < stalled_until_; }
   void FlipBit(const std::string& path, std::size_t offset, unsigned bit = 0);
   // As `rm -r` does, and perhaps under a running process, whose open files go on working.
   void RemoveAll(const std::string& prefix = "") { files_.RemoveAll(prefix); }

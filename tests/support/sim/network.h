@@ -49,6 +49,7 @@ class Network final : public io::Network {
 
   // Holds up what this machine sends to `to`, and new connections between them in both directions.
   void Cut(const Network& to) { cut_to_.insert(&to); }
+  [[nodiscard]] bool cut_from(const Network& to) const { return cut_to_.contains(&to); }
   void Heal(const Network& to);
   void HealAll();
 

@@ -23,6 +23,7 @@ class Runtime final : public io::Runtime {
 
   // From now on the wall clock is `error` ahead of the truth.
   void SetClockError(Duration error) { clock_error_ = error; }
+  [[nodiscard]] Duration clock_error() const { return clock_error_; }
   // From now on the boot clock gains `drift` seconds each second, such as -0.001.
   void SetDrift(double drift);
 

@@ -115,11 +115,17 @@ Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from
               host.name());
 }
 
-Result<> Markers::CheckClaim(DbId database, Instant time, std::string_view claim) const {
+Result<> Markers::CheckClaim(const catalog::Database& record, Instant time,
+                             std::string_view claim) const {
+  const auto excused = [&](const Node& host) {
+    // Format 1 has nowhere to name it.
+    return host.rolled_back || (host.removed && cluster_.setup().first_format == Format::kV1) ||
+           std::ranges::count(record.removed, host.name(), &catalog::Holder::host) > 0;
+  };
   for (const Deleted& marker : deleted_) {
-    if (marker.database != database || marker.when >= time) continue;
+    if (marker.database != record.id || marker.when >= time) continue;
     for (const Node* host : cluster_.hosts()) {
-      if (!host->rolled_back) NEAP_TRY(CheckAbsent(marker, *host, false, claim));
+      if (!excused(*host)) NEAP_TRY(CheckAbsent(marker, *host, false, claim));
     }
   }
   return {};

@@ -22,7 +22,9 @@ class Markers {
   void OnCopyBegun() { first_copy_ = std::min(first_copy_, cluster_.world().WallTime()); }
 
   // Fails, blaming `claim`, if the database has anything on disk that was deleted before `time`.
-  [[nodiscard]] Result<> CheckClaim(DbId database, Instant time, std::string_view claim) const;
+  // A host that the record names as removed is excused.
+  [[nodiscard]] Result<> CheckClaim(const catalog::Database& record, Instant time,
+                                    std::string_view claim) const;
   // Fails if a running host has anything that was deleted before its purged_through.
   [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.

@@ -49,7 +49,7 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
-  for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost}) {
+  for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
     if (random_.Chance(0.1)) repertoire_.push_back(fault);
   }
   const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
@@ -99,8 +99,9 @@ void Nemesis::AwaitMoment(Node& host) {
 void Nemesis::Inflict(const std::string& what, std::function<void()> undo) {
   constexpr std::array<Duration, 5> kLongest = {200ms, 1500ms, 1500ms, 5s, 15s};
   const Duration lasts = random_.Between(1ms, kLongest[random_.Below(kLongest.size())]);
-  spdlog::warn("FAULT {} for {:.3f} s", what, ToSeconds(lasts));
   undos_[++faults_] = std::move(undo);
+  if (persistent_) return spdlog::warn("FAULT {} from now on", what);
+  spdlog::warn("FAULT {} for {:.3f} s", what, ToSeconds(lasts));
   world_.timeline().After(lasts, [this, what, number = faults_] {
     if (const auto found = undos_.extract(number)) {
       spdlog::warn("FAULT ends: {}", what);
@@ -239,7 +240,7 @@ void Nemesis::LoseCatalog(Node&) {
 }
 
 void Nemesis::StallDisk(Node& host) {
-  const Duration stall = random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
+  const Duration stall = persistent_ ? 10min : random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
   host.machine.disk().Stall(stall);
   stalls_end_ = std::max(stalls_end_, world_.elapsed() + stall);
   Inflict(fmt::format("{} has its disk stall {:.3f} s", host.name(), ToSeconds(stall)),
@@ -284,6 +285,13 @@ void Nemesis::FillDisk(Node& host) {
   capacity = host.machine.disk().UsedBytes() + random_.Below(20 * kKiB);
   Inflict(host.name() + " has its disk fill",
           [&capacity] { capacity = sim::Disk::Conditions().capacity_bytes; });
+}
+
+void Nemesis::UseUpInodes(Node& host) {
+  std::uint64_t& inodes = host.machine.disk().conditions().inodes;
+  inodes = host.machine.disk().Paths().size() + random_.Below(4);
+  Inflict(host.name() + " runs out of inodes",
+          [&inodes] { inodes = sim::Disk::Conditions().inodes; });
 }
 
 bool Nemesis::VictimRecovered() const {

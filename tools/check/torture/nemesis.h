@@ -21,6 +21,8 @@ class Nemesis {
 
   // Runs the world up to a telling moment, and inflicts one fault.
   void Strike();
+  // From now on faults last until Relent.
+  void Persist() { persistent_ = true; }
   // Undoes all that can be undone, and returns how long a stall may yet hold a disk operation.
   [[nodiscard]] Duration Relent();
 
@@ -59,6 +61,7 @@ class Nemesis {
   void FailDisk(Node& host);
   void FailEveryDisk(Node& host);
   void FillDisk(Node& host);
+  void UseUpInodes(Node& host);
   void EmptyDisk(Node& host);
   void EmptyFolder(Node& host);
   void DestroyHost(Node& host);
@@ -81,6 +84,7 @@ class Nemesis {
   Random& random_;
   std::vector<Fault> repertoire_;
   std::uint64_t faults_ = 0;
+  bool persistent_ = false;
   std::map<std::uint64_t, std::function<void()>> undos_;
 
   bool established_ = false;  // Every database has reached all of its replicas.

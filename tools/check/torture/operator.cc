@@ -17,8 +17,6 @@ namespace {
 
 using replication::Standing;
 
-constexpr Duration kPatience = 15s;
-constexpr int kTries = 5;
 constexpr int kMostCopies = 3;
 
 std::optional<Standing> StandingOf(const Node& node, DbId id) {
@@ -27,33 +25,6 @@ std::optional<Standing> StandingOf(const Node& node, DbId id) {
   if (replica == nullptr || !replica->confirmed()) return std::nullopt;
   return replica->store().standing();
 }
-
-// One command's way to etcd. Like the real client, it writes nothing to an etcd that was replaced
-// under it, until that has been rebuilt. Nodes go without this guard, which is harsher.
-class WaryConsensus final : public io::Consensus {
- public:
-  WaryConsensus(io::Consensus& inner, const sim::ConsensusStore& store)
-      : inner_(inner), store_(store), wipes_(store.wipes()) {}
-
-  Task<Result<Value>> Get(std::string key) override { return inner_.Get(std::move(key)); }
-  Task<Result<Listing>> List(std::string prefix) override { return inner_.List(std::move(prefix)); }
-  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override {
-    if (store_.wipes() != wipes_ && !store_.Get(io::kRebuiltKey)) {
-      Rare<"torture: a command outlived its etcd">();
-      co_return Fail(ErrorKind::kUnavailable, "etcd was replaced");
-    }
-    co_return co_await inner_.Swap(std::move(guard), std::move(changes));
-  }
-  Task<Error> Watch(std::string prefix, Revision after,
-                    std::function<void(const Item&)> changed) override {
-    return inner_.Watch(std::move(prefix), after, std::move(changed));
-  }
-
- private:
-  io::Consensus& inner_;
-  const sim::ConsensusStore& store_;
-  std::uint64_t wipes_;
-};
 
 }  // namespace
 
@@ -73,33 +44,6 @@ Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers
 void Operator::Start() {
   scope_.Spawn(WatchCatalog());
   for (int i = 0; i < 2 && !repertoire_.empty(); ++i) scope_.Spawn(Work());
-}
-
-template <class Command>
-std::invoke_result_t<Command&, Operator::Session&> Operator::Run(std::string what,
-                                                                 Command command) {
-  spdlog::info("OPERATOR {}", what);
-  Session::Options options{.patience = kPatience};
-  for (const Node* host : cluster_.hosts()) {
-    if (!host->destroyed) options.seeds.push_back(host->record);
-  }
-  WaryConsensus consensus(machine_.consensus(), cluster_.world().consensus());
-  Session session(machine_.runtime(), machine_.network(), consensus, std::move(options));
-  NEAP_CO_TRY(co_await session.Connect());
-  auto result = co_await command(session);
-  spdlog::info("OPERATOR {}: {}", what, result ? "done" : result.error().message);
-  co_return result;
-}
-
-template <class Command>
-std::invoke_result_t<Command&, Operator::Session&> Operator::Insist(std::string what,
-                                                                    Command command) {
-  for (int tries = 1;; ++tries) {
-    const Duration limit = tries == 1 && random_.Chance(0.3) ? random_.Between(0s, 100ms) : 1h;
-    auto result = co_await io::WithTimeout(machine_.runtime(), limit, Run(what, command));
-    if (result || tries == kTries) co_return result;
-    co_await io::Sleep(machine_.runtime(), random_.Between(0s, 1s));
-  }
 }
 
 void Operator::Note(Result<> result) {
@@ -125,7 +69,8 @@ Task<> Operator::WatchCatalog() {
 Task<Result<>> Operator::RebuildCatalog() {
   if (!cluster_.catalog_lost) co_return {};
   const int losses = cluster_.catalog_losses;
-  NEAP_CO_LET(const admin::Rebuilt rebuilt, co_await Run("catalog rebuild", [](Session& session) {
+  NEAP_CO_LET(const admin::Rebuilt rebuilt,
+              co_await desk_.Run("catalog rebuild", [](Session& session) {
                 return admin::RebuildCatalog(session, false);
               }));
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
@@ -136,7 +81,7 @@ Task<Result<>> Operator::RebuildCatalog() {
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
     if (losses != cluster_.catalog_losses) break;
     doomed_.insert(frozen.name);
-    NEAP_CO_TRY(co_await Run("catalog rebuild --accept-loss", [](Session& session) {
+    NEAP_CO_TRY(co_await desk_.Run("catalog rebuild --accept-loss", [](Session& session) {
       return admin::RebuildCatalog(session, true);
     }));
   }
@@ -157,7 +102,7 @@ Task<Result<>> Operator::RebuildCatalog() {
 
 Task<Result<>> Operator::Move(const Tenant& tenant) {
   const NodeName& host = cluster_.AnyHost().name();
-  NEAP_CO_TRY(co_await Run(
+  NEAP_CO_TRY(co_await desk_.Run(
       fmt::format("db move {} --to {}", tenant.name, host),
       [&](Session& session) { return admin::MoveDatabase(session, tenant.name, host); }));
   Rare<"torture: a database was moved">();
@@ -166,31 +111,32 @@ Task<Result<>> Operator::Move(const Tenant& tenant) {
 
 Task<Result<>> Operator::Drain(const Tenant&) {
   const NodeName& host = cluster_.AnyHost().name();
-  if (co_await Run("host drain " + host,
-                   [&](Session& session) { return admin::Drain(session, host); })) {
+  if (co_await desk_.Run("host drain " + host,
+                         [&](Session& session) { return admin::Drain(session, host); })) {
     Rare<"torture: a host was drained">();
   }
-  co_return co_await Run("host undrain " + host,
-                         [&](Session& session) { return admin::Undrain(session, host); });
+  co_return co_await desk_.Run("host undrain " + host,
+                               [&](Session& session) { return admin::Undrain(session, host); });
 }
 
 Task<Result<>> Operator::Purge(const Tenant& tenant) {
   const Instant asked = cluster_.world().WallTime();
-  NEAP_CO_TRY(co_await Run("db purge --wait " + tenant.name, [&](Session& session) {
-    return admin::PurgeDatabase(session, tenant.name, true);
-  }));
+  NEAP_CO_LET(const admin::Purge purge,
+              co_await desk_.Run("db purge --wait " + tenant.name, [&](Session& session) {
+                return admin::PurgeDatabase(session, tenant.name, true);
+              }));
   Rare<"torture: a database was purged">();
-  Note(markers_.CheckClaim(tenant.id, asked, "db purge --wait returned too soon"));
+  Note(markers_.CheckClaim(purge.view.record, asked, "db purge --wait returned too soon"));
   co_return {};
 }
 
 Task<Result<>> Operator::Show(const Tenant& tenant) {
   NEAP_CO_LET(const admin::DatabaseView view,
-              co_await Run("db show " + tenant.name, [&](Session& session) {
+              co_await desk_.Run("db show " + tenant.name, [&](Session& session) {
                 return admin::SurveyDatabase(session, tenant.name);
               }));
-  Note(markers_.CheckClaim(tenant.id, view.PurgedThrough(), "db show claims too much"));
-  co_return co_await Run("db show, noting the time", [&](Session& session) -> Task<Result<>> {
+  Note(markers_.CheckClaim(view.record, view.PurgedThrough(), "db show claims too much"));
+  co_return co_await desk_.Run("db show, noting the time", [&](Session& session) -> Task<Result<>> {
     co_await admin::RecordPurgedThrough(session, view);
     co_return {};
   });
@@ -202,7 +148,7 @@ Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
       .interval = first.interval / (1 + random_.Below(3)),
       .slice_bytes = std::max(4 * kKiB, (first.slice_bytes / 4) << random_.Below(5)),
       .compression = static_cast<Compression>(random_.Below(3))};
-  NEAP_CO_TRY(co_await Run("db set " + tenant.name, [&](Session& session) {
+  NEAP_CO_TRY(co_await desk_.Run("db set " + tenant.name, [&](Session& session) {
     return admin::ChangeDatabase(session, tenant.name, {change});
   }));
   co_return {};
@@ -216,7 +162,7 @@ Task<Result<>> Operator::PausePool(const Tenant&) {
 
 Task<Result<>> Operator::SetPoolPaused(bool paused) {
   if (cluster_.catalog_lost) co_return admin::NotYet("the catalog is lost");
-  NEAP_CO_TRY(co_await Run(paused ? "pool pause" : "pool resume", [&](Session& session) {
+  NEAP_CO_TRY(co_await desk_.Run(paused ? "pool pause" : "pool resume", [&](Session& session) {
     return session.catalog().SetPoolPaused(paused);
   }));
   co_return {};
@@ -228,12 +174,12 @@ Task<Result<>> Operator::Clone(const Tenant& tenant) {
   markers_.OnCopyBegun();
   const Uptime first_began = machine_.runtime().Now();
   Uptime began;
-  NEAP_CO_LET(
-      admin::Created copy,
-      co_await Insist(fmt::format("db clone {} {}", tenant.name, name), [&](Session& session) {
-        began = machine_.runtime().Now();
-        return admin::CloneDatabase(session, tenant.name, name);
-      }));
+  NEAP_CO_LET(admin::Created copy,
+              co_await desk_.Insist(fmt::format("db clone {} {}", tenant.name, name),
+                                    [&](Session& session) {
+                                      began = machine_.runtime().Now();
+                                      return admin::CloneDatabase(session, tenant.name, name);
+                                    }));
   Rare<"torture: a database was cloned">();
   // A repeat that succeeds promises as much as a first run. Otherwise it says that the copy
   // existed.
@@ -249,13 +195,13 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
   Uptime began;
   do {
     began = machine_.runtime().Now();
-    NEAP_CO_TRY(co_await Insist("db backup " + tenant.name, [&](Session& session) {
+    NEAP_CO_TRY(co_await desk_.Insist("db backup " + tenant.name, [&](Session& session) {
       return admin::BackUp(session, tenant.name, folder);
     }));
   } while (random_.Chance(0.3));
   const Uptime ended = machine_.runtime().Now();
   NEAP_CO_LET(admin::Restored restored,
-              co_await Insist("db restore " + name, [&](Session& session) {
+              co_await desk_.Insist("db restore " + name, [&](Session& session) {
                 return admin::Restore(session, name, folder, std::nullopt);
               }));
   Rare<"torture: a backup was restored">();
@@ -265,10 +211,10 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
 Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,
                                  Uptime to) {
   kept_.insert(copy.name);
-  NEAP_CO_TRY(co_await workload_.ReadCopy(source, {copy.name, from, to}, kPatience));
+  NEAP_CO_TRY(co_await workload_.ReadCopy(source, {copy.name, from, to}, Desk::kPatience));
   if (random_.Chance(0.5)) co_return {};
   kept_.erase(copy.name);
-  NEAP_CO_TRY(co_await Run("db drop " + copy.name, [&](Session& session) {
+  NEAP_CO_TRY(co_await desk_.Run("db drop " + copy.name, [&](Session& session) {
     return admin::DropDatabase(session, copy.id);
   }));
   Rare<"torture: a database was dropped">();
@@ -280,29 +226,31 @@ Task<Result<>> Operator::TidyUp() {
   for (int tries = 1; cluster_.catalog_lost; ++tries) {
     co_await io::Sleep(machine_.runtime(), 1s);
     const Result<> rebuilt = co_await RebuildCatalog();
-    if (tries == kTries) NEAP_CO_TRY(rebuilt);
+    if (tries == Desk::kTries) NEAP_CO_TRY(rebuilt);
   }
   // A change that was cut off may still be on its way to the catalog.
   co_await io::Sleep(machine_.runtime(), cluster_.setup().chore_share > 0 ? 10s : 0s);
   NEAP_CO_TRY(co_await SetPoolPaused(false));
   for (const Node* host : cluster_.hosts()) {
-    NEAP_CO_TRY(co_await Run("host undrain " + host->name(), [&](Session& session) {
-      return admin::Undrain(session, host->name());
-    }));
+    NEAP_CO_TRY(
+        co_await desk_.Run("host undrain " + host->name(), [&](Session& session) -> Task<Result<>> {
+          if (host->destroyed && host->removed) co_return {};
+          co_return co_await admin::Undrain(session, host->name());
+        }));
   }
   for (const catalog::Database& record : cluster_.Records()) {
     if (record.dropped || !(record.origin || doomed_.contains(record.name))) continue;
-    NEAP_CO_TRY(co_await Run("db drop " + record.name, [&](Session& session) {
+    NEAP_CO_TRY(co_await desk_.Run("db drop " + record.name, [&](Session& session) {
       return admin::DropDatabase(session, record.id);
     }));
   }
   for (const Node* host : cluster_.hosts()) {
     if (!host->destroyed) continue;
-    NEAP_CO_TRY(
-        co_await Insist("host remove " + host->name(), [&](Session& session) -> Task<Result<>> {
-          if (!session.directory().Knows(host->name())) co_return {};
-          co_return co_await admin::RemoveNode(session, host->name());
-        }));
+    NEAP_CO_TRY(co_await desk_.Insist("host remove " + host->name(),
+                                      [&](Session& session) -> Task<Result<>> {
+                                        if (!session.directory().Knows(host->name())) co_return {};
+                                        co_return co_await admin::RemoveNode(session, host->name());
+                                      }));
     Rare<"torture: a destroyed host was removed">();
   }
   co_return {};

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "admin/cluster.h"
 #include "audit/workload.h"
+#include "torture/desk.h"
 #include "torture/markers.h"
 
 namespace neap::torture {
@@ -29,7 +29,6 @@ class Operator {
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
 
  private:
-  using Session = admin::Cluster;
   using Chore = Task<Result<>> (Operator::*)(const Tenant&);
 
   Task<> Work();
@@ -46,11 +45,6 @@ class Operator {
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
   Task<Result<>> RebuildCatalog();
-  // Runs `command(Session&)` as a process of its own would, once or until it succeeds.
-  template <class Command>
-  std::invoke_result_t<Command&, Session&> Run(std::string what, Command command);
-  template <class Command>
-  std::invoke_result_t<Command&, Session&> Insist(std::string what, Command command);
   void Note(Result<> result);
 
   Cluster& cluster_;
@@ -58,6 +52,7 @@ class Operator {
   Markers& markers_;
   sim::Machine& machine_;
   Random& random_;
+  Desk desk_{cluster_};
   std::vector<Chore> repertoire_;
   int copies_ = 0;
   std::set<std::string> kept_;    // Copies that were finished, and not dropped.

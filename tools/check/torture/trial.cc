@@ -6,11 +6,13 @@
 
 #include "audit/checker.h"
 #include "audit/workload.h"
+#include "torture/inquest.h"
 #include "torture/invariants.h"
 #include "torture/lifetimes.h"
 #include "torture/markers.h"
 #include "torture/nemesis.h"
 #include "torture/operator.h"
+#include "torture/rivals.h"
 #include "torture/tracer.h"
 #include "torture/upgrader.h"
 #include "torture/watchers.h"
@@ -25,6 +27,7 @@ constexpr Duration kServeWithin = 20s;
 constexpr Duration kSettleWithin = 60s;
 // Of the interval, to work off the rewrites that are overdue.
 constexpr double kCatchUpShare = 0.6;
+constexpr double kInquestShare = 0.5;
 
 audit::Workload::Options LoadOn(const Cluster& cluster) {
   const Setup& setup = cluster.setup();
@@ -54,6 +57,9 @@ class Trial {
   Result<Totals> Run() {
     spdlog::info("{}", setup_.Describe());
     Result<> lived = Storm().and_then([&] { return Recover(); }).and_then([&] { return Rest(); });
+    // Hosts report less in format 1.
+    if (lived && cluster_.format == kNewestFormat && world_.random().Chance(kInquestShare))
+      lived = Relapse();
     if (!lived) TraceReplicas(cluster_);
     // A wrong answer matters more than whatever else went wrong.
     NEAP_TRY(audit::Check(workload_.history()));
@@ -72,6 +78,7 @@ class Trial {
   Result<> Storm() {
     workload_.Start();
     operator_.Start();
+    rivals_.Start();
     lifetimes_.Start();
     for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
     for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
@@ -94,10 +101,15 @@ class Trial {
         !cluster_.catalog_lost &&
         (setup_.cluster.replicas >= 3 || std::ranges::none_of(cluster_.hosts(), &Node::destroyed));
     std::vector<Task<Result<>>> tasks;
-    tasks.push_back(operator_.TidyUp());
+    tasks.push_back(TidyUp());
     tasks.push_back(workload_.ReadBack(unaided ? kServeWithin : kSettleWithin));
     NEAP_TRY(Await(AllSucceed(std::move(tasks))));
     return Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); });
+  }
+
+  Task<Result<>> TidyUp() {
+    co_await rivals_.TidyUp();
+    co_return co_await operator_.TidyUp();
   }
 
   // Nothing more is sent, so the purge has to happen unprompted.
@@ -120,6 +132,21 @@ class Trial {
     return Await(workload_.ReadBack(kServeWithin));
   }
 
+  // One or two last faults, which stay until operators have asked what is wrong.
+  Result<> Relapse() {
+    NEAP_TRY(Await(operator_.SetPoolPaused(false)));
+    NEAP_TRY(Watch(setup_.cluster.defaults.interval));
+    calm_ = false;
+    Inquest inquest(cluster_, markers_);
+    for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
+    NEAP_TRY(Watch(1s));
+    nemesis_.Persist();
+    for (std::uint64_t faults = 1 + world_.random().Below(2); faults > 0; --faults)
+      nemesis_.Strike();
+    NEAP_TRY(Watch(inquest.incubation()));
+    return Await(inquest.Hold(nemesis_.victim() != nullptr));
+  }
+
   Result<> Await(Task<Result<>> task) {
     std::optional<Result<>> result;
     Scope scope;
@@ -138,6 +165,7 @@ class Trial {
       NEAP_TRY(CheckLeases(cluster_));
       NEAP_TRY(markers_.CheckHostsClaims());
       NEAP_TRY(operator_.verdict());
+      NEAP_TRY(rivals_.Check());
       NEAP_TRY(upgrader_.Check());
       NEAP_TRY(watchers_.verdict());
       NEAP_TRY(lifetimes_.verdict());
@@ -159,6 +187,7 @@ class Trial {
   Markers markers_;
   Lifetimes lifetimes_{cluster_};
   Operator operator_;
+  Rivals rivals_{cluster_, markers_};
   Upgrader upgrader_;
   Watchers watchers_{cluster_};
   Agreement agreement_;

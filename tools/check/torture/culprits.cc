@@ -1,0 +1,92 @@
+#include "torture/culprits.h"
+
+#include <algorithm>
+#include <array>
+
+#include "catalog/layout.h"
+
+namespace neap::torture {
+namespace {
+
+constexpr std::array kMachineTopics = {"down",  "network", "catalog", "clock",
+                                       "fsync", "disk",    "inodes",  "disk errors"};
+
+}  // namespace
+
+Culprits::Culprits(Cluster& cluster) {
+  for (const Node* host : cluster.hosts()) {
+    AddProcess(*host);
+    AddDisk(*host);
+    AddNetwork(cluster, *host);
+  }
+  for (const Node* worker : cluster.workers()) {
+    AddProcess(*worker);
+    AddNetwork(cluster, *worker);
+  }
+  const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
+  if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
+  AddCatalog(cluster);
+}
+
+void Culprits::Add(const NodeName& name, std::initializer_list<const char*> topics, bool steady) {
+  for (const char* topic : topics) faults_.emplace(topic, name);
+  (steady ? evident_ : fitful_) = true;
+}
+
+void Culprits::AddProcess(const Node& node) {
+  const sim::Runtime& runtime = node.machine.runtime();
+  if (!node.enabled || node.destroyed || runtime.paused()) Add(node.name(), {"down"}, true);
+  if (abs(runtime.clock_error()) > kClockError) Add(node.name(), {"clock"}, true);
+}
+
+// A host exits if it can't trust its log, and may not get as far as answering.
+void Culprits::AddDisk(const Node& host) {
+  sim::Disk& disk = host.machine.disk();
+  const sim::Disk::Conditions& now = disk.conditions();
+  const sim::Disk::Conditions sound;
+  if (const double chance =
+          std::max({now.read_error_chance, now.write_error_chance, now.sync_error_chance,
+                    now.name_error_chance, now.late_error_chance});
+      chance > 0) {
+    Add(host.name(), {"disk errors", "fsync", "deaths", "down"}, chance == 1);
+  }
+  if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
+  if (now.capacity_bytes < sound.capacity_bytes) {
+    Add(host.name(), {"disk", "disk errors", "fsync", "deaths", "down"}, true);
+  }
+  if (now.inodes < sound.inodes) Add(host.name(), {"inodes", "fsync", "deaths", "down"}, true);
+}
+
+void Culprits::AddNetwork(Cluster& cluster, const Node& node) {
+  sim::Network& network = node.machine.network();
+  if (network.cut_from(cluster.outside().network())) Add(node.name(), {"down"}, true);
+  const bool slow = network.conditions().latency.most > sim::Network::Conditions().latency.most;
+  if (slow) Add(node.name(), {"down"}, false);
+  for (const Node* other : cluster.hosts()) {
+    if (!slow && !network.cut_from(other->machine.network())) continue;
+    Add(node.name(), {"network"}, !slow);
+    Add(other->name(), {"network"}, !slow);
+  }
+  if (!node.machine.consensus().conditions().reachable) Add(node.name(), {"catalog"}, true);
+}
+
+void Culprits::AddCatalog(Cluster& cluster) {
+  const bool fitful = cluster.outside().consensus().conditions().lost_reply_chance > 0;
+  if (fitful || cluster.world().consensus().down() || cluster.catalog_lost) {
+    Add("", {"catalog"}, !fitful);
+  }
+}
+
+bool Culprits::NamedBy(const insight::Finding& finding) const {
+  return faults_.contains({finding.topic, ""}) ||
+         std::ranges::any_of(finding.names, [&](const NodeName& name) {
+           return faults_.contains({finding.topic, name});
+         });
+}
+
+bool Culprits::WrongedBy(const insight::Finding& finding) const {
+  return finding.severity == insight::Severity::kProblem &&
+         std::ranges::count(kMachineTopics, finding.topic) > 0 && !NamedBy(finding);
+}
+
+}  // namespace neap::torture
