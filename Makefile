@@ -5,7 +5,7 @@
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
 #   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
-#   make lint       runs `style` (clang-format, flake8 and mypy) and the much slower `tidy`
+#   make lint       runs `style` (clang-format, flake8, mypy, ESLint and ShellCheck) and the much slower `tidy`
 #   make package    builds a .deb in build/
 
 PRESET ?= release
@@ -15,6 +15,9 @@ PYTHON := /usr/bin/python3
 NEED := packaging/install-packages
 NODE := $(CURDIR)/build/node
 CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
+JS_FILES = $(shell find src tests -name '*.js')
+SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
+ESLINT := build/eslint
 
 # An end-to-end test runs a whole cluster, which wants a few cores to itself.
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
@@ -55,12 +58,20 @@ bench: configure
 
 lint: style tidy
 
-style:
+style: $(ESLINT)/node_modules
 	@$(NEED) test lint
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
 	$(PYTHON) tools/check/torture/plant.py --check
+	PATH="$(NODE)/bin:$$PATH" $(ESLINT)/node_modules/.bin/eslint --config $(ESLINT)/eslint.config.js $(JS_FILES)
+	shellcheck $(SHELL_FILES)
+
+# Debian's ESLint is too old for the dashboard's JavaScript.
+$(ESLINT)/node_modules: $(wildcard tools/check/eslint/*)
+	@packaging/install-node $(NODE)
+	mkdir -p $(ESLINT) && cp -R tools/check/eslint/. $(ESLINT)
+	cd $(ESLINT) && PATH="$(NODE)/bin:$$PATH" npm ci
 
 tidy: configure
 	@$(NEED) lint

@@ -102,13 +102,12 @@ def test_redis_py_follows_a_failover(cluster):
 @pytest.fixture(scope="module")
 def node_clients(tmp_path_factory):
     """They need Node.js 20, which `make test` installs if it can, and a way to npm's registry."""
-    if not shutil.which("npm"):
-        pytest.skip("npm is not installed")
+    if not shutil.which("npm") or int(subprocess.check_output(["node", "-v"])[1:3]) < 20:
+        pytest.skip("Node.js 20 and npm are not installed")
     folder = tmp_path_factory.mktemp("node")
     shutil.copytree(Path(__file__).parent / "node", folder, dirs_exist_ok=True)
     installed = subprocess.run(["npm", "ci"], cwd=folder, capture_output=True, text=True)
-    if installed.returncode != 0:
-        pytest.skip(f"npm could not install the clients: {installed.stderr[:200]}")
+    assert installed.returncode == 0, installed.stderr
     return folder
 
 
