@@ -1,0 +1,61 @@
+# The journal
+
+Each page records one decision: the problem, the options that were tried, and why one was chosen. Its figures are those of its day.
+The [manual](../README.md#manual) has the current ones.
+
+## The schedule
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [Why steering](phase-steering.md) | Move each rewrite toward a fixed phase, not by a random amount | No waste once converged, where jitter wastes 12.5% for ever |
+| [Steering rules](steering-rules.md) | How much of the gap to close, and what to do after an outage | A new fleet's waste is under 2% by its fourth interval |
+| [Mass bursts](mass-bursts.md) | Spread out slices that a burst rewrote together | A pool of 3.75 times the average for that case, from 6.31 |
+| [Slow returns](slow-returns.md) | How a fleet that comes back slowly catches up | The drill's peak fell from 2.56 to 1.83 |
+
+## Storage
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [The shared log](shared-log.md) | One log for a host, in files that are filled with zeros first | A commit's p99 of 178 µs, from 376 |
+| [The memtable](memtable.md) | A hash table, sorted only when that is needed | A `SET` pays nothing for order |
+| [Which runs to merge](merge-policy.md) | The merge policy, and when a flush begins a slice | A load in key order writes a third less |
+| [Unflushed writes in rewrites](unflushed-writes-in-rewrites.md) | Rewrite a slice without flushing its database | Files do not grow with the square of the slices |
+| [Cheap rewrites](rewrite-speed.md) | Workers send back only what is new | Three times RocksDB's bytes for each CPU-second, with small values |
+| [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
+| [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |
+
+## Replication and the fleet
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [Replication](replication.md) | Commit on every in-sync replica, with etcd as the only consensus | Two of three replicas are enough after a power loss |
+| [Restarting a host](restart.md) | Which waits a restarted primary can skip | It no longer waits out a lease that nobody holds |
+| [Placement](placement.md) | One cost for both count and bytes, and few peers for each host | Even hosts on a fleet of very uneven tenants |
+| [The etcd client](etcd-client.md) | Batch swaps into shared transactions | 2,000 swaps in 0.19 s, from 0.67 |
+| [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
+| [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
+
+## Tenants
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [The protocol](redis-protocol.md) | A pipeline is one transaction | One log entry and one forward for all of its commands |
+| [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
+| [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
+
+## Operating
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [Operators' commands](operations.md) | A command stores its wish, and then only watches | Any command can be killed and run again |
+| [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
+| [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
+
+## Checking
+
+| page | the decision | what it gained |
+| --- | --- | --- |
+| [The simulation](simulation.md) | Simulate beneath the logic that ships | Whole clusters' lives by the hundred thousand, each replayable |
+| [The checker](linearizability-checker.md) | One search for every kind of key | 180,000 operations checked in a second |
+| [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
+| [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
