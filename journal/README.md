@@ -20,6 +20,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The memtable](memtable.md) | A hash table, sorted only when that is needed | A `SET` pays nothing for order |
 | [Which runs to merge](merge-policy.md) | The merge policy, and when a flush begins a slice | A load in key order writes a third less |
 | [Unflushed writes in rewrites](unflushed-writes-in-rewrites.md) | Rewrite a slice without flushing its database | Files do not grow with the square of the slices |
+| [Dead space](dead-space.md) | Find dead data by sampling stored bytes | Space comes back without waiting for the weekly rewrite |
 | [Cheap rewrites](rewrite-speed.md) | Workers send back only what is new | Three times RocksDB's bytes for each CPU-second, with small values |
 | [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
 | [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |

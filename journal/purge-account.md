@@ -55,4 +55,5 @@ The simulation now holds a fault, finds out for itself what fails and which mach
 Writing the check showed that `doctor` said nothing of databases, that `why` said nothing of their hosts, and that nothing saw a cut between two hosts.
 Hosts could have reported their links all the time, but a link exists only where one of them leads. So the hosts of up to 16 ailing databases are asked to try each
 other and etcd, and a fleet that is well is asked nothing. The first 600 seeds then found that a full disk refused writes while `status`
-showed the database serving (10 seeds), and that a small file system never counted as short of inodes (2).
+showed the database serving (10 seeds), and that a small file system never counted as short of inodes (2). A later one found a lone replica
+that called itself serving with its disk stalled.

@@ -35,7 +35,7 @@ ReplicaReport Describe(const Replica& replica, const replication::Context& conte
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
-    report.serving = primary->serving();
+    report.serving = report.obstacle.empty();
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
   return report;

@@ -202,6 +202,14 @@ TEST_F(PurgeClaims, APrimaryWithAFastClockClaimsNothingOfTheFuture) {
   EXPECT_LE(slice.time(), rig.world().WallTime());
 }
 
+TEST_F(PurgeClaims, APrimaryWhoseDiskIsStalledIsNotCalledServing) {
+  rig.Change([](catalog::Database& record) { record.wanted.resize(1); });
+  ASSERT_TRUE(rig.Settle());
+  rig.machine(0).disk().Stall(1h);
+  ASSERT_NE(rig.Do(0, {"SET", "k", "v"}), "OK");
+  EXPECT_THAT(rig.Show("acme").WhyNotServing(), HasSubstr("disk is stalled"));
+}
+
 // Whatever was set going under a long interval must keep to a short one that follows.
 TEST(ShortenedInterval, EveryDeletionMeetsTheNewDeadline) {
   constexpr Duration kShort = 4s;
