@@ -13,9 +13,6 @@
 
 namespace neap::replication {
 
-// Right clocks differ by no more than this.
-inline constexpr Duration kClockTolerance = 100ms;
-
 class Timekeeper {
  public:
   // `passed` is a time that is known to have passed.

@@ -11,7 +11,7 @@ namespace {
 // A link that brings no newer reading for kSilence is dropped.
 constexpr Duration kDoubt = 2 * kSilence;
 
-bool Agree(Instant a, Instant b) { return std::chrono::abs(a - b) < kClockSlack; }
+bool Agree(Instant a, Instant b) { return std::chrono::abs(a - b) < kClockTolerance; }
 
 }  // namespace
 

@@ -11,7 +11,9 @@
 
 namespace neap::replication {
 
-// Clocks that differ by less than this agree.
+// Right clocks differ by no more than this.
+inline constexpr Duration kClockTolerance = 100ms;
+// Of two that differ by this much, one is surely wrong, however roughly they were read.
 inline constexpr Duration kClockSlack = 1s;
 
 struct Reading {
