@@ -94,7 +94,8 @@ Task<Result<Outcome>> Attempt::Run(Offer offer) {
                    line_.worker, reply.error().message);
   }
   NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
-  co_return Outcome{reply->refused, reply->load, std::move(outputs)};
+  co_return Outcome{reply->refused, reply->load,      std::move(outputs),
+                    nullptr,        reply->occupancy, reply->too_slow};
 }
 
 void Attempt::On(Started /*message*/) {

@@ -1,11 +1,13 @@
 // pool/job.h: what a host asks of the pool, and what it gets back.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
 #include "files/file_store.h"
+#include "pool/ledger.h"
 #include "schedule/admission.h"
 #include "table/compaction.h"
 
@@ -28,6 +30,7 @@ struct Job {
   // Each slice's runs, newest first. Only a rewrite may have several slices, in key order.
   std::vector<std::vector<Input>> slices;
   Instant floor{};  // For the outputs; see files::FileStore.
+  Purpose purpose = Purpose::kMerge;
 };
 
 struct Output {
@@ -39,7 +42,11 @@ struct Output {
 struct Outcome {
   bool refused = false;
   schedule::Load load;  // Of the worker that did the job, or the least of those that refused.
-  std::vector<Output> outputs;  // In key order.
+  std::vector<Output> outputs;       // In key order.
+  std::shared_ptr<Ledger::Tab> tab;  // Unless it was refused. Keep it once the output is in use.
+  // From a worker that refused: see Offer::Reply.
+  double occupancy = 0;
+  bool too_slow = false;
 };
 
 }  // namespace neap::pool

@@ -11,19 +11,18 @@ constexpr Duration kTurn = 50ms;
 
 }  // namespace
 
-Task<> Pacer::Pay(std::size_t bytes) {
-  for (auto left = static_cast<double>(bytes); left > 0 && bytes_per_s_ != 0;) {
-    const Semaphore::Permit permit = co_await turn_.Acquire();
+Task<std::size_t> Pacer::Pay(std::size_t bytes) {
+  if (bytes_per_s_ == 0) co_return bytes;
+  const Semaphore::Permit permit = co_await turn_.Acquire();
+  Accrue();
+  const std::size_t part = std::min(bytes, static_cast<std::size_t>(TurnBytes()) + 1);
+  credit_bytes_ -= static_cast<double>(part);
+  while (credit_bytes_ < 0 && bytes_per_s_ != 0) {
+    const Duration debt = Scale(1s, -credit_bytes_ / static_cast<double>(bytes_per_s_));
+    co_await io::WaitAtMost(runtime_, debt + 1us, rate_changed_);
     Accrue();
-    const double part = std::min(left, TurnBytes());
-    left -= part;
-    credit_bytes_ -= part;
-    while (credit_bytes_ < 0 && bytes_per_s_ != 0) {
-      const Duration debt = Scale(1s, -credit_bytes_ / static_cast<double>(bytes_per_s_));
-      co_await io::WaitAtMost(runtime_, debt + 1us, rate_changed_);
-      Accrue();
-    }
   }
+  co_return part;
 }
 
 void Pacer::SetRate(std::uint64_t bytes_per_s) {

@@ -14,8 +14,8 @@ class Pacer {
   Pacer(io::Runtime& runtime, std::uint64_t bytes_per_s)
       : runtime_(runtime), bytes_per_s_(bytes_per_s), accrued_at_(runtime.Now()) {}
 
-  // Waits until the rate has paid for `bytes`.
-  Task<> Pay(std::size_t bytes);
+  // Waits until the rate has paid for one turn's worth of `bytes`, and returns how much that was.
+  Task<std::size_t> Pay(std::size_t bytes);
 
   // Zero means no cap. It applies to tasks that are waiting, too.
   void SetRate(std::uint64_t bytes_per_s);

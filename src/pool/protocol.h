@@ -17,6 +17,8 @@ namespace neap::pool {
 // Host to worker. The reply comes when the job is refused or over, after all of its output.
 struct Offer {
   static constexpr rpc::Type kType = 31;
+  static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr bool kAdvisory = true;
 
   struct File {
     std::uint64_t size_bytes = 0;
@@ -24,13 +26,20 @@ struct Offer {
     std::optional<Bytes> bytes;  // A small job brings its inputs along.
   };
   struct Reply {
+    static constexpr std::size_t kFieldsInV1 = 2;
+    static constexpr bool kAdvisory = true;
+
     bool refused = false;
     schedule::Load load;
+    double occupancy = 0;   // With a refusal: see Admission::Occupancy. Infinite if it is stopping.
+    bool too_slow = false;  // For `within`.
   };
 
   schedule::Claim claim;
   table::Plan plan;
   std::vector<std::vector<File>> slices;
+  std::optional<Duration>
+      within;  // It is running elsewhere. Refuse it unless it can be done so soon.
 };
 
 // An offer whose inputs may be skimmed, and whose output may come as patches. A worker of version

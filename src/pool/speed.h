@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -12,9 +13,11 @@ namespace neap::pool {
 
 class Speed {
  public:
-  void Add(std::uint64_t input_bytes, Duration in_slot) {
-    bytes_ = (bytes_ * kKept) + static_cast<double>(input_bytes);
-    seconds_ = (seconds_ * kKept) + ToSeconds(in_slot);
+  // `effort` leaves out the time that the job was only waiting for its host.
+  void Add(std::uint64_t input_bytes, Duration effort) {
+    const double kept = kKept * std::exp(-ToSeconds(effort) / kMemorySeconds);
+    bytes_ = (bytes_ * kept) + static_cast<double>(input_bytes);
+    seconds_ = (seconds_ * kept) + ToSeconds(effort);
   }
 
   // Input bytes a second with every slot busy. A cap of zero is none.
@@ -26,7 +29,9 @@ class Speed {
   }
 
  private:
-  static constexpr double kKept = 0.999;  // So it remembers about a thousand jobs.
+  // It remembers about a thousand jobs, or a minute of work if that is less.
+  static constexpr double kKept = 0.999;
+  static constexpr double kMemorySeconds = 60;
   // A few tiny jobs show only how long a round trip takes.
   static constexpr double kLeastEvidenceBytes = 4 * kMiB;
 

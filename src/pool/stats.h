@@ -12,6 +12,9 @@
 namespace neap::pool {
 
 struct WorkerStats {
+  static constexpr std::size_t kFieldsInV1 = 17;
+  static constexpr bool kAdvisory = true;
+
   // Now.
   std::uint64_t slots = 0;
   std::uint64_t running = 0;
@@ -36,6 +39,9 @@ struct WorkerStats {
   std::optional<double> capacity_bytes_per_s;
   std::string version;
   Instant wall_time{};
+  // Less than `running`, if jobs wait for their hosts.
+  std::optional<double> slots_in_use;
+  std::optional<double> job_bytes_per_s;  // As `capacity_bytes_per_s`, for one job alone.
 };
 
 // Any member may call this at a worker's peer address.

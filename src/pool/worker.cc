@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/rare.h"
 #include "base/version.h"
 #include "pool/execution.h"
+#include "pool/stopwatch.h"
 #include "pool/watchdog.h"
 
 namespace neap::pool {
@@ -28,6 +30,7 @@ class Worker::Job final : public Meter {
         channel_(channel),
         ticket_(++worker.last_ticket_),
         merge_(share == schedule::Share::kMerge),
+        capped_(worker.runtime_),
         watchdog_(worker.runtime_, channel, kSilentPulses, [this] { SendPing(); }) {
     worker_.jobs_.emplace(ticket_, this);
   }
@@ -35,10 +38,10 @@ class Worker::Job final : public Meter {
   Job& operator=(const Job&) = delete;
   ~Job() {
     WorkerStats& stats = worker_.stats_;
-    if (state_ == State::kFinished) {
-      ++(merge_ ? stats.merges_finished : stats.rewrites_finished);
-    } else {
-      ++(state_ == State::kRefused ? stats.jobs_refused : stats.jobs_failed);
+    if (state_ == State::kFinished) ++(merge_ ? stats.merges_finished : stats.rewrites_finished);
+    if (state_ == State::kRunning) ++stats.jobs_failed;
+    if (state_ == State::kRunning || state_ == State::kFinished) {
+      worker_.speed_.Add(input_bytes_, Effort());
     }
     worker_.jobs_.erase(ticket_);
     worker_.admission_.Remove(ticket_);
@@ -47,10 +50,10 @@ class Worker::Job final : public Meter {
   }
 
   [[nodiscard]] schedule::Ticket ticket() const { return ticket_; }
-  [[nodiscard]] std::uint64_t input_bytes() const { return input_bytes_; }
   [[nodiscard]] State state() const { return state_; }
   void set_state(State state) {
     state_ = state;
+    if (state == State::kRunning) began_ = weighed_ = worker_.runtime_.Now();
     decided_.NotifyAll();
   }
   void Return() { channel_.Close({ErrorKind::kUnavailable, "the worker is stopping"}); }
@@ -61,18 +64,42 @@ class Worker::Job final : public Meter {
   }
 
   Task<> Pace(std::size_t input_bytes) override {
-    co_await worker_.pacer_.Pay(input_bytes);
+    const Stopwatch::Lap lap = capped_.Start();
     WorkerStats& stats = worker_.stats_;
-    (merge_ ? stats.merge_input_bytes : stats.rewrite_input_bytes) += input_bytes;
-    input_bytes_ += input_bytes;
+    while (input_bytes > 0) {
+      const std::size_t paid = co_await worker_.pacer_.Pay(input_bytes);
+      (merge_ ? stats.merge_input_bytes : stats.rewrite_input_bytes) += paid;
+      input_bytes_ += paid;
+      input_bytes -= paid;
+    }
   }
 
-  void OnComputed(Duration /*time*/) override {}
+  void OnComputed(Duration time) override { computed_ += time; }
   void OnOutput(std::size_t bytes) override { worker_.stats_.output_bytes += bytes; }
 
  private:
-  // The reply matters only to the watchdog, as bytes that arrive.
-  void SendPing() { std::ignore = channel_.Call(Ping{input_bytes_}, kPulse); }
+  void SendPing() { scope_.Spawn(Weigh(channel_.Call(Ping{input_bytes_}, kPulse))); }
+
+  Task<> Weigh(Task<Result<Pong>> call) {
+    const Result<Pong> pong = co_await call;
+    const Uptime now = worker_.runtime_.Now();
+    if (!pong || state_ != State::kRunning || now - weighed_ < kPulse / 2) co_return;
+    held_ = pong->held;
+    const Duration effort = Effort() - weighed_effort_;
+    worker_.admission_.SetEffort(ticket_, ToSeconds(effort) / ToSeconds(now - weighed_));
+    weighed_effort_ += effort;
+    weighed_ = now;
+    worker_.StartJobs();
+  }
+
+  // The time that it has cost this worker: all but what it spent only waiting for its host. The
+  // host's own count of that covers the network too, but overlaps with computing.
+  [[nodiscard]] Duration Effort() const {
+    const Duration open = worker_.runtime_.Now() - began_;
+    const bool told = held_ || weighed_ == began_;
+    const Duration not_held = told ? open - held_.value_or(0s) : 0s;
+    return std::min(open, std::max(computed_ + capped_.total(), not_held));
+  }
 
   Worker& worker_;
   rpc::Channel& channel_;
@@ -81,7 +108,16 @@ class Worker::Job final : public Meter {
   std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
+
+  Uptime began_;
+  Duration computed_{};
+  Stopwatch capped_;
+  std::optional<Duration> held_;  // By the host, as of its last word.
+  Uptime weighed_;
+  Duration weighed_effort_{};
+
   Watchdog watchdog_;
+  Scope scope_;
 };
 
 Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
@@ -105,9 +141,11 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
 void Worker::SetRate(std::uint64_t bytes_per_s) {
   if (bytes_per_s != pacer_.rate()) speed_ = {};
   pacer_.SetRate(bytes_per_s);
-  const std::size_t useful = schedule::kCappedSlots + bytes_per_s / kSlotBytesPerSecond;
-  const std::size_t slots = options_.limits.slots;
-  admission_.set_slots(bytes_per_s == 0 ? slots : std::min(slots, useful));
+  schedule::Admission::Limits limits = options_.limits;
+  const std::size_t useful = schedule::Admission::kCapped.slots + bytes_per_s / kSlotBytesPerSecond;
+  limits.capped = bytes_per_s > 0 && useful <= limits.slots;
+  if (limits.capped) limits.slots = useful;
+  admission_.set_limits(limits);
   StartJobs();
 }
 
@@ -118,13 +156,24 @@ Task<Result<>> Worker::Run() {
 
 Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, bool takes_patches) {
   Job job(*this, channel, offer.claim.share);
+  std::uint64_t bytes = 0;
+  for (const auto& files : offer.slices) {
+    for (const Offer::File& file : files) bytes += file.size_bytes;
+  }
+  const bool too_slow = TooSlow(bytes, offer.within);
   const std::optional<schedule::Ticket> refused =
-      stats_.draining ? job.ticket() : admission_.Offer(job.ticket(), offer.claim, runtime_.Now());
+      stats_.draining || too_slow
+          ? job.ticket()
+          : admission_.Offer(job.ticket(), offer.claim, bytes, runtime_.Now());
   if (refused) jobs_.at(*refused)->set_state(Job::State::kRefused);
   StartJobs();
   co_await job.WaitInQueue();
   if (job.state() == Job::State::kRefused) {
-    co_return Offer::Reply{true, admission_.load(runtime_.Now())};
+    if (offer.claim.may_wait) ++stats_.jobs_refused;
+    co_return Offer::Reply{true, admission_.load(runtime_.Now()),
+                           stats_.draining ? std::numeric_limits<double>::infinity()
+                                           : admission_.Occupancy(offer.claim, bytes),
+                           too_slow};
   }
 
   channel.Send(Started{});
@@ -135,15 +184,19 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, boo
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);
     co_return Failure(done.error());
   }
-  const Duration taken = runtime_.Now() - began;
-  stats_.job_times.Add(taken);
-  speed_.Add(job.input_bytes(), taken);
+  stats_.job_times.Add(runtime_.Now() - began);
   job.set_state(Job::State::kFinished);
   co_return Offer::Reply{false, admission_.load(runtime_.Now())};
 }
 
+// One that has yet to measure itself is worth a try.
+bool Worker::TooSlow(std::uint64_t bytes, std::optional<Duration> within) const {
+  const std::optional<double> speed = speed_.Capacity(1, pacer_.rate());
+  return within && speed && static_cast<double>(bytes) > *speed * ToSeconds(*within);
+}
+
 void Worker::StartJobs() {
-  while (const std::optional<schedule::Ticket> ticket = admission_.Start()) {
+  while (const std::optional<schedule::Ticket> ticket = admission_.Start(runtime_.Now())) {
     jobs_.at(*ticket)->set_state(Job::State::kRunning);
   }
 }
@@ -172,9 +225,11 @@ WorkerStats Worker::stats() const {
   stats.slots = admission_.slots();
   stats.running = admission_.running();
   stats.queued = admission_.queued();
+  stats.slots_in_use = admission_.slots_in_use();
   stats.rate_bytes_per_s = pacer_.rate();
   stats.load = admission_.load(runtime_.Now());
   stats.capacity_bytes_per_s = speed_.Capacity(stats.slots, stats.rate_bytes_per_s);
+  stats.job_bytes_per_s = speed_.Capacity(1, stats.rate_bytes_per_s);
   stats.version = Version();
   stats.wall_time = runtime_.WallTime();
   return stats;

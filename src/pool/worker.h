@@ -43,6 +43,7 @@ class Worker {
   class Job;
 
   Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer, bool takes_patches);
+  [[nodiscard]] bool TooSlow(std::uint64_t bytes, std::optional<Duration> within) const;
   void StartJobs();
 
   io::Runtime& runtime_;

@@ -9,9 +9,6 @@
 
 namespace neap::schedule {
 
-// How many workers, picked at random, one ask tries before it counts as refused.
-inline constexpr int kWorkersPerAsk = 2;
-
 // Capped, decorrelated backoff for one job. Each due slice asks and retries by itself.
 // `salt` is anything that differs between one database's jobs, such as a random number.
 class Backoff {

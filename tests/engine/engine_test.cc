@@ -335,13 +335,13 @@ TEST(PressureTest, MemoryStaysBoundedWhileFlushesFail) {
 TEST(PressureTest, MergesDoNotWaitBehindASlowRewriteOfTheirSlice) {
   Writer hard{.keys = 100};
   Rig rig({.memory = {.flush_bytes = 64 * kKiB}, .workers = 2});
-  Stored& db = rig.Create({.interval = 60s, .slice_bytes = kMiB});
+  Stored& db = rig.Create({.interval = 2h, .slice_bytes = kMiB});
   Load(rig, db, 5000);
 
-  // The rewrite can only go to a worker that crawls.
+  // The rewrite can only go to a slow worker, and is in too little hurry to leave it.
   rig.StopPool();
-  rig.StartWorker(0).SetRate(10 * kKiB);
-  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+  rig.StartWorker(0).SetRate(25 * kKiB);
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }, 3h));
   rig.world.RunFor(3s);
   rig.StartWorker(1);
   rig.host().Spawn(hard.Run(rig, db));

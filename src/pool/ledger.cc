@@ -1,0 +1,96 @@
+#include "pool/ledger.h"
+
+#include <algorithm>
+
+namespace neap::pool {
+namespace {
+
+constexpr std::size_t kThrownAway = kKindsOfWork.size() - 1;
+constexpr int kPartsInWindow = 128;
+constexpr Duration kLongestWriteWindow = 1h;
+// A host that has just started would otherwise take one job for a flood.
+constexpr Duration kShortestKnown = 1min;
+
+bool Scheduled(std::size_t kind) { return kind <= static_cast<std::size_t>(Purpose::kErasure); }
+
+Duration WindowOf(std::size_t kind, Duration interval) {
+  return std::max<Duration>(Scheduled(kind) ? interval : std::min(interval, kLongestWriteWindow),
+                            1s);
+}
+
+}  // namespace
+
+double Work::Total() const {
+  double total = 0;
+  for (const KindOfWork& kind : kKindsOfWork) total += this->*kind.amount;
+  return total;
+}
+
+void Work::Add(const Work& other) {
+  for (const KindOfWork& kind : kKindsOfWork) this->*kind.amount += other.*kind.amount;
+}
+
+void Ledger::Column::Add(Key key, double bytes, Uptime now) {
+  parts_[key] += bytes;
+  parts_.erase(parts_.begin(), parts_.upper_bound({now, Duration::max()}));
+}
+
+double Ledger::Column::Rate(Uptime now, Duration known) const {
+  double rate = 0;
+  for (const auto& [key, bytes] : parts_) {
+    if (key.first > now) rate += bytes / ToSeconds(std::min(key.second, known));
+  }
+  return std::max(rate, 0.0);
+}
+
+Ledger::Column::Key Ledger::KeyFor(Duration window) const {
+  const Duration part = window / kPartsInWindow;
+  const Uptime leaves = runtime_.Now() + window + part / 2;
+  return {leaves - leaves.time_since_epoch() % part, window};
+}
+
+Spending Ledger::Report() const {
+  const Uptime now = runtime_.Now();
+  Spending spending{.bytes = bytes_, .spared_bytes_per_s = spared_.Rate(now)};
+  for (std::size_t kind = 0; kind < kKindsOfWork.size(); ++kind) {
+    // Scheduled work comes in lumps, so part of an interval says little about the rest.
+    const Duration known =
+        Scheduled(kind) ? Duration::max() : std::max(now - opened_, kShortestKnown);
+    spending.bytes_per_s.*kKindsOfWork[kind].amount = columns_[kind].Rate(now, known);
+  }
+  return spending;
+}
+
+Ledger::Tab::~Tab() {
+  if (kept_ || bytes_ == 0) return;
+  const Uptime now = ledger_.runtime_.Now();
+  const Duration window = WindowOf(kThrownAway, interval_);
+  for (const auto& [key, bytes] : booked_) {
+    ledger_.columns_[static_cast<std::size_t>(purpose_)].Add(key, -bytes, now);
+    ledger_.columns_[kThrownAway].Add({key.first - key.second + window, window}, bytes, now);
+  }
+  ledger_.bytes_.thrown_away += static_cast<double>(bytes_);
+}
+
+void Ledger::Tab::Reach(std::uint64_t bytes) {
+  if (bytes <= bytes_) return;
+  const auto more = static_cast<double>(bytes - bytes_);
+  bytes_ = bytes;
+  const auto kind = static_cast<std::size_t>(purpose_);
+  const Column::Key key = ledger_.KeyFor(WindowOf(kind, interval_));
+  booked_[key] += more;
+  ledger_.columns_[kind].Add(key, more, ledger_.runtime_.Now());
+}
+
+void Ledger::Tab::Keep(Duration age) {
+  kept_ = true;
+  const auto bytes = static_cast<double>(bytes_);
+  ledger_.bytes_.*kKindsOfWork[static_cast<std::size_t>(purpose_)].amount += bytes;
+  if (purpose_ == Purpose::kPeriodic || age <= Duration::zero()) return;
+  const Duration window = WindowOf(0, interval_);
+  ledger_.spared_.Add(ledger_.KeyFor(window),
+                      bytes * std::min(ToSeconds(age) / ToSeconds(window), 1.0),
+                      ledger_.runtime_.Now());
+}
+
+}  // namespace neap::pool

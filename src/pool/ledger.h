@@ -1,0 +1,105 @@
+// pool/ledger.h: the work that a host has had the pool do, by what it was for.
+//
+// Hosts keep these books because workers come and go. All figures are of input, as workers count
+// it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+#include "io/runtime.h"
+
+namespace neap::pool {
+
+enum class Purpose : std::uint8_t { kPeriodic, kErasure, kMerge, kSplit, kDeadSpace };
+
+struct Work {
+  [[nodiscard]] double Total() const;
+  void Add(const Work& other);
+
+  double periodic = 0;
+  double erasures = 0;
+  double merges = 0;
+  double splits = 0;
+  double dead_space = 0;
+  double thrown_away = 0;  // Jobs of any kind that were cut off, or whose output was not used.
+};
+
+struct KindOfWork {
+  std::string_view name;
+  double Work::* amount;
+};
+
+// In the order of Purpose.
+inline constexpr std::array<KindOfWork, 6> kKindsOfWork = {{{"periodic", &Work::periodic},
+                                                            {"erasures", &Work::erasures},
+                                                            {"merges", &Work::merges},
+                                                            {"splits", &Work::splits},
+                                                            {"dead_space", &Work::dead_space},
+                                                            {"thrown_away", &Work::thrown_away}}};
+
+struct Spending {
+  Work bytes;  // Since the host started, for the jobs that are over.
+  // Periodic rewrites and erasures are averaged over their database's last interval. The rest
+  // follow the tenants' writes, and are averaged over an hour if that is shorter.
+  Work bytes_per_s;
+  // Periodic rewrites that were not needed, because other jobs had rewritten their slices.
+  double spared_bytes_per_s = 0;
+};
+
+class Ledger {
+  // A moving sum, whose parts each have a window of their own.
+  class Column {
+   public:
+    using Key = std::pair<Uptime, Duration>;  // When the part leaves, and its window.
+
+    void Add(Key key, double bytes, Uptime now);
+    // Windows that are longer than `known` are taken to be that long.
+    [[nodiscard]] double Rate(Uptime now, Duration known = Duration::max()) const;
+
+   private:
+    std::map<Key, double> parts_;
+  };
+
+ public:
+  // One attempt's account. Its work was thrown away, unless Keep is called before it is destroyed.
+  class Tab {
+   public:
+    Tab(Ledger& ledger, Purpose purpose, Duration interval)
+        : ledger_(ledger), purpose_(purpose), interval_(interval) {}
+    Tab(const Tab&) = delete;
+    Tab& operator=(const Tab&) = delete;
+    ~Tab();
+
+    // The worker has taken in this much in all.
+    void Reach(std::uint64_t bytes);
+    // `age` is that of the slices, if the job rewrote them.
+    void Keep(Duration age = {});
+
+   private:
+    Ledger& ledger_;
+    Purpose purpose_;
+    Duration interval_;
+    std::uint64_t bytes_ = 0;
+    std::map<Column::Key, double> booked_;
+    bool kept_ = false;
+  };
+
+  // It must outlive its tabs.
+  explicit Ledger(const io::Runtime& runtime) : runtime_(runtime), opened_(runtime.Now()) {}
+
+  [[nodiscard]] Spending Report() const;
+
+ private:
+  [[nodiscard]] Column::Key KeyFor(Duration window) const;
+
+  const io::Runtime& runtime_;
+  Uptime opened_;
+  Work bytes_;
+  std::array<Column, kKindsOfWork.size()> columns_;
+  Column spared_;
+};
+
+}  // namespace neap::pool

@@ -1,0 +1,58 @@
+// pool/placement.h: finds a worker for one job, and a better one if it is kept waiting or crawls.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "pool/lines.h"
+
+namespace neap::pool {
+
+// What a host's jobs share.
+struct Commons {
+  io::Runtime& runtime;
+  files::FileStore& store;
+  Lines lines;
+  Ledger ledger{runtime};
+  schedule::Budget looks{schedule::kSpareLooks};
+  schedule::Budget rescues{schedule::kSpareLooks};  // Looks on behalf of jobs that are running.
+  // After a refusal, the next offers may well be refused too, so they go without their input.
+  Uptime crowded_until{};
+};
+
+class Placement {
+ public:
+  // The job's claim was made at `claimed`.
+  Placement(Commons& commons, const Job& job, Uptime claimed);
+  ~Placement();
+
+  // As Client::Run.
+  Task<Result<Outcome>> Run();
+
+ private:
+  class Try;
+
+  Task<Result<std::unique_ptr<Try>>> Place();
+  Task<std::unique_ptr<Try>> Ask(std::unique_ptr<Line> line, bool may_wait,
+                                 std::optional<Duration> within = {});
+  Task<> LookAround();
+  Task<> TryElsewhere(std::optional<Duration> within);
+  [[nodiscard]] std::optional<Duration> TimeToBeat() const;
+  Result<Outcome> Conclude(std::unique_ptr<Try> ended);
+
+  Commons& commons_;
+  const Job& job_;
+  Uptime claimed_;
+  Offer offer_;
+  int moves_ = 0;  // Each doubles the time that the next worker is given, in case all are slow.
+  struct {
+    Duration spent{};
+    Duration within{};
+    int workers = 0;
+  } declined_;  // When another worker last said that it would be no faster.
+  Signal ended_;
+  std::unique_ptr<Try> current_;
+  Scope scope_;
+};
+
+}  // namespace neap::pool
