@@ -69,11 +69,12 @@ Task<Result<>> Checkpoints::Write(Database& database, const files::ErrandRef& er
                                     : context_.owner.Summarize(database.id);
   const Lsn last = database.last;
   database.OnSummarized(summary.data_from);
-  auto encode = [checkpoint = Checkpoint{database.id, last, database.erased, summary.data_from},
+  auto encode = [format = context_.runtime.format(),
+                 checkpoint = Checkpoint{database.id, last, database.erased, summary.data_from},
                  body = std::move(summary.encode)]() mutable {
     Checkpoint whole = std::move(checkpoint);
     whole.summary = Bytes(std::exchange(body, nullptr)());
-    return Bytes(EncodeCheckpoint(whole));
+    return Bytes(EncodeCheckpoint(format, whole));
   };
   Bytes file = light ? encode() : co_await io::Offload(context_.runtime, std::move(encode));
   // A checkpoint that is ahead of the segments would look like a loss.

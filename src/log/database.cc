@@ -14,6 +14,11 @@ void Database::Place(const Placed& placed, std::optional<Instant> data_from) {
   NEAP_CHECK(stretch.segment == segment);
   stretch.data_from = Earlier(stretch.data_from, data_from);
   in_segments_ = Earlier(in_segments_, data_from);
+  if (!placed.extent) return;
+  const std::uint64_t gap =
+      stretch.extents.empty() ? kNearBytes : placed.extent->offset - stretch.extents.back().end();
+  stretch.wiping_bytes += std::min(gap, kNearBytes) + placed.extent->size_bytes;
+  stretch.extents.push_back(*placed.extent);
 }
 
 void Database::ForgetBefore(std::uint64_t segment) {

@@ -15,7 +15,12 @@ class Database {
   struct Stretch {
     std::uint64_t segment = 0;
     std::optional<Instant> data_from;
+    std::vector<Extent> extents;     // In order. Empty if the segment is of format 1.
+    std::uint64_t wiping_bytes = 0;  // About what overwriting them would cost the disk.
   };
+
+  // Extents that are no further apart than this are overwritten together.
+  static constexpr std::uint64_t kNearBytes = 16 * kKiB;
 
   explicit Database(DbId db) : id(db) {}
 

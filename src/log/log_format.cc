@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "files/common.h"
@@ -18,7 +19,6 @@ using Magic = std::array<char, 8>;
 
 constexpr Magic kSegmentMagic = {'n', 'e', 'a', 'p', '.', 'l', 'o', 'g'};
 constexpr Magic kCheckpointMagic = {'n', 'e', 'a', 'p', '.', 'c', 'k', 'p'};
-constexpr std::uint64_t kVersion = 1;
 
 // Every version keeps this layout, so that a later version's file is not mistaken for damage.
 struct FileHeader {
@@ -37,6 +37,25 @@ struct BatchHeader {
   Micros keep_at_most;
 };
 constexpr std::size_t kChecksummedFrom = offsetof(BatchHeader, records_bytes);
+
+// A record as format 1 stores it.
+struct WholeRecord {
+  DbId db{};
+  Lsn previous = 0;
+  std::optional<Instant> data_from;
+  std::string_view bytes;
+};
+
+// Format 2 has the records' bytes, each after a checksum of its own; then their heads; and then
+// the size of the heads. The batch's checksum leaves out the bytes, so that they can be
+// overwritten.
+struct Head {
+  DbId db{};
+  Lsn previous = 0;
+  std::optional<Instant> data_from;
+  std::uint64_t size_bytes = 0;
+  std::optional<std::uint64_t> wiped_before;
+};
 
 template <class T>
 std::string_view BytesOf(const T& fixed) {
@@ -57,9 +76,10 @@ void Store(const T& fixed, std::string& bytes, std::size_t offset = 0) {
 }
 
 // `file` has room for the header, and then the body.
-std::string WithHeader(const Magic& magic, std::string file) {
+std::string WithHeader(const Magic& magic, Format format, std::string file) {
+  const auto version = static_cast<std::uint64_t>(format);
   const std::string_view body = std::string_view(file).substr(sizeof(FileHeader));
-  Store(FileHeader{magic, kVersion, body.size(), Checksum(body, kVersion)}, file);
+  Store(FileHeader{magic, version, body.size(), Checksum(body, version)}, file);
   return file;
 }
 
@@ -70,29 +90,67 @@ Result<std::string_view> BodyOf(const Magic& magic, std::string_view file) {
   if (body.size() != header->body_bytes || Checksum(body, header->version) != header->checksum) {
     return Fail(ErrorKind::kDamaged, "its checksum is wrong");
   }
-  if (header->version != kVersion) {
-    return Fail(ErrorKind::kTooNew, "it has format {}, and this version of Neap reads only {}",
-                header->version.value(), kVersion);
+  const auto newest = static_cast<std::uint64_t>(kNewestFormat);
+  if (header->version == 0 || header->version > newest) {
+    return Fail(ErrorKind::kTooNew, "it has format {}, and this version of Neap reads up to {}",
+                header->version.value(), newest);
   }
   return body;
 }
 
+// The heads of a batch of format 2. Empty if their size is impossible.
+std::string_view HeadsOf(std::string_view batch) {
+  if (batch.size() < sizeof(BatchHeader) + sizeof(Word)) return {};
+  batch = batch.substr(sizeof(BatchHeader));
+  const std::size_t end = batch.size() - sizeof(Word);
+  const std::uint64_t size_bytes = Load<Word>(batch.substr(end)).value_or(0);
+  return size_bytes <= end ? batch.substr(end - size_bytes, size_bytes) : std::string_view();
+}
+
+std::uint64_t ChecksumOf(Format format, std::string_view batch, std::uint64_t seed) {
+  if (format == Format::kV1) return Checksum(batch.substr(kChecksummedFrom), seed);
+  const std::string_view header = batch.substr(0, sizeof(BatchHeader)).substr(kChecksummedFrom);
+  return Checksum(HeadsOf(batch), Checksum(header, seed));
+}
+
+// Fails if a head names bytes that are not there.
+bool AddRecord(Batch& batch, const Head& head, std::string_view segment, std::string_view& bodies) {
+  const std::optional<Word> checksum = Load<Word>(bodies);
+  if (!checksum || head.size_bytes > bodies.size() - sizeof(Word)) return false;
+  const std::string_view bytes = bodies.substr(sizeof(Word), head.size_bytes);
+  const bool intact = Checksum(bytes, batch.first_lsn + batch.records.size()) == *checksum;
+  batch.records.push_back(
+      {head.db, head.previous, head.data_from, intact ? bytes : "", head.wiped_before, intact});
+  batch.extents.push_back(
+      {static_cast<std::uint64_t>(bodies.data() - segment.data()), sizeof(Word) + head.size_bytes});
+  bodies.remove_prefix(batch.extents.back().size_bytes);
+  return true;
+}
+
 // Moves `offset` past the batch, if a sound one is there.
-Result<std::optional<Batch>> TakeBatch(const Bytes& segment, std::uint64_t salt,
+Result<std::optional<Batch>> TakeBatch(const SegmentContents& segment, std::uint64_t salt,
                                        std::size_t& offset) {
-  const std::string_view rest = segment.view().substr(offset);
+  const std::string_view rest = segment.bytes.view().substr(offset);
   const std::optional<BatchHeader> header = Load<BatchHeader>(rest);
   if (!header || header->records_bytes > rest.size() - sizeof(BatchHeader)) return std::nullopt;
   const std::string_view whole = rest.substr(0, sizeof(BatchHeader) + header->records_bytes);
-  if (Checksum(whole.substr(kChecksummedFrom), salt ^ offset) != header->checksum) {
-    return std::nullopt;
-  }
+  if (ChecksumOf(segment.format, whole, salt ^ offset) != header->checksum) return std::nullopt;
 
   Batch batch{header->first_lsn, Instant(Duration(header->written.value())),
               Duration(header->keep_at_most.value())};
-  const Bytes records = segment.Share(whole.substr(sizeof(BatchHeader)));
-  Decoder decoder(records);
-  while (!decoder.rest().empty()) batch.records.push_back(decoder.Take<Record>());
+  std::string_view bodies = whole.substr(sizeof(BatchHeader));
+  const bool v1 = segment.format == Format::kV1;
+  const Bytes encoded = segment.bytes.Share(v1 ? bodies : HeadsOf(whole));
+  Decoder decoder(encoded);
+  while (!decoder.rest().empty()) {
+    if (v1) {
+      const auto record = decoder.Take<WholeRecord>();
+      batch.records.push_back({record.db, record.previous, record.data_from, record.bytes});
+    } else if (!AddRecord(batch, decoder.Take<Head>(), segment.bytes.view(), bodies) &&
+               !decoder.failed()) {
+      return std::nullopt;
+    }
+  }
   if (decoder.too_new()) return Fail(ErrorKind::kTooNew, "a later version of Neap wrote it");
   if (decoder.failed() || batch.records.empty() || batch.first_lsn > kMaxLsn) return std::nullopt;
   offset += whole.size();
@@ -119,29 +177,47 @@ std::string CheckpointPath(DbId db) {
                      files::NameOf<1>({static_cast<std::uint64_t>(db)}));
 }
 
-BatchBuilder::BatchBuilder(Lsn first_lsn, Instant written)
-    : first_lsn_(first_lsn),
+BatchBuilder::BatchBuilder(Format format, Lsn first_lsn, Instant written)
+    : format_(format),
+      first_lsn_(first_lsn),
       next_lsn_(first_lsn),
       written_(written),
       bytes_(sizeof(BatchHeader), '\0') {}
 
-void BatchBuilder::Add(const Record& record, Duration keep_at_most) {
-  Encoder(bytes_).Put(record);
+std::optional<Extent> BatchBuilder::Add(const Record& record, Duration keep_at_most) {
   keep_at_most_ = std::min(keep_at_most_, keep_at_most);
-  ++next_lsn_;
+  const Lsn lsn = next_lsn_++;
+  if (format_ == Format::kV1) {
+    NEAP_CHECK(record.intact && !record.wiped_before);
+    Encoder(bytes_).Put(WholeRecord{record.db, record.previous, record.data_from, record.bytes});
+    return std::nullopt;
+  }
+  const Extent extent{bytes_.size(), sizeof(Word) + record.bytes.size()};
+  // The heads come last, and must not make a large record be copied again.
+  const std::size_t needed = extent.end() + heads_.size() + kKiB;
+  if (needed > bytes_.capacity()) bytes_.reserve(std::max(needed, 2 * bytes_.capacity()));
+  bytes_.append(BytesOf(Word(record.intact ? Checksum(record.bytes, lsn) : 0)))
+      .append(record.bytes);
+  Encoder(heads_).Put(
+      Head{record.db, record.previous, record.data_from, record.bytes.size(), record.wiped_before});
+  return extent;
+}
+
+std::size_t BatchBuilder::size_bytes() const {
+  return bytes_.size() + (format_ == Format::kV1 ? 0 : heads_.size() + sizeof(Word));
 }
 
 Bytes BatchBuilder::Finish(std::uint64_t salt, std::uint64_t offset) && {
+  if (format_ != Format::kV1) bytes_.append(heads_).append(BytesOf(Word(heads_.size())));
   Store(BatchHeader{salt, 0, bytes_.size() - sizeof(BatchHeader), first_lsn_,
                     written_.time_since_epoch().count(), keep_at_most_.count()},
         bytes_);
-  const Word checksum = Checksum(std::string_view(bytes_).substr(kChecksummedFrom), salt ^ offset);
-  Store(checksum, bytes_, offsetof(BatchHeader, checksum));
+  Store(Word(ChecksumOf(format_, bytes_, salt ^ offset)), bytes_, offsetof(BatchHeader, checksum));
   return Bytes(std::move(bytes_));
 }
 
-std::string SegmentHeader(std::uint64_t salt) {
-  return WithHeader(kSegmentMagic,
+std::string SegmentHeader(Format format, std::uint64_t salt) {
+  return WithHeader(kSegmentMagic, format,
                     std::string(sizeof(FileHeader), '\0').append(BytesOf(Word(salt))));
 }
 
@@ -151,10 +227,11 @@ Result<SegmentContents> ParseSegment(Bytes bytes) {
   const std::optional<Word> salt = Load<Word>(marker);
   if (!salt) return Fail(ErrorKind::kDamaged, "its header is short");
 
-  SegmentContents contents{std::move(bytes)};
+  SegmentContents contents{std::move(bytes),
+                           static_cast<Format>(Load<FileHeader>(file)->version.value())};
   std::size_t offset = sizeof(FileHeader) + marker.size();
   while (offset != std::string_view::npos && !AllZeros(file.substr(offset))) {
-    NEAP_LET(std::optional<Batch> batch, TakeBatch(contents.bytes, *salt, offset));
+    NEAP_LET(std::optional<Batch> batch, TakeBatch(contents, *salt, offset));
     if (batch) {
       contents.batches.push_back(std::move(*batch));
     } else {
@@ -165,10 +242,10 @@ Result<SegmentContents> ParseSegment(Bytes bytes) {
   return contents;
 }
 
-std::string EncodeCheckpoint(const Checkpoint& checkpoint) {
+std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint) {
   std::string file(sizeof(FileHeader), '\0');
   Encoder(file).Put(checkpoint);
-  return WithHeader(kCheckpointMagic, std::move(file));
+  return WithHeader(kCheckpointMagic, format, std::move(file));
 }
 
 Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db) {

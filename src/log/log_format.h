@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/format.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -41,12 +42,26 @@ struct Record {
   Lsn previous = 0;  // The database's record before this one; zero if it starts from nothing.
   std::optional<Instant> data_from;
   std::string_view bytes;
+
+  // Only in format 2. If set, this is no record of the owner's, but a note that the database's
+  // records in all segments before this one have been durably overwritten.
+  std::optional<std::uint64_t> wiped_before;
+  bool intact = true;  // If not, its bytes are torn, damaged or wiped, and are left out.
+};
+
+// The bytes of a segment that can be overwritten to be rid of one record, and of nothing else.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+
+  [[nodiscard]] std::uint64_t end() const { return offset + size_bytes; }
 };
 
 // Where a record lies.
 struct Placed {
   Lsn lsn = 0;
   std::uint64_t segment = 0;
+  std::optional<Extent> extent;  // Format 1 has none.
 };
 
 inline constexpr Duration kNoLimit = Duration::max();  // On how long a record may be kept.
@@ -57,32 +72,37 @@ struct Batch {
   Instant written;
   Duration keep_at_most = Duration::max();
   std::vector<Record> records;  // They point into the segment.
+  std::vector<Extent> extents;  // One for each in format 2.
 };
 
 class BatchBuilder {
  public:
-  BatchBuilder(Lsn first_lsn, Instant written);
+  BatchBuilder(Format format, Lsn first_lsn, Instant written);
 
-  void Add(const Record& record, Duration keep_at_most);
-  [[nodiscard]] std::size_t size_bytes() const { return bytes_.size(); }
+  // The extent counts from the start of the batch.
+  std::optional<Extent> Add(const Record& record, Duration keep_at_most);
+  [[nodiscard]] std::size_t size_bytes() const;
   [[nodiscard]] Lsn last_lsn() const { return next_lsn_ - 1; }
   // The result is valid only at `offset` in the segment that has `salt`.
   [[nodiscard]] Bytes Finish(std::uint64_t salt, std::uint64_t offset) &&;
 
  private:
+  Format format_;
   Lsn first_lsn_;
   Lsn next_lsn_;
   Instant written_;
   Duration keep_at_most_ = Duration::max();
   std::string bytes_;
+  std::string heads_;
 };
 
 // `salt` is random. Each of the segment's batches starts with it.
-[[nodiscard]] std::string SegmentHeader(std::uint64_t salt);
+[[nodiscard]] std::string SegmentHeader(Format format, std::uint64_t salt);
 
 struct SegmentContents {
   Bytes bytes;
-  std::vector<Batch> batches;    // The sound ones.
+  Format format = Format::kV1;
+  std::vector<Batch> batches;    // Those that are sound, but perhaps for some records' bytes.
   bool has_stray_bytes = false;  // Something else is there too: a torn write, or damage.
 };
 
@@ -97,7 +117,7 @@ struct Checkpoint {
   Bytes summary;
 };
 
-[[nodiscard]] std::string EncodeCheckpoint(const Checkpoint& checkpoint);
+[[nodiscard]] std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint);
 // Fails as ParseSegment does.
 [[nodiscard]] Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db);
 

@@ -22,17 +22,14 @@ constexpr Duration kLongest = std::chrono::years(100);
 
 }  // namespace
 
-class Log::Recovery {
+class Log::Recovery final : BatchVisitor {
  public:
   explicit Recovery(Log& log) : log_(log), context_(log.context_) {}
 
   Task<Result<>> Run() {
     NEAP_CO_TRY(co_await ReadCheckpoints());
-    NEAP_CO_LET(FoundSegments found,
-                co_await ReadSegments(context_.runtime, context_.disk, !context_.databases.empty(),
-                                      [this](const Batch& batch, std::uint64_t segment) {
-                                        return Replay(batch, segment);
-                                      }));
+    NEAP_CO_LET(FoundSegments found, co_await ReadSegments(context_.runtime, context_.disk,
+                                                           !context_.databases.empty(), *this));
     if (found.next_lsn <= checkpointed_) {
       Rare<"log: checkpoint past the end">();
       spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
@@ -47,9 +44,8 @@ class Log::Recovery {
     context_.has_stray_bytes = found.has_stray_bytes;
     const bool lost_any = found.lost;
     NEAP_CO_TRY(co_await context_.segments.Start(
-        std::move(found), [this](const Record& record, const Placed& placed) {
-          context_.Track(record.db).Place(placed, record.data_from);
-        }));
+        std::move(found),
+        [this](const Record& record, const Placed& placed) { Place(placed, record); }));
     if (context_.has_stray_bytes) log_.rounds_.Want();
     log_.rounds_.OnGrowth();
     if (!lost_any && broken_.empty()) co_return {};
@@ -111,7 +107,8 @@ class Log::Recovery {
     } else if (checkpoint.error().kind == ErrorKind::kDamaged) {
       Rare<"log: damaged checkpoint">();
       spdlog::error("{} is damaged: {}", path, checkpoint.error().message);
-      context_.Track(db);
+      context_.Track(db).checkpointed = 0;
+      damaged_.insert(db);
       broken_.insert(db);
     } else {
       co_return Fail(checkpoint.error().kind, "cannot read {}: {}", path,
@@ -132,36 +129,75 @@ class Log::Recovery {
     return {};
   }
 
-  Result<> Replay(const Batch& batch, std::uint64_t segment) {
+  Result<> Replay(const Batch& batch, std::uint64_t segment) override {
     const Instant now = context_.runtime.WallTime();
     const Duration age = now - std::clamp(batch.written, now - kLongest, now);
     if (batch.keep_at_most <= kLongest) {
       log_.rounds_.KeepAtMost(context_.runtime.Now() - age,
                               std::max(batch.keep_at_most, Duration::zero()));
     }
-    Lsn lsn = batch.first_lsn;
-    for (const Record& record : batch.records) NEAP_TRY(Replay({lsn++, segment}, record));
+    for (std::size_t i = 0; i < batch.records.size(); ++i) {
+      NEAP_TRY(Replay(PlaceOf(batch, i, segment), batch.records[i]));
+    }
     return {};
   }
 
-  Result<> Replay(const Placed& placed, const Record& record) {
-    const Lsn lsn = placed.lsn;
-    Database& database = context_.Track(record.db);
-    database.Place(placed, record.data_from);
-    if (lsn <= database.last) return {};  // Its checkpoint stands for this one.
-    if (record.previous != database.previous() && broken_.insert(record.db).second) {
-      Rare<"log: broken chain">();
-      spdlog::error("{} and the log lack record {}", CheckpointPath(record.db), record.previous);
+  void OnSuperseded(const Batch& batch, std::uint64_t segment) override {
+    for (std::size_t i = 0; i < batch.records.size(); ++i) {
+      Place(PlaceOf(batch, i, segment), batch.records[i]);
     }
-    database.last = lsn;
+  }
+
+  [[nodiscard]] bool Lacks(const Batch& batch) const override {
+    Lsn lsn = batch.first_lsn - 1;
+    return std::ranges::any_of(batch.records, [&](const Record& record) {
+      ++lsn;
+      if (record.intact || record.wiped_before || damaged_.contains(record.db)) return false;
+      const Database* const database = context_.Find(record.db);
+      return database == nullptr || database->checkpointed < lsn;
+    });
+  }
+
+  static Placed PlaceOf(const Batch& batch, std::size_t i, std::uint64_t segment) {
+    return {batch.first_lsn + i, segment,
+            batch.extents.empty() ? std::nullopt : std::optional(batch.extents[i])};
+  }
+
+  // Even one that reads as zeros counts until a note says that they are durable.
+  void Place(const Placed& placed, const Record& record) {
+    if (!record.wiped_before) context_.Track(record.db).Place(placed, record.data_from);
+  }
+
+  Result<> Replay(const Placed& placed, const Record& record) {
+    Place(placed, record);
+    if (record.wiped_before) return OnWiped(record.db, *record.wiped_before);
+    Database& database = context_.Track(record.db);
+    if (placed.lsn <= database.last) return {};  // Its checkpoint stands for this one.
+    if (!record.intact || record.previous != database.previous()) broken_.insert(record.db);
+    database.last = placed.lsn;
     database.erased = false;
     database.Touch();
     if (broken_.contains(record.db)) return {};
     return context_.owner.Replay(record.db, Bytes(std::string(record.bytes)));
   }
 
+  Result<> OnWiped(DbId db, std::uint64_t before) {
+    Database* const database = context_.Find(db);
+    if (database == nullptr) return {};
+    database->ForgetBefore(before);
+    // It was erased, so what looked like damage was not.
+    if (!database->checkpointed && database->stretches().empty()) {
+      Rare<"log: wiped records skipped">();
+      context_.databases.erase(db);
+      broken_.erase(db);
+    }
+    return {};
+  }
+
   void ReportLosses(bool lost_any) {
     for (const DbId db : broken_) {
+      Rare<"log: a database lost records">();
+      spdlog::error("{} and the log lack some of its records", CheckpointPath(db));
       context_.Track(db).Touch();
       context_.owner.OnLost(db);
     }
@@ -172,8 +208,9 @@ class Log::Recovery {
 
   Log& log_;
   Context& context_;
-  Lsn checkpointed_ = 0;   // The latest record that any checkpoint stands for.
-  std::set<DbId> broken_;  // No more of their records can be replayed.
+  Lsn checkpointed_ = 0;    // The latest record that any checkpoint stands for.
+  std::set<DbId> damaged_;  // Their checkpoints are.
+  std::set<DbId> broken_;   // No more of their records can be replayed.
 };
 
 Task<Result<>> Log::Open() {

@@ -2,6 +2,8 @@
 // wrong on disk is mended from there, before a restart would need it.
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "base/rare.h"
 #include "log/log.h"
 
@@ -35,13 +37,33 @@ auto ReadBack(Context& context, std::string path, Parse parse)
   co_return Fail(ErrorKind::kDamaged, "{} is damaged: {}", path, parsed.error().message);
 }
 
-// The first record from `next` on that the segment lacks.
-Result<Lsn> SkipRecords(Lsn next, Bytes segment) {
+struct Readable {
+  Lsn next = 0;                 // The first record that it lacks.
+  std::map<DbId, Lsn> spoiled;  // Each database's last record whose bytes are not intact.
+};
+
+Result<Readable> FindReadable(Lsn from, Bytes segment) {
   NEAP_LET(const SegmentContents contents, ParseSegment(std::move(segment)));
+  Readable readable{from};
   for (const Batch& batch : contents.batches) {
-    if (batch.first_lsn <= next) next = std::max(next, batch.first_lsn + batch.records.size());
+    Lsn lsn = batch.first_lsn;
+    for (const Record& record : batch.records) {
+      if (!record.intact && !record.wiped_before) readable.spoiled[record.db] = lsn;
+      ++lsn;
+    }
+    if (batch.first_lsn <= readable.next) readable.next = std::max(readable.next, lsn);
   }
-  return next;
+  return readable;
+}
+
+Failure Damaged(Lsn lsn) {
+  return Fail(ErrorKind::kDamaged, "record {} of the log is damaged", lsn);
+}
+
+// One that a checkpoint stands for may have been wiped, and is not needed.
+bool Needs(const Database* database, std::uint64_t segment, Lsn lsn) {
+  return database != nullptr && database->checkpointed < lsn &&
+         std::ranges::count(database->stretches(), segment, &Database::Stretch::segment) > 0;
 }
 
 }  // namespace
@@ -76,14 +98,20 @@ Task<Result<>> Log::ReadBackSegments() {
   const std::uint64_t last_segment = span.last_segment;
   Lsn next = span.first_lsn;
   for (std::uint64_t number = span.first_segment; number <= last_segment; ++number) {
-    const Result<Lsn> reached =
-        co_await ReadBack(context_, SegmentPath(number), std::bind_front(SkipRecords, next));
-    // It may have been freed meanwhile.
-    if (number >= span.first_segment) NEAP_CO_TRY(reached);
-    next = std::max(reached.value_or(next), span.first_lsn);
+    const Result<Readable> readable =
+        co_await ReadBack(context_, SegmentPath(number), std::bind_front(FindReadable, next));
+    next = std::max(next, span.first_lsn);
+    if (number < span.first_segment) continue;  // It was freed meanwhile.
+    NEAP_CO_TRY(readable);
+    next = std::max(next, readable->next);
+    // A torn write is no damage, and is on its way out.
+    if (context_.has_stray_bytes) continue;
+    for (const auto& [db, lsn] : readable->spoiled) {
+      if (lsn < end && Needs(context_.Find(db), number, lsn)) co_return Damaged(lsn);
+    }
   }
-  if (next >= end) co_return {};
-  co_return Fail(ErrorKind::kDamaged, "record {} of the log is damaged", next);
+  if (next < end) co_return Damaged(next);
+  co_return {};
 }
 
 Task<Result<>> Log::MendAfter(Result<> verified) {

@@ -34,6 +34,8 @@ class Rounds {
   // Until a round that begins after this call has ended. It goes on after a failure.
   Task<Result<>> Await();
   Task<Result<>> AwaitCurrent() { return attempts_.AwaitCurrent(); }
+  // About what the checkpoints of a round would cost now.
+  [[nodiscard]] std::uint64_t CopyingBytes() const;
   // The next round checkpoints every database, in new files.
   void DistrustEverything();
   [[nodiscard]] const Result<>& outcome() const { return attempts_.outcome(); }
@@ -51,7 +53,6 @@ class Rounds {
   };
 
   [[nodiscard]] std::uint64_t LimitBytes() const;
-  [[nodiscard]] std::uint64_t CopyingBytes() const;
   void WantRoom();
 
   Task<Result<>> Begin();

@@ -1,7 +1,11 @@
 // log/scouring.h: rids the log of a few databases' records ahead of time, for a purge or a drop.
+//
+// It checkpoints those databases and wipes their records, which leaves the others alone. If a round
+// would cost less, or the segments are of format 1, it has a round instead.
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "log/rounds.h"
 
@@ -22,7 +26,12 @@ class Scouring {
   [[nodiscard]] const Result<>& outcome() const { return attempts_.outcome(); }
 
  private:
+  using Databases = std::vector<Database*>;
+
   Task<Result<>> Scour(const std::set<DbId>& ids);
+  [[nodiscard]] bool WorthWiping(const Databases& databases) const;
+  Task<Result<>> WipeBefore(const Databases& databases, std::uint64_t boundary);
+  Task<Result<>> NoteWiped(const Databases& databases, std::uint64_t before);
 
   Context& context_;
   Checkpoints& checkpoints_;

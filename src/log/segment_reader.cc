@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "base/rare.h"
 #include "files/common.h"
 #include "log/span_file.h"
@@ -10,11 +12,12 @@ namespace neap::log {
 namespace {
 
 constexpr std::size_t kRecordsPerTurn = 4096;
+constexpr std::size_t kReadAhead = 8;
 
 class SegmentReader {
  public:
-  SegmentReader(io::Runtime& runtime, io::Disk& disk, BatchVisitor visit)
-      : runtime_(runtime), disk_(disk), visit_(std::move(visit)) {}
+  SegmentReader(io::Runtime& runtime, io::Disk& disk, BatchVisitor& visitor)
+      : runtime_(runtime), disk_(disk), visitor_(visitor) {}
 
   Task<Result<FoundSegments>> Read(bool expected) {
     NEAP_CO_TRY(co_await FindSegments(expected));
@@ -24,8 +27,11 @@ class SegmentReader {
       Rare<"log: missing segment">();
       Lose("a segment is missing");
     }
-    for (const auto& [number, size_bytes] : found_.sizes_bytes) {
-      NEAP_CO_TRY(co_await ReadSegment(number, size_bytes));
+    NEAP_CO_TRY(co_await ReadInOrder());
+    // Its heads may have reached the disk before the bytes of its records.
+    if (!held_.batches.empty() && visitor_.Lacks(held_.batches.back())) {
+      found_.has_stray_bytes = true;
+      held_.batches.pop_back();
     }
     NEAP_CO_TRY(co_await VisitHeld());
     KeepLastBatch();
@@ -70,10 +76,31 @@ class SegmentReader {
     co_return co_await disk_.SyncFolder(kLogFolder);
   }
 
-  Task<Result<>> ReadSegment(std::uint64_t number, std::uint64_t size_bytes) {
+  // The next few are read and checked on other threads while one is replayed.
+  Task<Result<>> ReadInOrder() {
+    Scope reading;
+    std::deque<Promise<Result<SegmentContents>>> ahead;
+    auto next = found_.sizes_bytes.begin();
+    for (const auto& [number, size_bytes] : found_.sizes_bytes) {
+      for (; next != found_.sizes_bytes.end() && ahead.size() < kReadAhead; ++next) {
+        reading.Spawn(Fulfil(Load(next->first, next->second), ahead.emplace_back()));
+      }
+      Result<SegmentContents> contents = co_await ahead.front().Get();
+      ahead.pop_front();
+      NEAP_CO_TRY(co_await TakeIn(number, std::move(contents)));
+    }
+    co_return {};
+  }
+
+  Task<Result<SegmentContents>> Load(std::uint64_t number, std::uint64_t size_bytes) {
+    NEAP_CO_LET(Bytes bytes,
+                co_await files::ReadWhole(runtime_, disk_, SegmentPath(number), size_bytes));
+    co_return co_await io::Offload(runtime_,
+                                   [bytes = std::move(bytes)] { return ParseSegment(bytes); });
+  }
+
+  Task<Result<>> TakeIn(std::uint64_t number, Result<SegmentContents> contents) {
     const std::string path = SegmentPath(number);
-    Result<SegmentContents> contents =
-        (co_await files::ReadWhole(runtime_, disk_, path, size_bytes)).and_then(ParseSegment);
     if (!contents) {
       const std::string why = fmt::format("cannot read {}: {}", path, contents.error().message);
       if (contents.error().kind != ErrorKind::kDamaged) {
@@ -83,16 +110,39 @@ class SegmentReader {
       co_return {};
     }
     found_.has_stray_bytes |= contents->has_stray_bytes;
+    found_.format = std::max(found_.format, contents->format);
+    if (contents->batches.size() == 1 && IsTornCopy(contents->batches.front())) {
+      Rare<"log: torn copy">();
+      found_.has_stray_bytes = true;
+      co_return {};
+    }
     if (contents->batches.empty()) co_return {};
 
     // After a restart the log goes on from a copy of its last batch. That settles where the older
     // segment ends, whatever became of its unsynced bytes since.
     const Lsn resumes_at = contents->batches.front().first_lsn;
-    std::erase_if(held_.batches, [=](const Batch& batch) { return batch.first_lsn >= resumes_at; });
+    const auto first = std::ranges::find_if(
+        held_.batches, [=](const Batch& batch) { return batch.first_lsn >= resumes_at; });
+    const std::vector<Batch> superseded(first, held_.batches.end());
+    held_.batches.erase(first, held_.batches.end());
     NEAP_CO_TRY(co_await VisitHeld());
+    for (const Batch& batch : superseded) {
+      if (visitor_.Lacks(batch)) {
+        found_.has_stray_bytes = true;
+      } else {
+        visitor_.OnSuperseded(batch, held_number_);
+      }
+    }
     held_ = std::move(*contents);
     held_number_ = number;
     co_return {};
+  }
+
+  // A crash at start-up can tear the copy of a batch, which must then not take the original's
+  // place.
+  [[nodiscard]] bool IsTornCopy(const Batch& copy) const {
+    const auto original = std::ranges::find(held_.batches, copy.first_lsn, &Batch::first_lsn);
+    return original != held_.batches.end() && visitor_.Lacks(copy) && !visitor_.Lacks(*original);
   }
 
   Task<Result<>> VisitHeld() {
@@ -104,7 +154,7 @@ class SegmentReader {
         // Going back would leave records that lie after the log's end, and are never durable.
         if (batch.first_lsn < found_.next_lsn) continue;
       }
-      NEAP_CO_TRY(visit_(batch, held_number_));
+      NEAP_CO_TRY(visitor_.Replay(batch, held_number_));
       found_.next_lsn = batch.first_lsn + batch.records.size();
       found_.records += batch.records.size();
       records += batch.records.size();
@@ -131,7 +181,7 @@ class SegmentReader {
 
   io::Runtime& runtime_;
   io::Disk& disk_;
-  BatchVisitor visit_;
+  BatchVisitor& visitor_;
   FoundSegments found_;
   bool has_span_ = false;
   std::vector<std::string> leftovers_;
@@ -142,8 +192,8 @@ class SegmentReader {
 }  // namespace
 
 Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
-                                         BatchVisitor visit) {
-  SegmentReader reader(runtime, disk, std::move(visit));
+                                         BatchVisitor& visitor) {
+  SegmentReader reader(runtime, disk, visitor);
   co_return co_await reader.Read(expected);
 }
 

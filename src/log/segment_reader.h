@@ -2,7 +2,6 @@
 // whole.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
@@ -16,6 +15,7 @@ struct FoundSegments {
   Span span;
   std::map<std::uint64_t, std::uint64_t> sizes_bytes;  // By number.
   Lsn next_lsn = 1;
+  Format format = Format::kV1;  // The newest of any.
   // Its sync may never have succeeded. Each earlier batch's did, or there would be no later one.
   std::optional<Batch> last_batch;
   Bytes last_segment;  // That it points into.
@@ -24,12 +24,22 @@ struct FoundSegments {
   bool has_stray_bytes = false;  // They may be any tenant's.
 };
 
-using BatchVisitor = std::function<Result<>(const Batch&, std::uint64_t segment)>;
+class BatchVisitor {
+ public:
+  // Each sound batch, in order.
+  virtual Result<> Replay(const Batch& batch, std::uint64_t segment) = 0;
+  // One that is on disk but does not count, since a later segment has a copy of it.
+  virtual void OnSuperseded(const Batch& batch, std::uint64_t segment) = 0;
+  // Whether it lacks the bytes of a record that is needed.
+  [[nodiscard]] virtual bool Lacks(const Batch& batch) const = 0;
 
-// Shows `visit` each sound batch, in order. Only when it has understood them all does it remove
-// files that a crash left behind, and nothing that shows a loss. `expected` says that something
-// else on the disk proves that there was a log.
+ protected:
+  ~BatchVisitor() = default;
+};
+
+// Only when all has been understood does it remove files that a crash left behind, and nothing that
+// shows a loss. `expected` says that something else on the disk proves that there was a log.
 Task<Result<FoundSegments>> ReadSegments(io::Runtime& runtime, io::Disk& disk, bool expected,
-                                         BatchVisitor visit);
+                                         BatchVisitor& visitor);
 
 }  // namespace neap::log

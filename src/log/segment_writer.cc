@@ -12,9 +12,15 @@ namespace neap::log {
 namespace {
 
 constexpr std::uint64_t kLeastSegmentBytes = 32 * kKiB;
-constexpr std::uint64_t kMostSegmentBytes = 8 * kMiB;
+constexpr std::uint64_t kMostZeroedBytes = 8 * kMiB;
+constexpr std::uint64_t kMostSegmentBytes = 32 * kMiB;
 constexpr std::uint64_t kMostDiskShare = 256;
 constexpr std::uint64_t kGrowth = 4;
+
+// Segments do without zeros from the first mean size of a batch, until it falls below the second.
+constexpr double kLargeBatchBytes = 32 * kKiB;
+constexpr double kSmallBatchBytes = 8 * kKiB;
+constexpr double kBatchesInMean = 16;
 
 // Replaying a record takes as long as replaying this many bytes.
 constexpr std::uint64_t kRecordWeight = 256;
@@ -31,6 +37,8 @@ constexpr Duration kFullDiskPause = 100ms;
 Task<Result<>> SegmentWriter::Start(FoundSegments found,
                                     std::function<void(const Record&, const Placed&)> copied) {
   span_.Adopt(found.span);
+  found_format_ = found.format;
+  moved_on_ = runtime_.Now();
   next_lsn_ = found.next_lsn;
   for (const auto& [number, size_bytes] : found.sizes_bytes) {
     on_disk_.push_back({number, size_bytes});
@@ -57,27 +65,37 @@ Task<Result<>> SegmentWriter::Start(FoundSegments found,
 
 Placed SegmentWriter::Append(const Record& record, Duration keep_at_most) {
   // Leave the last eighth, so that few batches run past the zeros.
-  if (spare_ && current_->used_bytes > current_->zeroed_bytes / 8 * 7) MoveOn();
+  if (spare_ && Used(7.0 / 8)) MoveOn();
   if (queue_.empty() || queue_.back().segment != current_) Enqueue(runtime_.WallTime());
   Queued& open = queue_.back();
-  open.batch.Add(record, keep_at_most);
+  std::optional<Extent> extent = open.batch.Add(record, keep_at_most);
+  if (extent) extent->offset += open.offset;
   const std::uint64_t end = open.offset + open.batch.size_bytes();
   const std::uint64_t added = end - std::exchange(current_->used_bytes, end);
   unrolled_bytes_ += added;
   weight_ += added + kRecordWeight;
-  if (!spare_ && end > current_->zeroed_bytes / 2) spare_wanted_.NotifyAll();
-  return {next_lsn_++, current_->number};
+  if (!spare_ && Used(0.5)) spare_wanted_.NotifyAll();
+  return {next_lsn_++, current_->number, extent};
+}
+
+// Whether so much of the current segment is used, or it no longer suits.
+bool SegmentWriter::Used(double share) const {
+  return static_cast<double>(current_->used_bytes) >
+             share * static_cast<double>(current_->room_bytes) ||
+         (!current_->zeroed && batch_bytes_ < kSmallBatchBytes);
 }
 
 void SegmentWriter::Enqueue(Instant written) {
   current_->has_batches = true;
-  queue_.push_back(
-      {current_, current_->used_bytes, runtime_.Now(), BatchBuilder(next_lsn_, written)});
+  queue_.push_back({current_, current_->used_bytes, runtime_.Now(),
+                    BatchBuilder(current_->format, next_lsn_, written)});
   queued_.NotifyAll();
 }
 
 void SegmentWriter::MoveOn() {
-  const std::uint64_t size_bytes = std::max(current_->used_bytes, current_->zeroed_bytes);
+  const std::uint64_t size_bytes =
+      std::max(current_->used_bytes, current_->zeroed ? current_->room_bytes : 0);
+  moved_on_ = runtime_.Now();
   weight_ += size_bytes - current_->used_bytes;
   std::ranges::lower_bound(on_disk_, current_->number, {}, &OnDisk::number)->size_bytes =
       size_bytes;
@@ -108,6 +126,7 @@ Task<Result<>> SegmentWriter::CommitNext() {
   NEAP_CHECK(last_lsn > durable_);
   committing_since_ = next.since;
   const Bytes bytes = std::move(next.batch).Finish(next.segment->salt, next.offset);
+  batch_bytes_ += (static_cast<double>(bytes.size()) - batch_bytes_) / kBatchesInMean;
   const Uptime began = runtime_.Now();
   // Each try writes every byte again, so nothing rests on what a failed one left behind.
   for (bool warned = false;; co_await io::Sleep(runtime_, kFullDiskPause)) {
@@ -141,6 +160,7 @@ Task<Result<SegmentWriter::Boundary>> SegmentWriter::Roll() {
   // An append can take the spare while this waits for it.
   const auto leaves = [this] { return current_->has_batches || distrusted_; };
   while (leaves() && !spare_) {
+    if (const files::ErrandRef filling = filling_.lock()) filling->Hurry();
     NEAP_CO_TRY(co_await MakeSpare(errands_.space().low() ? 0 : unrolled_bytes_));
   }
   if (leaves()) MoveOn();
@@ -181,7 +201,10 @@ void SegmentWriter::Distrust() {
 Task<> SegmentWriter::KeepSpare() {
   for (;;) {
     co_await spare_wanted_.Wait();
-    if (const Result<> made = co_await MakeSpare(current_->zeroed_bytes * kGrowth); !made) {
+    // The first half of the current one lasted so long, and the spare is needed before the second
+    // has.
+    const Duration within = std::min<Duration>((runtime_.Now() - moved_on_) / 4, 2s);
+    if (const Result<> made = co_await MakeSpare(current_->room_bytes * kGrowth, within); !made) {
       Rare<"log: no spare segment">();
       spdlog::warn("cannot prepare a log segment: {}", made.error().message);
       co_await io::Sleep(runtime_, files::kDiskRetryDelay);
@@ -189,23 +212,27 @@ Task<> SegmentWriter::KeepSpare() {
   }
 }
 
-Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes) {
+Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes, Duration within) {
   const Semaphore::Permit permit = co_await changing_span_.Acquire();
   if (spare_) co_return {};
   if (!unpublished_) {
     if (const io::DiskSpace& disk = errands_.space().measured(); disk.total_bytes > 0) {
       size_bytes = std::min({size_bytes, disk.total_bytes / kMostDiskShare, disk.free_bytes / 8});
     }
+    const bool zeroed = batch_bytes_ < kLargeBatchBytes || errands_.space().low();
     auto segment = std::make_shared<Segment>(
         Segment{.number = span().last_segment + 1,
                 .salt = runtime_.random().Next(),
-                .zeroed_bytes = std::clamp(size_bytes, kLeastSegmentBytes, kMostSegmentBytes)});
-    if (const Result<> filled = co_await Fill(*segment); !filled) {
+                .format = std::max(runtime_.format(), found_format_),
+                .zeroed = zeroed,
+                .room_bytes = std::clamp(size_bytes, kLeastSegmentBytes,
+                                         zeroed ? kMostZeroedBytes : kMostSegmentBytes)});
+    if (const Result<> filled = co_await Fill(*segment, within); !filled) {
       // It holds only zeros, but a full disk needs the room.
       std::ignore = co_await disk_.Remove(SegmentPath(segment->number));
       co_return filled;
     }
-    on_disk_.push_back({segment->number, segment->zeroed_bytes});
+    on_disk_.push_back({segment->number, zeroed ? segment->room_bytes : 0});
     unpublished_ = std::move(segment);
   }
   NEAP_CO_TRY(
@@ -214,15 +241,20 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes) {
   co_return {};
 }
 
-Task<Result<>> SegmentWriter::Fill(Segment& segment) {
+Task<Result<>> SegmentWriter::Fill(Segment& segment, Duration within) {
+  const std::uint64_t size_bytes = segment.zeroed ? segment.room_bytes : 0;
+  const files::ErrandRef errand = errands_.Begin(
+      {.purpose = files::Purpose::kLog, .within = within, .write_bytes = size_bytes});
+  filling_ = errand;
   NEAP_CO_LET(segment.file, co_await disk_.Create(SegmentPath(segment.number)));
   files::Appender appender(segment.file);
-  NEAP_CO_TRY(co_await appender.Append(Bytes(SegmentHeader(segment.salt))));
+  NEAP_CO_TRY(co_await appender.Append(Bytes(SegmentHeader(segment.format, segment.salt))));
   segment.used_bytes = appender.size_bytes();
-  const Bytes zeros(std::string(std::min(kZerosBytes, segment.zeroed_bytes), '\0'));
-  while (appender.size_bytes() < segment.zeroed_bytes) {
-    const std::size_t left = segment.zeroed_bytes - appender.size_bytes();
-    NEAP_CO_TRY(co_await appender.Append(zeros.Share(zeros.view().substr(0, left))));
+  const Bytes zeros(std::string(std::min(kZerosBytes, size_bytes), '\0'));
+  while (appender.size_bytes() < size_bytes) {
+    const Bytes piece = zeros.Share(zeros.view().substr(0, size_bytes - appender.size_bytes()));
+    NEAP_CO_TRY(co_await errand->TurnToWrite(piece.size()));
+    NEAP_CO_TRY(co_await appender.Append(piece));
   }
   NEAP_CO_TRY(co_await appender.Finish());
   // The span must never name a segment that a crash could take away.

@@ -1,7 +1,8 @@
 // log/segment_writer.h: group commit into the log's segments, and their making and freeing.
 //
 // A segment is filled with zeros ahead of time, so that a commit changes no file system metadata.
-// Its size follows the recent rate of writes, and no file is ever reused.
+// Large batches do without, since they would not notice and the zeros would double the writing. Its
+// size follows the recent rate of writes, and no file is ever reused.
 #pragma once
 
 #include <deque>
@@ -38,6 +39,9 @@ class SegmentWriter {
 
   // Later records go to another segment than any before.
   Task<Result<Boundary>> Roll();
+  // Where the next record goes.
+  [[nodiscard]] std::uint64_t current() const { return current_->number; }
+  [[nodiscard]] Lsn last() const { return next_lsn_ - 1; }
   // Durably takes the segments before the boundary out of the span. Then each can be freed, and the
   // caller syncs the folder. After a failure, call either again.
   Task<Result<>> Disown(Boundary boundary);
@@ -69,8 +73,10 @@ class SegmentWriter {
     std::uint64_t number = 0;
     std::shared_ptr<io::File> file;
     std::uint64_t salt = 0;
-    std::uint64_t zeroed_bytes = 0;  // Batches may go past them, at some cost.
-    std::uint64_t used_bytes = 0;    // Queued batches count.
+    Format format = Format::kV1;
+    bool zeroed = false;
+    std::uint64_t room_bytes = 0;  // Batches may go past them, at some cost.
+    std::uint64_t used_bytes = 0;  // Queued batches count.
     bool has_batches = false;
   };
   struct OnDisk {
@@ -85,14 +91,15 @@ class SegmentWriter {
   };
 
   void Enqueue(Instant written);
+  [[nodiscard]] bool Used(double share) const;
   void MoveOn();
   Task<> Commit();
   Task<Result<>> CommitNext();
   Task<bool> DiskIsFull(std::size_t wanted_bytes);
 
   Task<> KeepSpare();
-  Task<Result<>> MakeSpare(std::uint64_t size_bytes);
-  Task<Result<>> Fill(Segment& segment);
+  Task<Result<>> MakeSpare(std::uint64_t size_bytes, Duration within = {});
+  Task<Result<>> Fill(Segment& segment, Duration within);
 
   io::Runtime& runtime_;
   files::Errands& errands_;
@@ -104,6 +111,7 @@ class SegmentWriter {
   std::deque<Queued> queue_;
   std::optional<Uptime> committing_since_;
   SyncTimes sync_times_;
+  double batch_bytes_ = 0;  // A running mean.
   Signal queued_;
   Signal progress_;
 
@@ -120,6 +128,9 @@ class SegmentWriter {
   std::shared_ptr<Segment> spare_;
   std::shared_ptr<Segment> unpublished_;  // Filled, but the span may not include it yet.
   Signal spare_wanted_;
+  std::weak_ptr<files::Errand> filling_;
+  Uptime moved_on_;
+  Format found_format_ = Format::kV1;
 
   Scope scope_;
 };

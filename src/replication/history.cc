@@ -1,6 +1,7 @@
 #include "replication/history.h"
 
 #include <algorithm>
+#include <boost/range/irange.hpp>
 #include <utility>
 
 #include "base/check.h"
@@ -9,11 +10,6 @@
 
 namespace neap::replication {
 namespace {
-
-std::size_t MemoryBytes(const Entry& entry) {
-  constexpr std::size_t kOverheadBytes = 128;
-  return entry.body.size() + kOverheadBytes;
-}
 
 // Whether the engine could take it in, as the entry after `last`.
 Result<> CheckBody(const Entry& entry, LogIndex last, std::size_t families) {
@@ -69,6 +65,13 @@ std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes) const
   return entries;
 }
 
+std::optional<Instant> History::OldestWriteAfter(LogIndex index) const {
+  while (++index <= last().index) {
+    if (at(index).has_writes()) return at(index).time;
+  }
+  return std::nullopt;
+}
+
 Result<> History::CheckFit(LogIndex index, const std::vector<Entry>& entries,
                            const catalog::Database& record) const {
   if (index < committed_ || index > last().index) {
@@ -81,19 +84,15 @@ Result<> History::CheckFit(LogIndex index, const std::vector<Entry>& entries,
 
 void History::Append(Entry entry) {
   NEAP_CHECK(entry.epoch >= last().epoch && entry.time >= time());
-  memory_bytes_ += MemoryBytes(entry);
-  entries_.push_back(std::move(entry));
+  entries_.Append(std::move(entry));
 }
 
 void History::TruncateAfter(LogIndex index) {
   NEAP_CHECK(index >= committed_);
-  while (last().index > index) {
-    memory_bytes_ -= MemoryBytes(entries_.back());
-    entries_.pop_back();
-  }
+  entries_.Truncate(index - base());
 }
 
-std::vector<Bytes> History::Commit(LogIndex index, const Applied& applied) {
+Entries::Dropped History::Commit(LogIndex index, const Applied& applied) {
   while (committed_ < index) {
     const Entry& entry = at(++committed_);
     if (!entry.is_edit) continue;
@@ -101,17 +100,12 @@ std::vector<Bytes> History::Commit(LogIndex index, const Applied& applied) {
     const std::vector<FileId> dropped = engine::Apply(manifest_, edit);
     if (applied) applied(edit, dropped);
   }
-  std::vector<Bytes> flushed;
-  while (base() < committed_) {
-    Entry& first = entries_.front();
-    if (first.has_writes() && base() >= manifest_.flushed_index) break;
-    base_ = {first.epoch, base() + 1};
-    base_time_ = first.time;
-    memory_bytes_ -= MemoryBytes(first);
-    if (first.has_writes()) flushed.push_back(std::move(first.body));
-    entries_.pop_front();
-  }
-  return flushed;
+  LogIndex covered = std::clamp(manifest_.flushed_index, base(), committed_);
+  while (covered < committed_ && !at(covered + 1).has_writes()) ++covered;
+  if (covered == base()) return {};
+  const Entry& newest = at(covered);
+  base_time_ = newest.time;
+  return entries_.DropFront(covered - std::exchange(base_, {newest.epoch, covered}).index);
 }
 
 Snapshot History::ToSnapshot() const {
@@ -120,11 +114,14 @@ Snapshot History::ToSnapshot() const {
 
 Outline History::ToOutline() const {
   Outline outline{{base_}, committed_};
-  for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const std::uint64_t epoch = entry->epoch;
-    entry = std::ranges::upper_bound(entry, entries_.end(), epoch, {}, &Entry::epoch);
+  for (LogIndex end = base(); end < last().index;) {
+    const std::uint64_t epoch = at(end + 1).epoch;
+    const auto rest = boost::irange(end + 1, last().index + 1);
+    end += std::partition_point(rest.begin(), rest.end(),
+                                [&](LogIndex index) { return at(index).epoch == epoch; }) -
+           rest.begin();
     if (outline.epoch_ends.back().epoch == epoch) outline.epoch_ends.pop_back();
-    outline.epoch_ends.push_back({epoch, base() + (entry - entries_.begin())});
+    outline.epoch_ends.push_back({epoch, end});
   }
   return outline;
 }
@@ -155,11 +152,6 @@ engine::Edit EditOf(const Entry& entry) {
   Result<engine::Edit> edit = Decode<engine::Edit>(entry.body);
   NEAP_CHECK(entry.is_edit && edit.has_value());
   return std::move(*edit);
-}
-
-std::optional<Instant> OldestWrite(const std::vector<Entry>& entries) {
-  const auto found = std::ranges::find_if(entries, &Entry::has_writes);
-  return found == entries.end() ? std::nullopt : std::optional(found->time);
 }
 
 }  // namespace neap::replication

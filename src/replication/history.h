@@ -6,7 +6,6 @@
 
 #include <compare>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -15,6 +14,7 @@
 #include "base/result.h"
 #include "catalog/records.h"
 #include "engine/manifest.h"
+#include "replication/entries.h"
 
 namespace neap::replication {
 
@@ -26,15 +26,6 @@ struct Position {
   LogIndex index = 0;
 
   auto operator<=>(const Position&) const = default;
-};
-
-struct Entry {
-  std::uint64_t epoch = 0;
-  Instant time{};
-  bool is_edit = false;
-  Bytes body;  // An encoded engine::Edit, or the engine's writes. If empty, only the time counts.
-
-  [[nodiscard]] bool has_writes() const { return !is_edit && !body.empty(); }
 };
 
 // A whole log, as it is stored and sent.
@@ -52,6 +43,7 @@ struct Outline {
   LogIndex committed = 0;
 };
 
+// A copy costs little more than its manifest does, and may be handed to another thread.
 class History {
  public:
   // Told of each edit just after it is applied, with the files that it put out of use.
@@ -65,11 +57,14 @@ class History {
   [[nodiscard]] LogIndex committed() const { return committed_; }
   [[nodiscard]] Position last() const;
   [[nodiscard]] Instant time() const;
-  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] std::size_t memory_bytes() const { return entries_.memory_bytes(); }
   // `index` is in (base, last].
   [[nodiscard]] const Entry& at(LogIndex index) const;
   // The entries after `index`: at least one if there is any, and more up to about `limit_bytes`.
   [[nodiscard]] std::vector<Entry> After(LogIndex index, std::size_t limit_bytes = SIZE_MAX) const;
+
+  // The time of the first entry after `index` that has a tenant's writes.
+  [[nodiscard]] std::optional<Instant> OldestWriteAfter(LogIndex index) const;
 
   // Whether `entries`, from the primary in `record`, may replace whatever is after `index`.
   [[nodiscard]] Result<> CheckFit(LogIndex index, const std::vector<Entry>& entries,
@@ -79,8 +74,8 @@ class History {
   // `index` is not before committed().
   void TruncateAfter(LogIndex index);
   // Applies the edits up to `index`, and forgets the entries that the manifest then covers.
-  // Returns their writes, which may be too many to free at once.
-  std::vector<Bytes> Commit(LogIndex index, const Applied& applied = nullptr);
+  // Returns them, since they may be too many to free at once.
+  Entries::Dropped Commit(LogIndex index, const Applied& applied = nullptr);
 
   [[nodiscard]] Snapshot ToSnapshot() const;
   [[nodiscard]] Outline ToOutline() const;
@@ -92,8 +87,7 @@ class History {
   Position base_;
   Instant base_time_{};
   LogIndex committed_ = 0;
-  std::deque<Entry> entries_;
-  std::size_t memory_bytes_ = 0;
+  Entries entries_;
 };
 
 // Whether it is a log that the primary in `record` could have.
@@ -101,8 +95,5 @@ class History {
 
 // The edit in an entry that has one. Entries are checked on their way into a log, so it decodes.
 [[nodiscard]] engine::Edit EditOf(const Entry& entry);
-
-// The time of the first entry with a tenant's writes.
-[[nodiscard]] std::optional<Instant> OldestWrite(const std::vector<Entry>& entries);
 
 }  // namespace neap::replication

@@ -6,20 +6,19 @@ namespace neap::replication {
 namespace {
 
 // A turn on a busy host can log thousands of small writes, and freeing must not fall behind.
-constexpr std::size_t kMostTurns = 64;
-constexpr std::size_t kLeastPerTurn = 128;
+constexpr std::size_t kMostTurns = 256;
 
 }  // namespace
 
-void Reclaimer::Free(std::vector<Bytes> writes) {
-  if (writes.size() > kLeastPerTurn) scope_.Spawn(FreeByTurns(std::move(writes)));
+void Reclaimer::Free(Entries::Dropped chunks) {
+  if (chunks.size() > 1) scope_.Spawn(FreeByTurns(std::move(chunks)));
 }
 
-Task<> Reclaimer::FreeByTurns(std::vector<Bytes> writes) {
-  const std::size_t per_turn = std::max(kLeastPerTurn, writes.size() / kMostTurns);
-  while (!writes.empty()) {
+Task<> Reclaimer::FreeByTurns(Entries::Dropped chunks) {
+  const std::size_t per_turn = 1 + (chunks.size() / kMostTurns);
+  while (!chunks.empty()) {
     co_await io::Yield(runtime_);
-    writes.resize(writes.size() - std::min(per_turn, writes.size()));
+    chunks.resize(chunks.size() - std::min(per_turn, chunks.size()));
   }
 }
 

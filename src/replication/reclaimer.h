@@ -5,10 +5,8 @@
 // allocator hands the memory back to the thread that took it, which then does the work in one go.
 #pragma once
 
-#include <vector>
-
-#include "base/bytes.h"
 #include "io/runtime.h"
+#include "replication/entries.h"
 
 namespace neap::replication {
 
@@ -16,10 +14,10 @@ class Reclaimer {
  public:
   explicit Reclaimer(io::Runtime& runtime) : runtime_(runtime) {}
 
-  void Free(std::vector<Bytes> writes);
+  void Free(Entries::Dropped chunks);
 
  private:
-  Task<> FreeByTurns(std::vector<Bytes> writes);
+  Task<> FreeByTurns(Entries::Dropped chunks);
 
   io::Runtime& runtime_;
   Scope scope_;

@@ -116,8 +116,8 @@ Result<> Replicas::Replay(DbId db, Bytes record) { return Ensure(db).store().Rep
 
 void Replicas::OnLost(std::optional<DbId> db) {
   spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");
-  if (db) return Ensure(*db).store().OnRecordsLost(true);
-  for (const auto& [id, replica] : replicas_) replica->store().OnRecordsLost(false);
+  if (db) return Ensure(*db).store().OnRecordsLost();
+  for (const auto& [id, replica] : replicas_) replica->store().OnRecordsLost();
 }
 
 log::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }

@@ -58,10 +58,9 @@ Result<> Store::Replay(const Bytes& bytes) {
   return {};
 }
 
-void Store::OnRecordsLost(bool checkpoint_too) {
+void Store::OnRecordsLost() {
   Rare<"replication: a replica lost part of its log">();
   standing_ = Standing::kUnsound;
-  if (checkpoint_too) history_ = History();
 }
 
 void Store::OnOpened(std::vector<files::FileRef> files) {
@@ -74,9 +73,11 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
 }
 
 log::Summary Store::Summarize() const {
-  const Record whole = Whole{record_, standing_ != Standing::kUnsound, history_.ToSnapshot()};
-  return {[whole] { return Serialize(whole); },
-          OldestWrite(std::get<Whole>(whole).snapshot.entries)};
+  const bool witness = standing_ != Standing::kUnsound;
+  return {[record = record_, witness, history = history_] {
+            return Serialize(Whole{record, witness, history.ToSnapshot()});
+          },
+          OldestUnflushed()};
 }
 
 void Store::OnDurable() {
@@ -129,10 +130,7 @@ purge::Places Store::Places() const {
 }
 
 std::optional<Instant> Store::OldestUnflushed() const {
-  for (LogIndex index = history_.base() + 1; index <= history_.last().index; ++index) {
-    if (history_.at(index).has_writes()) return history_.at(index).time;
-  }
-  return std::nullopt;
+  return history_.OldestWriteAfter(history_.base());
 }
 
 void Store::NoteHolders(catalog::Database& next) const {
@@ -176,9 +174,10 @@ void Store::TruncateAfter(LogIndex index) {
 void Store::Persist() {
   if (persisted_ == history_.last().index && !changed_) return;
   const Record suffix = Suffix{persisted_, history_.committed(), history_.After(persisted_)};
+  const std::optional<Instant> data_from = history_.OldestWriteAfter(persisted_);
   persisted_ = history_.last().index;
   changed_ = false;
-  Write(Serialize(suffix), OldestWrite(std::get<Suffix>(suffix).entries));
+  Write(Serialize(suffix), data_from);
 }
 
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {

@@ -24,7 +24,7 @@ class Store {
 
   // While the host opens its log, in this order.
   [[nodiscard]] Result<> Replay(const Bytes& bytes);
-  void OnRecordsLost(bool checkpoint_too);
+  void OnRecordsLost();
   void OnOpened(std::vector<files::FileRef> files);
 
   [[nodiscard]] log::Summary Summarize() const;

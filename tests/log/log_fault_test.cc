@@ -20,6 +20,7 @@ class Workload {
  public:
   explicit Workload(std::uint64_t seed) : host(seed, {.max_bytes = 100 * kKiB}) {
     spdlog::set_level(spdlog::level::off);
+    if (seed % 4 == 0) host.machine.runtime().set_format(Format::kV1);
   }
 
   Task<> Run(int steps) {
@@ -28,6 +29,7 @@ class Workload {
     CheckReplay();
     for (int step = 0; step < steps; ++step) {
       const DbId db{random_.Below(kDatabases)};
+      if (random_.Chance(0.002)) host.machine.runtime().set_format(Format::kV2);
       if (random_.Chance(0.03)) {
         host.machine.Spawn(Scour(db));
       } else if (!model_[db].erasing) {
@@ -113,6 +115,8 @@ TEST(LogFaults, RepeatedCrashesOnAFailingDiskLoseNothing) {
       const bool failing = random.Chance(0.5);
       host.disk.conditions().sync_error_chance = failing ? 0.03 : 0;
       host.disk.conditions().write_error_chance = failing ? 0.01 : 0;
+      host.disk.conditions().name_error_chance = failing ? 0.01 : 0;
+      host.disk.conditions().late_error_chance = failing ? 0.01 : 0;
       host.machine.Spawn(workload.Run(200));
       host.world.RunFor(random.Between(0ms, random.Chance(0.3) ? 15ms : 150ms));
       if (random.Chance(0.2)) host.world.RunFor(3s);

@@ -184,13 +184,32 @@ TEST_F(LogTest, ATornTailIsNoLossAndItsBytesGo) {
   EXPECT_EQ(host.log->OldestData(kB), std::nullopt);
 }
 
+TEST_F(LogTest, ATornCopyOfTheLastBatchDoesNotReplaceIt) {
+  host.Commit(kA, "saved");
+  ASSERT_TRUE(host.Reboot());
+  const std::string copy = host.disk.Search("saved").at(1);
+  ASSERT_TRUE(RebootWith([&](auto& files) { files[copy][files[copy].find("saved")] = 0; }));
+  EXPECT_THAT(host.records[kA], ElementsAre("saved"));
+}
+
+TEST_F(LogTest, LargeBatchesDoWithoutZerosAndSmallOnesGetThemBack) {
+  const auto zeros = [&] {
+    return std::ranges::count(host.disk.Contents(host.disk.Paths().back()), 0);
+  };
+  for (int i = 0; i < 100; ++i) host.Commit(kA, std::string(100 * kKiB, 'x'));
+  EXPECT_LT(host.disk.UsedBytes(), 101 * (100 * kKiB));
+  for (int i = 0; i < 100; ++i) host.Commit(kA, "small");
+  host.world.RunFor(1s);
+  EXPECT_GT(zeros(), kMiB);
+}
+
 TEST_F(LogTest, AValueCannotPoseAsABatch) {
   host.Commit(kA, "real");
   // A tenant who knew even the salt could not know where its value would lie.
   const std::string segment = SegmentWith("real");
   std::uint64_t salt = 0;
   std::memcpy(&salt, &host.disk.Contents(segment)[32], sizeof(salt));
-  BatchBuilder forged(2, host.world.WallTime());
+  BatchBuilder forged(kNewestFormat, 2, host.world.WallTime());
   const std::string record = Encode(Records{"forged"});
   forged.Add({kB, 0, std::nullopt, record}, 1h);
   const Bytes bytes = std::move(forged).Finish(salt, 0);
@@ -266,7 +285,7 @@ TEST_F(LogTest, VerifyingFindsDamageInAnyFileAndMendsIt) {
   for (const auto& harm : harms) {
     host.Commit(kA, "first");
     host.Flush(kB, 24h);
-    ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+    for (const DbId db : {kA, kB}) ASSERT_TRUE(host.world.Run(host.log->Scour(db)));
     host.Commit(kB, "last");
     ASSERT_TRUE(verify());
     harm();
