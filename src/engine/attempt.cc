@@ -11,31 +11,45 @@
 namespace neap::engine {
 namespace {
 
-// One call's work: about a millisecond.
-constexpr std::size_t kPageBytes = kMiB;
+// One call's work.
+constexpr std::size_t kPageBytes = 256 * kKiB;
+constexpr std::size_t kPageKeys = 1024;
 constexpr std::size_t kVisitsPerCall = 8192;
 
-// A transaction may read a great deal, and compute between its reads. It lets heartbeats and other
-// tenants in after this much of either. A scan counts as many gets.
-constexpr std::size_t kGetsPerTurn = 512;
-constexpr Duration kTurn = 2ms;
-constexpr std::size_t kGetsPerScan = 128;
-constexpr std::size_t kGetsPerGlance = 32;  // At the clock. A usual pipeline never pays for one.
+// Beside the bytes that they move.
+constexpr std::size_t kGetCost = kOperationCost / 2;
+constexpr std::size_t kWriteCost = kOperationCost / 4;
+constexpr std::size_t kLookCost = 2 * kOperationCost;
+constexpr std::size_t kVisitCost = 48;
+
+// What it takes to find one of its own writes again.
+constexpr std::size_t kWriteIndexBytes = 64;
+
+Task<> PayForOrdering(Meter& meter) {
+  meter.Spend(100 * kOperationCost);
+  if (meter.ShouldRest()) co_await meter.Rest();
+}
 
 }  // namespace
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
-                 Watchlist& watchlist)
+                 Watchlist& watchlist, Changes::List& listings, Meter& meter)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
       watchlist_(watchlist),
+      listings_(listings),
+      meter_(meter),
       now_(context.journal.Now()),
-      start_(context.journal.last()) {}
+      start_(context.journal.last()) {
+  meter_.Begin();
+}
 
 Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_view key) {
   NEAP_CHECK(family < tree_.families());
-  if (TurnIsOver(1)) co_await io::Yield(context_.shared.runtime);
+  if (meter_.MustRest()) co_await meter_.Rest();
+  meter_.Spend(kGetCost + key.size());
+  if (!meter_.Take(sizeof(KeyRead))) co_return Meter::Starved();
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
   std::optional<FamilyKeys::Hit> hit;
@@ -48,11 +62,12 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
     co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry};
   }
 
-  const table::Probe probe(key);
+  const table::Probe probe(key, meter_);
   std::optional<table::Found> found = tree_.GetCached(family, probe);
   if (!found) {
     NEAP_CO_LET(found, co_await tree_.Get(family, probe));
   }
+  meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
   co_return Value{std::move(found->value), found->expiry};
 }
@@ -72,16 +87,6 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
   return std::nullopt;
 }
 
-bool Attempt::TurnIsOver(std::size_t gets) {
-  const std::size_t before = std::exchange(turn_gets_, turn_gets_ + gets);
-  if (before / kGetsPerGlance == turn_gets_ / kGetsPerGlance) return false;
-  const Uptime now = context_.shared.runtime.Now();
-  if (before < kGetsPerGlance) turn_ends_ = now + kTurn;
-  if (turn_gets_ < kGetsPerTurn && now < turn_ends_) return false;
-  turn_gets_ = 0;
-  return true;
-}
-
 bool Attempt::Alive(const std::optional<Expiry>& expiry) {
   if (!expiry) return true;
   if (*expiry > ToExpiry(now_)) {
@@ -94,39 +99,54 @@ bool Attempt::Alive(const std::optional<Expiry>& expiry) {
 
 Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t limit) {
   NEAP_CHECK(family < tree_.families());
-  ++scans_;
+  // A first look is short. Resting before it would only give writers time to outdate the attempt.
+  if (scans_++ == 0 ? meter_.MustRest() : meter_.ShouldRest()) co_await meter_.Rest();
   if (std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
     scanned_.push_back(family);
   }
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
-    if (memtable) co_await memtable->Order(context_.shared.runtime, family);
+    if (memtable) co_await memtable->Order(family, [this] { return PayForOrdering(meter_); });
   }
   NEAP_CO_LET(const Place place, co_await tree_.Locate(family, range.start));
   View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
             {.values = limit, .visits = kVisitsPerCall});
   observed_index_ = std::max(observed_index_, view.newest_index());
+  meter_.Spend(kLookCost + view.memory_bytes());
   co_return view;
+}
+
+Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents contents,
+                                                       View::Visitor visit) {
+  Meter::Loan loan(meter_);
+  NEAP_CO_TRY(loan.Resize(view.memory_bytes()));
+  const auto visit_alive = [&](const table::Entry& entry) {
+    if (!Alive(entry.expiry)) return true;
+    return visit({entry.key, contents == Contents::kKeys ? "" : entry.value, entry.expiry});
+  };
+  Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);
+  meter_.Spend((kVisitsPerCall - view.visits_left()) * kVisitCost);
+  if (meter_.starved()) co_return Meter::Starved();
+  co_return next;
 }
 
 Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit,
                                  Contents contents) {
-  if (TurnIsOver(kGetsPerScan)) co_await io::Yield(context_.shared.runtime);
   if (range.empty()) co_return Page{};
   if (limit == 0) co_return Page{.next = std::move(range.start)};
   NEAP_CO_LET(View view, co_await Look(family, std::move(range), limit));
 
+  Meter::Loan loan(meter_);
   std::string copied;
   std::vector<std::pair<std::size_t, std::size_t>> sizes;
   const auto visit = [&](const table::Entry& entry) {
-    if (!Alive(entry.expiry)) return true;
-    const std::string_view value = contents == Contents::kKeys ? "" : entry.value;
-    copied.append(entry.key).append(value);
-    sizes.emplace_back(entry.key.size(), value.size());
-    return sizes.size() < limit && copied.size() < kPageBytes;
+    copied.append(entry.key).append(entry.value);
+    sizes.emplace_back(entry.key.size(), entry.value.size());
+    return loan.Resize(copied.size()) && sizes.size() < limit && copied.size() < kPageBytes;
   };
   Page page;
-  NEAP_CO_LET(page.next, co_await view.Walk(contents, visit));
+  NEAP_CO_LET(page.next, co_await Walk(view, contents, visit));
+  meter_.Spend(copied.size());
   page.dead_keys = kVisitsPerCall - view.visits_left() - sizes.size();
 
   const Bytes all(std::move(copied));
@@ -140,18 +160,71 @@ Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t
   co_return page;
 }
 
+Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
+  const bool first = key_reads_.empty() && scans_ == 0 && !has_writes();
+  Changes changes(family, query, meter_);
+  if (first) listings_.push_back(changes);
+
+  Listing listing;
+  std::size_t visits = 0;
+  std::optional<std::string> next = query.range.start;
+  Mark mark = start_;
+  Instant now = now_;
+  while (next && query.range.EndsAfter(*next) && listing.size < query.limit) {
+    const std::size_t limit = std::min(query.limit - listing.size, kPageKeys);
+    NEAP_CO_LET(View view, co_await Look(family, {*std::move(next), query.range.end}, limit));
+    Listing::Piece piece;
+    std::size_t page_bytes = 0;
+    const std::size_t until = visits + limit;
+    Meter::Loan loan(meter_);
+    const auto visit = [&](const table::Entry& entry) {
+      if (!query.wants || query.wants(entry.key)) piece.Add(entry);
+      page_bytes += entry.key.size() + entry.value.size();
+      return ++visits < until && page_bytes < kPageBytes;
+    };
+    NEAP_CO_TRY(loan.Resize(limit * kVisitCost));
+    NEAP_CO_LET(next, co_await Walk(view, query.contents, visit));
+    meter_.Spend(page_bytes);
+    if (!meter_.Take(piece.memory_bytes())) co_return Meter::Starved();
+    listing.Add(std::move(piece));
+    if (visits > query.most_visits) listing.outcome = Listing::Outcome::kTooManyVisits;
+    if (listing.size_bytes > query.most_bytes) listing.outcome = Listing::Outcome::kTooManyBytes;
+    // What it has found does not reach the client, so there is no moment to hold it to.
+    if (listing.outcome != Listing::Outcome::kWhole) break;
+    if (!changes.any()) continue;
+    mark = context_.journal.last();
+    now = context_.journal.Now();
+    NEAP_CO_TRY(co_await changes.Absorb(next));
+  }
+  changes.unlink();
+  // One look sees one moment by itself.
+  if (!first || (scans_ <= 1 && listing.outcome == Listing::Outcome::kWhole)) co_return listing;
+
+  if (mark.index > start_.index && listing.outcome == Listing::Outcome::kWhole) {
+    Rare<"engine: a listing caught up with writes">();
+    start_ = mark;
+    now_ = now;
+    observed_index_ = std::max(observed_index_, mark.index);
+    first_to_expire_ = Expiry::max();
+    const auto alive = [this](const std::optional<Expiry>& expiry) { return Alive(expiry); };
+    NEAP_CO_LET(listing, co_await changes.Apply(std::move(listing), alive));
+    cut_short_ = next && query.range.EndsAfter(*next) && listing.size < query.limit;
+  }
+  listed_scans_ = scans_;
+  co_return listing;
+}
+
 Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
-  if (TurnIsOver(kGetsPerScan)) co_await io::Yield(context_.shared.runtime);
   NEAP_CO_LET(View view, co_await Look(family, {std::move(start), {}}, kVisitsPerCall));
   if (const table::Counts* counts = view.WholeRun(); counts && Alive(counts->first_expiry)) {
     co_return Tally{counts->entries - counts->tombstones, view.Beyond()};
   }
   Tally tally;
-  const auto visit = [&](const table::Entry& entry) {
-    if (Alive(entry.expiry)) ++tally.keys;
+  const auto visit = [&](const table::Entry& /*entry*/) {
+    ++tally.keys;
     return true;
   };
-  NEAP_CO_LET(tally.next, co_await view.Walk(Contents::kKeys, visit));
+  NEAP_CO_LET(tally.next, co_await Walk(view, Contents::kKeys, visit));
   co_return tally;
 }
 
@@ -190,6 +263,7 @@ void Attempt::Delete(FamilyIndex family, std::string_view key) {
 
 void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
   NEAP_CHECK(family < tree_.families());
+  if (!Pay(entry.key.size() + entry.value.size())) return;
   AppendWrite(writes_, family, entry);
   const std::uint32_t hash = memtables_.Hash(entry.key).hash;
   maybe_written_[hash % maybe_written_.size()] = true;
@@ -198,14 +272,19 @@ void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
 
 void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
   NEAP_CHECK(family < tree_.families());
-  if (range.empty()) return;
+  if (range.empty() || !Pay(range.start.size() + (range.end ? range.end->size() : 0))) return;
   AppendWrite(writes_, family, range);
   maybe_written_.set();
 }
 
+bool Attempt::Pay(std::size_t written_bytes) {
+  meter_.Spend(kWriteCost + written_bytes);
+  return meter_.Take(written_bytes + kWriteIndexBytes);
+}
+
 const std::shared_ptr<Memtable>& Attempt::Own() {
   if (!own_) own_ = memtables_.NewMemtable();
-  if (own_bytes_ < writes_.size()) {
+  if (own_bytes_ < writes_.size() && meter_.Take(writes_.size() - own_bytes_)) {
     own_->Add(0, now_, Bytes(writes_.substr(own_bytes_)));
     own_bytes_ = writes_.size();
   }
@@ -221,8 +300,9 @@ Result<> Attempt::CheckAlive() const {
 }
 
 bool Attempt::Outdated() const {
-  if (context_.journal.last().index == start_.index) return false;
-  if (key_reads_.empty() && scans_ == 0) return false;
+  if (cut_short_) return true;
+  if (!overtaken()) return false;
+  if (key_reads_.empty() && scans_ == listed_scans_ && (scans_ == 0 || !has_writes())) return false;
   if (first_to_expire_ <= ToExpiry(context_.journal.logged_time())) return true;
   // One scan sees one moment.
   if (key_reads_.empty() && scans_ == 1 && !has_writes()) return false;

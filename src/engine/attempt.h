@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 
+#include "engine/changes.h"
 #include "engine/context.h"
 #include "engine/memtable.h"
 #include "engine/transaction.h"
@@ -22,14 +23,17 @@ namespace neap::engine {
 
 class Attempt final : public Transaction {
  public:
-  Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist);
+  Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
+          Changes::List& listings, Meter& meter);
 
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
+  [[nodiscard]] Meter& meter() const override { return meter_; }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
   Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
                           Contents contents) override;
+  Task<Result<Listing>> List(FamilyIndex family, Query query) override;
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
@@ -39,12 +43,15 @@ class Attempt final : public Transaction {
   void Delete(FamilyIndex family, std::string_view key) override;
   void DeleteRange(FamilyIndex family, KeyRange range) override;
 
+  // Whether anything has been logged since it began.
+  [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
   // Fails if a key that it found alive may have expired more than kMostLag ago.
   [[nodiscard]] Result<> CheckAlive() const;
 
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
+  [[nodiscard]] std::size_t written_bytes() const { return writes_.size(); }
   [[nodiscard]] Bytes TakeWrites();
   // The newest log entry that it read.
   [[nodiscard]] LogIndex observed_index() const { return observed_index_; }
@@ -67,17 +74,21 @@ class Attempt final : public Transaction {
   std::optional<FamilyKeys::Hit> FindLogged(FamilyIndex family, const HashedKey& key,
                                             const std::shared_ptr<Memtable>*& holder);
   KeyHistory HistoryOf(FamilyIndex family, std::string_view key);
-  // Counts work that is about to be done. If true, the caller yields first.
-  bool TurnIsOver(std::size_t gets);
+  // For a write. If it can't, the write is dropped, since nothing will be logged.
+  bool Pay(std::size_t written_bytes);
   // Whether a value with this expiry is still there.
   bool Alive(const std::optional<Expiry>& expiry);
   Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
+  // Visits the view's live keys, as View::Walk does.
+  Task<Result<std::optional<std::string>>> Walk(View& view, Contents contents, View::Visitor visit);
   [[nodiscard]] bool OutdatedBy(const Memtable& memtable) const;
 
   const Context& context_;
   const Memtables& memtables_;
   Tree& tree_;
   Watchlist& watchlist_;
+  Changes::List& listings_;
+  Meter& meter_;
   Instant now_;
   Mark start_;
 
@@ -88,9 +99,9 @@ class Attempt final : public Transaction {
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
   absl::InlinedVector<FamilyIndex, 2> scanned_;
-  std::size_t turn_gets_ = 0;
-  Uptime turn_ends_;
   std::size_t scans_ = 0;
+  std::size_t listed_scans_ = 0;  // The first so many are one listing, all of the moment `start_`.
+  bool cut_short_ = false;  // Deletes left that listing with fewer keys than there are to give.
   LogIndex observed_index_ = 0;
   std::optional<Expiry> last_expired_;
   Expiry first_to_expire_ = Expiry::max();  // Among the keys that it found alive.

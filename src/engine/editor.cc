@@ -157,7 +157,8 @@ Task<Result<>> Editor::Ready(Reserving& request) {
   for (const SliceRef& slice : slices) {
     NEAP_CO_LET(request.places.emplace_back(), co_await tree_.Locate(slice));
   }
-  co_await memtables_.active()->Order(context_.shared.runtime, slices.front()->family);
+  co_await memtables_.active()->Order(slices.front()->family,
+                                      [this] { return io::Yield(context_.shared.runtime); });
   co_return {};
 }
 

@@ -19,6 +19,8 @@
 namespace neap::engine {
 namespace {
 
+constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
+
 // A transaction's hold on Parts::writers.
 class Turn {
  public:
@@ -43,6 +45,9 @@ class Turn {
 struct Engine::Parts {
   explicit Parts(const Context& given) : context(given) {}
 
+  Task<Result<LogIndex>> Try(Intent intent, Body body);
+  [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
+  Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, Fence* fence);
 
@@ -61,6 +66,7 @@ struct Engine::Parts {
   Throttle throttle{context, flusher, agenda};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
+  Changes::List listings;
 };
 
 Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
@@ -104,28 +110,51 @@ void Engine::OnSettings() {
 void Engine::OnShortOfSpace() { parts_->dead_space.OnChange(); }
 
 Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
-  Parts& parts = *parts_;
-  if (intent.grows) NEAP_CO_TRY(parts.quota.CheckGrowth());
-  if (intent.writes && parts.throttle.engaged()) NEAP_CO_TRY(co_await parts.throttle.Wait());
-
-  Turn turn(parts.context);
-  {
-    Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
-    NEAP_CO_TRY(co_await body(attempt));
-    if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await parts.quota.Vet(attempt));
-    if (parts.MustWaitForTurn(attempt)) co_await turn.Take(parts.writers);
-    if (!attempt.Outdated()) co_return parts.Log(attempt, intent.fence);
+  Meter& meter = *intent.meter;
+  for (;;) {
+    Result<LogIndex> awaited = co_await parts_->Try(intent, body);
+    meter.End();
+    if (awaited || !meter.starved()) co_return awaited;
+    NEAP_CO_TRY(co_await meter.AwaitMemory());
   }
+}
 
-  // With writers held off and expiry held still, the second attempt cannot be outdated.
-  Rare<"engine: transaction run again">();
-  ++parts.context.shared.counters.transactions_rerun;
-  if (!turn.held()) co_await turn.Take(parts.writers);
-  Attempt attempt(parts.context, parts.memtables, parts.tree, parts.watchlist);
-  parts.context.exclusive_since = attempt.now();
-  NEAP_CO_TRY(co_await body(attempt));
-  if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await parts.quota.Vet(attempt));
-  co_return parts.Log(attempt, intent.fence);
+Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
+  Meter& meter = *intent.meter;
+  if (meter.MustRest()) co_await meter.Rest();
+  if (intent.grows) NEAP_CO_TRY(quota.CheckGrowth());
+  if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
+
+  Turn turn(context);
+  for (bool again = false;; again = true) {
+    Attempt attempt(context, memtables, tree, watchlist, listings, meter);
+    if (again) context.exclusive_since = attempt.now();
+    NEAP_CO_TRY(co_await body(attempt));
+    if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await quota.Vet(attempt));
+    if (meter.starved()) co_return Meter::Starved();
+    if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
+    // Any number of others may have been let in with it, and have logged while it waited.
+    if (attempt.written_bytes() >= kLargeWriteBytes && (again || attempt.overtaken())) {
+      if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
+      if (intent.grows) NEAP_CO_TRY(quota.CheckGrowth());
+      if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
+    }
+    // With writers held off and expiry held still, the second attempt cannot be outdated.
+    if (again || !attempt.Outdated()) co_return Log(attempt, intent.fence);
+    Rare<"engine: transaction run again">();
+    ++context.shared.counters.transactions_rerun;
+    if (!turn.held()) co_await turn.Take(writers);
+  }
+}
+
+bool Engine::Parts::MustWaitToWrite(Intent intent) const {
+  return intent.writes && (throttle.engaged() || intent.meter->backlogged());
+}
+
+Task<Result<>> Engine::Parts::AwaitWrite(Intent intent) {
+  if (intent.meter->backlogged()) co_await intent.meter->AwaitCommits();
+  if (throttle.engaged()) co_return co_await throttle.Wait();
+  co_return {};
 }
 
 bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
@@ -138,12 +167,15 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
 Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   Journal& journal = context.journal;
   NEAP_TRY(attempt.CheckAlive());
+  if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     Bytes writes = attempt.TakeWrites();
     context.shared.counters.logged_bytes += writes.size();
     throttle.Charge(writes.size());
     const LogIndex index = journal.Append(writes);
+    attempt.meter().Logged(writes.size());
+    for (Changes& changes : listings) changes.OnWrites(writes);
     watchlist.OnWrites(writes.view(), index);
     memtables.active()->Add(index, journal.logged_time(), std::move(writes));
     flusher.OnMemory();

@@ -34,6 +34,7 @@ struct Intent {
   bool writes = false;
   bool grows = false;  // It may store more, so Settings::max_bytes applies.
   Fence* fence = nullptr;
+  Meter* meter = &Meter::Unlimited();
 };
 
 // One moment of a database, all of it in files.

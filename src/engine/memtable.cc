@@ -44,14 +44,14 @@ void Memtable::AddAll(const Memtable& later) {
   for (const Entry& entry : later.entries_) Add(entry.index, entry.time, entry.writes);
 }
 
-Task<> Memtable::Order(io::Runtime& runtime, FamilyIndex family) const {
+Task<> Memtable::Order(FamilyIndex family, std::function<Task<>()> pause) const {
   FamilyKeys* const ordered = keys(family);
   if (ordered == nullptr) co_return;
   // The backlog shrinks at each step, however fast new keys arrive.
   for (std::size_t backlog = ordered->unordered_keys(); backlog > kKeysOrderedAtOnce;) {
     backlog -= kKeysOrderedAtOnce;
     ordered->Order(ordered->unordered_keys() - backlog);
-    co_await io::Yield(runtime);
+    co_await pause();
     backlog = std::min(backlog, ordered->unordered_keys());
   }
 }

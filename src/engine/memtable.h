@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -44,7 +45,8 @@ class Memtable {
     return family < families_.size() ? families_[family].get() : nullptr;
   }
   // Orders the family's keys, a few at a time, so that FamilyKeys::Cut has little left to do.
-  Task<> Order(io::Runtime& runtime, FamilyIndex family) const;
+  // It calls `pause` after each tenth of a millisecond or so.
+  Task<> Order(FamilyIndex family, std::function<Task<>()> pause) const;
 
   // These need an entry.
   [[nodiscard]] Instant oldest_time() const { return entries_.front().time; }

@@ -102,9 +102,9 @@ Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe) {
 }
 
 void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
-               std::string_view start, table::Contents contents) {
+               std::string_view start, table::Contents contents, Meter& meter) {
   for (const RunRef& run : runs)
-    layers.push_back({run->reader().Scan(start, contents), &run->summary().deleted});
+    layers.push_back({run->reader().Scan(start, contents, meter), &run->summary().deleted});
 }
 
 std::optional<std::string_view> LeastKey(RunSpan runs) {

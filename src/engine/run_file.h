@@ -72,7 +72,7 @@ Task<Result<>> AwaitRepairs(Runs runs);
 Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe);
 // Scans the open runs from `start`, as further layers of a merge.
 void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
-               std::string_view start, table::Contents contents);
+               std::string_view start, table::Contents contents, Meter& meter = Meter::Unlimited());
 // These two are of those that are open.
 [[nodiscard]] std::optional<std::string_view> LeastKey(RunSpan runs);
 [[nodiscard]] std::string_view GreatestKey(RunSpan runs);

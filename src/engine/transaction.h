@@ -12,9 +12,11 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/meter.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "engine/listing.h"
 #include "table/cursor.h"
 #include "table/entry.h"
 #include "table/range_set.h"
@@ -71,12 +73,18 @@ class Transaction {
   [[nodiscard]] virtual Instant now() const = 0;
   // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
+  // Its own reads and writes are charged to this. Once that has starved, nothing is logged.
+  [[nodiscard]] virtual Meter& meter() const { return Meter::Unlimited(); }
 
   // `key` must stay valid until the task ends.
   virtual Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) = 0;
   // Up to `limit` live keys, in order. Each call does a bounded amount of work.
   virtual Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
                                   Contents contents) = 0;
+  // If it is the first thing that the transaction does, the transaction moves to the listing's
+  // moment, and writes that came meanwhile do not make it run again. The listing's memory_bytes()
+  // have been taken from the meter.
+  virtual Task<Result<Listing>> List(FamilyIndex family, Query query) = 0;
   // Counts live keys from `start`. Each call does a bounded amount of work.
   virtual Task<Result<Tally>> Count(FamilyIndex family, std::string start) = 0;
   // A mark for asking WrittenSince about this key later, of this primary or another.

@@ -36,21 +36,33 @@ LogIndex View::newest_index() const {
   return newest;
 }
 
+std::size_t View::memory_bytes() const {
+  std::size_t bytes = 0;
+  for (const Unflushed& each : unflushed_) {
+    bytes += each.excerpt.items.size() * sizeof(Excerpt::Item);
+    for (const auto& [range, index] : each.excerpt.deleted) {
+      bytes += 2 * (sizeof(range) + range.start.size() + (range.end ? range.end->size() : 0));
+    }
+  }
+  return bytes;
+}
+
 std::optional<std::string> View::Beyond() const { return cut_short_ ? rest_.end : std::nullopt; }
 
-Task<Result<std::optional<std::string>>> View::Walk(Contents contents, Visitor visit) {
+Task<Result<std::optional<std::string>>> View::Walk(Contents contents, Meter& meter,
+                                                    Visitor visit) {
   NEAP_CO_TRY(co_await OpenAll(runs_));
-  Result<bool> ended = co_await Advance(contents, visit);
+  Result<bool> ended = co_await Advance(contents, meter, visit);
   if (!ended && ended.error().kind == ErrorKind::kDamaged) {
     NEAP_CO_TRY(co_await AwaitRepairs(runs_));
-    ended = co_await Advance(contents, visit);
+    ended = co_await Advance(contents, meter, visit);
   }
   NEAP_CO_TRY(ended);
   if (*ended || rest_.empty()) co_return Beyond();
   co_return rest_.start;
 }
 
-Task<Result<bool>> View::Advance(Contents contents, Visitor visit) {
+Task<Result<bool>> View::Advance(Contents contents, Meter& meter, Visitor visit) {
   std::vector<table::MergingCursor::Layer> layers;
   for (const Unflushed& each : unflushed_) {
     auto& layer = layers.emplace_back(each.excerpt.Scan(), &each.deleted);
@@ -58,7 +70,7 @@ Task<Result<bool>> View::Advance(Contents contents, Visitor visit) {
       layer.cursor->SkipTo(rest_.start);
     }
   }
-  AddLayers(layers, runs_, rest_.start, contents);
+  AddLayers(layers, runs_, rest_.start, contents, meter);
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;

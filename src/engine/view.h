@@ -29,10 +29,12 @@ class View {
 
   [[nodiscard]] LogIndex newest_index() const;
   [[nodiscard]] std::size_t visits_left() const { return visits_left_; }
+  // Of what it has copied from the memtables.
+  [[nodiscard]] std::size_t memory_bytes() const;
 
   // Visits its values in order, expired ones too. Returns where to go on, unless that was all of
   // the range.
-  Task<Result<std::optional<std::string>>> Walk(Contents contents, Visitor visit);
+  Task<Result<std::optional<std::string>>> Walk(Contents contents, Meter& meter, Visitor visit);
   // The counts of its one run, if it is exactly that. Otherwise null.
   [[nodiscard]] const table::Counts* WholeRun() const;
   // Where to go on after all of it.
@@ -46,7 +48,7 @@ class View {
 
   void StopAt(const std::optional<std::string>& key);
   // Moves the start of `rest_` along as it goes. Returns whether it reached the end.
-  Task<Result<bool>> Advance(Contents contents, Visitor visit);
+  Task<Result<bool>> Advance(Contents contents, Meter& meter, Visitor visit);
 
   KeyRange rest_;
   bool cut_short_ = false;  // Whether `rest_` ends before the range that was asked for.

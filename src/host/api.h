@@ -18,6 +18,7 @@
 #include "replication/counters.h"
 #include "replication/messages.h"
 #include "rpc/channel.h"
+#include "tenancy/shortage.h"
 
 namespace neap::host {
 
@@ -49,6 +50,7 @@ struct HostReport {
   std::optional<std::uint64_t> verified_bytes;  // Read by `db verify` and the scrub.
   // If it is the controller, the databases none of whose in-sync replicas answer it.
   std::uint64_t unreachable_databases = 0;
+  std::vector<tenancy::Shortage> shortages;
 };
 
 struct DescribeHost {

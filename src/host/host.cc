@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/version.h"
+#include "host/descriptors.h"
 #include "host/figures.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -33,14 +34,15 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       folder_(runtime, disk, catalog_, options_.self.name, options_.cluster),
       directory_(runtime, consensus, [this](Format format) { folder_.Raise(format); }),
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
-      files_(runtime, disk, network, {}),
+      files_(runtime, disk, network,
+             {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
       rewrites_(runtime, files_.errands().disk(), {}),
       engines_{runtime, files_, cache_, pool_,
                engine::MemoryBudget({options_.memory_bytes,
                                      std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
-      turns_(runtime),
+      shares_(runtime, options_.request_bytes),
       replicas_({options_.self.name, runtime, network, files_, catalog_, directory_,
                  enlistment_.incarnation(), engines_,
                  [this](catalog::Database record) { return CopySource(std::move(record)); }},
@@ -49,9 +51,10 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
                  .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       room_keeper_(replicas_),
       office_(replicas_),
-      router_(replicas_, turns_),
+      router_(replicas_, shares_),
       peers_(runtime, handlers_),
-      tenants_(runtime, router_, options_.tenants) {
+      tenants_(runtime, router_, shares_,
+               {.max_connections = ShareOutDescriptors(options_.open_file_limit).tenants}) {
   engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {
     engines_.counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
     rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
@@ -251,6 +254,7 @@ HostReport Host::Report() {
                     .deaths = probation_.deaths()};
   report.verified_bytes = files_.verified_bytes();
   if (controller_) report.unreachable_databases = controller_->CountUnreachable();
+  report.shortages = shares_.Shortages();
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() != nullptr) ++report.primaries;

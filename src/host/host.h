@@ -26,8 +26,8 @@ struct Options {
   std::size_t memory_bytes =
       512 * kMiB;  // For the unflushed writes of the databases that it leads.
   std::size_t cache_bytes = 512 * kMiB;
-  redis::Server::Options tenants;
-  std::optional<std::uint64_t> open_file_limit;  // The process's, for reports.
+  std::size_t request_bytes = tenancy::Shares::kDefaultMemoryBytes;  // And for replies.
+  std::optional<std::uint64_t> open_file_limit;                      // The process's.
   catalog::ClusterId cluster{};
 };
 
@@ -75,7 +75,8 @@ class Host {
   RewriteLog rewrites_;
   engine::Shared engines_;
   rpc::Handlers handlers_;
-  Turns turns_;  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
+  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
+  tenancy::Shares shares_;
   replication::Replicas replicas_;
   RoomKeeper room_keeper_;
   Checkup checkup_{disk_, folder_, rewrites_, replicas_};

@@ -4,6 +4,7 @@
 
 #include "base/rare.h"
 #include "host/forwarding.h"
+#include "redis/limits.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -11,9 +12,23 @@ namespace {
 
 using replication::kRequestLimit;
 
-constexpr Duration kForwardLimit = kRequestLimit + 2 * Rations::kWindow;
+constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow;
 // A new primary may be able to serve this host's tenants, and yet not attach its replica.
 constexpr Duration kElectionWait = 250ms;
+
+// Batches above the first size take turns, so that a tenant has about the second on a link.
+constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
+constexpr std::size_t kForwardedBytes = 16 * kMiB;
+
+// A reply on its way to another host, and the memory that it was granted.
+struct ClaimedReply {
+  std::string text;
+  tenancy::Claim claim;
+};
+
+Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
+  co_return co_await window.AwaitOpen(kForwardedBytes);
+}
 
 }  // namespace
 
@@ -23,7 +38,8 @@ class Router::Tenant final : public redis::Tenant {
       : router_(router),
         route_(std::move(route)),
         login_(login),
-        following_(router.logins_.Follow(route_)) {}
+        following_(router.logins_.Follow(route_)),
+        share_(router.shares_.Of(route_->record.name)) {}
 
   [[nodiscard]] DbId id() const override { return route_->record.id; }
   [[nodiscard]] const std::string& name() const override { return route_->record.name; }
@@ -35,14 +51,18 @@ class Router::Tenant final : public redis::Tenant {
     return Revoked(login_, route_->record, router_.context_.runtime.WallTime());
   }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
-    return router_.Run(route_, batch, out);
+    return router_.Run(*this, batch, out);
   }
+
+  [[nodiscard]] const std::shared_ptr<Route>& route() const { return route_; }
+  [[nodiscard]] const std::shared_ptr<tenancy::Share>& share() const { return share_; }
 
  private:
   Router& router_;
   std::shared_ptr<Route> route_;
   redis::Login login_;
   std::shared_ptr<void> following_;
+  std::shared_ptr<tenancy::Share> share_;
 };
 
 void Router::Serve(rpc::Handlers& handlers) {
@@ -54,11 +74,22 @@ void Router::Serve(rpc::Handlers& handlers) {
 Task<Result<Router::Forwarded>> Router::Answer(const rpc::Channel& channel, Forward forward) {
   std::optional<ForwardFence> fence;
   if (forward.heard) fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard);
+  if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
+  // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
+  const auto share = shares_.Of(replicas_.Find(forward.id)->record().name);
+  const std::size_t size = forward.batch.commands.size();
+  tenancy::Claim request(tenancy::Use::kReplies, share->account);
+  if (size > redis::kGuaranteedBytes && !request.TryResize(size)) co_return request.Refusal(size);
+
+  tenancy::Tab tab(share);
   std::string out;
-  Attempt attempt = co_await RunHere(forward.id, forward.batch, out, fence ? &*fence : nullptr);
+  Attempt attempt =
+      co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr);
   if (fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
   NEAP_CO_LET(auto redirect, std::move(attempt));
-  co_return Forwarded{std::move(redirect), Bytes(std::move(out))};
+  const std::size_t reply_bytes = out.size();
+  const auto reply = std::make_shared<ClaimedReply>(std::move(out), tab.Keep(reply_bytes));
+  co_return Forwarded{std::move(redirect), Bytes(reply, reply->text)};
 }
 
 Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
@@ -95,8 +126,8 @@ Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
   co_return whereabouts;
 }
 
-Task<Result<>> Router::Run(const std::shared_ptr<Route>& route, const redis::Batch& batch,
-                           std::string& out) {
+Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std::string& out) {
+  const std::shared_ptr<Route>& route = tenant.route();
   const DbId id = route->record.id;
   const Uptime started = context_.runtime.Now();
   io::Patience patience(context_.runtime, 1ms, 50ms);
@@ -107,9 +138,9 @@ Task<Result<>> Router::Run(const std::shared_ptr<Route>& route, const redis::Bat
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
 
     const NodeName host = WhomToTry(route->record, replica, misses);
-    NEAP_CO_LET(
-        std::optional<Redirect> redirect,
-        co_await (host == context_.self ? RunHere(id, batch, out) : RunAt(host, id, batch, out)));
+    NEAP_CO_LET(std::optional<Redirect> redirect,
+                co_await (host == context_.self ? RunHere(tenant, batch, out)
+                                                : RunAt(host, tenant, batch, out)));
     if (!redirect) co_return {};
 
     // A replica's own account says more than that a host cannot be reached.
@@ -157,9 +188,14 @@ bool Router::JustDialled(const NodeName& host) const {
          context_.runtime.Now() - link->second->down_since() < replication::kTick;
 }
 
+Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& batch,
+                                      std::string& out) {
+  tenancy::Tab tab(tenant.share());
+  co_return co_await RunHere(tenant.id(), batch, out, tab, nullptr);
+}
+
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
-                                      engine::Fence* fence) {
-  std::optional<Turns::RightOfWay> right_of_way;
+                                      tenancy::Tab& tab, engine::Fence* fence) {
   if (replicas_.PrimaryOf(id) != nullptr) {
     const catalog::Database& record = replicas_.Find(id)->record();
     if (batch.login != redis::Login{} &&
@@ -168,14 +204,15 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
                      "the password that this connection gave has been changed");
     }
     const std::uint64_t per_s = record.settings.max_operations_per_s;
-    NEAP_CO_LET(const Duration wait,
-                rations_.Spend(id, per_s, batch.operations, context_.runtime.Now()));
-    if (wait > Duration::zero()) co_await io::Sleep(context_.runtime, wait);
-    const Turns::Work work{id, batch.operations, batch.commands.size()};
-    if (!turns_.Admit(work)) {
-      co_await turns_.Wait(work);
-    } else if (batch.writes && turns_.Light(work)) {
-      right_of_way.emplace(turns_, id);
+    const Result<Duration> wait =
+        rations_.Spend(id, per_s, batch.operations, context_.runtime.Now());
+    if (!wait) {
+      tab.account().NoteRefusal(tenancy::Want::kOperations);
+      co_return Failure(wait.error());
+    }
+    if (*wait > Duration::zero()) {
+      tab.account().NoteWait(tenancy::Want::kOperations);
+      co_await io::Sleep(context_.runtime, *wait);
     }
   }
   if (replication::Primary* const primary = replicas_.PrimaryOf(id)) {
@@ -188,7 +225,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
       return redis::Execute(batch, transaction, out);
     };
     const Result<replication::Served> served =
-        co_await primary->Serve({batch.writes, batch.grows, fence}, body);
+        co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
     NEAP_CO_TRY(served);
@@ -202,8 +239,24 @@ Router::Attempt Router::TurnAway(DbId id) {
   return Redirect{replica->Obstacle(), replica->record()};
 }
 
-Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& batch,
+Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                                     std::string& out) {
+  std::optional<tenancy::Window::Place> place;
+  if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
+      bytes > kLargeBatchBytes) {
+    tenancy::Share& share = *tenant.share();
+    Result<Semaphore::Permit> first;
+    if (!share.forwarded.open(kForwardedBytes)) {
+      first = co_await io::WithTimeout(context_.runtime, tenancy::kMemoryPatience,
+                                       AwaitOpen(share.forwarded));
+    }
+    if (!first) {
+      share.account->NoteRefusal(tenancy::Want::kTime);
+      co_return Fail(ErrorKind::kUnavailable,
+                     "too many of its large requests are on their way to {}", host);
+    }
+    place.emplace(share.forwarded, bytes);
+  }
   // Over a link, so that a frozen primary is given up as soon as its backups give it up.
   const std::shared_ptr<replication::Link> link = context_.links.To(host);
   const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
@@ -214,7 +267,7 @@ Task<Router::Attempt> Router::RunAt(NodeName host, DbId id, const redis::Batch& 
   const Uptime sent = runtime.Now();
   const Uptime last_pong = link->last_pong();
   Result<Forwarded> reply =
-      co_await channel->Call(Forward{id, batch, link->answered()}, kForwardLimit);
+      co_await channel->Call(Forward{tenant.id(), batch, link->answered()}, kForwardLimit);
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
     if (!batch.writes) {
       Rare<"host: a forwarded read was sent again">();

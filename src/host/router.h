@@ -9,21 +9,21 @@
 #include "catalog/password.h"
 #include "host/locator.h"
 #include "host/logins.h"
-#include "host/rations.h"
-#include "host/turns.h"
 #include "io/patience.h"
 #include "redis/backend.h"
+#include "tenancy/rations.h"
+#include "tenancy/tab.h"
 
 namespace neap::host {
 
 class Router final : public redis::Backend {
  public:
-  Router(replication::Replicas& replicas, Turns& turns)
+  Router(replication::Replicas& replicas, tenancy::Shares& shares)
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
         passwords_(context_.runtime),
-        turns_(turns) {}
+        shares_(shares) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
@@ -57,24 +57,25 @@ class Router final : public redis::Backend {
   using Attempt = Result<std::optional<Redirect>>;
 
   Task<Result<Forwarded>> Answer(const rpc::Channel& channel, Forward forward);
-  Task<Result<>> Run(const std::shared_ptr<Route>& route, const redis::Batch& batch,
-                     std::string& out);
+  Task<Result<>> Run(const Tenant& tenant, const redis::Batch& batch, std::string& out);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
   [[nodiscard]] bool JustDialled(const NodeName& host) const;
-  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out,
-                        engine::Fence* fence = nullptr);
+  Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out, tenancy::Tab& tab,
+                        engine::Fence* fence);
   [[nodiscard]] Attempt TurnAway(DbId id);
-  Task<Attempt> RunAt(NodeName host, DbId id, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
+                      std::string& out);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
   Locator locator_;
   Logins logins_{replicas_, locator_};
   catalog::PasswordChecker passwords_;
-  Turns& turns_;
-  Rations rations_;
+  tenancy::Shares& shares_;
+  tenancy::Rations rations_;
 };
 
 }  // namespace neap::host

@@ -9,7 +9,9 @@
 
 #include "admin/upgrade.h"
 #include "base/units.h"
+#include "host/descriptors.h"
 #include "host/probation.h"
+#include "insight/shortages.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
 
@@ -23,8 +25,6 @@ using Findings = std::vector<Finding>;
 
 constexpr Duration kSlowSync = 50ms;
 constexpr double kLowDiskShare = 0.1;
-// For a host's files and its peers' and workers' connections, before any tenant has connected.
-constexpr std::uint64_t kFilesOfItsOwn = 4096;
 // A catch-up after a long outage is spread for a pool of this many times the average load.
 constexpr double kLeastHeadroom = 1.8;
 constexpr double kWantedHeadroom = 2;
@@ -197,7 +197,7 @@ void CheckRoom(const Survey& survey, Findings& findings) {
     }
     const std::uint64_t connections = report->tenants.connections;
     const std::optional<std::uint64_t> limit = report->open_file_limit;
-    if (limit && *limit < kFilesOfItsOwn + (2 * connections)) {
+    if (limit && *limit < host::kDescriptorsOfItsOwn + (2 * connections)) {
       files.Add(node.name, -static_cast<double>(*limit), Severity::kWarning,
                 fmt::format("{} may open only {} files, and has {} tenant connections.", node.name,
                             *limit, connections));
@@ -358,6 +358,7 @@ std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
   CheckSyncs(survey, findings);
   CheckFitness(survey, findings);
   CheckRoom(survey, findings);
+  std::ranges::move(FindShortages(survey.hosts), std::back_inserter(findings));
   CheckPool(health, findings);
   CheckNetwork(survey, findings);
   std::ranges::sort(findings, Precedes);

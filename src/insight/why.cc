@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "insight/doctor.h"
+#include "insight/shortages.h"
 
 namespace neap::insight {
 namespace {
@@ -165,6 +166,12 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
 
 Explanation Explain(const DatabaseView& view, const admin::Survey& survey) {
   Explanation explanation = Explain(view, AssessPool(survey));
+  Findings& findings = explanation.findings;
+  for (Finding& shortage : FindShortages(survey.hosts, view.record.name)) {
+    std::erase_if(findings, [](const Finding& finding) { return finding.topic == "ok"; });
+    findings.push_back(std::move(shortage));
+  }
+  std::ranges::sort(findings, Precedes);
   if (!view.Ailing()) return explanation;
   admin::Survey near{.taken = survey.taken,
                      .catalog = survey.catalog,
@@ -174,7 +181,7 @@ Explanation Explain(const DatabaseView& view, const admin::Survey& survey) {
   std::ranges::copy_if(survey.hosts, std::back_inserter(near.hosts),
                        [&](const auto& host) { return Holds(view.record, host.node.name); });
   for (Finding& fault : FindFaults(near, Assess(near))) {
-    if (fault.severity == Severity::kProblem) explanation.findings.push_back(std::move(fault));
+    if (fault.severity == Severity::kProblem) findings.push_back(std::move(fault));
   }
   return explanation;
 }

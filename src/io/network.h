@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <span>
@@ -22,6 +23,8 @@ class Stream {
    public:
     // Where the receiver would copy the next bytes. A stream may put them there before OnData.
     virtual std::span<char> Room() { return {}; }
+    // About how many bytes it wants at once, at most.
+    [[nodiscard]] virtual std::size_t appetite_bytes() const { return SIZE_MAX; }
     // `bytes` is valid only during the call.
     virtual void OnData(std::string_view bytes) = 0;
     // unsent_bytes() has fallen to zero, after a Write that had to wait for the other side.
@@ -44,6 +47,10 @@ class Stream {
   // unsent_bytes(), and joins small writes.
   virtual void Write(Bytes bytes) = 0;
   [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
+  // Those, and the ones that the kernel has yet to deliver. It costs a system call.
+  [[nodiscard]] virtual std::size_t untaken_bytes() const { return unsent_bytes(); }
+  // Drops the unsent bytes and the connection, rather than going on with them once destroyed.
+  virtual void Abort() {}
 };
 
 // Who may connect. Members have proved that they hold the cluster's credentials.

@@ -1,7 +1,9 @@
 #include "os/connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 
@@ -12,11 +14,17 @@ namespace {
 constexpr std::size_t kReadBytes = 256 * kKiB;
 constexpr std::size_t kScratchBytes = kReadBytes + Guard::kScratchMargin;
 constexpr std::size_t kMaxPiecesPerSend = 64;
+constexpr std::size_t kWrapBytes = 256 * kKiB;
+constexpr std::size_t kWrapBytesPerTurn = 2 * kWrapBytes;
+// Or each client that does not read would hold megabytes of the kernel's memory.
+constexpr int kTenantUnsentBytes = 256 * kKiB;
 
 // A step of TLS takes about a millisecond, and heartbeats must get through a storm of them.
 constexpr int kHandshakeStepsPerTurn = 4;
 constexpr Duration kHandshakeLimit = 10s;
 constexpr Duration kLingerLimit = 5s;
+// Each keeps a descriptor, and anyone can have connections refused as fast as they like.
+constexpr std::size_t kMostLingering = 64;
 
 // How long the other side may take nothing that is sent to it. Members redial when dropped, which
 // after a partition is quicker than waiting out TCP's backoff.
@@ -44,6 +52,7 @@ Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT,
       (audience == io::Audience::kMembers ? kMemberSilence : kTenantSilence).count());
+  if (audience == io::Audience::kTenants) set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kTenantUnsentBytes);
   return opened;
 }
 
@@ -74,6 +83,12 @@ class Connection::Handle final : public io::Stream {
 
   void Write(Bytes bytes) override { connection.Write(std::move(bytes)); }
   [[nodiscard]] std::size_t unsent_bytes() const override { return connection.unsent_bytes_; }
+  [[nodiscard]] std::size_t untaken_bytes() const override {
+    int queued = 0;
+    ioctl(connection.socket_.get(), SIOCOUTQ, &queued);
+    return connection.unsent_bytes_ + queued;
+  }
+  void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
 
   std::list<Connection> owner;  // Of one, so that it can be spliced.
   Connection& connection;
@@ -160,16 +175,15 @@ void Connection::OnConnected() {
 void Connection::OnEstablished() {
   state_ = State::kOpen;
   if (!closing_) timer_.Clear();
-  for (Bytes& bytes : std::exchange(held_, {})) {
-    if (state_ != State::kOpen) return;
-    unsent_bytes_ -= bytes.size();
-    Write(std::move(bytes));
-  }
+  WrapSome();
 }
 
 void Connection::OnEvents(std::uint32_t events) {
   if (state_ == State::kConnecting) return writable_.NotifyAll();
-  if (events != EPOLLIN) Flush();
+  if (events != EPOLLIN) {
+    Flush();
+    WrapSome();
+  }
   if (events != EPOLLOUT && receiving()) Receive();
   if (had_to_wait_ && state_ == State::kOpen && unsent_bytes_ == 0) {
     had_to_wait_ = false;
@@ -198,10 +212,15 @@ void Connection::Receive() {
   }
   std::span<char> room = receiver_ != nullptr ? receiver_->Room() : std::span<char>();
   if (room.empty()) room = {shared_.wire.get(), kReadBytes};
-  const ssize_t count = recv(socket_.get(), room.data(), std::min(room.size(), kReadBytes), 0);
+  const std::size_t appetite = receiver_ != nullptr ? receiver_->appetite_bytes() : SIZE_MAX;
+  const ssize_t count =
+      recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
   if (count > 0) return Deliver({room.data(), static_cast<std::size_t>(count)});
   if (count < 0) return errno == EAGAIN ? void() : Break(FromErrno(errno));
+  OnEnded();
+}
 
+void Connection::OnEnded() {
   if (state_ != State::kOpen) {
     return Break({ErrorKind::kUnknown, "the other side hung up during the handshake"});
   }
@@ -219,15 +238,35 @@ void Connection::Deliver(std::string_view wire) {
     if (state_ == State::kShakingHands && guard_->established()) OnEstablished();
   }
   if (!plain->empty() && receiver_ != nullptr) receiver_->OnData(*plain);
+  if (guard_ && guard_->ended() && !ended_) OnEnded();
 }
 
 void Connection::Write(Bytes bytes) {
   if (bytes.empty() || state_ == State::kBroken) return;
-  if (state_ != State::kOpen) {
-    had_to_wait_ = true;
-    unsent_bytes_ += held_.emplace_back(std::move(bytes)).size();
-    return;
+  const bool open = state_ == State::kOpen;
+  if (open && held_.empty() && (!guard_ || bytes.size() <= kWrapBytes))
+    return Wrap(std::move(bytes));
+  had_to_wait_ = true;
+  unsent_bytes_ += held_.emplace_back(std::move(bytes)).size();
+  if (!open) return;
+  if (held_.size() == 1) WrapSome();
+  UpdateWatch();
+}
+
+void Connection::WrapSome() {
+  std::size_t left = kWrapBytesPerTurn;
+  while (state_ == State::kOpen && unsent_.empty() && !held_.empty() && left > 0) {
+    Bytes& first = held_.front();
+    Bytes piece = first.Share(first.view().substr(0, kWrapBytes));
+    first = first.Share(first.view().substr(piece.size()));
+    if (first.empty()) held_.pop_front();
+    unsent_bytes_ -= piece.size();
+    left -= std::min(left, piece.size());
+    Wrap(std::move(piece));
   }
+}
+
+void Connection::Wrap(Bytes bytes) {
   Result<Bytes> wire = guard_ ? guard_->Wrap(std::move(bytes)) : std::move(bytes);
   wire ? Send(std::move(*wire)) : Break(wire.error());
 }
@@ -291,7 +330,9 @@ void Connection::ReportClosed() {
 void Connection::Linger() {
   receiver_ = nullptr;
   const bool useless = state_ == State::kBroken || (state_ != State::kOpen && held_.empty());
-  DestroyAfter(useless ? Duration::zero() : kLingerLimit);
+  lingers_ = !useless && (unsent_bytes_ > 0 || shared_.lingering < kMostLingering);
+  shared_.lingering += lingers_ ? 1 : 0;
+  DestroyAfter(lingers_ ? kLingerLimit : Duration::zero());
   WindDown();
   UpdateWatch();
 }
@@ -300,6 +341,7 @@ void Connection::Linger() {
 // bytes. So this ends only our direction, and waits for the other side to end its own.
 void Connection::WindDown() {
   if (!closing_ || state_ != State::kOpen) return;
+  if (!held_.empty()) return;
   if (guard_ && !std::exchange(said_farewell_, true)) Send(guard_->Farewell());
   if (!unsent_.empty()) return;
   shutdown(socket_.get(), SHUT_WR);
@@ -307,7 +349,10 @@ void Connection::WindDown() {
 }
 
 void Connection::DestroyAfter(Duration delay) {
-  timer_.Set(delay, [this] { shared_.closing.erase(*closing_); });
+  timer_.Set(delay, [this] {
+    shared_.lingering -= lingers_ ? 1 : 0;
+    shared_.closing.erase(*closing_);
+  });
 }
 
 }  // namespace neap::os

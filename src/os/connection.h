@@ -5,7 +5,6 @@
 #include <list>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "io/network.h"
 #include "os/address.h"
@@ -32,6 +31,7 @@ class Connection final {
     std::unique_ptr<char[]> scratch;
     // Those whose streams are gone, while they send their last bytes.
     std::list<Connection> closing;
+    std::size_t lingering = 0;  // Those of them that are waited for.
     // Steps of handshakes taken in this turn of the loop.
     int handshake_steps = 0;
     io::Timer next_turn{runtime};
@@ -61,8 +61,11 @@ class Connection final {
 
   void Receive();
   void Deliver(std::string_view wire);
+  void OnEnded();
 
   void Write(Bytes bytes);
+  void WrapSome();
+  void Wrap(Bytes bytes);
   void Send(Bytes wire);
   void Flush();
 
@@ -82,10 +85,13 @@ class Connection final {
   bool paused_ = false;
   bool had_to_wait_ = false;
   bool said_farewell_ = false;
+  bool lingers_ = false;
   std::optional<Error> ended_;  // Why nothing more will arrive.
   std::optional<std::list<Connection>::iterator> closing_;
 
-  std::vector<Bytes> held_;  // Written before the connection was open.
+  // Yet to be wrapped. That is done a piece at a time, as the socket takes them, since it costs
+  // both time and a copy.
+  std::list<Bytes> held_;
   std::list<Bytes> unsent_;  // As they go on the wire.
   std::size_t unsent_bytes_ = 0;
 

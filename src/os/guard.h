@@ -30,6 +30,9 @@ class Guard {
   // The other side has been accepted. The calls below need that.
   [[nodiscard]] virtual bool established() const = 0;
 
+  // The other side has sent its Farewell.
+  [[nodiscard]] virtual bool ended() const { return false; }
+
   virtual Result<Bytes> Wrap(Bytes bytes) = 0;
   // The last bytes to send.
   virtual Bytes Farewell() = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "os/http_socket.h"
@@ -9,7 +10,7 @@
 namespace neap::os {
 namespace {
 
-constexpr std::size_t kMaxConnections = 256;
+constexpr std::size_t kMaxConnections = 64;
 constexpr std::size_t kMaxBodyBytes = 8 * kKiB;
 constexpr Duration kIdleLimit = 120s;
 
@@ -59,16 +60,24 @@ Task<Result<>> ReadRequest(HttpSocket& socket, http::request_parser<http::string
 }  // namespace
 
 Result<> HttpServer::Listen(io::Network& network, const Address& address) {
-  auto accept = [this](std::unique_ptr<io::Stream> stream) {
-    if (connections_ == kMaxConnections) return;
-    ++connections_;
-    scope_.Spawn(Serve(std::move(stream)));
-  };
+  const auto accept = std::bind_front(&HttpServer::Admit, this);
   NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants, accept));
   return {};
 }
 
-Task<> HttpServer::Serve(std::unique_ptr<io::Stream> stream) {
+// Anyone may connect, so the connection that has been idle longest makes way for a new one.
+void HttpServer::Admit(std::unique_ptr<io::Stream> stream) {
+  clients_.remove_if([](const Client& client) { return client.scope.empty(); });
+  if (clients_.size() == kMaxConnections) {
+    const auto idle = std::ranges::find(clients_, false, &Client::answering);
+    if (idle == clients_.end()) return;
+    clients_.erase(idle);
+  }
+  const auto client = clients_.emplace(clients_.end());
+  client->scope.Spawn(Serve(client, std::move(stream)));
+}
+
+Task<> HttpServer::Serve(std::list<Client>::iterator client, std::unique_ptr<io::Stream> stream) {
   HttpSocket socket(std::move(stream));
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
@@ -85,14 +94,16 @@ Task<> HttpServer::Serve(std::unique_ptr<io::Stream> stream) {
     const http::verb method = parser.get().method();
     HttpResponse response{.status = 405, .headers = {{"Allow", "GET, HEAD"}}};
     if (method == http::verb::get || method == http::verb::head) {
+      client->answering = true;
       response = co_await handler_(Describe(parser.get()));
+      client->answering = false;
     }
+    clients_.splice(clients_.end(), clients_, client);
     keep_alive = parser.keep_alive();
     auto message = Compose(std::move(response), keep_alive);
     if (method == http::verb::head) message.body().clear();
     socket.Send(message);
   }
-  --connections_;
 }
 
 }  // namespace neap::os

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <string>
@@ -37,13 +38,18 @@ class HttpServer {
   Result<> Listen(io::Network& network, const Address& address);
 
  private:
-  Task<> Serve(std::unique_ptr<io::Stream> stream);
+  struct Client {
+    bool answering = false;
+    Scope scope;
+  };
+
+  void Admit(std::unique_ptr<io::Stream> stream);
+  Task<> Serve(std::list<Client>::iterator client, std::unique_ptr<io::Stream> stream);
 
   io::Runtime& runtime_;
   Handler handler_;
-  std::size_t connections_ = 0;
+  std::list<Client> clients_;  // The one that was last heard from is last.
   std::unique_ptr<io::Listener> listener_;
-  Scope scope_;
 };
 
 }  // namespace neap::os

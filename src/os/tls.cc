@@ -69,6 +69,9 @@ class TlsGuard final : public Guard {
   }
 
   [[nodiscard]] bool established() const override { return established_; }
+  [[nodiscard]] bool ended() const override {
+    return (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+  }
 
   Result<Bytes> Wrap(Bytes bytes) override {
     std::string records;

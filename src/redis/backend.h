@@ -32,6 +32,7 @@ struct Batch {
   bool writes = false;           // If not, running it twice is harmless.
   bool grows = false;  // It may store more, so quotas and full disks refuse it. Deletes don't.
   Login login;
+  std::uint64_t room_bytes = 0;  // The most that its replies may take.
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of

@@ -9,13 +9,20 @@
 
 namespace neap::redis {
 
+inline constexpr std::size_t kKeptBytes = 8 * kKiB;
+
 // Empties a string or vector. It keeps its memory, unless that is too much for each of thousands of
 // idle connections to keep.
 template <class Container>
 void Recycle(Container& container) {
-  constexpr std::size_t kKeptBytes = 8 * kKiB;
   container.clear();
   if (container.capacity() * sizeof(container[0]) > kKeptBytes) container.shrink_to_fit();
+}
+
+// Cuts off a reply that is not to be sent, and frees what it took.
+inline void Truncate(std::string& out, std::size_t size) {
+  out.resize(size);
+  if (out.capacity() > 2 * size + kKeptBytes) out.shrink_to_fit();
 }
 
 // A string that can be lent out as Bytes, and is used again if the borrower has let go.
@@ -23,6 +30,12 @@ class SharedBuffer {
  public:
   // Not to be changed between Share() and Reset().
   [[nodiscard]] std::string& text() { return *text_; }
+  // This may be changed at any time. It is a copy if the borrower still has the original.
+  [[nodiscard]] std::string& Own() {
+    if (text_.use_count() > 1) text_ = std::make_shared<std::string>(*text_);
+    return *text_;
+  }
+  [[nodiscard]] std::string_view view() const { return *text_; }
   [[nodiscard]] Bytes Share() const { return {text_, *text_}; }
 
   void Reset() {

@@ -1,6 +1,7 @@
 // redis/commons.h: what a server's connections share, and each one's part of it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -9,18 +10,20 @@
 #include <string_view>
 
 #include "redis/cursors.h"
+#include "redis/limits.h"
 #include "redis/server.h"
+#include "tenancy/shares.h"
 
 namespace neap::redis {
 
 using ConnectionId = std::uint64_t;
 
 // A tenant, while it has connections to this host.
-struct Account {
+struct Presence {
   using Subscriber = std::function<void(std::string_view channel, std::string_view message)>;
 
+  std::shared_ptr<tenancy::Share> share;
   std::size_t connections = 0;
-  std::size_t buffered_bytes = 0;
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
 };
@@ -28,14 +31,41 @@ struct Account {
 struct Commons {
   io::Runtime& runtime;
   Backend& backend;
+  tenancy::Shares& shares;
   Server::Options options;
   Address address;
   bool draining = false;
 
   Counters counters;
-  Cursors cursors{runtime};
-  std::map<std::string, Account> accounts;
+  Cursors cursors{runtime, shares};
+  std::map<std::string, Presence> present;
   std::set<ConnectionId> guests;  // Those that have not logged in, oldest first.
+};
+
+// What a connection buffers in one direction. All but kGuaranteedBytes is claimed from its tenant.
+class Buffer {
+ public:
+  explicit Buffer(tenancy::Use use, std::shared_ptr<tenancy::Account> account = nullptr)
+      : claim_(use, std::move(account)) {}
+
+  [[nodiscard]] bool Fits(std::size_t bytes) const { return claim_.Fits(Claimed(bytes)); }
+  [[nodiscard]] bool TryHold(std::size_t bytes) { return claim_.TryResize(Claimed(bytes)); }
+  Task<Result<>> AwaitHold(std::size_t bytes) { return claim_.AwaitResize(Claimed(bytes)); }
+  void Hold(std::size_t bytes) { claim_.Resize(Claimed(bytes)); }
+  [[nodiscard]] Error Refusal(std::size_t bytes) const {
+    return claim_.Refusal(Claimed(bytes)).value();
+  }
+
+  // What it may hold without asking, and what it could have now.
+  [[nodiscard]] std::size_t granted_bytes() const { return kGuaranteedBytes + claim_.bytes(); }
+  [[nodiscard]] std::size_t most_bytes() const { return kGuaranteedBytes + claim_.most_bytes(); }
+
+ private:
+  static std::size_t Claimed(std::size_t bytes) {
+    return bytes - std::min(bytes, kGuaranteedBytes);
+  }
+
+  tenancy::Claim claim_;
 };
 
 // One connection's entry in the counts above.
@@ -49,23 +79,23 @@ class Seat {
   // Whether the tenant may have another connection.
   [[nodiscard]] bool MayJoin(const std::string& tenant) const;
   void Join(const std::string& tenant);
+  // What it still buffers stays on that tenant's account.
   void Leave();
-
-  // Records what the connection now buffers.
-  void Hold(std::size_t bytes);
-  [[nodiscard]] std::size_t held_bytes() const { return held_bytes_; }
-  // What it may buffer in all.
-  [[nodiscard]] std::size_t allowance() const;
 
   [[nodiscard]] ConnectionId id() const { return id_; }
   // Only between Join and Leave.
-  [[nodiscard]] Account& account() const { return account_->second; }
+  [[nodiscard]] Presence& presence() const { return presence_->second; }
+
+  // Guests have no account, and tight limits instead. Otherwise anyone could shrink the tenants'
+  // shares.
+  Buffer requests{tenancy::Use::kRequests};
+  Buffer replies{tenancy::Use::kReplies};
+  tenancy::Pace pace;
 
  private:
   Commons& commons_;
   ConnectionId id_;
-  std::map<std::string, Account>::value_type* account_ = nullptr;
-  std::size_t held_bytes_ = 0;
+  std::map<std::string, Presence>::value_type* presence_ = nullptr;
 };
 
 }  // namespace neap::redis

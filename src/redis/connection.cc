@@ -4,6 +4,18 @@
 #include "redis/limits.h"
 
 namespace neap::redis {
+namespace {
+
+// What is read at once while the tenant is short of memory. Its connections must still be read, or
+// none could send the EXEC or the DISCARD that frees some.
+constexpr std::size_t kSipBytes = kGuaranteedBytes / 2;
+constexpr std::size_t kGulpBytes = 256 * kKiB;
+// While a batch runs, this much of the next is taken in.
+constexpr std::size_t kReadAheadBytes = 64 * kKiB;
+
+constexpr std::size_t kParseCost = kOperationCost / 4;
+
+}  // namespace
 
 using Status = RequestParser::Status;
 
@@ -11,16 +23,37 @@ Connection::Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::St
                        std::function<void()> finished)
     : commons_(commons),
       finished_(std::move(finished)),
-      session_(commons, id),
+      session_(commons, id, *this),
       stream_(std::move(stream)),
       login_deadline_(commons.runtime) {
   stream_->Start(*this);
   scope_.Spawn(Serve());
 }
 
+// A closed stream would keep its unsent bytes for a while, on nobody's account.
+Connection::~Connection() {
+  if (stream_->unsent_bytes() > kGuaranteedBytes) stream_->Abort();
+}
+
+std::size_t Connection::request_bytes() const {
+  return parser_.wanted_bytes() + session_.held_bytes();
+}
+
+bool Connection::roomy() const { return session_.seat.requests.Fits(request_bytes() + kGulpBytes); }
+
+std::size_t Connection::appetite_bytes() const {
+  if (roomy()) return kGulpBytes;
+  const std::size_t granted = session_.seat.requests.granted_bytes();
+  const std::size_t held = parser_.held_bytes() + session_.held_bytes();
+  return std::max(granted - std::min(granted, held), kSipBytes);
+}
+
 void Connection::OnData(std::string_view bytes) {
+  const bool was_roomy = roomy();
   parser_.Feed(bytes);
-  if (parser_.fed_bytes() >= kGuaranteedBytes) SetPaused(true);
+  std::ignore = session_.seat.requests.TryHold(request_bytes());  // A sip need not fit.
+  const bool enough = !was_roomy || parser_.fed_bytes() >= kReadAheadBytes;
+  if (!std::exchange(awaiting_input_, false) && enough) SetPaused(true);
   Wake();
 }
 
@@ -29,20 +62,29 @@ void Connection::OnClosed(const Error& /*why*/) {
   Wake();
 }
 
+// Every request passes through here, and is paid for, whatever becomes of it.
 Task<> Connection::Serve() {
+  tenancy::Pace& pace = session_.seat.pace;
   while (!session_.quitting) {
+    if (!session_.has_batch() && parser_.has_input() &&
+        pace.Exceeds(tenancy::Turns::kSharedSlice)) {
+      Flush();
+      co_await pace.Rest();
+    }
+    const std::size_t fed_bytes = parser_.fed_bytes();
     const Status status = parser_.Next(session_.tenant != nullptr);
+    pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
     if (status == Status::kRequest) ++commons_.counters.commands;
-    ++turn_.commands;
     const bool batched = status == Status::kRequest && session_.TryBatch(parser_.args());
-    if (batched && !turn_over()) continue;
+    if (batched && !batch_is_full()) continue;
 
+    if (batched) parser_.Release();
     while (session_.has_batch() && !abandoned_) {
       co_await session_.RunBatch();
-      if (session_.has_batch()) co_await EndTurn();
+      if (session_.has_batch() || batched) co_await EndTurn();
     }
     if (!batched && !abandoned_) co_await Answer(status);
-    if (turn_over()) co_await EndTurn();
+    if (session_.out.text().size() > std::min(kTurnBytes, max_unsent_bytes())) co_await EndTurn();
   }
   if (!abandoned_) co_await AwaitReader(0);
   finished_();
@@ -51,9 +93,9 @@ Task<> Connection::Serve() {
 Task<> Connection::Answer(Status status) {
   switch (status) {
     case Status::kRequest:
-      if (!turn_.ends) turn_.ends = commons_.runtime.Now() + kTurnTime;
+      session_.seat.pace.StartClock();
       co_await session_.Handle(parser_.args());
-      if (commons_.runtime.Now() > turn_.ends) turn_.commands = kTurnCommands;
+      session_.seat.pace.ReadClock();
       break;
     case Status::kIncomplete:
       co_await AwaitInput();
@@ -70,11 +112,8 @@ Task<> Connection::Answer(Status status) {
 }
 
 Task<> Connection::AwaitInput() {
-  if (parser_.fed_bytes() == 0 && parser_.held_bytes() > kGuaranteedBytes &&
-      parser_.held_bytes() + session_.held_bytes() > session_.seat.allowance() &&
-      parser_.Abandon()) {
-    ++commons_.counters.limit_refusals;
-    co_return session_.Reject(kOutOfBuffers);
+  if (session_.tenant && parser_.fed_bytes() == 0 && parser_.wanted_bytes() > kSipBytes) {
+    if (!co_await MakeRoomForRequest()) co_return;
   }
   for (;;) {
     Flush();
@@ -85,48 +124,67 @@ Task<> Connection::AwaitInput() {
       co_return;
     }
     SetPaused(false);
+    awaiting_input_ = true;
     co_await session_.wake.Wait();
-    turn_ = {};
+    awaiting_input_ = false;
   }
 }
 
-bool Connection::turn_over() {
-  const std::size_t batched_bytes = session_.block ? 0 : session_.batch.size_bytes();
-  return turn_.commands >= kTurnCommands ||
-         std::max(batched_bytes, session_.out.text().size()) >= kTurnBytes;
+// The rest of a large request stays with the client until there is memory for it.
+Task<bool> Connection::MakeRoomForRequest() {
+  Buffer& requests = session_.seat.requests;
+  if (!requests.TryHold(request_bytes())) {
+    Flush();
+    SetPaused(true);
+    if (const Result<> room = co_await requests.AwaitHold(request_bytes()); !room) {
+      session_.quitting = !parser_.Abandon();
+      session_.Reject(session_.OutOfMemory(room.error()));
+      co_return false;
+    }
+  }
+  parser_.Reserve();
+  co_return true;
 }
 
+bool Connection::batch_is_full() {
+  return session_.batch.size() >= kTurnCommands || session_.batch.size_bytes() >= kTurnBytes;
+}
+
+// Between batches. One that was refused has cost something too.
 Task<> Connection::EndTurn() {
   co_await AwaitReader(max_unsent_bytes());
-  co_await io::Yield(commons_.runtime);
-  turn_ = {};
+  tenancy::Pace& pace = session_.seat.pace;
+  pace.Charge(kOperationCost + session_.batch.size_bytes());
+  if (pace.Exceeds(tenancy::Turns::kSharedSlice)) co_await pace.Rest();
 }
 
 // Generous, because many clients write a whole pipeline before they read any of its replies.
 std::size_t Connection::max_unsent_bytes() const {
-  return std::min(kMaxMessageBytes, session_.seat.allowance());
+  return std::min(kMaxMessageBytes, session_.seat.replies.most_bytes() - kGuaranteedBytes / 2);
 }
 
 // Sends what there is, and returns once the client has taken enough of it, or has been abandoned.
-Task<> Connection::AwaitReader(std::size_t max_unsent_bytes) {
+Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
   io::Runtime& runtime = commons_.runtime;
   std::size_t least = SIZE_MAX;
   Uptime deadline;
   for (Flush(); stream_->unsent_bytes() > max_unsent_bytes; Flush()) {
-    if (stream_->unsent_bytes() < least) {
-      least = stream_->unsent_bytes();
+    // A slow reader can take a long while to make room for more in the kernel's buffer.
+    if (const std::size_t untaken = stream_->untaken_bytes(); untaken < least) {
+      least = untaken;
       deadline = runtime.Now() + kReadPatience;
     } else if (runtime.Now() >= deadline) {
       Rare<"redis: a client that stopped reading is disconnected">();
       ++commons_.counters.limit_refusals;
       abandoned_ = session_.quitting = true;
-      co_return;
+      co_return false;
     }
     // A client that has stopped sending may still be reading, but its stream no longer calls back.
-    const Duration pause = input_ended_ ? 5ms : deadline - runtime.Now();
+    const Duration pause = input_ended_ ? 5ms : kReadPatience / 10;
     co_await io::WaitAtMost(runtime, pause, session_.wake);
     if (stream_->unsent_bytes() == 0) least = SIZE_MAX;
   }
+  co_return true;
 }
 
 void Connection::Flush() {
@@ -135,15 +193,18 @@ void Connection::Flush() {
     out.append(std::exchange(messages, {}));
   }
   // Behind a slow reader, small replies are joined rather than queued one by one.
-  if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kGuaranteedBytes / 4)) {
-    largest_write_bytes_ = std::max(largest_write_bytes_, out.size());
+  if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kGuaranteedBytes / 2)) {
+    const std::size_t size = out.size();
     stream_->Write(session_.out.Share());
     session_.out.Reset();
+    if (stream_->unsent_bytes() > 0) written_bytes_ += writes_.emplace_back(size);
   }
-  // A write stays in memory whole until its last byte is sent.
-  const std::size_t unsent = stream_->unsent_bytes();
-  if (unsent == 0) largest_write_bytes_ = 0;
-  session_.seat.Hold(parser_.held_bytes() + session_.held_bytes() + unsent + largest_write_bytes_);
+  while (!writes_.empty() && written_bytes_ - writes_.front() >= stream_->unsent_bytes()) {
+    written_bytes_ -= writes_.front();
+    writes_.pop_front();
+  }
+  session_.seat.replies.Hold(written_bytes_ + session_.out.text().size());
+  std::ignore = session_.seat.requests.TryHold(request_bytes());
   TimeLogin();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "io/network.h"
@@ -10,37 +11,40 @@
 
 namespace neap::redis {
 
-class Connection final : io::Stream::Receiver {
+class Connection final : io::Stream::Receiver, Session::Pipe {
  public:
   // `finished` must destroy the connection, but not before it has returned.
   Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::Stream> stream,
              std::function<void()> finished);
+  ~Connection();
 
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
   [[nodiscard]] bool revoked() const { return session_.tenant && session_.tenant->revoked(); }
 
  private:
-  // Since it last let other connections in.
-  struct Turn {
-    std::size_t commands = 0;
-    std::optional<Uptime> ends;  // Only commands that are not batched look at the clock.
-  };
-
+  [[nodiscard]] std::size_t appetite_bytes() const override;
   void OnData(std::string_view bytes) override;
   void OnDrained() override { Wake(); }
   void OnClosed(const Error& why) override;
 
+  [[nodiscard]] std::size_t input_bytes() const override { return parser_.unparsed_bytes(); }
+  [[nodiscard]] std::size_t written_bytes() const override { return written_bytes_; }
+  Task<bool> AwaitReader(std::size_t max_unsent_bytes) override;
+
   Task<> Serve();
   Task<> Answer(RequestParser::Status status);
   Task<> AwaitInput();
+  Task<bool> MakeRoomForRequest();
   Task<> EndTurn();
-  Task<> AwaitReader(std::size_t max_unsent_bytes);
   void Flush();
   void SetPaused(bool paused);
   void TimeLogin();
 
-  [[nodiscard]] bool turn_over();
+  [[nodiscard]] bool batch_is_full();
+  [[nodiscard]] std::size_t request_bytes() const;
+  // Whether its tenant has room for all that one read could bring.
+  [[nodiscard]] bool roomy() const;
   [[nodiscard]] std::size_t max_unsent_bytes() const;
 
   Commons& commons_;
@@ -49,11 +53,13 @@ class Connection final : io::Stream::Receiver {
   Session session_;
   std::unique_ptr<io::Stream> stream_;
 
+  bool awaiting_input_ = false;
   bool paused_ = false;
   bool input_ended_ = false;
   bool abandoned_ = false;  // It stopped reading, so nothing more is done for it.
-  Turn turn_;
-  std::size_t largest_write_bytes_ = 0;  // Since the stream last had nothing to send.
+  // The sizes of the writes that are not all sent. Each stays in memory whole until it is.
+  std::list<std::size_t> writes_;
+  std::size_t written_bytes_ = 0;
   io::Timer login_deadline_;
   Scope scope_;
 };

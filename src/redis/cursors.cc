@@ -1,6 +1,6 @@
 #include "redis/cursors.h"
 
-#include "redis/limits.h"
+#include <algorithm>
 
 namespace neap::redis {
 
@@ -21,14 +21,17 @@ void Cursors::Save(const std::string& tenant, Bookmark bookmark) {
 
   Entry entry{tenant, std::move(bookmark), now};
   const std::size_t bytes = entry.bytes();
-  for (auto held = tenant_bytes_.find(tenant); held != tenant_bytes_.end();
-       held = tenant_bytes_.find(tenant)) {
-    const std::size_t share = FairShare(kMaxBytes, bytes_, held->second);
-    if (held->second + bytes <= std::min(kMaxTenantBytes, share)) break;
+  for (auto held = claims_.find(tenant); held != claims_.end(); held = claims_.find(tenant)) {
+    const std::size_t share = tenancy::FairShare(kMaxBytes, bytes_, held->second.bytes());
+    if (held->second.bytes() + bytes <= std::min(kMaxTenantBytes, share)) break;
     Forget(*entries_.get<kByWorth>().lower_bound(std::tie(tenant)));
   }
   if (!entries_.push_back(std::move(entry)).second) return;
-  tenant_bytes_[tenant] += bytes;
+  // The client has been given the cursor, so it is kept even if the account is full.
+  tenancy::Claim& claim =
+      claims_.try_emplace(tenant, tenancy::Use::kRequests, shares_.Of(tenant)->account)
+          .first->second;
+  claim.Resize(claim.bytes() + bytes);
   bytes_ += bytes;
 }
 
@@ -45,8 +48,9 @@ std::optional<std::string> Cursors::Use(const std::string& tenant, FamilyIndex f
 
 void Cursors::Forget(const Entry& entry) {
   bytes_ -= entry.bytes();
-  tenant_bytes_[entry.tenant] -= entry.bytes();
-  if (tenant_bytes_[entry.tenant] == 0) tenant_bytes_.erase(entry.tenant);
+  tenancy::Claim& claim = claims_.at(entry.tenant);
+  claim.Resize(claim.bytes() - entry.bytes());
+  if (claim.bytes() == 0) claims_.erase(entry.tenant);
   entries_.erase(entries_.iterator_to(entry));
 }
 

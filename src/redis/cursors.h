@@ -15,6 +15,7 @@
 
 #include "io/runtime.h"
 #include "redis/batch_format.h"
+#include "tenancy/shares.h"
 
 namespace neap::redis {
 
@@ -24,7 +25,7 @@ class Cursors {
   static constexpr std::size_t kMaxTenantBytes = kMiB;
   static constexpr Duration kLifetime = 1h;
 
-  explicit Cursors(io::Runtime& runtime) : runtime_(runtime) {}
+  Cursors(io::Runtime& runtime, tenancy::Shares& shares) : runtime_(runtime), shares_(shares) {}
 
   // Random, so that one from another host or from before a restart is not taken for one of ours.
   [[nodiscard]] std::uint64_t Draw();
@@ -55,8 +56,9 @@ class Cursors {
   void Forget(const Entry& entry);
 
   io::Runtime& runtime_;
+  tenancy::Shares& shares_;
   Entries entries_;
-  std::map<std::string, std::size_t> tenant_bytes_;
+  std::map<std::string, tenancy::Claim> claims_;
   std::size_t bytes_ = 0;
 };
 

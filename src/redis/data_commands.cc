@@ -24,8 +24,16 @@ void Call::Delete(std::string_view name) {
   transaction.Delete(family, name);
 }
 
+bool Call::PayForReply(std::size_t more_bytes) {
+  const std::size_t position = reply.position() + footer_bytes + more_bytes;
+  if (position <= paid_position) return true;
+  const std::size_t bytes = position - std::exchange(paid_position, position);
+  meter.Spend(bytes);
+  return meter.Take(bytes);
+}
+
 bool Call::Fits(std::size_t more_bytes) {
-  if (reply.position() + more_bytes <= reply_limit) return true;
+  if (more_bytes <= room_bytes()) return PayForReply(more_bytes);
   out_of_room = true;
   reply.Rewind(reply_start);
   reply.Error("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);

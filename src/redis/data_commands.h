@@ -4,6 +4,7 @@
 // nothing. It fails only when the transaction does.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -27,7 +28,6 @@ struct Call {
   [[nodiscard]] Result<engine::Expiry> LifeStart() const;
 
   Task<Result<std::optional<engine::Value>>> Get(std::string_view name) {
-    ++keys_visited;
     return transaction.Get(family, name);
   }
   // Deletes the key if `expiry` has passed.
@@ -40,6 +40,12 @@ struct Call {
   bool ReplyBytes(std::string_view bytes);
   bool ReplyValue(const std::optional<engine::Value>& value);
 
+  [[nodiscard]] std::size_t room_bytes() const {
+    return reply_limit - std::min(reply_limit, reply.position() + footer_bytes);
+  }
+  // Pays for the reply so far, and for `more_bytes` of it.
+  bool PayForReply(std::size_t more_bytes);
+
   // These end a command: `co_return call.Refuse(...)`.
   Result<> Refuse(std::string_view error) {
     reply.Error(error);
@@ -51,18 +57,22 @@ struct Call {
   }
 
   engine::Transaction& transaction;
+  Meter& meter = transaction.meter();
   Writer reply;
   FamilyIndex family = 0;
   Args args;
 
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
-  bool out_of_room = false;
+  bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
+  bool out_of_room = false;  // Then it is left, if it may be.
 
   // For the whole batch.
   std::size_t written_bytes = 0;
   std::size_t keys_visited = 0;
   Footer footer;
+  std::size_t footer_bytes = 0;
+  std::size_t paid_position = reply.position();
 };
 
 struct DataCommand {

@@ -3,14 +3,16 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/backend.h"
+#include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
 
 namespace neap::redis {
 namespace {
 
-// Keys read cost about as much as this many bytes moved.
-constexpr std::size_t kBytesPerVisit = 256;
+constexpr std::size_t kStepCost = kOperationCost / 2;
+// Short replies are written without asking for room.
+constexpr std::size_t kSlackBytes = kKiB;
 
 Failure Malformed() { return Fail(ErrorKind::kInvalid, "a forwarded batch is malformed"); }
 
@@ -24,6 +26,7 @@ Task<Result<>> Mark(Call& call) {
     NEAP_CO_LET(const auto value, co_await call.Get(key));
     call.footer.watched.push_back(
         {call.family, std::string(key), call.transaction.Watch(call.family, key), Digest(value)});
+    if (!call.meter.Take(2 * (sizeof(WatchedKey) + key.size()))) co_return Meter::Starved();
   }
   call.reply.Ok();
   co_return {};
@@ -59,23 +62,34 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
                                                                                  : nullptr;
 }
 
+// Every command that runs on the primary passes through here, where it is charged and made to rest.
 Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps, Call& call) {
-  const std::size_t start = call.reply.position();
-  call.reply_limit = start + std::min(header.room_bytes, kMaxMessageBytes);
+  Meter& meter = call.meter;
+  Meter::Loan arguments(meter);
+  call.reply_limit = call.reply.position() + std::min(header.room_bytes, kMaxMessageBytes);
   for (Step step; !steps.rest().empty();) {
+    if (meter.MustRest()) co_await meter.Rest();
     steps.Get(step);
     const DataCommand* command = steps.failed() ? nullptr : Validate(step, batch);
     if (command == nullptr) co_return Malformed();
     call.family = step.family;
     call.args = step.args;
     call.reply_start = call.reply.position();
+    call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
+    meter.Spend(kStepCost);
+    if (step.args.size() > kKiB)
+      NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(step.args[0])));
     NEAP_CO_TRY(co_await command->run(call));
-    if (std::exchange(call.out_of_room, false)) {
-      if (!header.block_steps && call.footer.steps_done > 0) {
-        call.reply.Rewind(call.reply_start);
-        break;
-      }
-      if (header.room_bytes < kMaxMessageBytes) co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
+    if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
+
+    const bool out_of_room = std::exchange(call.out_of_room, false);
+    if (out_of_room && call.may_be_left) {
+      call.reply.Rewind(call.reply_start);
+      break;
+    }
+    const bool overran = call.reply.position() > call.reply_limit + kSlackBytes;
+    if ((out_of_room || (overran && !call.may_be_left)) && header.room_bytes < kMaxMessageBytes) {
+      co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
     }
     ++call.footer.steps_done;
 
@@ -84,9 +98,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       co_return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
                      kMaxMessageBytes / kMiB);
     }
-    const std::size_t work =
-        call.reply.position() - start + call.written_bytes + call.keys_visited * kBytesPerVisit;
-    if (!header.block_steps && work >= kTurnBytes) break;
+    if (!header.block_steps && (overran || meter.spent() >= kTurnBytes)) break;
   }
   co_return {};
 }
@@ -109,13 +121,20 @@ Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std
   Call call{.transaction = transaction, .reply = Writer(out, header.protocol)};
 
   if (!header.watched.empty()) {
+    const std::size_t header_bytes = batch.commands.size() - decoder.rest().size();
+    if (!call.meter.Take(header_bytes + header.watched.size() * sizeof(WatchedKey)))
+      co_return Meter::Starved();
     NEAP_CO_LET(call.footer.aborted, co_await AnyChanged(header.watched, transaction));
   }
   if (call.footer.aborted) {
     call.reply.NullArray();
   } else {
     if (header.block_steps) call.reply.Array(*header.block_steps);
-    NEAP_CO_TRY(co_await RunSteps(batch, header, decoder, call));
+    const std::size_t start = out.size();
+    if (const Result<> ran = co_await RunSteps(batch, header, decoder, call); !ran) {
+      Truncate(out, start);
+      co_return ran;
+    }
   }
   AppendFooter(call.footer, out);
   co_return {};

@@ -24,7 +24,7 @@ void Info(Session& session, Args args) {
         {"redis_mode", "standalone"},
         {"neap_version", Version()},
         {"neap_database", session.tenant->name()}}},
-      {"Clients", {{"connected_clients", std::to_string(session.seat.account().connections)}}},
+      {"Clients", {{"connected_clients", std::to_string(session.seat.presence().connections)}}},
       {"Persistence", {{"loading", "0"}}},
       // Any host takes writes, and forwards them if it has to.
       {"Replication", {{"role", "master"}, {"connected_slaves", "0"}}},

@@ -2,7 +2,6 @@
 // engine's.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 
 #include "base/ids.h"
@@ -17,6 +16,7 @@ inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 inline constexpr std::size_t kMaxArguments = 256 * kKiB;
 inline constexpr std::size_t kMaxTransactionCommands = 128 * kKiB;
 inline constexpr std::size_t kMaxWatchedKeys = 16 * kKiB;
+inline constexpr std::size_t kMaxWatchedBytes = 32 * kMiB;
 inline constexpr std::size_t kMaxKeysVisited = 1'000'000;
 inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
 
@@ -31,23 +31,13 @@ inline constexpr Duration kLoginCheckPause = 1s;
 inline constexpr std::size_t kMaxNameBytes = 256;
 inline constexpr std::size_t kMaxSubscriptions = 32;
 
-// What a connection may always buffer, however much the others hold.
-inline constexpr std::size_t kGuaranteedBytes = 64 * kKiB;
-// How long a large reply waits for the tenant's other connections to free some memory.
-inline constexpr Duration kRoomPatience = 3s;
+// What a connection may always buffer in each direction, however much the others hold.
+inline constexpr std::size_t kGuaranteedBytes = 8 * kKiB;
 // A client that is holding us up is disconnected if it reads nothing for this long.
 inline constexpr Duration kReadPatience = 10s;
 
-// A batch or a turn on the loop ends at any of these, and other connections get theirs.
+// A batch ends at either of these. The second also counts its work, as a Meter does.
 inline constexpr std::size_t kTurnCommands = 256;
 inline constexpr std::size_t kTurnBytes = kMiB;
-inline constexpr Duration kTurnTime = 2ms;
-
-// How much of something one tenant may hold: half of what the others leave. So one tenant can use
-// an idle host well, and a few greedy ones still leave some for the rest.
-[[nodiscard]] constexpr std::size_t FairShare(std::size_t capacity, std::size_t held_by_all,
-                                              std::size_t held_by_tenant) {
-  return (capacity - std::min(capacity, held_by_all - held_by_tenant)) / 2;
-}
 
 }  // namespace neap::redis

@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::string_view kCrlf = "\r\n";
 constexpr std::size_t kMaxHeaderBytes = 32;
+constexpr std::size_t kLargeBytes = 256 * kKiB;
 // Redis's own limit. A longer length is taken for garbage, not for something to skip.
 constexpr std::int64_t kMaxSkippedBytes = 512 * kMiB;
 
@@ -80,7 +81,27 @@ bool RequestParser::Abandon() {
 }
 
 std::size_t RequestParser::held_bytes() const {
-  return fed_.size() + buffer_.size() - start_ + extents_.size() * sizeof(Extent);
+  // Each argument has an extent, and then a view.
+  const std::size_t arguments = extents_.size() + args_.size();
+  return fed_.size() + buffer_.size() + arguments * (sizeof(Extent) + sizeof(std::string_view));
+}
+
+std::size_t RequestParser::wanted_bytes() const { return held_bytes() + coming_bytes(); }
+
+std::size_t RequestParser::coming_bytes() const {
+  if (!bulk_bytes_ || skipping_) return 0;
+  return *bulk_bytes_ - std::min(*bulk_bytes_, unread().size() + fed_.size());
+}
+
+void RequestParser::Release() {
+  if (start_ < kLargeBytes) return;
+  Recycle(args_);
+  Compact();
+}
+
+// With room for the start of the next request, which the last read is likely to bring.
+void RequestParser::Reserve() {
+  if (coming_bytes() >= kLargeBytes) buffer_.reserve(position_ + *bulk_bytes_ + kLargeBytes);
 }
 
 RequestParser::Stop RequestParser::Advance() {
@@ -215,7 +236,7 @@ void RequestParser::Compact() {
     Recycle(buffer_);
   } else if (start_ > 0) {
     buffer_.erase(0, start_);
-    if (buffer_.capacity() > kGuaranteedBytes) buffer_.shrink_to_fit();
+    if (buffer_.capacity() > 2 * (buffer_.size() + kGuaranteedBytes)) buffer_.shrink_to_fit();
   }
   position_ -= std::exchange(start_, 0);
 }

@@ -27,14 +27,24 @@ class RequestParser {
   // Frees and skips the incomplete request. Returns false if it is not one that can be skipped.
   bool Abandon();
 
-  // Both are valid until the next call of Next().
+  // Frees a large request that has been dealt with, rather than in the next call of Next().
+  void Release();
+  // Takes wanted_bytes() at once, so that a large value is not moved again and again as it comes.
+  void Reserve();
+
+  // Both are valid until the next call of Next() or Release().
   [[nodiscard]] Args args() const { return args_; }
   [[nodiscard]] const std::string& error() const { return error_; }
 
   // Bytes that Next() has yet to look at.
   [[nodiscard]] std::size_t fed_bytes() const { return fed_.size(); }
+  [[nodiscard]] bool has_input() const { return !fed_.empty() || position_ < buffer_.size(); }
+  // Those that are not part of a request that it has returned.
+  [[nodiscard]] std::size_t unparsed_bytes() const { return fed_.size() + buffer_.size() - start_; }
   [[nodiscard]] std::size_t held_bytes() const;
-  [[nodiscard]] bool empty() const { return held_bytes() == 0 && arguments_left_ == 0; }
+  // What it will hold once the argument that is coming has come.
+  [[nodiscard]] std::size_t wanted_bytes() const;
+  [[nodiscard]] bool empty() const { return unparsed_bytes() == 0 && arguments_left_ == 0; }
 
  private:
   // An argument's place, counted from the start of its request.
@@ -56,6 +66,7 @@ class RequestParser {
   Status Break(std::string_view why);
   void Compact();
 
+  [[nodiscard]] std::size_t coming_bytes() const;
   [[nodiscard]] std::string_view unread() const {
     return {buffer_.data() + position_, buffer_.size() - position_};
   }

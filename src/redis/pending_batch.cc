@@ -5,12 +5,13 @@
 namespace neap::redis {
 
 void PendingBatch::Add(Access access, FamilyIndex family, Args args) {
-  const std::size_t start = encoded_.size();
+  std::string& encoded = encoded_.Own();
+  const std::size_t start = encoded.size();
   scratch_.family = family;
   scratch_.args.assign(args.begin(), args.end());
-  Encoder(encoded_).Put(scratch_);
+  Encoder(encoded).Put(scratch_);
   Recycle(scratch_.args);
-  steps_.push_back({access, static_cast<std::uint32_t>(encoded_.size() - start)});
+  steps_.push_back({access, static_cast<std::uint32_t>(encoded.size() - start)});
 }
 
 void PendingBatch::AddReply(std::string_view resp) {
@@ -18,33 +19,34 @@ void PendingBatch::AddReply(std::string_view resp) {
 }
 
 Batch PendingBatch::Seal(const Header& header) {
-  sealed_.Reset();
-  Encoder(sealed_.text()).Put(header);
-  sealed_.text().append(encoded_);
+  Encoder(header_).Put(header);
+  encoded_.Own().replace(0, std::exchange(header_bytes_, header_.size()), header_);
+  Recycle(header_);
   const Access most = access();
-  return {.commands = sealed_.Share(),
+  return {.commands = encoded_.Share(),
           .operations = static_cast<std::uint32_t>(size()),
           .writes = most >= Access::kShrink,
-          .grows = most == Access::kGrow};
+          .grows = most == Access::kGrow,
+          .room_bytes = header.room_bytes};
 }
 
 void PendingBatch::Drop(std::size_t steps) {
-  sealed_.Reset();
   if (steps >= size()) {
     Recycle(steps_);
-    Recycle(encoded_);
+    encoded_.Reset();
+    header_bytes_ = 0;
     return;
   }
   std::size_t bytes = 0;
   for (const Entry& entry : std::span(steps_).first(steps)) bytes += entry.size_bytes;
-  encoded_.erase(0, bytes);
+  encoded_.Own().erase(header_bytes_, bytes);
   steps_.erase(steps_.begin(), steps_.begin() + static_cast<std::ptrdiff_t>(steps));
 }
 
 void PendingBatch::Refuse(Access level, std::string_view error, std::string& out) {
   std::string refusal;
   Writer(refusal, Protocol::kResp2).Error(error);
-  const Bytes encoded(std::move(encoded_));
+  const Bytes encoded = encoded_.Share().Share(encoded_.view().substr(header_bytes_));
   const std::vector<Entry> entries = std::move(steps_);
   Clear();
 

@@ -16,7 +16,7 @@ class PendingBatch {
   void Add(Access access, FamilyIndex family, Args args);
   void AddReply(std::string_view resp);
 
-  // The batch as it is now. Sealing again, or Drop(), is cheaper once the last one is destroyed.
+  // The batch as it is now. Any change is cheaper once that has been destroyed.
   [[nodiscard]] Batch Seal(const Header& header);
   // Forgets the first steps, which have been answered.
   void Drop(std::size_t steps);
@@ -27,7 +27,7 @@ class PendingBatch {
 
   [[nodiscard]] bool empty() const { return steps_.empty(); }
   [[nodiscard]] std::size_t size() const { return steps_.size(); }
-  [[nodiscard]] std::size_t size_bytes() const { return encoded_.size(); }
+  [[nodiscard]] std::size_t size_bytes() const { return encoded_.view().size() - header_bytes_; }
   // The most that any step needs.
   [[nodiscard]] Access access() const;
 
@@ -38,9 +38,10 @@ class PendingBatch {
   };
 
   std::vector<Entry> steps_;
-  std::string encoded_;
+  SharedBuffer encoded_;  // The header that it was last sealed with, and then the steps.
+  std::size_t header_bytes_ = 0;
   Step scratch_;
-  SharedBuffer sealed_;
+  std::string header_;  // Likewise only scratch.
 };
 
 }  // namespace neap::redis

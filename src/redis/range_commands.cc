@@ -12,35 +12,12 @@ constexpr std::size_t kDeadKeysPerVisit = 8;
 // SCAN may return fewer keys than COUNT asks for, so it stops here.
 constexpr std::size_t kMaxScanKeys = 16 * kKiB;
 
-// Collects the items of an array whose length is not known until the end.
-struct Listing {
-  void Add(std::string_view item) {
-    Writer(resp, Protocol::kResp2).Bulk(item);
-    ++items;
-  }
-  void WriteTo(Writer& reply) const {
-    reply.Array(items);
-    reply.Raw(resp);
-  }
-
-  std::string resp;
-  std::size_t items = 0;
-};
-
-// Reads one page, and moves the range past it. Leaves no range once it is exhausted.
-Task<Result<engine::Page>> NextPage(Call& call, std::optional<engine::KeyRange>& range,
-                                    std::size_t limit, engine::Contents contents) {
-  limit = std::min(limit, kPageKeys);
-  NEAP_CO_LET(engine::Page page,
-              co_await call.transaction.Scan(call.family, *range, limit, contents));
-  call.keys_visited += page.items.size() + page.dead_keys / kDeadKeysPerVisit;
-  if (page.next) {
-    range->start = *page.next;
-  } else {
-    range.reset();
-  }
-  co_return page;
-}
+// A listing that goes further than this is worth a batch of its own. Only then can the engine give
+// it one moment without holding up writers.
+constexpr std::size_t kShortListingKeys = 4 * kKiB;
+// Around each item of a reply, as a rule.
+constexpr std::size_t kFramingBytes = 8;
+constexpr std::size_t kMostFramingBytes = 16;
 
 engine::KeyRange GivenRange(const Call& call) {
   return {std::string(call.args[1]), std::string(call.args[2])};
@@ -61,6 +38,33 @@ Result<> TooManyKeys(Call& call, std::string_view advice) {
       fmt::format("ERR one command may go through {} keys at most: {}", kMaxKeysVisited, advice));
 }
 
+// Replies with a flat array.
+Task<Result<>> List(Call& call, engine::Query query, std::string_view advice) {
+  const bool with_values = query.contents == engine::Contents::kKeysAndValues;
+  query.most_visits = call.may_be_left ? kShortListingKeys : kMaxKeysVisited;
+  query.most_bytes = call.room_bytes();
+  NEAP_CO_LET(const engine::Listing listing,
+              co_await call.transaction.List(call.family, std::move(query)));
+  if (listing.outcome == engine::Listing::Outcome::kTooManyVisits) {
+    call.out_of_room = call.may_be_left;
+    co_return TooManyKeys(call, advice);
+  }
+  const std::size_t items = listing.size * (with_values ? 2 : 1);
+  if (!call.Fits(listing.size_bytes + items * kFramingBytes)) co_return {};
+  call.reply.Reserve(listing.size_bytes + (items + 1) * kMostFramingBytes + kKiB);
+  call.reply.Array(items);
+  for (const engine::Listing::Piece& piece : listing.pieces) {
+    if (listing.pieces.size() > 1 && call.meter.ShouldRest()) co_await call.meter.Rest();
+    call.meter.Spend(piece.size_bytes() + piece.size() * kMostFramingBytes);
+    piece.ForEach([&](const table::Entry& entry) {
+      call.reply.Bulk(entry.key);
+      if (with_values) call.reply.Bulk(entry.value);
+    });
+  }
+  call.meter.Give(listing.memory_bytes());
+  co_return {};
+}
+
 Task<Result<>> Range(Call& call) {
   std::size_t limit = SIZE_MAX;
   if (call.args.size() > 3) {
@@ -70,22 +74,9 @@ Task<Result<>> Range(Call& call) {
     if (!given || *given < 0) co_return call.Refuse(kNotAnInteger);
     limit = *given;
   }
-  std::optional range = GivenRange(call);
-  Listing listing;
-  while (range && limit > 0) {
-    // Only keys that it returns count, or no LIMIT could get past a long run of deleted ones.
-    if (listing.items / 2 > kMaxKeysVisited) co_return TooManyKeys(call, "give a LIMIT");
-    NEAP_CO_LET(const engine::Page page,
-                co_await NextPage(call, range, limit, engine::Contents::kKeysAndValues));
-    for (const auto& [key, value] : page.items) {
-      if (!call.Fits(listing.resp.size() + key.size() + value.size())) co_return {};
-      listing.Add(key.view());
-      listing.Add(value.view());
-    }
-    limit -= page.items.size();
-  }
-  listing.WriteTo(call.reply);
-  co_return {};
+  engine::Query query{
+      .range = GivenRange(call), .contents = engine::Contents::kKeysAndValues, .limit = limit};
+  co_return co_await List(call, std::move(query), "give a LIMIT");
 }
 
 Task<Result<>> DelRange(Call& call) {
@@ -133,19 +124,33 @@ Result<ScanOptions> ParseScanOptions(Args words) {
   return options;
 }
 
-// Lists the matches among the next `count` keys, or fewer if they take more than `max_bytes`.
-Task<Result<Listing>> ListMatches(Call& call, std::optional<engine::KeyRange>& range,
-                                  const Glob& glob, std::size_t count, std::size_t max_bytes) {
-  Listing listing;
-  const std::size_t until = call.keys_visited + count;
-  while (range && call.keys_visited < until && listing.resp.size() <= max_bytes) {
-    NEAP_CO_LET(const engine::Page page,
-                co_await NextPage(call, range, until - call.keys_visited, engine::Contents::kKeys));
+struct Matches {
+  std::string resp;
+  std::size_t size = 0;
+  std::optional<std::string> next;  // Absent once the range is exhausted.
+};
+
+// The matches among the next `count` keys, or fewer if they are long.
+Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob& glob,
+                                  std::size_t count) {
+  Matches matches{.next = std::move(range.start)};
+  Meter::Loan loan(call.meter);
+  for (std::size_t visits = 0;
+       matches.next && visits < count && matches.resp.size() < kTurnBytes;) {
+    range.start = std::move(*matches.next);
+    NEAP_CO_LET(engine::Page page, co_await call.transaction.Scan(
+                                       call.family, range, std::min(count - visits, kPageKeys),
+                                       engine::Contents::kKeys));
+    visits += page.items.size() + page.dead_keys / kDeadKeysPerVisit;
     for (const auto& item : page.items) {
-      if (glob.Matches(item.key.view())) listing.Add(item.key.view());
+      if (!glob.Matches(item.key.view())) continue;
+      Writer(matches.resp, Protocol::kResp2).Bulk(item.key.view());
+      ++matches.size;
     }
+    matches.next = std::move(page.next);
+    NEAP_CO_TRY(loan.Resize(matches.resp.size()));
   }
-  co_return listing;
+  co_return matches;
 }
 
 Task<Result<>> ScanFrom(Call& call) {
@@ -154,31 +159,29 @@ Task<Result<>> ScanFrom(Call& call) {
   const Result<Glob> glob = Glob::Compile(options->pattern);
   if (!glob) co_return call.Refuse("ERR " + glob.error().message);
 
-  std::optional range = WithPrefix(call.args[2], glob->prefix());
-  if (!options->wants_strings) range->end = "";
-  NEAP_CO_LET(const Listing listing,
-              co_await ListMatches(call, range, *glob, options->count, kTurnBytes));
-  if (!call.Fits(listing.resp.size())) co_return {};
-  if (range) {
-    const std::uint64_t cursor = ParseInteger(call.args[1]).value_or(0);
-    call.footer.bookmarks.push_back({cursor, call.family, std::move(range->start)});
-  }
+  engine::KeyRange range = WithPrefix(call.args[2], glob->prefix());
+  if (!options->wants_strings) range.end = "";
+  NEAP_CO_LET(Matches matches, co_await FindMatches(call, std::move(range), *glob, options->count));
+  const std::size_t bookmark_bytes = matches.next ? sizeof(Bookmark) + matches.next->size() : 0;
+  if (!call.Fits(matches.resp.size() + bookmark_bytes)) co_return {};
   call.reply.Array(2);
-  call.reply.Bulk(range ? call.args[1] : "0");
-  listing.WriteTo(call.reply);
+  call.reply.Bulk(matches.next ? call.args[1] : "0");
+  call.reply.Array(matches.size);
+  call.reply.Raw(matches.resp);
+  if (matches.next) {
+    const std::uint64_t cursor = ParseInteger(call.args[1]).value_or(0);
+    call.footer.bookmarks.push_back({cursor, call.family, std::move(*matches.next)});
+    call.footer_bytes += bookmark_bytes;
+  }
   co_return {};
 }
 
 Task<Result<>> ListKeys(Call& call) {
   const Result<Glob> glob = Glob::Compile(call.args[1]);
   if (!glob) co_return call.Refuse("ERR " + glob.error().message);
-  std::optional range = WithPrefix("", glob->prefix());
-  NEAP_CO_LET(const Listing listing,
-              co_await ListMatches(call, range, *glob, kMaxKeysVisited, kMaxMessageBytes));
-  if (!call.Fits(listing.resp.size())) co_return {};
-  if (range) co_return TooManyKeys(call, "use SCAN");
-  listing.WriteTo(call.reply);
-  co_return {};
+  engine::Query query{.range = WithPrefix("", glob->prefix()),
+                      .wants = [&glob](std::string_view key) { return glob->Matches(key); }};
+  co_return co_await List(call, std::move(query), "use SCAN");
 }
 
 Task<Result<>> CountFrom(Call& call) {

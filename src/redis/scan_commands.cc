@@ -28,7 +28,6 @@ Task<> DbSize(Session& session, Args args) {
   if (session.block) co_return AddRead(session, {}, args);
   std::uint64_t keys = 0;
   for (std::optional<std::string> next = ""; next;) {
-    if (!next->empty()) co_await io::Yield(session.commons.runtime);
     AddRead(session, {kCountStep, *next});
     auto footer = co_await RunAlone(session, {});
     if (!footer) co_return;

@@ -16,8 +16,8 @@ constexpr Duration kDrainTime = 2s;
 // Owns the connections.
 class Lobby {
  public:
-  Lobby(io::Runtime& runtime, Backend& backend, Server::Options options)
-      : commons{runtime, backend, options}, sweep_(runtime) {}
+  Lobby(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Server::Options options)
+      : commons{runtime, backend, shares, options}, sweep_(runtime) {}
 
   void Admit(std::unique_ptr<io::Stream> stream) {
     if (connections_.size() >= commons.options.max_connections) {
@@ -71,8 +71,8 @@ class Lobby {
   Scope login_checks_;
 };
 
-Server::Server(io::Runtime& runtime, Backend& backend, Options options)
-    : lobby_(std::make_unique<Lobby>(runtime, backend, options)) {}
+Server::Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options)
+    : lobby_(std::make_unique<Lobby>(runtime, backend, shares, options)) {}
 
 Server::~Server() = default;
 
@@ -88,6 +88,10 @@ Task<> Server::Drain() {
   return lobby_->Drain();
 }
 
-const Counters& Server::counters() const { return lobby_->commons.counters; }
+Counters Server::counters() const {
+  Counters counters = lobby_->commons.counters;
+  counters.buffered_bytes = lobby_->commons.shares.held_bytes();
+  return counters;
+}
 
 }  // namespace neap::redis

@@ -9,6 +9,7 @@
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
+#include "tenancy/shares.h"
 
 namespace neap::redis {
 
@@ -17,7 +18,7 @@ class Lobby;
 // All but `connections` and `buffered_bytes` count from the start of the process.
 struct Counters {
   std::uint64_t connections = 0;
-  std::uint64_t buffered_bytes = 0;  // Unfinished requests, open transactions and unread replies.
+  std::uint64_t buffered_bytes = 0;  // What all tenants have claimed for requests and replies.
   std::uint64_t accepted_connections = 0;
   std::uint64_t commands = 0;
   std::uint64_t batches = 0;
@@ -33,13 +34,12 @@ struct Counters {
 // Destroying it closes every connection and cancels their calls, so declare it after the backend.
 class Server {
  public:
-  // One tenant may take up to half of what the other tenants leave of each.
   struct Options {
+    // One tenant may take up to half of those that the other tenants leave.
     std::size_t max_connections = 32768;
-    std::size_t max_buffered_bytes = 512 * kMiB;
   };
 
-  Server(io::Runtime& runtime, Backend& backend, Options options);
+  Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options);
   ~Server();
 
   Result<> Listen(io::Network& network, const Address& address);
@@ -48,7 +48,7 @@ class Server {
   // two of them. Returns when all are closed, which takes a couple of seconds at most.
   Task<> Drain();
 
-  [[nodiscard]] const Counters& counters() const;
+  [[nodiscard]] Counters counters() const;
 
  private:
   std::unique_ptr<Lobby> lobby_;

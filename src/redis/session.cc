@@ -1,6 +1,7 @@
 #include "redis/session.h"
 
 #include "base/rare.h"
+#include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
@@ -8,7 +9,8 @@
 namespace neap::redis {
 namespace {
 
-constexpr Duration kRoomPause = 10ms;
+// Room for replies that a batch sets aside unasked, if its tenant has it.
+constexpr std::size_t kUsualRoomBytes = 64 * kKiB;
 
 // Why the command can't run, if it can't. The checks come in Redis's order.
 std::optional<std::string> Objection(Session& session, const Signature& signature, unsigned flags,
@@ -35,12 +37,20 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   return std::nullopt;
 }
 
+// A command that the host answers at once may have a large reply only if it can be run twice.
 Task<> Run(Session& session, const SessionCommand& command, Args args) {
-  if (const auto* at_once = std::get_if<0>(&command.run)) {
-    (*at_once)(session, args);
-  } else {
-    co_await std::get<1>(command.run)(session, args);
-  }
+  const auto* at_once = std::get_if<0>(&command.run);
+  if (at_once == nullptr) co_return co_await std::get<1>(command.run)(session, args);
+  const std::size_t start = session.out.text().size();
+  (*at_once)(session, args);
+  const std::size_t size = session.out.text().size() - start;
+  Buffer& replies = session.seat.replies;
+  if (size <= kGuaranteedBytes || replies.TryHold(session.unread_bytes())) co_return;
+
+  Truncate(session.out.text(), start);
+  if (!co_await session.pipe.AwaitReader(0)) co_return;
+  const Result<> room = co_await replies.AwaitHold(session.unread_bytes() + size);
+  room ? (*at_once)(session, args) : session.reply().Error(session.OutOfMemory(room.error()));
 }
 
 // If a repeat counted against the tenant's rate, a batch could be refused for its own first try.
@@ -51,39 +61,53 @@ Batch Seal(Session& session, const Header& header, bool repeat) {
   return batch;
 }
 
+// Claims room for more than `too_little`, waiting if need be. The error is a reply for the client.
+Task<Result<std::size_t>> AwaitMoreRoom(Session& session, std::size_t too_little) {
+  constexpr std::size_t kGrowth = 8;
+  Buffer& replies = session.seat.replies;
+  const std::size_t wanted =
+      std::min(std::max(kGrowth * too_little, session.expected_reply_bytes), kMaxMessageBytes);
+  if (replies.TryHold(session.unread_bytes() + wanted)) co_return wanted;
+
+  Rare<"redis: a large reply waits for room">();
+  // Its own unread replies are no reason to refuse it.
+  if (!co_await session.pipe.AwaitReader(0)) co_return Fail(ErrorKind::kInvalid, "ERR closed");
+  const std::size_t limit =
+      session.seat.presence().share->account->limit_bytes(tenancy::Use::kReplies);
+  std::size_t room = std::min(wanted, std::max(limit / 4, 2 * too_little));
+  if (room > limit && limit > too_little) room = limit;
+  const Result<> held = co_await replies.AwaitHold(room);
+  if (held) co_return room;
+  co_return Fail(ErrorKind::kInvalid, "{}", session.OutOfMemory(held.error()));
+}
+
 // Nobody knows a reply's size beforehand, and thousands of batches may be in flight. So each sets
 // aside room for what it expects, and asks again with more if that was too little.
 Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
-  constexpr std::size_t kGrowth = 8;
-  Seat& seat = session.seat;
-  std::string& out = session.out.text();
-  const std::size_t start = out.size();
-  const std::size_t held = seat.held_bytes();
-  std::size_t too_little = 0;
-  for (Duration waited{}; waited < kRoomPatience;) {
-    const std::size_t wanted = std::max(session.expected_reply_bytes, kGrowth * too_little);
-    // Its own unread replies are no reason to refuse it. The connection waits for those.
-    header.room_bytes =
-        std::clamp(wanted, kGuaranteedBytes, std::min(seat.allowance(), kMaxMessageBytes));
-    if (header.room_bytes <= too_little) {
-      Rare<"redis: a large reply waits for room">();
-      co_await io::Sleep(session.commons.runtime, kRoomPause);
-      waited += kRoomPause;
-      continue;
-    }
-    // The guaranteed part is not counted, or many small reads would crowd out a large one.
-    seat.Hold(held + header.room_bytes - kGuaranteedBytes);
-    ++session.commons.counters.batches;
-    const Result<> ran = co_await session.tenant->Run(Seal(session, header, too_little > 0), out);
-    Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
-    if (!footer) out.resize(start);
-    session.expected_reply_bytes =
-        std::max(2 * (out.size() - start), session.expected_reply_bytes / 4 * 3);
-    seat.Hold(held + out.size() - start);
-    if (footer || footer.error().message != kNeedsRoom) co_return footer;
-    too_little = header.room_bytes;
+  Buffer& replies = session.seat.replies;
+  header.room_bytes = std::clamp(session.expected_reply_bytes, kUsualRoomBytes, kMaxMessageBytes);
+  // A guess must not take the room that others know they need.
+  const std::size_t guess = session.unread_bytes() + header.room_bytes;
+  if (guess > replies.most_bytes() / 2 || !replies.TryHold(guess)) {
+    header.room_bytes = kGuaranteedBytes / 2;
   }
-  co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
+  for (bool repeat = false;; repeat = true) {
+    ++session.commons.counters.batches;
+    std::string& out = session.out.text();
+    const std::size_t start = out.size();
+    const Result<> ran = co_await session.tenant->Run(Seal(session, header, repeat), out);
+    Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+    if (!footer) Truncate(out, start);
+    replies.Hold(session.unread_bytes());
+    if (footer || footer.error().message != kNeedsRoom) {
+      session.expected_reply_bytes =
+          std::max(2 * (out.size() - start), session.expected_reply_bytes / 4 * 3);
+      co_return footer;
+    }
+    Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
+    session.found_no_room = !more;
+    NEAP_CO_LET(header.room_bytes, std::move(more));
+  }
 }
 
 // Answers a command that has just been added to the MULTI block.
@@ -91,11 +115,11 @@ void ConfirmQueued(Session& session) {
   const PendingBatch& batch = session.batch;
   const bool too_large =
       batch.size() > kMaxTransactionCommands || batch.size_bytes() > kMaxMessageBytes;
-  if (!too_large && session.held_bytes() <= session.seat.allowance()) {
-    return session.reply().Status("QUEUED");
+  if (!too_large) {
+    const Result<> held = session.TryHold();
+    return held ? session.reply().Status("QUEUED") : session.Reject(held.error().message);
   }
   ++session.commons.counters.limit_refusals;
-  if (!too_large) return session.Reject(kOutOfBuffers);
   session.Reject(fmt::format("ERR transaction is too large: the limits are {} commands and {} MiB",
                              kMaxTransactionCommands, kMaxMessageBytes / kMiB));
 }
@@ -124,8 +148,8 @@ Task<> Session::RunBatch() {
   const Result<Footer> footer = co_await Submit({});
   if (footer) {
     batch.Drop(std::max<std::size_t>(footer->steps_done, 1));
-  } else if (footer.error().message == kOutOfBuffers) {
-    reply().Error(kOutOfBuffers);
+  } else if (found_no_room) {
+    reply().Error(footer.error().message);
     batch.Drop(1);
   } else if (footer.error().kind == ErrorKind::kUnknown) {
     // Its reads can't be tried again either: they might see writes that came after them.
@@ -139,6 +163,7 @@ Task<> Session::RunBatch() {
 
 Task<Result<Footer>> Session::Submit(Header header) {
   header.protocol = profile.protocol;
+  found_no_room = false;
   const bool writes = batch.access() >= Access::kShrink;
   const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header);
@@ -157,10 +182,7 @@ Task<Result<Footer>> Session::Submit(Header header) {
     co_return Fail(error.kind, "{}: the write may or may not take effect: {}", kOutcomeUnknown,
                    error.message);
   }
-  if (error.message == kNeedsRoom) {
-    ++commons.counters.limit_refusals;
-    co_return Fail(error.kind, kOutOfBuffers);
-  }
+  if (found_no_room) co_return footer;
   ++commons.counters.refused_batches;
   co_return Fail(error.kind, "{}", NotDone(error));
 }
@@ -191,6 +213,18 @@ Task<> Session::Handle(Args args) {
     if (!known->empty()) batch.AddReply(*known);
     ConfirmQueued(*this);
   }
+}
+
+Result<> Session::TryHold(std::size_t more_bytes) {
+  const std::size_t kept = held_bytes() + more_bytes;
+  const std::size_t bytes = kept + pipe.input_bytes();
+  if (kept <= kGuaranteedBytes / 2 || seat.requests.TryHold(bytes)) return {};
+  return Fail(ErrorKind::kInvalid, "{}", OutOfMemory(seat.requests.Refusal(bytes)));
+}
+
+std::string Session::OutOfMemory(const Error& refusal) const {
+  ++commons.counters.limit_refusals;
+  return "OOM " + refusal.message;
 }
 
 void Session::Reject(std::string_view error) {

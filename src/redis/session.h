@@ -25,9 +25,12 @@ struct Profile {
 
 struct Watches {
   struct ByKey {
-    bool operator()(const WatchedKey& a, const WatchedKey& b) const {
-      return std::tie(a.family, a.key) < std::tie(b.family, b.key);
-    }
+    using is_transparent = void;
+    using Name = std::pair<FamilyIndex, std::string_view>;
+
+    static Name NameOf(const WatchedKey& watched) { return {watched.family, watched.key}; }
+    static Name NameOf(const Name& name) { return name; }
+    bool operator()(const auto& a, const auto& b) const { return NameOf(a) < NameOf(b); }
   };
 
   std::set<WatchedKey, ByKey> keys;
@@ -54,7 +57,22 @@ struct Subscriptions {
 
 // The fields are for the commands in session_commands.h.
 struct Session {
-  Session(Commons& shared, ConnectionId id) : commons(shared), seat(shared, id) {}
+  // What it needs to know of its connection, to keep within the tenant's memory.
+  class Pipe {
+   public:
+    // What has come after the present request.
+    [[nodiscard]] virtual std::size_t input_bytes() const = 0;
+    // Replies that have left `out`, and are still in memory.
+    [[nodiscard]] virtual std::size_t written_bytes() const = 0;
+    // Sends `out`, and waits for the client to take enough. False if it has been given up on.
+    virtual Task<bool> AwaitReader(std::size_t max_unsent_bytes) = 0;
+
+   protected:
+    ~Pipe() = default;
+  };
+
+  Session(Commons& shared, ConnectionId id, Pipe& connection)
+      : commons(shared), seat(shared, id), pipe(connection) {}
   ~Session();
 
   // Adds a well-formed data command to the batch. Returns false for anything else.
@@ -81,10 +99,20 @@ struct Session {
     return subscriptions.size() > 0 && profile.protocol == Protocol::kResp2;
   }
   // What stays buffered for as long as the client likes.
-  [[nodiscard]] std::size_t held_bytes() const { return batch.size_bytes() + watches.size_bytes; }
+  [[nodiscard]] std::size_t held_bytes() const {
+    return batch.size_bytes() + 2 * watches.size_bytes;  // EXEC sends a copy of them.
+  }
+  // Claims that, and `more_bytes`, without waiting. The error is a reply for the client.
+  Result<> TryHold(std::size_t more_bytes = 0);
+  // The reply for a claim that was refused.
+  [[nodiscard]] std::string OutOfMemory(const Error& refusal) const;
+  [[nodiscard]] std::size_t unread_bytes() const {
+    return pipe.written_bytes() + out.view().size();
+  }
 
   Commons& commons;
   Seat seat;
+  Pipe& pipe;
   std::unique_ptr<Tenant> tenant;  // Null until it logs in.
   Profile profile;
   PendingBatch batch;
@@ -95,13 +123,10 @@ struct Session {
 
   SharedBuffer out;
   std::size_t expected_reply_bytes = 0;  // For the next batch, going by the last few.
-  Signal wake;  // For the connection: there is something to read or to send.
+  bool found_no_room = false;  // The last batch failed for want of room for its first reply.
+  Signal wake;                 // For the connection: there is something to read or to send.
   bool quitting = false;
 };
-
-inline constexpr std::string_view kOutOfBuffers =
-    "OOM this database's connections hold too much of the host's memory in unfinished requests, "
-    "transactions and unread replies";
 
 // The reply for something that surely was not done.
 [[nodiscard]] std::string NotDone(const Error& error);

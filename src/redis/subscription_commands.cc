@@ -15,10 +15,10 @@ constexpr std::string_view kSwitchChannel = "+switch-master";
 // A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
 constexpr std::string_view kReplicaChannel = "+slave";
 
-void Announce(const Account& account, const std::string& name, const Address& old_primary,
+void Announce(const Presence& presence, const std::string& name, const Address& old_primary,
               const Whereabouts& where) {
-  const auto publish = [&account](std::string_view channel, const std::string& message) {
-    for (const auto& [id, subscriber] : account.subscribers) subscriber(channel, message);
+  const auto publish = [&presence](std::string_view channel, const std::string& message) {
+    for (const auto& [id, subscriber] : presence.subscribers) subscriber(channel, message);
   };
   const std::string primary = Endpoint(where.primary).Words();
   publish(kSwitchChannel, fmt::format("{} {} {}", name, Endpoint(old_primary).Words(), primary));
@@ -28,13 +28,13 @@ void Announce(const Account& account, const std::string& name, const Address& ol
   }
 }
 
-Task<> WatchPrimary(Commons& commons, const Account& account, std::string name) {
+Task<> WatchPrimary(Commons& commons, const Presence& presence, std::string name) {
   for (Address primary;; co_await io::Sleep(commons.runtime, kPrimaryPollPeriod)) {
     const auto where = co_await commons.backend.Locate(name);
     if (!where || where->primary == primary) continue;
     if (!primary.empty()) {
       Rare<"redis: a new primary is announced">();
-      Announce(account, name, primary, *where);
+      Announce(presence, name, primary, *where);
     }
     primary = where->primary;
   }
@@ -58,18 +58,19 @@ void Deliver(Session& session, std::string_view channel, std::string_view messag
   session.wake.NotifyAll();
 }
 
-// Tells the tenant's account whether this session listens. The primary is polled only if one does.
-void UpdateAccount(Session& session) {
-  Account& account = session.seat.account();
+// Tells the tenant's presence whether this session listens. The primary is polled only if one does.
+void UpdatePresence(Session& session) {
+  Presence& presence = session.seat.presence();
   if (session.subscriptions.size() == 0) {
-    account.subscribers.erase(session.seat.id());
+    presence.subscribers.erase(session.seat.id());
   } else {
-    account.subscribers.try_emplace(session.seat.id(), std::bind_front(Deliver, std::ref(session)));
+    presence.subscribers.try_emplace(session.seat.id(),
+                                     std::bind_front(Deliver, std::ref(session)));
   }
-  if (account.subscribers.empty()) {
-    account.primary_watch.Cancel();
-  } else if (account.primary_watch.empty()) {
-    account.primary_watch.Spawn(WatchPrimary(session.commons, account, session.tenant->name()));
+  if (presence.subscribers.empty()) {
+    presence.primary_watch.Cancel();
+  } else if (presence.primary_watch.empty()) {
+    presence.primary_watch.Spawn(WatchPrimary(session.commons, presence, session.tenant->name()));
   }
 }
 
@@ -105,7 +106,7 @@ void Subscribe(Session& session, Args args) {
     (session.subscriptions.*Names).emplace(name, Matches(name, Names == &Subscriptions::patterns));
     Confirm(session, args[0], name);
   }
-  UpdateAccount(session);
+  UpdatePresence(session);
 }
 
 template <auto Names>
@@ -120,13 +121,13 @@ void Unsubscribe(Session& session, Args args) {
     subscribed.erase(name);
     Confirm(session, args[0], name);
   }
-  UpdateAccount(session);
+  UpdatePresence(session);
 }
 
 }  // namespace
 
 void UnsubscribeFromAll(Session& session) {
-  if (std::exchange(session.subscriptions, {}).size() > 0) UpdateAccount(session);
+  if (std::exchange(session.subscriptions, {}).size() > 0) UpdatePresence(session);
 }
 
 std::span<const SessionCommand> SubscriptionCommands() {

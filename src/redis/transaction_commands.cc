@@ -18,9 +18,11 @@ Task<> Exec(Session& session, Args /*args*/) {
   } else if (session.watches.failed) {
     session.reply().NullArray();
   } else {
-    const auto& keys = session.watches.keys;
-    const auto footer = co_await RunAlone(
-        session, {.block_steps = session.batch.size(), .watched = {keys.begin(), keys.end()}});
+    Header header{.block_steps = session.batch.size()};
+    for (auto& keys = session.watches.keys; !keys.empty();) {
+      header.watched.push_back(std::move(keys.extract(keys.begin()).value()));
+    }
+    const auto footer = co_await RunAlone(session, std::move(header));
     if (footer && !footer->aborted) session.block.reset();
   }
   session.Discard();
@@ -32,21 +34,38 @@ void Discard(Session& session, Args /*args*/) {
   session.reply().Ok();
 }
 
+// Those of the keys that are not watched yet. The error is a reply for the client.
+Result<std::vector<std::string_view>> KeysToWatch(Session& session, Args keys) {
+  const Watches& watches = session.watches;
+  std::set<std::string_view> fresh;
+  std::size_t bytes = 0;
+  for (const std::string_view key : keys) {
+    if (watches.keys.contains(Watches::ByKey::Name(session.profile.family, key))) continue;
+    if (fresh.insert(key).second) bytes += sizeof(WatchedKey) + key.size();
+    if (watches.keys.size() + fresh.size() > kMaxWatchedKeys ||
+        watches.size_bytes + bytes > kMaxWatchedBytes) {
+      ++session.commons.counters.limit_refusals;
+      return Fail(ErrorKind::kInvalid,
+                  "ERR too many watched keys: the limits are {} keys and {} MiB", kMaxWatchedKeys,
+                  kMaxWatchedBytes / kMiB);
+    }
+  }
+  // They are in the request, in the batch, and in its answer.
+  NEAP_TRY(session.TryHold(3 * bytes));
+  return std::vector(fresh.begin(), fresh.end());
+}
+
 // In a batch of its own, so that the mark comes after this client's earlier writes.
 Task<> Watch(Session& session, Args args) {
   if (session.block) co_return session.reply().Error("ERR WATCH inside MULTI is not allowed");
   Watches& watches = session.watches;
-  const std::set<std::string_view> distinct(args.begin() + 1, args.end());
-  AddRead(session, {kMarkStep}, std::vector(distinct.begin(), distinct.end()));
-
   std::optional<Footer> footer;
-  if (watches.keys.size() + distinct.size() > kMaxWatchedKeys ||
-      session.held_bytes() > std::min(kMaxMessageBytes, session.seat.allowance())) {
-    ++session.commons.counters.limit_refusals;
-    session.batch.Clear();
-    session.reply().Error("ERR too many watched keys: the limits are {} keys and {} MiB",
-                          kMaxWatchedKeys, kMaxMessageBytes / kMiB);
+  if (const auto keys = KeysToWatch(session, args.subspan(1)); !keys) {
+    session.reply().Error(keys.error().message);
+  } else if (keys->empty()) {
+    co_return session.reply().Ok();
   } else {
+    AddRead(session, {kMarkStep}, *keys);
     footer = co_await RunAlone(session, {});
   }
   if (!footer) {

@@ -69,6 +69,7 @@ class Writer {
   void Raw(std::string_view resp) { out_.append(resp); }
 
   [[nodiscard]] std::size_t position() const { return out_.size(); }
+  void Reserve(std::size_t more_bytes) { out_.reserve(out_.size() + more_bytes); }
   void Rewind(std::size_t position) { out_.resize(position); }
 
  private:

@@ -140,6 +140,25 @@ std::size_t Channel::BeginFrame(const Header& header) {
   return start;
 }
 
+bool Channel::Fits(std::size_t start, const std::vector<Encoder::Insert>& inserts) const {
+  std::size_t size = out_.size() - start - kPrefixBytes;
+  for (const Encoder::Insert& insert : inserts) size += insert.bytes.size();
+  return size <= kMaxMessageBytes;
+}
+
+void Channel::Withhold(std::size_t start, const Header& header) {
+  out_.resize(start);
+  out_.shrink_to_fit();
+  if (header.kind != Kind::kRequest) {
+    Write({Kind::kFailure, header.type, header.call},
+          Error{ErrorKind::kUnknown, "the reply is too large to send"});
+    return;
+  }
+  const Error error{ErrorKind::kInvalid, "a message is too large to send"};
+  const auto caller = pending_.find(header.call);
+  caller != pending_.end() ? caller->second->Finish(Failure(error)) : Close(error);
+}
+
 void Channel::EndFrame(std::size_t start) {
   const std::string_view frame = std::string_view(out_).substr(start + kPrefixBytes);
   SetPrefix(start, frame.size(), Checksum(frame));

@@ -124,6 +124,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     const std::size_t start = BeginFrame(header);
     std::vector<Encoder::Insert> inserts;
     Encoder(out_, runtime_.format(), &inserts).Put(body);
+    if (!Fits(start, inserts)) return Withhold(start, header);
     inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
 
@@ -148,6 +149,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   std::unique_ptr<Pending> Expect(Duration limit);
   std::size_t BeginFrame(const Header& header);
+  [[nodiscard]] bool Fits(std::size_t start, const std::vector<Encoder::Insert>& inserts) const;
+  // Takes back a frame that is too large to send, and tells whoever is waiting for it.
+  void Withhold(std::size_t start, const Header& header);
   void EndFrame(std::size_t start);
   void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
   void SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/meter.h"
 #include "table/entry.h"
 #include "table/filter.h"
 
@@ -13,10 +14,12 @@ namespace neap::table {
 
 // A key, hashed once for all the runs that are asked. It points to the key.
 struct Probe {
-  explicit Probe(std::string_view wanted) : key(wanted), hash(HashKey(wanted)) {}
+  explicit Probe(std::string_view wanted, Meter& charged = Meter::Unlimited())
+      : key(wanted), hash(HashKey(wanted)), meter(&charged) {}
 
   std::string_view key;
   std::uint64_t hash;
+  Meter* meter;  // For the blocks that have to be read.
 };
 
 // What one run says about a key.

@@ -68,8 +68,11 @@ Task<Result<Found>> Run::Get(Probe probe) {
   if (line == nullptr) co_return Missing(probe.key);
   Cache::Slot& slot = index->slot(*line);
   if (std::optional<Found> found = Recall(*line, slot, probe)) co_return std::move(*found);
+  Meter::Loan loan(*probe.meter);
+  NEAP_CO_TRY(loan.Resize(line->extent.size_bytes));
   NEAP_CO_LET(const Bytes stored, co_await ReadExactly(*source_, line->extent.offset,
                                                        line->extent.size_bytes, io::Lane::kRead));
+  if (probe.meter->MustRest()) co_await probe.meter->Rest();
   // Another reader may have missed at the same time.
   if (std::optional<Found> found = Recall(*line, slot, probe)) co_return std::move(*found);
   co_return Reported(*source_, Learn(*line, slot, stored, probe));
@@ -155,8 +158,8 @@ Result<Run::Ref<Page>> Run::Admit(const Child& line, Cache::Slot& slot, const By
 
 class Run::Scanner final : public Cursor {
  public:
-  Scanner(std::shared_ptr<Run> run, std::string_view start, Contents contents)
-      : run_(std::move(run)), contents_(contents) {
+  Scanner(std::shared_ptr<Run> run, std::string_view start, Contents contents, Meter& meter)
+      : run_(std::move(run)), contents_(contents), meter_(meter) {
     Seek(start);
   }
 
@@ -193,12 +196,17 @@ class Run::Scanner final : public Cursor {
       state_ = State::kReady;
       co_return {};
     }
-    if (++blocks_ <= kCachedScanBlocks) {
+    block_ = nullptr;
+    NEAP_CO_TRY(loan_.Resize(std::max<std::size_t>(ahead_.size(), line.extent.size_bytes)));
+    if (++blocks_ <= kCachedScanBlocks && line.entries > 1) {
       NEAP_CO_LET(block_, co_await run_->LoadPage<Block>(line, index_->slot(line)));
     } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
       NEAP_CO_LET(const Bytes stored, co_await ReadAhead(line.extent));
+      if (meter_.MustRest()) co_await meter_.Rest();
       NEAP_CO_LET(block_, Reported(*run_->source_, Block::Decode(line, stored)));
     }
+    meter_.Spend(block_->memory_bytes());
+    NEAP_CO_TRY(loan_.Resize(ahead_.size() + block_->memory_bytes()));
     state_ = State::kReady;
     SkipTo(target_);
     co_return {};
@@ -221,6 +229,8 @@ class Run::Scanner final : public Cursor {
     if (!extent.Inside(ahead_offset_, ahead_offset_ + ahead_.size())) {
       const std::uint64_t left = index_->children().back().extent.end() - extent.offset;
       const std::size_t size = std::min<std::uint64_t>(left, blocks_ * extent.size_bytes);
+      ahead_ = {};
+      NEAP_CO_TRY(loan_.Resize(size));
       NEAP_CO_LET(ahead_,
                   co_await ReadExactly(*run_->source_, extent.offset, size, io::Lane::kRead));
       ahead_offset_ = extent.offset;
@@ -230,7 +240,9 @@ class Run::Scanner final : public Cursor {
 
   std::shared_ptr<Run> run_;
   Contents contents_;
-  std::string target_;  // While blocked.
+  Meter& meter_;
+  Meter::Loan loan_{meter_};  // For the block, and what has been read ahead.
+  std::string target_;        // While blocked.
   Ref<Index> index_;
   Ref<Block> block_;
   std::size_t at_ = 0;
@@ -240,8 +252,8 @@ class Run::Scanner final : public Cursor {
   std::uint64_t ahead_offset_ = 0;
 };
 
-std::unique_ptr<Cursor> Run::Scan(std::string_view start, Contents contents) {
-  return std::make_unique<Scanner>(shared_from_this(), start, contents);
+std::unique_ptr<Cursor> Run::Scan(std::string_view start, Contents contents, Meter& meter) {
+  return std::make_unique<Scanner>(shared_from_this(), start, contents, meter);
 }
 
 }  // namespace neap::table

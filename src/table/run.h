@@ -45,7 +45,8 @@ class Run : public std::enable_shared_from_this<Run> {
   // Its entries from `start` on. The cursor keeps the run alive, and reads further ahead the longer
   // it is used. Only the first blocks that it reads enter the cache.
   [[nodiscard]] std::unique_ptr<Cursor> Scan(std::string_view start = {},
-                                             Contents contents = Contents::kKeysAndValues);
+                                             Contents contents = Contents::kKeysAndValues,
+                                             Meter& meter = Meter::Unlimited());
 
   // The block that has the file's byte at `offset`, or whose index page does. Absent after the
   // last.

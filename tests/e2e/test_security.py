@@ -42,6 +42,13 @@ def test_writes_and_rewrites_work_with_tls_on_every_link(encrypted):
         assert encrypted.redis("acme", host).get("key") == value
 
 
+def test_a_client_that_closes_its_tls_session_is_answered(encrypted):
+    context = ssl.create_default_context(cafile=encrypted.authority)
+    address = split_address(encrypted.node("host-0")["client"])
+    with socket.create_connection(address, timeout=30) as plain:
+        context.wrap_socket(plain, server_hostname="127.0.0.1").unwrap().close()
+
+
 def test_tls_ports_do_not_answer_in_the_clear(encrypted):
     host = encrypted.node("host-0")
     context = ssl.create_default_context(cafile=encrypted.authority)

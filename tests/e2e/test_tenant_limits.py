@@ -99,6 +99,17 @@ def test_a_client_that_only_stops_sending_gets_all_its_replies(shared_cluster):
     assert all(client.read() == ("$", b"v" * MIB) for _ in range(100))
 
 
+def test_a_client_that_reads_slowly_and_steadily_loses_no_reply(shared_cluster):
+    shared_cluster.create("slow").set("k", b"v" * MIB)
+    client = log_in(shared_cluster, "slow")
+    client.socket.sendall(encode("GET", "k") * 100)
+    left = 100 * len(b"$1048576\r\n\r\n") + 100 * MIB
+    for _ in range(130):  # At 50 KB a second, for longer than a stuck client is waited for.
+        left -= len(client.stream.read(5000))
+        time.sleep(0.1)
+    assert len(client.stream.read(left)) == left
+
+
 @pytest.mark.release_only
 @pytest.mark.parametrize("forwarded", [False, True])
 def test_clients_that_never_read_or_finish_hold_bounded_memory(cluster, forwarded):

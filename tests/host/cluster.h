@@ -25,6 +25,7 @@ class Cluster {
   [[nodiscard]] sim::Machine& machine(std::size_t host) { return *machines_[host]; }
   [[nodiscard]] sim::Machine& worker() { return *worker_; }
   // The host must be running.
+  [[nodiscard]] Host& host(std::size_t host) { return *hosts_[host]; }
   [[nodiscard]] replication::Replica& replica(std::size_t host);
   [[nodiscard]] replication::Replicas& replicas(std::size_t host) {
     return hosts_[host]->replicas();

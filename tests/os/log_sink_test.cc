@@ -39,7 +39,13 @@ TEST(LogSink, DropsAndCountsWhatNobodyReadsAndThenSaysSo) {
   });
   logger.info("the end");
   read_until([&] { return text.ends_with("the end\n"); });
-  EXPECT_TRUE(text.ends_with(" lines of this log, which was not being read\nthe end\n"));
+  // There are two notices if the thread made room halfway.
+  std::uint64_t told = 0;
+  constexpr std::string_view kNotice = "\ndropped ";
+  for (std::size_t at = 0; (at = text.find(kNotice, at)) != std::string::npos; ++at) {
+    told += std::stoull(text.substr(at + kNotice.size(), 20));
+  }
+  EXPECT_EQ(told, dropped);
   logger.flush();
 }
 

@@ -78,6 +78,19 @@ class MemoryTransaction final : public engine::Transaction {
     co_return page;
   }
 
+  Task<Result<engine::Listing>> List(FamilyIndex family, engine::Query query) override {
+    NEAP_CO_LET(const auto page, co_await Scan(family, query.range, query.limit, query.contents));
+    const bool with_values = query.contents == engine::Contents::kKeysAndValues;
+    engine::Listing::Piece piece;
+    for (const auto& [key, value] : page.items) {
+      if (!query.wants || query.wants(key.view()))
+        piece.Add({key.view(), with_values ? value.view() : ""});
+    }
+    engine::Listing listing;
+    listing.Add(std::move(piece));
+    co_return listing;
+  }
+
   Task<Result<engine::Tally>> Count(FamilyIndex family, std::string start) override {
     NEAP_CO_LET(const auto page,
                 co_await Scan(family, {start}, MemoryDatabase::kPageKeys, engine::Contents::kKeys));

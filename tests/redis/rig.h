@@ -11,10 +11,17 @@
 
 namespace neap::redis {
 
+struct RigOptions {
+  std::size_t max_connections = Server::Options().max_connections;
+  std::size_t max_buffered_bytes = tenancy::Shares::kDefaultMemoryBytes;
+};
+
 struct Rig {
   static constexpr const char* kAddress = "10.0.0.1:7400";
 
-  explicit Rig(Server::Options options = {}) : server(host.runtime(), backend, options) {
+  explicit Rig(RigOptions options = {})
+      : shares(host.runtime(), options.max_buffered_bytes),
+        server(host.runtime(), backend, shares, {options.max_connections}) {
     NEAP_CHECK(server.Listen(host.network(), kAddress).has_value());
   }
 
@@ -24,6 +31,7 @@ struct Rig {
   sim::Machine& host = world.AddMachine("host");
   sim::Machine& laptop = world.AddMachine("laptop");
   MemoryBackend backend{host.runtime()};
+  tenancy::Shares shares;
   Server server;
 };
 

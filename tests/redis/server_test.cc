@@ -78,7 +78,7 @@ TEST(Scan, ACursorIsGoodOnlyForItsTenantAndFamily) {
 
 TEST(Cursors, ForgetUsedOnesFirstAndNeverForAnotherTenant) {
   Rig rig;
-  Cursors cursors(rig.host.runtime());
+  Cursors cursors(rig.host.runtime(), rig.shares);
   cursors.Save("acme", {1, 0, "slow"});
   cursors.Save("other", {2, 0, "quiet"});
   const std::string key(kKiB, 'k');
@@ -161,6 +161,47 @@ TEST(Limits, TooManyWatchedKeysStopTheTransaction) {
   EXPECT_THAT(wire.Exchange("MULTI\nINCR n\nEXEC\n"), EndsWith("*-1\r\n"));
 }
 
+TEST(Limits, WatchingAKeyAgainCostsNothing) {
+  Rig rig;
+  Wire wire(rig, "acme");
+  std::string requests;
+  for (std::size_t i = 0; i < kMaxWatchedKeys; ++i) requests += fmt::format("WATCH {}\n", i);
+  EXPECT_EQ(wire.Exchange(requests + requests), Repeat("+OK\r\n", 2 * kMaxWatchedKeys));
+  EXPECT_THAT(wire.Exchange("MULTI\nINCR n\nEXEC\n"), EndsWith("*1\r\n:1\r\n"));
+}
+
+TEST(Limits, ManyOpenTransactionsCostOnlyTheirOwnTenantAndCanStillFinish) {
+  Rig rig({.max_buffered_bytes = 8 * kMiB});
+  std::deque<Wire> hoarders;
+  for (int i = 0; i < 200; ++i) {
+    hoarders.emplace_back(rig, "acme")
+        .Send("MULTI\n" + Request({"SET", "k", std::string(60'000, 'v')}));
+  }
+  rig.world.RunFor(tenancy::kMemoryPatience);
+  EXPECT_THAT(hoarders.back().Take(), HasSubstr("-OOM this database has used up"));
+  EXPECT_LE(rig.server.counters().buffered_bytes, 2 * kMiB);
+  const std::string value(200'000, 'v');
+  EXPECT_THAT(Wire(rig, "other").Exchange(Request({"SET", "k", value}) + "GET k\n"),
+              EndsWith("vvv\r\n"));
+  EXPECT_THAT(hoarders.front().Exchange("EXEC\n"), EndsWith("*1\r\n+OK\r\n"));
+}
+
+TEST(Limits, UnreadRepliesStillCountOnceTheirClientHasLoggedOut) {
+  Rig rig;
+  Wire wire(rig, "acme");
+  wire.stream().PauseReceiving(true);
+  wire.Exchange("SETRANGE k 9999999 v\nGET k\nRESET\n");
+  EXPECT_GT(rig.server.counters().buffered_bytes, 9'000'000);
+}
+
+TEST(Limits, CursorsCountTowardTheSizeOfAReply) {
+  Rig rig;
+  Wire wire(rig, "acme");
+  wire.Exchange(Request({"MSET", "a", "", std::string(engine::kMaxKeyBytes, 'b'), ""}));
+  EXPECT_THAT(wire.Exchange("MULTI\n" + Repeat("SCAN 0 COUNT 1\n", 1100) + "EXEC\n"),
+              EndsWith("-ERR reply is too large: the limit is 64 MiB\r\n"));
+}
+
 TEST(Limits, AClientThatNeverReadsHoldsLittleAndIsDisconnected) {
   Rig rig({.max_buffered_bytes = 8 * kMiB});
   Wire stuck(rig, "acme");
@@ -195,7 +236,7 @@ TEST(Limits, AReplyThatFindsNoRoomIsRefusedAloneAndChangesNothing) {
   Rig rig({.max_buffered_bytes = kMiB});
   Wire wire(rig, "acme");
   EXPECT_EQ(wire.Exchange("SETRANGE k 999999 v\nGETDEL k\nSTRLEN k\n"), ":1000000\r\n");
-  rig.world.RunFor(kRoomPatience);
+  rig.world.RunFor(tenancy::kMemoryPatience);
   EXPECT_THAT(wire.Take(), testing::MatchesRegex("-OOM [^\r]*\r\n:1000000\r\n"));
 }
 
@@ -219,7 +260,8 @@ TEST(Limits, UnfinishedRequestsShareOneTenantsAllowance) {
   for (int i = 0; i < 10; ++i) {
     refusals += hoarders.emplace_back(rig, "acme").Exchange(request.substr(0, request.size() - 5));
   }
-  EXPECT_THAT(refusals, StartsWith("-OOM "));
+  rig.world.RunFor(tenancy::kMemoryPatience);
+  EXPECT_THAT(refusals + hoarders.back().Take(), StartsWith("-OOM "));
   EXPECT_LE(rig.server.counters().buffered_bytes, 4 * kMiB);
   EXPECT_EQ(Wire(rig, "other").Exchange(request), "+OK\r\n");
   EXPECT_EQ(hoarders.front().Exchange("vvv\r\n"), "+OK\r\n");

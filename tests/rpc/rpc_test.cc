@@ -88,6 +88,17 @@ TEST_F(RpcTest, ReturnsTheReplyOrTheHandlersError) {
   EXPECT_EQ(world.Run(dialer.Call("b", Unheard{}, 1s)).error().kind, ErrorKind::kInvalid);
 }
 
+TEST_F(RpcTest, AMessageThatIsTooLargeFailsOnlyItsCall) {
+  const Parcels huge{std::vector(1 + kMaxMessageBytes / kMiB, Bytes(std::string(kMiB, 'x')))};
+  const auto channel = Connect();
+  EXPECT_EQ(world.Run(channel->Call(huge, 1s)).error().kind, ErrorKind::kInvalid);
+  service.handlers.On<Parcels>(
+      [&huge](Channel&, Parcels) -> Task<Result<std::vector<Bytes>>> { co_return huge.parcels; });
+  EXPECT_EQ(world.Run(channel->Call(Parcels{}, 1s)).error().message,
+            "the reply is too large to send");
+  EXPECT_EQ(world.Run(channel->Call(Echo{"still there"}, 1s)), "still there");
+}
+
 TEST_F(RpcTest, MessagesOfAnySizeTakeEffectInOrder) {
   a.network().conditions().split_chance = 0.9;
   const auto channel = Connect();

@@ -1,4 +1,5 @@
-// Whatever a tenant sends, the server survives and keeps nothing of the connection afterwards.
+// Whatever a tenant sends, the server survives and keeps nothing afterwards but SCAN's cursors.
+#include "redis/cursors.h"
 #include "tests/redis/rig.h"
 #include "tools/check/fuzz/fuzzer.h"
 
@@ -15,7 +16,7 @@ void Fuzz(std::string_view input) {
   redis::Wire(rig, "acme").Exchange(std::string(input));
   rig.world.RunFor(5min);
   NEAP_CHECK(rig.server.counters().connections == 0);
-  NEAP_CHECK(rig.server.counters().buffered_bytes == 0);
+  NEAP_CHECK(rig.server.counters().buffered_bytes <= redis::Cursors::kMaxTenantBytes);
 }
 
 std::vector<std::string> Seeds() {

@@ -1,8 +1,8 @@
-#include "host/rations.h"
+#include "tenancy/rations.h"
 
 #include <gtest/gtest.h>
 
-namespace neap::host {
+namespace neap::tenancy {
 namespace {
 
 constexpr DbId kDb{1};
@@ -25,4 +25,4 @@ TEST(Rations, IdleDatabasesAreForgottenButDebtsAreNot) {
 }
 
 }  // namespace
-}  // namespace neap::host
+}  // namespace neap::tenancy

@@ -1,9 +1,9 @@
-#include "host/rations.h"
+#include "tenancy/rations.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace neap::host {
+namespace neap::tenancy {
 namespace {
 
 constexpr Duration kSweepEvery = 1min;
@@ -32,4 +32,4 @@ void Rations::Sweep(Uptime now) {
   next_sweep_ = now + kSweepEvery;
 }
 
-}  // namespace neap::host
+}  // namespace neap::tenancy

@@ -1,4 +1,4 @@
-// host/rations.h: keeps each database that has a limit on operations within it.
+// tenancy/rations.h: keeps each database that has a limit on operations within it.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "base/time.h"
 
-namespace neap::host {
+namespace neap::tenancy {
 
 class Rations {
  public:
@@ -33,4 +33,4 @@ class Rations {
   Uptime next_sweep_{};
 };
 
-}  // namespace neap::host
+}  // namespace neap::tenancy

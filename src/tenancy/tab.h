@@ -1,0 +1,56 @@
+// tenancy/tab.h: the meter of one batch of commands on its primary, from its start to its answer.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/meter.h"
+#include "tenancy/shares.h"
+
+namespace neap::tenancy {
+
+class Tab final : public Meter {
+ public:
+  explicit Tab(std::shared_ptr<Share> share)
+      : share_(std::move(share)), claim_(Use::kWork, share_->account), pace_(share_->line) {}
+
+  bool Take(std::size_t bytes) override;
+  void Give(std::size_t bytes) override { used_bytes_ -= bytes; }
+  [[nodiscard]] bool starved() const override { return wanted_bytes_ > 0; }
+
+  void Spend(std::size_t cost) override;
+  [[nodiscard]] std::size_t spent() const override { return pace_.spent() - spent_before_; }
+  [[nodiscard]] bool MustRest() override { return pace_.Exceeds(Turns::kLoneSlice); }
+  [[nodiscard]] bool ShouldRest() override { return pace_.Exceeds(Turns::kSharedSlice); }
+  Task<> Rest() override;
+
+  void Begin() override;
+  void End() override { pace_.ReadClock(); }
+  Task<Result<>> AwaitMemory() override;
+  void Logged(std::size_t bytes) override;
+  [[nodiscard]] bool backlogged() const override;
+  Task<> AwaitCommits() override;
+
+  [[nodiscard]] Account& account() const { return *share_->account; }
+  // What its last try was estimated to cost. Unlike spent(), a busy machine does not raise it.
+  [[nodiscard]] std::size_t estimate() const { return estimate_; }
+  // Its claim, cut down to the bytes of a reply that has yet to be sent.
+  [[nodiscard]] Claim Keep(std::size_t bytes);
+
+ private:
+  [[nodiscard]] std::size_t most_uncommitted_bytes() const;
+
+  std::shared_ptr<Share> share_;
+  Claim claim_;
+  std::size_t used_bytes_ = 0;
+  std::size_t wanted_bytes_ = 0;  // When it was refused.
+
+  Pace pace_;
+  std::size_t spent_before_ = 0;
+  std::size_t estimate_ = 0;
+  bool rested_ = false;
+  std::optional<Window::Place> logged_;
+  std::optional<Turns::RightOfWay> right_of_way_;
+};
+
+}  // namespace neap::tenancy

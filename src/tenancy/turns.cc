@@ -1,0 +1,123 @@
+#include "tenancy/turns.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neap::tenancy {
+namespace {
+
+// A write that arrived during a slice is run, then logged, then sent to the backups.
+constexpr int kTurnsBetweenSlices = 3;
+
+// So however many neighbours write, a tenant with a line has a quarter of the time.
+constexpr int kRestPerWork = 3;
+// The process may have been held up by something else.
+constexpr Duration kLongestRest = 5ms;
+
+// A tenant counts as active for this long after a request.
+constexpr Duration kActive = 1s;
+
+}  // namespace
+
+bool Turns::Line::Admit() {
+  Enter();
+  return !resting_ && queue_.idle();
+}
+
+Task<> Turns::Line::Wait() {
+  const Semaphore::Permit first = co_await queue_.Acquire();
+  while (resting_) co_await rested_.Wait();
+  Enter();
+}
+
+void Turns::Line::Enter() {
+  if (!turns_.next_turn_.pending()) {
+    turns_.turn_began_ = turns_.runtime_.Now();
+    turns_.next_turn_.Set(Duration::zero(), [&turns = turns_] { ++turns.turn_; });
+  }
+  if (of_ == Of::kTenant) {
+    const Line* const last = std::exchange(turns_.last_, this);
+    if (last != nullptr && last != this) turns_.shared_until_ = turns_.turn_began_ + kActive;
+  }
+  if (std::exchange(turn_, turns_.turn_) != turns_.turn_ && !resting_) spent_ = 0;
+}
+
+void Turns::Line::Charge(std::size_t cost) {
+  spent_ += cost;
+  const bool shares = turns_.shared() || of_ == Of::kGuests;
+  if (resting_ || spent_ < (shares ? kSharedSlice : kLoneSlice)) return;
+  resting_ = true;
+  scope_.Spawn(Rest());
+}
+
+Task<> Turns::Line::Rest() {
+  io::Runtime& runtime = turns_.runtime_;
+  co_await io::Yield(runtime);
+  if (turns_.shared()) {
+    for (int turn = 1; turn < kTurnsBetweenSlices; ++turn) co_await io::Yield(runtime);
+    const auto work = std::chrono::ceil<Duration>(std::chrono::nanoseconds(spent_));
+    const Uptime deadline = runtime.Now() + std::min(kRestPerWork * work, kLongestRest);
+    while (turns_.rights_of_way_ > rights_of_way_ && runtime.Now() < deadline) {
+      co_await io::WaitAtMost(runtime, deadline - runtime.Now(), turns_.way_cleared_);
+    }
+  }
+  spent_ = 0;
+  resting_ = false;
+  rested_.NotifyAll();
+}
+
+Turns::RightOfWay::RightOfWay(Line& line) : line_(line) {
+  ++line_.rights_of_way_;
+  ++line_.turns_.rights_of_way_;
+}
+
+Turns::RightOfWay::~RightOfWay() {
+  --line_.turns_.rights_of_way_;
+  if (--line_.rights_of_way_ == 0) line_.turns_.way_cleared_.NotifyAll();
+}
+
+bool Pace::Exceeds(std::size_t most) {
+  if (turn_ == line_->turns().turn()) return stretch_ >= most && line_->resting();
+  if (!line_->Admit()) return true;
+  turn_ = line_->turns().turn();
+  stretch_ = 0;
+  clocked_ = {};
+  return false;
+}
+
+Task<> Pace::Rest() {
+  co_await line_->Wait();
+  turn_ = line_->turns().turn();
+  stretch_ = 0;
+  clocked_ = {};
+}
+
+void Pace::Spend(std::size_t cost) {
+  // A usual pipeline never pays for a look at the clock.
+  constexpr std::size_t kCostPerLook = 32 * kOperationCost;
+  Charge(cost);
+  if (spent_ - spent_when_clocked_ >= kCostPerLook) ReadClock();
+}
+
+void Pace::StartClock() {
+  clocked_ = line_->turns().runtime().Now();
+  spent_when_clocked_ = spent_;
+}
+
+void Pace::ReadClock() {
+  const Uptime before = clocked_;
+  const std::size_t estimated = spent_ - spent_when_clocked_;
+  StartClock();
+  if (before == Uptime{} || turn_ != line_->turns().turn()) return;
+  const std::size_t took = (clocked_ - before) / 1ns;
+  if (took > estimated) Charge(took - estimated);
+  spent_when_clocked_ = spent_;
+}
+
+void Pace::Charge(std::size_t cost) {
+  spent_ += cost;
+  stretch_ += cost;
+  line_->Charge(cost);
+}
+
+}  // namespace neap::tenancy

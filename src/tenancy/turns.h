@@ -1,0 +1,119 @@
+// tenancy/turns.h: shares a host's loop among its tenants.
+//
+// In each turn of the loop a tenant may do one slice of work, over all of its connections. The rest
+// waits in the tenant's own line. A tenant that is alone has long slices. While others are active
+// they are short, because a neighbour's request takes several turns of the loop, and between them
+// the neighbours' small writes are let finish. Otherwise the loop does not idle while there is a
+// line.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/meter.h"
+#include "io/runtime.h"
+
+namespace neap::tenancy {
+
+// It must outlive its lines, and they their users.
+class Turns {
+ public:
+  static constexpr std::size_t kSharedSlice = 96 * kOperationCost;
+  static constexpr std::size_t kLoneSlice = 1024 * kOperationCost;
+
+  // One tenant's.
+  class Line {
+   public:
+    // Connections that have not logged in have a line too, but are nobody's neighbours.
+    enum class Of : std::uint8_t { kTenant, kGuests };
+
+    explicit Line(Turns& turns, Of of = Of::kTenant) : turns_(turns), of_(of) {}
+
+    // Whether work may run now. If not, it may once Wait has returned.
+    [[nodiscard]] bool Admit();
+    Task<> Wait();
+    void Charge(std::size_t cost);
+
+    // Its slice is used up.
+    [[nodiscard]] bool resting() const { return resting_; }
+    [[nodiscard]] Turns& turns() const { return turns_; }
+
+   private:
+    friend class Turns;
+
+    void Enter();
+    Task<> Rest();
+
+    Turns& turns_;
+    Of of_;
+    std::uint64_t turn_ = 0;
+    std::size_t spent_ = 0;  // In that turn.
+    bool resting_ = false;
+    std::size_t rights_of_way_ = 0;
+    Semaphore queue_{1};
+    Signal rested_;
+    Scope scope_;
+  };
+
+  // While it lasts, other tenants' slices wait for it, up to a limit.
+  class RightOfWay {
+   public:
+    explicit RightOfWay(Line& line);
+    RightOfWay(const RightOfWay&) = delete;
+    RightOfWay& operator=(const RightOfWay&) = delete;
+    ~RightOfWay();
+
+   private:
+    Line& line_;
+  };
+
+  explicit Turns(io::Runtime& runtime) : runtime_(runtime), next_turn_(runtime) {}
+
+  [[nodiscard]] io::Runtime& runtime() const { return runtime_; }
+  // It changes once after each turn of the loop in which any work was admitted.
+  [[nodiscard]] std::uint64_t turn() const { return turn_; }
+  // Whether more than one tenant has been active lately.
+  [[nodiscard]] bool shared() const { return turn_began_ < shared_until_; }
+
+ private:
+  io::Runtime& runtime_;
+  std::uint64_t turn_ = 1;
+  Uptime turn_began_{};
+  io::Timer next_turn_;
+
+  const Line* last_ = nullptr;  // Only compared.
+  Uptime shared_until_{};
+  std::size_t rights_of_way_ = 0;
+  Signal way_cleared_;
+};
+
+// One task's progress through its tenant's slices.
+class Pace {
+ public:
+  explicit Pace(Turns::Line& line) : line_(&line) {}
+
+  // Whether it must Rest: it has done `most` at a stretch, or it has been suspended since it was
+  // admitted and can't be admitted again.
+  [[nodiscard]] bool Exceeds(std::size_t most);
+  Task<> Rest();
+  void Charge(std::size_t cost);
+  // The same, but it reads the clock now and then.
+  void Spend(std::size_t cost);
+
+  // Estimates can be wrong, so what lies between these two is charged its time if that is more.
+  void StartClock();
+  void ReadClock();
+
+  [[nodiscard]] std::size_t spent() const { return spent_; }
+
+ private:
+  Turns::Line* line_;
+  std::uint64_t turn_ = 0;   // In which it was last admitted.
+  std::size_t stretch_ = 0;  // What it has spent since.
+  std::size_t spent_ = 0;
+
+  Uptime clocked_{};
+  std::size_t spent_when_clocked_ = 0;
+};
+
+}  // namespace neap::tenancy

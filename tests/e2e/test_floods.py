@@ -1,0 +1,101 @@
+"""Whatever one tenant sends, the nodes keep to their memory and its neighbour is served.
+
+NEAP_FLOOD_SEED picks other floods, and NEAP_FLOOD_SECONDS says how long each lasts.
+"""
+
+import os
+import random
+import re
+import resource
+from pathlib import Path
+
+import pytest
+
+from floods import KIB, MIB, NOISE, Flood, Neighbour, invent, learn_commands, pour, stock
+from resp import encode
+
+SEED = int(os.environ.get("NEAP_FLOOD_SEED", 1))
+SECONDS = float(os.environ.get("NEAP_FLOOD_SECONDS", 0.4))
+
+MEMORY = CACHE = 64 * MIB
+# As docs/deploying.md has them.
+MOST_BYTES = {"host": 2.5 * MEMORY + CACHE + 512 * MIB, "worker": 512 * MIB}
+
+
+class Bench:
+    """A cluster where "greedy" and "quiet" have the same primary."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        for name in ("greedy", "quiet"):
+            cluster.create(name)
+            cluster.run("db", "move", name, "--to", "host-0")
+        self.epochs = self.read_epochs()
+
+    def read_epochs(self):
+        return [self.cluster.json("db", "show", name)["epoch"] for name in ("greedy", "quiet")]
+
+    def peak_bytes(self, node):
+        status = Path(f"/proc/{node['pid']}/status").read_text()
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) * KIB
+
+    def withstand(self, flood, host, seconds):
+        stock(self.cluster, "greedy")
+        with Neighbour(self.cluster, "quiet") as neighbour:
+            errors = pour(flood, self.cluster.node(host)["client"], "greedy", seconds)
+        nodes = self.cluster.nodes("host", "worker")
+        print(f"{flood.title} at {host}: neighbour waited {neighbour.longest_s:.2f} s; peaks",
+              [self.peak_bytes(node) // MIB for node in nodes], sorted(errors)[:3])
+        assert not neighbour.troubles, flood.title
+        for node in nodes:
+            assert self.peak_bytes(node) <= MOST_BYTES[node["role"]], (flood.title, node["name"])
+        return errors
+
+
+@pytest.fixture
+def bench(start_cluster):
+    made = Bench(start_cluster("--memory", MEMORY, "--cache", CACHE))
+    yield made
+    assert made.read_epochs() == made.epochs
+
+
+@pytest.mark.release_only
+def test_floods_of_every_command(bench):
+    rng = random.Random(SEED)
+    commands = learn_commands(bench.cluster, "greedy", rng)
+    for command in rng.sample(commands, len(commands)):
+        bench.withstand(invent(command, rng), rng.choice(["host-0", "host-1"]), SECONDS)
+
+
+def transaction(*commands):
+    return b"".join(encode(*command) for command in [["MULTI"], *commands, ["EXEC"]])
+
+
+@pytest.mark.release_only
+def test_the_floods_that_once_stopped_a_host(bench):
+    for flood in [
+        Flood("suspended transactions", transaction(
+            ["SETRANGE", "far", 16 * MIB - 1, "v"], ["MGET", *(f"small:{n}" for n in range(999))]),
+            300, reads=True, repeats=True),
+        Flood("appends", b"".join(encode("APPEND", f"large:{n}", "v") for n in range(6)), 300,
+              reads=True, repeats=True),
+        Flood("listings", encode("KEYS", "*"), 300, reads=True, repeats=True),
+        Flood("unread pipelines", encode("GET", "large:1") * 1000, 2000, reads=False, repeats=True),
+    ]:
+        for host in ("host-0", "host-1"):
+            bench.withstand(flood, host, 4 * SECONDS)
+
+
+@pytest.mark.release_only
+def test_a_tenant_that_hoards_is_refused_and_named(bench):
+    script = encode("MULTI") + encode("SET", "k", NOISE[:60_000])
+    hoard = Flood("open transactions", script, 4000, reads=True, repeats=False)
+    errors = bench.withstand(hoard, "host-0", 5)
+    assert {error[:30] for error in errors} == {b"-OOM this database has used up"}
+
+    for report in (bench.cluster.json("why", "greedy"), bench.cluster.json("doctor")):
+        finding, = (one for one in report["findings"] if one["topic"] == "tenant_memory")
+        assert finding["names"] == ["greedy"] and "host-0" in finding["what"]
+    assert "held back" not in bench.cluster.neap("why", "quiet")

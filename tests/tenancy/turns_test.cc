@@ -1,0 +1,87 @@
+#include "tenancy/turns.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <string>
+
+#include "sim/world.h"
+
+namespace neap::tenancy {
+namespace {
+
+class TakingTurns : public ::testing::Test {
+ protected:
+  Task<> Run(Turns::Line& line, std::size_t operations, char name) {
+    if (!line.Admit()) co_await line.Wait();
+    line.Charge(operations * kOperationCost);
+    order_ += name;
+  }
+
+  void Flood() {
+    scope_.Spawn(Run(quiet_, 1, '1'));
+    for (const char name : {'a', 'b', 'c', 'd'}) scope_.Spawn(Run(greedy_, 256, name));
+  }
+
+  // How much the greedy tenant is let do before the loop turns.
+  std::size_t Slice() {
+    std::size_t spent = 0;
+    for (; greedy_.Admit(); spent += kOperationCost) greedy_.Charge(kOperationCost);
+    return spent;
+  }
+
+  sim::World world_{1};
+  io::Runtime& runtime_ = world_.AddMachine("host").runtime();
+  Turns turns_{runtime_};
+  Turns::Line greedy_{turns_};
+  Turns::Line quiet_{turns_};
+  std::string order_;
+  Scope scope_;
+};
+
+TEST_F(TakingTurns, SlicesAreShortOnlyWhileAnotherTenantIsActive) {
+  Turns::Line guests(turns_, Turns::Line::Of::kGuests);
+  EXPECT_TRUE(guests.Admit());
+  EXPECT_EQ(Slice(), Turns::kLoneSlice);
+  world_.RunFor(1ms);
+  EXPECT_TRUE(quiet_.Admit());
+  EXPECT_EQ(Slice(), Turns::kSharedSlice);
+  world_.RunFor(2s);
+  EXPECT_EQ(Slice(), Turns::kLoneSlice);
+}
+
+TEST_F(TakingTurns, AQuietTenantPassesAGreedyOneWhoseBatchesKeepTheirOrder) {
+  Flood();
+  scope_.Spawn(Run(quiet_, 1, '2'));
+  world_.RunFor(100ms);
+  EXPECT_EQ(order_, "1a2bcd");
+}
+
+// In simulation a turn of the loop takes a microsecond.
+TEST_F(TakingTurns, AGreedyTenantRestsOnlyWhileANeighbourIsWriting) {
+  const auto time_flood = [&] {
+    const Uptime began = runtime_.Now();
+    order_.clear();
+    Flood();
+    EXPECT_TRUE(world_.RunUntil([&] { return order_ == "1abcd"; }));
+    const Duration took = runtime_.Now() - began;
+    world_.RunFor(100ms);
+    return took;
+  };
+  const Duration beside_idle = time_flood();
+  std::optional<Turns::RightOfWay> writing(std::in_place, greedy_);
+  EXPECT_EQ(time_flood(), beside_idle);
+  writing.emplace(quiet_);
+  EXPECT_GT(time_flood(), beside_idle);  // But it ends, though the write does not.
+}
+
+TEST_F(TakingTurns, WorkThatWasSuspendedIsAdmittedAgain) {
+  Pace pace(greedy_);
+  EXPECT_FALSE(pace.Exceeds(Turns::kLoneSlice));
+  world_.RunFor(1ms);
+  Slice();
+  EXPECT_TRUE(pace.Exceeds(Turns::kLoneSlice));
+}
+
+}  // namespace
+}  // namespace neap::tenancy
