@@ -46,6 +46,9 @@ class Download {
     summary_.moment = image.time;
     summary_.files = files.size();
     summary_.bytes = TotalBytes(files);
+    // The host keeps these files for it, and their purge waits.
+    chunk_time_ = files::Unhurried(record.settings.interval).copy /
+                  static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
     NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
                                  [&](std::size_t i) { return Copy(*channel, files[i]); }));
     channel.reset();
@@ -75,8 +78,8 @@ class Download {
   }
 
   Task<Result<Bytes>> Chunk(rpc::Channel& channel, FileId file, std::uint64_t offset) {
-    NEAP_CO_LET(Bytes chunk,
-                co_await channel.Call(files::ReadChunk{id_, file, offset}, kChunkLimit));
+    NEAP_CO_LET(Bytes chunk, co_await channel.Call(files::ReadChunk{id_, file, offset, chunk_time_},
+                                                   kChunkLimit));
     summary_.copied_bytes += chunk.size();
     cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
                                 FormatSize(summary_.bytes)));
@@ -100,6 +103,7 @@ class Download {
   DbId id_;
   std::set<FileId> present_;
   std::set<FileId> sound_;
+  Duration chunk_time_{};
   BackupSummary summary_;
 };
 
@@ -112,9 +116,10 @@ class Upload {
         files_(engine::Files(image_.manifest)),
         total_(FormatSize(TotalBytes(files_))) {
     handlers_.On<files::ReadChunk>([this](rpc::Channel&, files::ReadChunk request) {
-      sent_bytes_ += files::kChunkBytes;
+      const std::size_t size_bytes = std::min(request.size_bytes, files::kChunkBytes);
+      sent_bytes_ += size_bytes;
       cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
-      return folder_.Read(request.file, request.offset, files::kChunkBytes);
+      return folder_.Read(request.file, request.offset, size_bytes);
     });
   }
 

@@ -14,7 +14,7 @@ Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
   for (const catalog::Holder& holder : view.record.holders) {
     if (std::ranges::count(view.away, holder.host) == 0)
-      co_return NotYet("{} is erasing it", holder.host);
+      co_return NotYet("{} is erasing it{}", holder.host, BytesToGo(view));
   }
   co_return view;
 }
@@ -61,10 +61,11 @@ Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target
   const std::size_t places = view.Account().Behind(target).size();
   if (places == 0) co_return view;
   // A retry that fails at another worker is no progress.
-  stage = fmt::format("{} {}", places,
-                      HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0);
+  stage = fmt::format("{} {}{}", places,
+                      HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0,
+                      BytesToGo(view));
   co_await AskToScour(cluster, view, target);
-  co_return NotYet("{}: {}", view.record.name, view.WhyNotPurged(target));
+  co_return NotYet("{}: {}{}", view.record.name, view.WhyNotPurged(target), BytesToGo(view));
 }
 
 Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {

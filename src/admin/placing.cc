@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "admin/waiting.h"
+#include "base/units.h"
 #include "control/placement.h"
 #include "control/registrar.h"
 #include "purge/holders.h"
@@ -29,6 +30,18 @@ Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
     cluster.Report(pong.error().message);
     co_await io::Sleep(cluster.runtime(), kPingPause);
   }
+}
+
+// What can't be found out now is no reason to refuse: the host checks again before it copies.
+Task<Result<>> CheckFits(Cluster& cluster, const Database& record, const NodeName& host) {
+  const Result<control::Usage> usage = co_await cluster.Call(host, control::GetUsage{});
+  if (!usage) co_return {};
+  control::FleetMap::Host target{.capacity_bytes = usage->capacity_bytes};
+  for (const control::ReplicaUsage& replica : usage->replicas) target.bytes += replica.bytes;
+  const DatabaseView view = co_await View(cluster, record);
+  if (view.primary() == nullptr || control::Fits(target, view.primary()->bytes)) co_return {};
+  co_return Fail(ErrorKind::kInvalid, "{} has no room for the {} of '{}', and to rewrite it", host,
+                 FormatSize(view.primary()->bytes), record.name);
 }
 
 Task<Result<>> CheckRoomWithout(Cluster& cluster, NodeName host, std::vector<catalog::Node> hosts) {
@@ -117,6 +130,7 @@ Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName
                    host);
   }
   if (found.wanted.front() != host) NEAP_CO_TRY(co_await CheckUp(cluster, host));
+  if (!IsMember(found, host)) NEAP_CO_TRY(co_await CheckFits(cluster, found, host));
 
   NEAP_CO_TRY(co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     NEAP_TRY(StillThere(record));

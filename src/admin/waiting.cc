@@ -1,5 +1,7 @@
 #include "admin/waiting.h"
 
+#include "base/units.h"
+
 #include <algorithm>
 
 #include "control/messages.h"
@@ -45,19 +47,34 @@ Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id) {
   co_return co_await View(cluster, std::move(record));
 }
 
+std::string BytesToGo(const DatabaseView& view) {
+  // In steps, so that work which fails and starts over soon has nothing new to say.
+  constexpr std::uint64_t kStepBytes = 16 * kMiB;
+  std::uint64_t bytes = 0;
+  for (const auto& [host, replica] : view.replicas) bytes += replica.bytes_to_go;
+  if (bytes < kStepBytes) return "";
+  return fmt::format(" ({} to write or free)", FormatSize(bytes / kStepBytes * kStepBytes));
+}
+
 std::string Outstanding(const DatabaseView& view) {
   const Database& record = view.record;
   for (const NodeName& host : record.wanted) {
     const auto replica = view.replicas.find(host);
     if (replica != view.replicas.end() && replica->second.missing_files > 0) {
-      return fmt::format("files left to copy to {}: {}", host, replica->second.missing_files);
+      if (const std::string& why = replica->second.lack_of_room; !why.empty()) {
+        return fmt::format("it does not fit on {}: {}", host, why);
+      }
+      return fmt::format("files left to copy to {}: {}{}", host, replica->second.missing_files,
+                         BytesToGo(view));
     }
   }
   if (record.origin && record.config.in_sync.empty() && view.primary() == nullptr) {
     std::uint64_t copied = 0;
     for (const auto& [host, replica] : view.replicas)
       copied = std::max(copied, replica.stored_files);
-    if (copied > 0) return fmt::format("files copied from its source: {}", copied);
+    if (const std::string left = BytesToGo(view); copied > 0 || !left.empty()) {
+      return fmt::format("files copied from its source: {}{}", copied, left);
+    }
   }
   if (!view.serving()) return view.WhyNotServing();
   for (const NodeName& host : record.wanted) {
@@ -69,7 +86,7 @@ std::string Outstanding(const DatabaseView& view) {
     }
   }
   const bool surplus = view.away.empty() && !Settled(record);
-  return surplus ? "a former replica is leaving" : "";
+  return surplus ? "a former replica is leaving" + BytesToGo(view) : "";
 }
 
 Task<Result<Database>> AwaitServing(Cluster& cluster, DbId id, std::optional<NodeName> primary) {

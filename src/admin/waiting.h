@@ -19,6 +19,8 @@ Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id);
 // What the database has yet to do to be serving where it is wanted, apart from hosts that are
 // away. A clause that changes as it gets further, and is empty at the end.
 [[nodiscard]] std::string Outstanding(const DatabaseView& view);
+// A remark to end a message with, which changes as paced work goes on. It may be empty.
+[[nodiscard]] std::string BytesToGo(const DatabaseView& view);
 
 // Until nothing is outstanding, and `primary`, if given, is the primary.
 Task<Result<catalog::Database>> AwaitServing(Cluster& cluster, DbId id,

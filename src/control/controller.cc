@@ -16,12 +16,8 @@ constexpr Duration kTurn = 1s;
 // the next be, and none would last long enough to replace a lost host.
 constexpr Duration kPatiencePerNode = 25ms;
 constexpr std::size_t kWitnesses = 4;
-constexpr double kLeastFreeShare = 0.05;
 
-Task<Result<Usage>> Measure(io::Disk& disk, const Controller::ListReplicas& replicas) {
-  NEAP_CO_LET(const io::DiskSpace space, co_await disk.Space());
-  co_return Usage{.nearly_full = NearlyFull(space), .replicas = replicas()};
-}
+Task<Result<Usage>> Ready(Usage usage) { co_return usage; }
 
 Task<Result<rpc::Done>> Pong(Result<> fit) {
   NEAP_CO_TRY(fit);
@@ -38,11 +34,6 @@ std::vector<NodeName> HostsOtherThan(const catalog::Directory& directory, const 
 
 }  // namespace
 
-bool NearlyFull(const io::DiskSpace& space) {
-  return space.short_of_inodes() || static_cast<double>(space.free_bytes) <
-                                        kLeastFreeShare * static_cast<double>(space.total_bytes);
-}
-
 Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
                        catalog::Directory& directory, NodeName self)
     : runtime_(runtime),
@@ -53,12 +44,11 @@ Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Cata
   scope_.Spawn(Run());
 }
 
-void Controller::Serve(rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas,
+void Controller::Serve(rpc::Handlers& handlers, std::function<Usage()> usage,
                        std::function<Result<>()> fit) {
   handlers.On<Ping>([fit = std::move(fit)](rpc::Channel&, Ping) { return Pong(fit()); });
-  handlers.On<GetUsage>([&disk, replicas = std::move(replicas)](rpc::Channel&, GetUsage) {
-    return Measure(disk, replicas);
-  });
+  handlers.On<GetUsage>(
+      [usage = std::move(usage)](rpc::Channel&, GetUsage) { return Ready(usage()); });
 }
 
 Task<> Controller::Run() {

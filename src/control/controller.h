@@ -13,25 +13,19 @@
 #include "catalog/directory.h"
 #include "control/messages.h"
 #include "control/steward.h"
-#include "io/disk.h"
 #include "rpc/dialer.h"
 
 namespace neap::control {
 
-// Whether a host with that disk should be given no more replicas.
-[[nodiscard]] bool NearlyFull(const io::DiskSpace& space);
-
 class Controller {
  public:
-  using ListReplicas = std::function<std::vector<ReplicaUsage>()>;
-
   Controller(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
              catalog::Directory& directory, NodeName self);
 
-  // Answers whichever host is in office. `disk` and `replicas` are this host's. `fit` fails
+  // Answers whichever host is in office. `usage` is this host's. `fit` fails
   // with kSystem if its copies should be replaced now.
   static void Serve(
-      rpc::Handlers& handlers, io::Disk& disk, ListReplicas replicas,
+      rpc::Handlers& handlers, std::function<Usage()> usage,
       std::function<Result<>()> fit = [] { return Result<>(); });
 
   // The databases that no host can speak for, since none of their in-sync replicas answers. Zero

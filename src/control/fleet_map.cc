@@ -72,7 +72,10 @@ void FleetMap::BeginRound() {
 void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
   const HostIndex index = Index(host);
   hosts_[index].nearly_full = usage.nearly_full;
+  hosts_[index].capacity_bytes = usage.capacity_bytes;
+  hosts_[index].misfits.clear();
   for (const ReplicaUsage& replica : usage.replicas) {
+    if (replica.lacks_room) hosts_[index].misfits.insert(replica.id);
     const auto found = databases_.find(replica.id);
     if (found == databases_.end()) continue;
     Database& database = found->second;

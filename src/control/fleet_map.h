@@ -31,6 +31,8 @@ class FleetMap {
     bool open = false;          // In the directory, and not draining.
     bool up = true;
     bool nearly_full = false;
+    std::optional<std::uint64_t> capacity_bytes;
+    std::set<DbId> misfits;  // They are wanted here, and don't fit.
 
     std::set<DbId> databases;
     std::size_t replicas = 0;  // Those, and any that SetLoad told of.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -15,17 +16,26 @@ struct Ping {
 };
 
 struct ReplicaUsage {
+  static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr bool kAdvisory = true;
+
   DbId id{};
   std::uint64_t bytes = 0;
   // It is waiting for its peers, and has been current since its host started, so it could catch up
   // a new replica by itself. Only this shows that hosts which the controller can't hear are gone.
   bool stayed_up = false;
   Instant purged_through{};
+  bool lacks_room = false;  // It is new to the host, and its files don't fit.
 };
 
 struct Usage {
-  bool nearly_full = false;
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr bool kAdvisory = true;
+
+  bool nearly_full = false;  // It should be given no more replicas, and be rid of some.
   std::vector<ReplicaUsage> replicas;
+  // The bytes of files that it could hold in all, and still keep its reserve.
+  std::optional<std::uint64_t> capacity_bytes;
 };
 
 struct GetUsage {

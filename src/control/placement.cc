@@ -72,6 +72,7 @@ class Search {
         others_(std::move(others)),
         mean_bytes_(MeanBytes(map)),
         size_(bytes / mean_bytes_),
+        bytes_(static_cast<std::uint64_t>(bytes)),
         most_peers_(most_peers) {}
 
   // Ties go to `best`, and then to the first host from `start` onward.
@@ -119,7 +120,7 @@ class Search {
 
  private:
   void Consider(HostIndex index, std::optional<Candidate>& best) const {
-    if (!map_.hosts()[index].open) return;
+    if (!map_.hosts()[index].open || !Fits(map_.hosts()[index], bytes_)) return;
     const double load = LoadOf(index);
     if (best && best->drawbacks == Drawbacks{} && best->load <= load) return;
     if (std::ranges::find(others_, index) != others_.end()) return;
@@ -133,6 +134,7 @@ class Search {
   HostList others_;
   double mean_bytes_;
   double size_;  // In mean databases.
+  std::uint64_t bytes_;
   std::size_t most_peers_;
 };
 
@@ -164,6 +166,12 @@ std::optional<HostList> MovePrimary(const FleetMap& map, const FleetMap::Databas
 }
 
 }  // namespace
+
+bool Fits(const FleetMap::Host& host, std::uint64_t bytes) {
+  // It may need a larger reserve too, to rewrite the newcomer's largest slice.
+  const std::uint64_t needed = bytes + std::min<std::uint64_t>(bytes, kGiB);
+  return !host.capacity_bytes || host.bytes + needed <= *host.capacity_bytes;
+}
 
 Result<HostList> PlaceNew(const FleetMap& map, std::size_t copies, Random& random) {
   HostList hosts;

@@ -20,6 +20,9 @@ inline constexpr std::size_t kUsualPeers = 16;
 // Balancing may go this far, or an added host could never be anyone's peer.
 inline constexpr std::size_t kMostPeers = 24;
 
+// Whether it has room for one more replica of that size, as far as is known.
+[[nodiscard]] bool Fits(const FleetMap::Host& host, std::uint64_t bytes);
+
 // Fails rather than give fewer copies than asked.
 [[nodiscard]] Result<HostList> PlaceNew(const FleetMap& map, std::size_t copies, Random& random);
 

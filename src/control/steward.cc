@@ -125,6 +125,9 @@ Task<> Steward::GatherUsage() {
   map_.BeginRound();
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (usages[i]) {
+      const HostIndex host = map_.Index(hosts[i].name);
+      const bool was_nearly_full = map_.hosts()[host].nearly_full;
+      if (usages[i]->nearly_full && !was_nearly_full) unexamined_ = map_.databases().size();
       map_.SetUsage(hosts[i].name, *usages[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
@@ -176,7 +179,8 @@ Task<> Steward::Work() {
 Task<bool> Steward::Repair() {
   bool busy = false;
   for (HostIndex host = 0; host < map_.hosts().size(); ++host) {
-    if (!map_.hosts()[host].open || AwayFor(host)) busy |= co_await Evacuate(host);
+    const FleetMap::Host& known = map_.hosts()[host];
+    if (!known.open || AwayFor(host) || !known.misfits.empty()) busy |= co_await Evacuate(host);
   }
   co_return busy;
 }
@@ -184,7 +188,7 @@ Task<bool> Steward::Repair() {
 Task<bool> Steward::Evacuate(HostIndex host) {
   std::vector<std::pair<Need, DbId>> needs;
   for (const DbId id : map_.hosts()[host].databases) {
-    const Need need = NeedOf(map_.databases().at(id), host);
+    const Need need = NeedOf(id, host);
     if (need != Need::kNone) needs.emplace_back(need, id);
   }
   std::ranges::sort(needs, std::greater());
@@ -232,7 +236,8 @@ std::optional<Duration> Steward::AwayFor(HostIndex host) const {
   return runtime_.Now() - since->second;
 }
 
-Steward::Need Steward::NeedOf(const FleetMap::Database& database, HostIndex host) const {
+Steward::Need Steward::NeedOf(DbId id, HostIndex host) const {
+  const FleetMap::Database& database = map_.databases().at(id);
   // With nobody to copy from, moving it would only send its replicas away once they return.
   const std::size_t sources = CountUp(map_, database.in_sync);
   const std::size_t enough = std::min<std::size_t>(2, database.in_sync.size());
@@ -243,7 +248,8 @@ Steward::Need Steward::NeedOf(const FleetMap::Database& database, HostIndex host
       CountUp(map_, database.wanted) < std::min<std::size_t>(2, database.wanted.size());
   if (blocked && away >= kUnblockAfter) return Need::kUnblock;
   const bool lost = away >= directory_.settings().replace_after;
-  return lost || !map_.hosts()[host].open ? Need::kReplace : Need::kNone;
+  const FleetMap::Host& known = map_.hosts()[host];
+  return lost || !known.open || known.misfits.contains(id) ? Need::kReplace : Need::kNone;
 }
 
 void Steward::FreeSlots() {

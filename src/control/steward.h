@@ -48,7 +48,7 @@ class Steward {
   Task<bool> Balance();
 
   [[nodiscard]] std::optional<Duration> AwayFor(HostIndex host) const;
-  [[nodiscard]] Need NeedOf(const FleetMap::Database& database, HostIndex host) const;
+  [[nodiscard]] Need NeedOf(DbId id, HostIndex host) const;
   void FreeSlots();
   // False if the hosts involved have too much to do already, or the catalog refused.
   Task<bool> Start(DbId id, HostList wanted, std::size_t slots);

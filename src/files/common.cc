@@ -10,6 +10,7 @@
 namespace neap::files {
 namespace {
 
+// Every write but the last is a multiple of this, so that it can pass the page cache by.
 constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
 // A commit may have to wait for one write, or for the device to save what is in its cache.
 constexpr std::size_t kMostWriteBytes = 256 * kKiB;
@@ -67,14 +68,22 @@ Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string 
 }
 
 Task<Result<>> Appender::Append(Bytes bytes) {
-  if (held_.size() + bytes.size() < kLeastWriteBytes) {
-    held_.append(bytes.view());
-    co_return {};
+  std::string_view left = bytes.view();
+  if (!held_.empty()) {
+    const std::string_view rest = left.substr(0, kLeastWriteBytes - held_.size());
+    held_.append(rest);
+    left.remove_prefix(rest.size());
+    if (held_.size() < kLeastWriteBytes) co_return {};
+    NEAP_CO_TRY(co_await Write(Bytes(std::exchange(held_, {}))));
   }
-  if (!held_.empty()) NEAP_CO_TRY(co_await Write(Bytes(std::exchange(held_, {}))));
-  for (std::size_t at = 0; at < bytes.size(); at += kMostWriteBytes) {
-    NEAP_CO_TRY(co_await Write(bytes.Share(bytes.view().substr(at, kMostWriteBytes))));
+  while (left.size() >= kLeastWriteBytes) {
+    const std::size_t whole = left.size() / kLeastWriteBytes * kLeastWriteBytes;
+    const std::string_view piece = left.substr(0, std::min(whole, kMostWriteBytes));
+    left.remove_prefix(piece.size());
+    NEAP_CO_TRY(co_await Write(bytes.Share(piece)));
   }
+  if (written_bytes_ > 0 && !left.empty()) held_.reserve(kLeastWriteBytes);
+  held_.append(left);
   co_return {};
 }
 

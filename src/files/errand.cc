@@ -8,9 +8,10 @@
 namespace neap::files {
 namespace {
 
-// A request may have to wait for one piece, on the loop or at the device.
-constexpr std::size_t kPacedPieceBytes = 128 * kKiB;
 constexpr std::size_t kHurriedPieceBytes = kMiB;
+
+// Enough that the pace is never idle between two jobs, and too little to make one late.
+constexpr Duration kComfortableBacklog = 5s;
 
 // Only another program can have taken a job's room. A try that fails fills the disk for nothing.
 constexpr Duration kGambleEvery = 20s;
@@ -22,8 +23,8 @@ Errand::Errand(Errands& errands, const Terms& terms)
       terms_(terms),
       room_(errands.space_.NewReservation()),
       due_(errands.runtime_.Now() + terms.within),
-      work_left_(EasyTime(Work::kWrite, terms.write_bytes) +
-                 EasyTime(Work::kRead, terms.read_bytes)),
+      work_left_(errands.pace_.EasyTime(Work::kWrite, terms.write_bytes) +
+                 errands.pace_.EasyTime(Work::kRead, terms.read_bytes)),
       spread_from_(errands.runtime_.Now()) {}
 
 Task<Result<>> Errand::Reserve() {
@@ -39,6 +40,25 @@ Task<Result<>> Errand::Reserve() {
   co_return {};
 }
 
+void Errand::Restart() {
+  spread_from_ = errands_.runtime_.Now();
+  due_ = spread_from_ + terms_.within;
+}
+
+void Errand::Hasten(Duration within) {
+  const Uptime now = errands_.runtime_.Now();
+  if (now + within >= due_) return;
+  terms_.within = within;
+  due_ = now + within;
+  spread_from_ = now;
+}
+
+Duration Errand::TimeToWrite(std::size_t bytes) const {
+  const Duration easy_time = errands_.pace_.EasyTime(Work::kWrite, bytes);
+  return Scale(time_left(),
+               ToSeconds(easy_time) / ToSeconds(std::max(work_left_, easy_time) + 1us));
+}
+
 Duration Errand::time_left() const {
   const Uptime now = errands_.runtime_.Now();
   const bool reclaiming = terms_.purpose == Purpose::kJob && errands_.space_.low();
@@ -49,14 +69,21 @@ bool Errand::paced() const {
   return errands_.pace_.tenants_active() && time_left() > Duration::zero();
 }
 
-std::size_t Errand::piece_bytes() const { return paced() ? kPacedPieceBytes : kHurriedPieceBytes; }
+std::size_t Errand::piece_bytes() const {
+  return paced() ? errands_.pace_.piece_bytes() : kHurriedPieceBytes;
+}
+
+Task<> Errand::TurnToRead(std::size_t bytes) {
+  return Turn(errands_.pace_.EasyTime(Work::kRead, bytes));
+}
 
 Task<Result<>> Errand::TurnToWrite(std::size_t bytes) {
   while (room_.bytes() < bytes) {
     NEAP_CO_TRY(co_await errands_.space_.Reserve(room_, terms_.purpose, bytes - room_.bytes()));
   }
   room_.Set(room_.bytes() - bytes);
-  co_await Turn(EasyTime(Work::kWrite, bytes));
+  written_bytes_ += bytes;
+  co_await Turn(errands_.pace_.EasyTime(Work::kWrite, bytes));
   co_return {};
 }
 
@@ -72,11 +99,12 @@ Task<> Errand::Turn(Duration easy_time) {
   spread_from_ = std::max(spread_from_, errands_.runtime_.Now() + (gap / 2));
 }
 
-Errands::Errands(io::Runtime& runtime, io::Disk& disk)
+Errands::Errands(io::Runtime& runtime, io::Disk& disk, std::size_t piece_bytes)
     : runtime_(runtime),
-      pace_(runtime),
+      pace_(runtime, piece_bytes),
       space_(runtime, disk),
-      disk_(runtime, disk, pace_, space_) {}
+      disk_(runtime, disk, pace_, space_),
+      shredder_(runtime, disk_, pace_, space_) {}
 
 ErrandRef Errands::Begin(const Terms& terms) {
   auto errand = std::make_shared<Errand>(*this, terms);
@@ -90,6 +118,24 @@ Duration Errands::backlog() const {
     if (errand.paced()) backlog += errand.work_left_;
   }
   return backlog;
+}
+
+bool Errands::has_room() const { return backlog() < kComfortableBacklog; }
+
+std::uint64_t Errands::BytesToGo(DbId db) const {
+  std::uint64_t bytes = shredder_.BytesToGo(db);
+  for (const Errand& errand : errands_) {
+    if (errand.terms_.db != db) continue;
+    bytes += errand.terms_.write_bytes - std::min(errand.written_bytes_, errand.terms_.write_bytes);
+  }
+  return bytes;
+}
+
+void Errands::Hasten(DbId db, Duration within) {
+  for (Errand& errand : errands_) {
+    if (errand.terms_.db == db) errand.Hasten(within);
+  }
+  shredder_.Hasten(db, within);
 }
 
 }  // namespace neap::files

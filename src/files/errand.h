@@ -18,21 +18,10 @@
 
 #include "files/pace.h"
 #include "files/polite_disk.h"
+#include "files/shredder.h"
 #include "files/space.h"
 
 namespace neap::files {
-
-// How long work may take that nobody is waiting for. The steps of a rewrite add up to a hundredth
-// of the interval, since the deadline outranks latency and the scheduler needs the rest.
-struct Unhurried {
-  explicit constexpr Unhurried(Duration interval)
-      : copy(interval / 100), build(copy * 4 / 10), ship(copy * 3 / 10), free(copy * 2 / 10) {}
-
-  Duration copy;   // For all of a replica's files to reach a new host, a clone or a backup.
-  Duration build;  // For a job's output to be written,
-  Duration ship;   // then fetched by a replica that did not write it too,
-  Duration free;   // and then for its inputs to be freed.
-};
 
 struct Terms {
   Purpose purpose = Purpose::kFlush;
@@ -40,6 +29,23 @@ struct Terms {
   // About how much it will do. It may do less or more.
   std::uint64_t write_bytes = 0;
   std::uint64_t read_bytes = 0;
+  DbId db{};
+};
+
+// How long work may take that nobody is waiting for. The steps of a rewrite add up to a hundredth
+// of the interval, since the deadline outranks latency and the scheduler needs the rest.
+struct Unhurried {
+  explicit constexpr Unhurried(Duration interval)
+      : copy(interval / 100), build(copy * 4 / 10), free(copy * 2 / 10) {}
+
+  // For a file that was built on these terms.
+  [[nodiscard]] static constexpr Duration ToShip(const Terms& built) {
+    return built.within * 3 / 4;
+  }
+
+  Duration copy;   // For all of a replica's files to reach a new host, a clone or a backup.
+  Duration build;  // For a job's output to be written,
+  Duration free;   // and, once every replica has that, for its inputs to be freed.
 };
 
 class Errands;
@@ -55,14 +61,20 @@ class Errand : public internal::Linked {
 
   // The most that should be done in one turn, as things are now.
   [[nodiscard]] std::size_t piece_bytes() const;
-  Task<> TurnToRead(std::size_t bytes) { return Turn(EasyTime(Work::kRead, bytes)); }
+  Task<> TurnToRead(std::size_t bytes);
   // Draws on its room, and reserves more if that has run out.
   Task<Result<>> TurnToWrite(std::size_t bytes);
 
+  // Its time counts from now, for work that had to queue before it could begin.
+  void Restart();
   // Makes it due now, because somebody has begun to wait for it.
-  void Hurry() { due_ = Uptime::min(); }
+  void Hurry() { Hasten({}); }
+  // Makes it due `within` that time, unless it is due sooner.
+  void Hasten(Duration within);
   [[nodiscard]] Duration time_left() const;
-  [[nodiscard]] Purpose purpose() const { return terms_.purpose; }
+  // The share of that which is for writing so many bytes.
+  [[nodiscard]] Duration TimeToWrite(std::size_t bytes) const;
+  [[nodiscard]] const Terms& terms() const { return terms_; }
 
  private:
   friend class Errands;
@@ -73,6 +85,7 @@ class Errand : public internal::Linked {
   Errands& errands_;
   Terms terms_;
   Space::Share room_;
+  std::uint64_t written_bytes_ = 0;
   Uptime due_;
   Duration work_left_;  // At the easy pace.
   Uptime spread_from_;  // What is left is spread evenly from here to `due_`.
@@ -82,13 +95,20 @@ using ErrandRef = std::shared_ptr<Errand>;
 
 class Errands {
  public:
-  Errands(io::Runtime& runtime, io::Disk& disk);
+  Errands(io::Runtime& runtime, io::Disk& disk, std::size_t piece_bytes = kPieceBytes);
 
   [[nodiscard]] ErrandRef Begin(const Terms& terms);
   // How long the unhurried errands that are under way need at the easy pace. It is zero while no
   // tenant is active. Work that could as well be done later should wait until this is short.
   [[nodiscard]] Duration backlog() const;
+  // Whether one more rewrite could start now, and leave time to spare at the easy pace.
+  [[nodiscard]] bool has_room() const;
+  // What the database's errands have yet to write, and its removed files have yet to free.
+  [[nodiscard]] std::uint64_t BytesToGo(DbId db) const;
+  // Makes all of the database's errands and removals due `within` that time, or sooner.
+  void Hasten(DbId db, Duration within);
 
+  [[nodiscard]] Shredder& shredder() { return shredder_; }
   [[nodiscard]] Pace& pace() { return pace_; }
   [[nodiscard]] Space& space() { return space_; }
   // Every change to the folder goes through this.
@@ -101,6 +121,7 @@ class Errands {
   Pace pace_;
   Space space_;
   PoliteDisk disk_;
+  Shredder shredder_;
   Uptime next_gamble_;
   internal::LinkedList<Errand> errands_;
 };

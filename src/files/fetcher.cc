@@ -8,7 +8,10 @@ namespace neap::files {
 namespace {
 
 constexpr std::uint64_t kSmallFileBytes = 4 * kMiB;
-constexpr std::size_t kSmallTransfers = 32;
+// An errand with longer than this can be expected to take its time.
+constexpr Duration kLeisure = 10s;
+// From one host at once.
+constexpr std::size_t kSmallTransfers = 16;
 constexpr std::size_t kLargeTransfers = 4;
 constexpr std::size_t kChunksInFlight = 4;
 
@@ -20,14 +23,15 @@ constexpr Duration kLastPatience = 15s;
 }  // namespace
 
 // Marks a file as being transferred, until the transfer ends or is cancelled.
-class Fetcher::Turn {
+class Fetcher::Claim {
  public:
-  Turn(Fetcher& fetcher, const StoredFile* file) : fetcher_(fetcher), file_(file) {
-    fetcher_.in_transfer_.insert(file_);
+  Claim(Fetcher& fetcher, const StoredFile* file, ErrandRef errand)
+      : fetcher_(fetcher), file_(file) {
+    fetcher_.in_transfer_.emplace(file_, std::move(errand));
   }
-  Turn(const Turn&) = delete;
-  Turn& operator=(const Turn&) = delete;
-  ~Turn() {
+  Claim(const Claim&) = delete;
+  Claim& operator=(const Claim&) = delete;
+  ~Claim() {
     fetcher_.in_transfer_.erase(file_);
     fetcher_.transfer_ended_.NotifyAll();
   }
@@ -38,28 +42,46 @@ class Fetcher::Turn {
 };
 
 Fetcher::Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder)
-    : folder_(folder),
-      small_{Semaphore(kSmallTransfers), {runtime, network}},
-      large_{Semaphore(kLargeTransfers), {runtime, network}} {}
+    : runtime_(runtime), folder_(folder), prompt_(runtime, network), bulk_(runtime, network) {}
 
 Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand) {
-  while (in_transfer_.contains(file.get())) co_await transfer_ended_.Wait();
+  while (in_transfer_.contains(file.get())) {
+    in_transfer_.at(file.get())->Hasten(errand->time_left());
+    co_await transfer_ended_.Wait();
+  }
   if (folder_.Find(file->db(), file->id())) co_return {};
-  const Turn turn(*this, file.get());
-  Transfer transfer{info.size_bytes <= kSmallFileBytes ? small_ : large_, file, info,
-                    std::move(supply), std::move(errand)};
-  const Semaphore::Permit permit = co_await transfer.route.transfers.Acquire();
+  const Claim claim(*this, file.get(), errand);
+  const Kind kind{info.size_bytes > kSmallFileBytes, errand->time_left() > kLeisure};
+  Transfer transfer{
+      kind, kind == Kind{} ? prompt_ : bulk_, file, info, std::move(supply), std::move(errand)};
   co_return co_await Copy(transfer);
+}
+
+Task<Semaphore::Permit> Fetcher::AwaitSlot(const Transfer& transfer, Address source) {
+  if (transfer.supply.channel != nullptr) co_return nullptr;  // Its caller sets the limit.
+  const std::size_t limit = transfer.kind.large ? kLargeTransfers : kSmallTransfers;
+  Semaphore& slots = slots_.try_emplace({std::move(source), transfer.kind}, limit).first->second;
+  co_return co_await slots.Acquire();
+}
+
+ReadChunk Fetcher::Request(const Transfer& transfer, std::uint64_t offset,
+                           std::size_t size_bytes) const {
+  ReadChunk request{transfer.supply.db, transfer.info.id, offset};
+  if (runtime_.format() < Format::kV2) return request;
+  request.within = transfer.errand->TimeToWrite(kChunksInFlight * size_bytes);
+  request.size_bytes = size_bytes;
+  return request;
 }
 
 Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   std::deque<Source> sources;
   for (const Address& peer : transfer.supply.peers) sources.push_back({peer, kFirstPatience});
   // A backup reads nothing, so its large files would only push primaries' out of the page cache.
-  const io::Lane lane = &transfer.route == &large_ ? io::Lane::kCold : io::Lane::kBulk;
+  const io::Lane lane = transfer.kind.large ? io::Lane::kCold : io::Lane::kBulk;
   std::string why = "no other host has it";
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
+    const Semaphore::Permit slot = co_await AwaitSlot(transfer, source.address);
     if (!transfer.writer)
       transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, transfer.errand, lane);
     NEAP_CO_LET(const Result<> pulled, co_await Pull(transfer, source));
@@ -80,7 +102,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
       // If others sent a part, the fault may be theirs.
       if (transfer.senders.size() > 1) sources.push_back(source);
       for (Address& sender : std::exchange(transfer.senders, {})) {
-        scope_.Spawn(Doubt(transfer.route, std::move(sender), {transfer.supply.db, transfer.info}));
+        Doubt(transfer, std::move(sender));
       }
       transfer.writer.reset();
     }
@@ -93,21 +115,37 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
   const std::uint64_t size_bytes = transfer.info.size_bytes;
   std::uint64_t received = transfer.writer->info().size_bytes;
   if (received > 0) Rare<"files: transfer resumed">();
-  std::deque<Promise<Result<Bytes>>> chunks;
+  struct Asked {
+    ReadChunk request;
+    Promise<Result<Bytes>> reply;
+  };
+  std::deque<Asked> chunks;
   Scope calls;
-  for (std::uint64_t asked = received; received < size_bytes; chunks.pop_front()) {
-    for (; asked < size_bytes && chunks.size() < kChunksInFlight; asked += kChunkBytes) {
-      const ReadChunk request{transfer.supply.db, transfer.info.id, asked};
+  const std::size_t paced_bytes = PacedChunkBytes(folder_.errands().pace());
+  bool source_is_busy = false;
+  for (std::uint64_t offset = received; received < size_bytes;) {
+    while (offset < size_bytes && chunks.size() < kChunksInFlight) {
+      const bool paced = source_is_busy || transfer.errand->piece_bytes() < kChunkBytes;
+      const ReadChunk request = Request(transfer, offset, paced ? paced_bytes : kChunkBytes);
+      offset += request.size_bytes;
       rpc::Channel* const channel = transfer.supply.channel;
       calls.Spawn(Fulfil(channel != nullptr
                              ? channel->Call(request, source.patience)
-                             : transfer.route.dialer.Call(source.address, request, source.patience),
-                         chunks.emplace_back()));
+                             : transfer.dialer.Call(source.address, request, source.patience),
+                         chunks.emplace_back(Asked{request}).reply));
     }
-    Result<Bytes> chunk = co_await chunks.front().Get();
-    if (chunk && chunk->size() != std::min(kChunkBytes, size_bytes - received)) {
+    Result<Bytes> chunk = co_await chunks.front().reply.Get();
+    const ReadChunk request = chunks.front().request;
+    chunks.pop_front();
+    const std::uint64_t wanted_bytes = std::min(request.size_bytes, size_bytes - received);
+    if (chunk && !chunk->empty() && chunk->size() < wanted_bytes && request.within > 0s) {
+      Rare<"files: a busy source sent less">();
+      source_is_busy = true;
+      chunks.clear();  // They would leave gaps.
+      offset = received + chunk->size();
+    } else if (chunk && chunk->size() != wanted_bytes) {
       chunk = Fail(ErrorKind::kDamaged, "its copy has the wrong size");
-      scope_.Spawn(Doubt(transfer.route, source.address, {transfer.supply.db, transfer.info}));
+      Doubt(transfer, source.address);
     }
     if (!chunk) co_return Result<Result<>>(tl::in_place, Failure(chunk.error()));
     if (transfer.senders.empty() || transfer.senders.back() != source.address) {
@@ -119,9 +157,12 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
   co_return Result<Result<>>(tl::in_place);
 }
 
-Task<> Fetcher::Doubt(Route& route, Address sender, DoubtFile doubt) {
-  // If it goes astray, the next fetch or the sender's own scrub finds the damage.
-  std::ignore = co_await route.dialer.Call(std::move(sender), doubt, kLastPatience);
+// If it goes astray, the next fetch or the sender's own scrub finds the damage.
+void Fetcher::Doubt(const Transfer& transfer, Address sender) {
+  const auto tell = [](rpc::Dialer& dialer, Address address, DoubtFile doubt) -> Task<> {
+    std::ignore = co_await dialer.Call(std::move(address), doubt, kLastPatience);
+  };
+  scope_.Spawn(tell(transfer.dialer, std::move(sender), {transfer.supply.db, transfer.info}));
 }
 
 }  // namespace neap::files

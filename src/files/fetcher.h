@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "files/file_writer.h"
@@ -12,15 +12,25 @@ namespace neap::files {
 
 inline constexpr std::size_t kChunkBytes = 256 * kKiB;
 
-// Asks for kChunkBytes, or the rest of the file.
+// Asks for the bytes at `offset`: as many as `size_bytes`, or the rest of the file.
 struct ReadChunk {
   static constexpr rpc::Type kType = 20;
+  static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr bool kAdvisory = true;
   using Reply = Bytes;
 
   DbId db{};
   FileId file{};
   std::uint64_t offset = 0;
+  // How long the reply may wait for its turn. If it may wait at all, it may also be shorter.
+  Duration within{};
+  std::uint64_t size_bytes = kChunkBytes;
 };
+
+// Sending costs the loop more than writing does, so a paced chunk is less than a piece.
+[[nodiscard]] inline std::size_t PacedChunkBytes(const Pace& pace) {
+  return pace.piece_bytes() / 2;
+}
 
 // What the other side sent did not match `info`, so it should verify its copy.
 struct DoubtFile {
@@ -47,17 +57,21 @@ class Fetcher {
   Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand);
 
  private:
-  // Small files are flushes, which commits wait for. They share no queue with large ones.
-  struct Route {
-    Semaphore transfers;
-    rpc::Dialer dialer;
+  // A transfer waits only behind those of its own kind from the same host. So a source that stalls
+  // holds up nobody else's files, and a flush, which commits wait for, is never behind a slice.
+  struct Kind {
+    bool large = false;
+    bool leisurely = false;
+
+    auto operator<=>(const Kind&) const = default;
   };
   struct Source {
     Address address;
     Duration patience;
   };
   struct Transfer {
-    Route& route;
+    Kind kind;
+    rpc::Dialer& dialer;
     FileRef file;
     FileInfo info;
     Supply supply;
@@ -65,17 +79,22 @@ class Fetcher {
     std::unique_ptr<FileWriter> writer;
     std::vector<Address> senders;  // Of the bytes in `writer`.
   };
-  class Turn;
+  class Claim;
 
   Task<Result<>> Copy(Transfer& transfer);
   // The outer error is this host's, and the inner the source's.
   Task<Result<Result<>>> Pull(Transfer& transfer, Source source);
-  static Task<> Doubt(Route& route, Address sender, DoubtFile doubt);
+  Task<Semaphore::Permit> AwaitSlot(const Transfer& transfer, Address source);
+  [[nodiscard]] ReadChunk Request(const Transfer& transfer, std::uint64_t offset,
+                                  std::size_t size_bytes) const;
+  void Doubt(const Transfer& transfer, Address sender);
 
+  io::Runtime& runtime_;
   FileFolder& folder_;
-  Route small_;
-  Route large_;
-  std::set<const StoredFile*> in_transfer_;
+  rpc::Dialer prompt_;
+  rpc::Dialer bulk_;
+  std::map<std::pair<Address, Kind>, Semaphore> slots_;
+  std::map<const StoredFile*, ErrandRef> in_transfer_;
   Signal transfer_ended_;
   Scope scope_;
 };

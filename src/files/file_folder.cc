@@ -16,6 +16,10 @@ constexpr std::size_t kRemovalsAtOnce = 2;
 // Nobody waits for a removal as they wait for a new file, so it waits for that one's folder sync.
 constexpr Duration kRemovalSyncDelay = 20ms;
 
+// Files that somebody waits for are due within this many times what the easy pace needs.
+constexpr int kAwaitedSlack = 2;
+constexpr Duration kAwaitedPause = 1s;
+
 }  // namespace
 
 FileFolder::FileFolder(io::Runtime& runtime, Errands& errands, std::string path,
@@ -105,12 +109,14 @@ void FileFolder::Release(StoredFile& file) {
 }
 
 Task<> FileFolder::RemoveFile(Key key) {
-  if (files_.at(key)->copies_ > 0) co_await RemoveDurably(PathOf(key.first, key.second));
-  while (files_.at(key)->InUse()) {
+  StoredFile& file = *files_.at(key);
+  while (file.InUse()) {
     Rare<"files: removed but still in use">();
     co_await io::Sleep(runtime_, kRemovalSyncDelay);
   }
-  files_.at(key)->passage_.Set(0);
+  if (file.copies_ > 0)
+    co_await RemoveDurably(PathOf(key.first, key.second), file.size_bytes_, file);
+  file.passage_.Set(0);
   files_.erase(key);
   EndRemoval(key.first);
 }
@@ -127,22 +133,30 @@ Task<> FileFolder::RemoveDraft(std::shared_ptr<Draft> draft) {
   ++mishaps_;
   while (draft->busy) co_await draft->idle.Wait();
   draft->descriptor.reset();
-  if (!draft->named) co_await RemoveDurably(draft->path);
+  if (!draft->named) co_await RemoveDurably(draft->path, draft->size_bytes, *draft->file);
   const DbId db = draft->file->db_;
   draft->file.reset();  // First, in case it starts another removal.
   EndRemoval(db);
 }
 
-Task<> FileFolder::RemoveDurably(std::string path) {
+Task<Result<>> FileFolder::RemoveSmall(std::string path) {
+  Semaphore::Permit permit = co_await removing_.Acquire();
+  NEAP_CO_TRY(co_await RemoveIfThere(disk_, std::move(path)));
+  permit.reset();
+  const std::uint64_t needed = syncs_begun_ + 1;
+  co_await io::Sleep(runtime_, kRemovalSyncDelay);
+  if (last_good_sync_ >= needed) co_return {};
+  co_return co_await Sync();
+}
+
+Task<> FileFolder::RemoveDurably(std::string path, std::uint64_t size_bytes,
+                                 const StoredFile& file) {
+  Shredder& shredder = errands_.shredder();
   for (;;) {
-    Semaphore::Permit permit = co_await removing_.Acquire();
-    Result<> removed = co_await RemoveIfThere(disk_, path);
-    permit.reset();
-    if (removed) {
-      const std::uint64_t needed = syncs_begun_ + 1;
-      co_await io::Sleep(runtime_, kRemovalSyncDelay);
-      if (last_good_sync_ < needed) removed = co_await Sync();
-    }
+    const Result<> removed =
+        co_await (shredder.Worthwhile(size_bytes) && errands_.pace().tenants_active()
+                      ? shredder.Remove(path, size_bytes, file.free_within_, file.db_)
+                      : RemoveSmall(path));
     if (removed) co_return;
     Rare<"files: removal retried">();
     spdlog::warn("cannot remove {} yet: {}", path, removed.error().message);
@@ -155,8 +169,22 @@ void FileFolder::EndRemoval(DbId db) {
   removed_.NotifyAll();
 }
 
+void FileFolder::Hasten(DbId db, Duration within) {
+  for (auto at = files_.lower_bound({db, FileId{}}); at != files_.end() && at->first.first == db;
+       ++at) {
+    at->second->free_within_ = std::min(at->second->free_within_, within);
+  }
+  errands_.Hasten(db, within);
+}
+
+// They go ahead of other databases' files, but no faster than tenants can bear.
 Task<> FileFolder::WaitRemoved(DbId db) {
-  while (removals_.contains(db)) co_await removed_.Wait();
+  Shredder& shredder = errands_.shredder();
+  while (removals_.contains(db)) {
+    const Duration easy_time = errands_.pace().EasyTime(Work::kFree, shredder.BytesToGo(db));
+    shredder.Hasten(db, kAwaitedPause + (kAwaitedSlack * easy_time));
+    co_await io::WaitAtMost(runtime_, kAwaitedPause, removed_);
+  }
 }
 
 // One sync serves everybody who asked before it began.

@@ -25,7 +25,8 @@ class FileFolder {
     FileRef file;
     std::string path;
     std::shared_ptr<io::File> descriptor;
-    bool busy = false;  // With a task of the folder's.
+    std::uint64_t size_bytes = 0;  // When it was dropped.
+    bool busy = false;             // With a task of the folder's.
     bool started = false;
     bool named = false;
     Signal idle;
@@ -47,6 +48,7 @@ class FileFolder {
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
   [[nodiscard]] std::size_t CountSound(DbId db) const;
+  void Hasten(DbId db, Duration within);
   Task<> WaitRemoved(DbId db);
 
   // How many files have been found damaged, or given up half written.
@@ -76,7 +78,8 @@ class FileFolder {
   void Release(StoredFile& file);
   Task<> RemoveFile(Key key);
   Task<> RemoveDraft(std::shared_ptr<Draft> draft);
-  Task<> RemoveDurably(std::string path);
+  Task<> RemoveDurably(std::string path, std::uint64_t size_bytes, const StoredFile& file);
+  Task<Result<>> RemoveSmall(std::string path);
   void EndRemoval(DbId db);
 
   Task<Result<>> Shield(std::shared_ptr<Draft> draft, Task<Result<>> work);

@@ -8,8 +8,10 @@
 namespace neap::files {
 namespace {
 
-// For all verifying together: 128 MiB a second.
-constexpr Duration kVerifyTimePerChunk = 2ms;
+// A peer is waiting to hear whether this copy is any good.
+constexpr Duration kRecheckWithin = 20s;
+// A large file that really is damaged must not keep the disk busy.
+constexpr int kRestPerReading = 4;
 
 // Others are doubted again by the next fetch that meets them.
 constexpr std::size_t kMostRechecks = 64;
@@ -18,7 +20,7 @@ constexpr std::size_t kMostRechecks = 64;
 
 FileStore::FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options)
     : runtime_(runtime),
-      errands_(runtime, disk),
+      errands_(runtime, disk, options.piece_bytes),
       folder_(runtime, errands_, std::move(options.folder), options.max_open_files),
       fetcher_(runtime, network, folder_) {}
 
@@ -40,18 +42,29 @@ void FileStore::Serve(rpc::Handlers& handlers) {
 }
 
 Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
+  Pace& pace = errands_.pace();
+  std::size_t size_bytes = std::min<std::uint64_t>(request.size_bytes, kChunkBytes);
+  if (request.within > Duration::zero() && pace.tenants_active()) {
+    const std::size_t asked_bytes = std::max<std::size_t>(size_bytes, 1);
+    size_bytes = std::min(size_bytes, PacedChunkBytes(pace));
+    const Duration wait = Scale(std::min<Duration>(request.within, 1min),
+                                static_cast<double>(size_bytes) / static_cast<double>(asked_bytes));
+    co_await pace.Turn(pace.EasyTime(Work::kSend, size_bytes), runtime_.Now() + wait);
+  }
   const FileRef file = Find(request.db, request.file);
   if (!file) co_return Fail(ErrorKind::kNotFound, "it has no sound copy");
   // Backups fetch a file just after it is written, and a copy costs less than waking a thread.
-  if (file->size_bytes() - std::min(request.offset, file->size_bytes()) >= kChunkBytes) {
-    if (std::optional<Bytes> chunk = file->ReadCached(request.offset, kChunkBytes))
-      co_return *chunk;
+  if (file->size_bytes() - std::min(request.offset, file->size_bytes()) >= size_bytes) {
+    if (std::optional<Bytes> chunk = file->ReadCached(request.offset, size_bytes)) co_return *chunk;
   }
-  co_return co_await file->Read(request.offset, kChunkBytes, io::Lane::kBulk);
+  co_return co_await file->Read(request.offset, size_bytes, io::Lane::kBulk);
 }
 
 Task<> FileStore::Recheck(DbId db, FileInfo info) {
-  std::ignore = co_await Verify(db, info);  // It reports what it finds.
+  // It reports what it finds.
+  std::ignore = co_await Verify(
+      db, info,
+      errands_.Begin({.within = kRecheckWithin, .read_bytes = info.size_bytes, .db = db}));
   rechecking_.erase({db, info.id});
 }
 
@@ -74,43 +87,63 @@ Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply
   if (!errand) errand = errands_.Begin({});
   FileRef file = co_await folder_.Claim(db, info.id, floor);
   if (Find(db, info.id) && file->size_bytes() != info.size_bytes) ReportDamage(db, info.id);
-  // A passing read error on every host must not condemn all the copies. So a damaged file is read
-  // again if no peer has it, both before and after the long wait for one that may be dead.
-  for (supply.patient = !FileFolder::IsDamaged(*file);; supply.patient = true) {
-    const Result<> fetched = co_await fetcher_.Fetch(file, info, supply, errand);
-    if (fetched) co_return file;
-    if (FileFolder::IsDamaged(*file) && co_await Check(file, info)) {
-      Rare<"files: sound after all">();
-      folder_.MarkSound(*file, info.size_bytes);
-      co_return file;
-    }
-    if (supply.patient) co_return Failure(fetched.error());
+  supply.patient = !FileFolder::IsDamaged(*file);
+  Result<> fetched = co_await fetcher_.Fetch(file, info, supply, errand);
+  // A passing read error on every host must not condemn all the copies. So a damaged file that no
+  // peer gives at once is read again and again, during the long wait for one that may be dead.
+  if (!fetched && FileFolder::IsDamaged(*file)) {
+    if (co_await ReadAgain(file, info, errand)) co_return file;
+    supply.patient = true;
+    fetched = co_await WhenEither(fetcher_.Fetch(file, info, supply, errand),
+                                  ReadUntilSound(file, info, errand));
+  }
+  NEAP_CO_TRY(fetched);
+  co_return file;
+}
+
+Task<bool> FileStore::ReadAgain(FileRef file, FileInfo info, ErrandRef errand) {
+  if (!co_await Check(file, info, std::move(errand))) co_return false;
+  Rare<"files: sound after all">();
+  folder_.MarkSound(*file, info.size_bytes);
+  co_return true;
+}
+
+Task<Result<>> FileStore::ReadUntilSound(FileRef file, FileInfo info, ErrandRef errand) {
+  for (Duration took{};;) {
+    co_await io::Sleep(runtime_, kDiskRetryDelay + (kRestPerReading * took));
+    const Uptime began = runtime_.Now();
+    if (co_await ReadAgain(file, info, errand)) co_return {};
+    took = runtime_.Now() - began;
   }
 }
 
-Task<Result<>> FileStore::Verify(DbId db, FileInfo info) {
+Task<Result<>> FileStore::Verify(DbId db, FileInfo info, ErrandRef errand) {
+  if (!errand) errand = errands_.Begin({});
   const FileRef file = Find(db, info.id);
   if (!file) {
     co_return Fail(ErrorKind::kNotFound, "{} is missing, or awaits repair",
                    folder_.PathOf(db, info.id));
   }
-  const Result<> checked = co_await Check(file, info);
+  const Result<> checked = co_await Check(file, info, std::move(errand));
+  if (!checked && checked.error().kind == ErrorKind::kUnavailable) co_return {};
   if (!checked && checked.error().kind == ErrorKind::kDamaged && Find(db, info.id)) {
     ReportDamage(db, info.id);
   }
   co_return checked;
 }
 
-Task<Result<>> FileStore::Check(FileRef file, FileInfo info) {
+Task<Result<>> FileStore::Check(FileRef file, FileInfo info, ErrandRef errand) {
   // A descriptor would go on reading a file that has been deleted or replaced from outside.
   folder_.Close(*file);
   RunningChecksum checksum;
-  for (std::uint64_t offset = 0; offset < file->size_bytes(); offset += kChunkBytes) {
-    const Duration wait = std::max(verify_after_ - runtime_.Now(), Duration::zero());
-    const double chunks = static_cast<double>(file->size_bytes() - offset) / kChunkBytes;
-    verify_after_ = runtime_.Now() + wait + Scale(kVerifyTimePerChunk, std::min(chunks, 1.0));
-    if (wait > Duration::zero()) co_await io::Sleep(runtime_, wait);
-    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, kChunkBytes, io::Lane::kBulk));
+  for (std::uint64_t offset = 0; offset < file->size_bytes();) {
+    const std::size_t size_bytes =
+        std::min({errand->piece_bytes(), kChunkBytes, file->size_bytes() - offset});
+    co_await errand->TurnToRead(size_bytes);
+    // Holding on to it would put off a purge.
+    if (file->retired()) co_return Fail(ErrorKind::kUnavailable, "it is no longer needed");
+    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, size_bytes, io::Lane::kBulk));
+    offset += size_bytes;
     checksum.Add(chunk.view());
     verified_bytes_ += chunk.size();
   }

@@ -29,6 +29,7 @@ class FileStore {
   struct Options {
     std::string folder = "files";
     std::size_t max_open_files = 512;
+    std::size_t piece_bytes = kPieceBytes;  // See Pace.
   };
 
   FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
@@ -59,9 +60,9 @@ class FileStore {
   // The same, perhaps from another database, or over a channel that outlives the call.
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
-  // Reads all of the file, at a pace that tenants do not feel. Fails with kNotFound, or with
-  // kDamaged, which it also reports.
-  Task<Result<>> Verify(DbId db, FileInfo info);
+  // Reads all of the file, unless it is retired meanwhile. Fails with kNotFound, or with kDamaged,
+  // which it also reports.
+  Task<Result<>> Verify(DbId db, FileInfo info, ErrandRef errand = nullptr);
   [[nodiscard]] std::uint64_t verified_bytes() const { return verified_bytes_; }
 
   [[nodiscard]] std::uint64_t mishaps() const { return folder_.mishaps(); }
@@ -74,19 +75,22 @@ class FileStore {
   // The least floor of the database's files that are on disk in any state, from before their
   // first byte is written until their removal is durable.
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
+  // Makes all of the database's errands and removals due `within` that time, or sooner.
+  void Hasten(DbId db, Duration within) { folder_.Hasten(db, within); }
   // Waits until the database's files that nothing refers to are durably gone.
   Task<> WaitRemoved(DbId db);
 
  private:
   Task<Result<Bytes>> ServeChunk(ReadChunk request);
   Task<> Recheck(DbId db, FileInfo info);
-  Task<Result<>> Check(FileRef file, FileInfo info);
+  Task<bool> ReadAgain(FileRef file, FileInfo info, ErrandRef errand);
+  Task<Result<>> ReadUntilSound(FileRef file, FileInfo info, ErrandRef errand);
+  Task<Result<>> Check(FileRef file, FileInfo info, ErrandRef errand);
 
   io::Runtime& runtime_;
   Errands errands_;
   FileFolder folder_;
   Fetcher fetcher_;
-  Uptime verify_after_;
   std::uint64_t verified_bytes_ = 0;
   std::set<std::pair<DbId, FileId>> rechecking_;
   Scope scope_;

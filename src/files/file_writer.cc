@@ -2,7 +2,12 @@
 
 namespace neap::files {
 
-FileWriter::~FileWriter() { FileFolder::Drop(std::move(draft_)); }
+FileWriter::~FileWriter() {
+  // A file that is never used goes as its job's inputs would have.
+  if (!draft_->file->retired_) draft_->file->free_within_ = errand_->terms().within / 2;
+  draft_->size_bytes = size_bytes_;
+  FileFolder::Drop(std::move(draft_));
+}
 
 // The file is created late, so that a transfer that never starts costs the disk nothing.
 Task<Result<Appender*>> FileWriter::Output() {
@@ -18,7 +23,7 @@ Task<Result<>> FileWriter::Append(Bytes bytes) {
     NEAP_CO_TRY(co_await errand_->TurnToWrite(piece.size()));
     size_bytes_ += piece.size();
     checksum_.Add(piece);
-    if (errand_->purpose() == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
+    if (errand_->terms().purpose == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
     NEAP_CO_LET(Appender* const output, co_await Output());
     NEAP_CO_TRY(co_await output->Append(bytes.Share(piece)));
   }
@@ -29,6 +34,8 @@ Task<Result<WrittenFile>> FileWriter::Finish() {
   NEAP_CO_LET(Appender* const output, co_await Output());
   NEAP_CO_TRY(co_await output->Finish());
   NEAP_CO_TRY(co_await folder_.Name(draft_, size_bytes_));
+  draft_->file->terms_ = errand_->terms();
+  if (errand_->time_left() == Duration::zero()) draft_->file->terms_.within = {};
   co_return WrittenFile{draft_->file, info()};
 }
 

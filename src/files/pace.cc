@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace neap::files {
 namespace {
@@ -14,17 +15,17 @@ constexpr Duration kTenantsExpected = 1s;
 
 // Each byte that tenants write is later merged a few times, and freed as often. So their writes
 // speed the pace up, and it keeps up with any flood.
-constexpr std::uint64_t kWritesPerTenantByte = 4;
-constexpr Duration kMostCredit = 20ms;
+constexpr double kWritesPerTenantByte = 4;
+constexpr Duration kWritesRemembered = 250ms;
 
 // Peers and workers take a long silence for a failure.
 constexpr Duration kLongestWait = 250ms;
 
 }  // namespace
 
-Duration EasyTime(Work work, std::uint64_t bytes) {
-  return Scale(1s,
-               static_cast<double>(bytes) / kEasyBytesPerSecond.at(static_cast<std::size_t>(work)));
+Duration Pace::EasyTime(Work work, std::uint64_t bytes) const {
+  const double pieces = static_cast<double>(bytes) / static_cast<double>(piece_bytes_);
+  return Scale(1s, pieces * kPieceBytes / kEasyBytesPerSecond.at(static_cast<std::size_t>(work)));
 }
 
 // Its place in line, until it has had its turn or is cancelled.
@@ -45,10 +46,15 @@ struct Pace::Waiter : internal::Linked {
 };
 
 void Pace::OnTenant(std::uint64_t written_bytes) {
-  active_until_ = runtime_.Now() + kTenantsExpected;
+  const Uptime now = runtime_.Now();
+  active_until_ = now + kTenantsExpected;
   if (written_bytes == 0) return;
-  credit_ =
-      std::min(credit_ + EasyTime(Work::kWrite, kWritesPerTenantByte * written_bytes), kMostCredit);
+  recent_bytes_ = RecentBytes(now) + static_cast<double>(written_bytes);
+  last_write_ = now;
+}
+
+double Pace::RecentBytes(Uptime now) const {
+  return recent_bytes_ * std::exp(-ToSeconds(now - last_write_) / ToSeconds(kWritesRemembered));
 }
 
 Task<> Pace::Turn(Duration easy_time, Uptime latest) {
@@ -59,9 +65,11 @@ Task<> Pace::Turn(Duration easy_time, Uptime latest) {
     if (turn <= now) break;
     co_await io::WaitAtMost(runtime_, turn - now, waiter.moved_up);
   }
-  const Duration earned = std::min(credit_, easy_time);
-  credit_ -= earned;
-  next_turn_ = std::min(std::max(next_turn_, now) + easy_time - earned, now + kLongestWait);
+  const auto owed_bytes = static_cast<std::uint64_t>(kWritesPerTenantByte * RecentBytes(now));
+  const double speed =
+      1 + (ToSeconds(EasyTime(Work::kWrite, owed_bytes)) / ToSeconds(kWritesRemembered));
+  next_turn_ =
+      std::min(std::max(next_turn_, now) + Scale(easy_time, 1 / speed), now + kLongestWait);
 }
 
 }  // namespace neap::files

@@ -7,18 +7,25 @@
 
 #include <cstdint>
 
+#include "base/ids.h"
 #include "io/runtime.h"
 
 namespace neap::files {
 
 enum class Work : std::uint8_t { kRead, kWrite, kSend, kFree };
 
-// How long so much work takes at the easy pace.
-[[nodiscard]] Duration EasyTime(Work work, std::uint64_t bytes);
+// A request may have to wait for one piece, on the loop or at the device.
+inline constexpr std::size_t kPieceBytes = 128 * kKiB;
 
 class Pace {
  public:
-  explicit Pace(io::Runtime& runtime) : runtime_(runtime) {}
+  // With smaller pieces everything is slower in proportion, as if the files were larger.
+  explicit Pace(io::Runtime& runtime, std::size_t piece_bytes = kPieceBytes)
+      : runtime_(runtime), piece_bytes_(piece_bytes) {}
+
+  [[nodiscard]] std::size_t piece_bytes() const { return piece_bytes_; }
+  // How long so much work takes at the easy pace.
+  [[nodiscard]] Duration EasyTime(Work work, std::uint64_t bytes) const;
 
   // A tenant made a request here, or had `written_bytes` logged here.
   void OnTenant(std::uint64_t written_bytes = 0);
@@ -30,10 +37,14 @@ class Pace {
  private:
   struct Waiter;
 
+  [[nodiscard]] double RecentBytes(Uptime now) const;
+
   io::Runtime& runtime_;
+  std::size_t piece_bytes_;
   Uptime active_until_;
   Uptime next_turn_;
-  Duration credit_{};
+  double recent_bytes_ = 0;  // Of tenants' writes, fading with age, as of the last.
+  Uptime last_write_;
   internal::LinkedList<internal::Linked> waiters_;
 };
 

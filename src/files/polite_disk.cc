@@ -25,6 +25,9 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
     Count(offset + bytes.size());
     return Queue(lane, file_->WriteAndSync(offset, std::move(bytes), lane));
   }
+  Task<std::uint64_t> Cut(std::uint64_t bytes) override {
+    return disk_.line_.Run(file_->Cut(bytes));
+  }
 
  private:
   void Count(std::uint64_t end) {

@@ -74,8 +74,7 @@ std::uint64_t Space::spare_bytes() const {
 
 Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t bytes) {
   const Uptime deadline = runtime_.Now() + kRoomPatience;
-  const bool recent = measured_at_ && runtime_.Now() - *measured_at_ <= 2 * kMeasureEvery;
-  if (!recent || RoomFor(purpose) < bytes) co_await Measure();
+  if (RoomFor(purpose) < bytes) co_await Measure();
   // A disk that can't be measured is left to refuse what it can't take.
   while (measured_at_ && RoomFor(purpose) < bytes) {
     const std::uint64_t at_best =

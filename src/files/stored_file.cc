@@ -15,7 +15,13 @@ StoredFile::StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
       floor_(floor),
       passage_(folder.errands().space().NewPassage()) {}
 
+void StoredFile::Settle() {
+  passage_.Set(0);
+  retired_ = false;
+}
+
 void StoredFile::Retire(Duration within) {
+  retired_ = true;
   passage_.Set(size_bytes_);
   free_within_ = within;
 }

@@ -8,7 +8,7 @@
 #include "base/ids.h"
 #include "base/sync.h"
 #include "base/time.h"
-#include "files/space.h"
+#include "files/errand.h"
 #include "io/disk.h"
 
 namespace neap::files {
@@ -33,9 +33,12 @@ class StoredFile : public internal::Linked {
   void set_floor(std::optional<Instant> floor) { floor_ = floor; }
 
   // A manifest names it now, so its space is taken for good.
-  void Settle() { passage_.Set(0); }
+  void Settle();
   // No manifest names it any more. Once nothing refers to it, it must be freed `within` that time.
   void Retire(Duration within);
+  [[nodiscard]] bool retired() const { return retired_; }
+  // Of the errand that wrote it, as they were by the end. Other replicas fetch it on like terms.
+  [[nodiscard]] const Terms& terms() const { return terms_; }
 
  private:
   friend class FileFolder;
@@ -52,6 +55,7 @@ class StoredFile : public internal::Linked {
   std::uint64_t size_bytes_ = 0;
   std::optional<Instant> floor_;
   Space::Share passage_;
+  Terms terms_;
   Duration free_within_{};
   std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.
   std::shared_ptr<io::File> descriptor_;  // While the folder lists it as open.
@@ -60,6 +64,7 @@ class StoredFile : public internal::Linked {
   std::uint32_t copies_ = 0;  // How often a file may have taken its name.
   State state_ = State::kAbsent;
   bool read_lately_ = false;
+  bool retired_ = false;
 };
 
 using FileRef = std::shared_ptr<StoredFile>;

@@ -35,7 +35,8 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       directory_(runtime, consensus, [this](Format format) { folder_.Raise(format); }),
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
       files_(runtime, disk, network,
-             {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs}),
+             {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs,
+              .piece_bytes = options_.piece_bytes}),
       cache_(options_.cache_bytes),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
       rewrites_(runtime, files_.errands().disk(), {}),
@@ -120,16 +121,7 @@ void Host::ServePeers() {
   handlers_.On<ReviewRewrites>(
       [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
   control::Controller::Serve(
-      handlers_, disk_,
-      [this] {
-        std::vector<control::ReplicaUsage> usage;
-        for (const auto& [id, replica] : replicas_.all()) {
-          const bool current = replica->store().standing() == replication::Standing::kCurrent;
-          usage.push_back({id, FileBytes(*replica), current && !replica->Obstacle().empty(),
-                           replica->store().PurgedThrough().value_or(runtime_.WallTime())});
-        }
-        return usage;
-      },
+      handlers_, [this] { return room_keeper_.Usage(); },
       [this] { return checkup_.CheckWorthKeeping(); });
 }
 
@@ -151,8 +143,9 @@ Task<> Host::Scrub() {
     auto next = all.upper_bound(last);
     if (next == all.end()) next = all.begin();
     Duration wait = kLongestScrubPause;
+    Duration share{};
     if (next != all.end()) {
-      const Duration share = next->second->record().settings.interval / std::ssize(all);
+      share = next->second->record().settings.interval / std::ssize(all);
       wait = std::min(wait, rested_since + share - runtime_.Now());
     }
     if (wait > Duration::zero()) {
@@ -162,7 +155,7 @@ Task<> Host::Scrub() {
     last = next->first;
     rested_since = runtime_.Now();
     const Verified verified =
-        co_await VerifyFiles(replicas_.context(), next->second, Awaited::kSkip);
+        co_await VerifyFiles(replicas_.context(), next->second, Awaited::kSkip, share);
     for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
     // Once in each pass. It reports and mends what it finds.
     if (all.upper_bound(last) == all.end()) (void)co_await replicas_.context().log.VerifySegments();
@@ -178,9 +171,10 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   if (primary == nullptr || source.dropped) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
-  NEAP_CO_LET(CopiedImage copy,
-              co_await CopyImage(runtime_, network_, files_, {primary->peer, primary->name},
-                                 source.id, record.id));
+  NEAP_CO_LET(
+      CopiedImage copy,
+      co_await CopyImage(runtime_, network_, files_, {primary->peer, primary->name}, source.id,
+                         record.id, std::min(source.settings.interval, record.settings.interval)));
   co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
                               std::move(copy.files)};
 }
@@ -220,9 +214,7 @@ ClusterReport Host::RecallCluster() const {
 }
 
 LoadReport Host::ReportLoad() {
-  LoadReport report{replicas_.context().load,
-                    control::NearlyFull(files_.errands().space().measured()),
-                    replicas_.AnyMember()};
+  LoadReport report{replicas_.context().load, room_keeper_.NearlyFull(), replicas_.AnyMember()};
   for (const DbId id : replicas_.unseen()) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr && replica->store().member())

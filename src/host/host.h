@@ -29,6 +29,7 @@ struct Options {
   std::size_t request_bytes = tenancy::Shares::kDefaultMemoryBytes;  // And for replies.
   std::optional<std::uint64_t> open_file_limit;                      // The process's.
   catalog::ClusterId cluster{};
+  std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.

@@ -5,32 +5,39 @@ namespace {
 
 constexpr Duration kExportLimit = 90s;
 constexpr Duration kReviewPause = 200ms;
+constexpr std::size_t kFilesAtOnce = 16;
 
 }  // namespace
 
 Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc::Channel& channel,
                                                     const engine::Manifest& manifest, DbId from,
-                                                    DbId into) {
+                                                    DbId into, Duration interval) {
   const Instant floor = engine::PurgedThrough(manifest).value_or(Instant{});
-  std::vector<Task<Result<files::FileRef>>> fetches;
-  for (const FileInfo& file : engine::Files(manifest)) {
-    fetches.push_back(store.FetchFrom(into, file, {from, {"the source"}, &channel}, floor));
-  }
-  std::vector<files::FileRef> files;
-  for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
-    NEAP_CO_LET(files.emplace_back(), std::move(fetched));
-  }
+  const std::vector<FileInfo> infos = engine::Files(manifest);
+  files::Terms terms{
+      .purpose = files::Purpose::kCopy, .within = files::Unhurried(interval).copy, .db = into};
+  for (const FileInfo& info : infos) terms.write_bytes += info.size_bytes;
+  const files::ErrandRef errand = store.errands().Begin(terms);
+  NEAP_CO_TRY(co_await errand->Reserve());
+
+  std::vector<files::FileRef> files(infos.size());
+  const files::Supply supply{from, {"the source"}, &channel};
+  NEAP_CO_TRY(co_await ForEach(infos.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_LET(files[i], co_await store.FetchFrom(into, infos[i], supply, floor, errand));
+    co_return {};
+  }));
   co_return files;
 }
 
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
                                     files::FileStore& store, rpc::Peer primary, DbId from,
-                                    DbId into) {
+                                    DbId into, Duration interval) {
   const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2s));
   CopiedImage copy;
   NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
-  NEAP_CO_LET(copy.files, co_await CopyFiles(store, *channel, copy.image.manifest, from, into));
+  NEAP_CO_LET(copy.files,
+              co_await CopyFiles(store, *channel, copy.image.manifest, from, into, interval));
   co_return copy;
 }
 

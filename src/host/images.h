@@ -19,12 +19,12 @@ struct CopiedImage {
 // They belong to `from` there, and to `into` here.
 Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc::Channel& channel,
                                                     const engine::Manifest& manifest, DbId from,
-                                                    DbId into);
+                                                    DbId into, Duration interval);
 
 // Exports `from` at its primary's address, and copies the files.
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
                                     files::FileStore& store, rpc::Peer primary, DbId from,
-                                    DbId into);
+                                    DbId into, Duration interval);
 
 // The exporting side: keeps files on disk while a channel is busy copying them.
 class Loans {

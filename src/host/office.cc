@@ -31,7 +31,9 @@ ReplicaReport Describe(const Replica& replica, const replication::Context& conte
                        .stored_files = context.files.CountSound(store.id()),
                        .places = store.Places(),
                        .wall_time = context.runtime.WallTime(),
-                       .oldest_unflushed = store.OldestUnflushed()};
+                       .oldest_unflushed = store.OldestUnflushed(),
+                       .bytes_to_go = context.files.errands().BytesToGo(store.id()),
+                       .lack_of_room = store.holdings().lack_of_room()};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
@@ -52,15 +54,17 @@ std::uint64_t FileBytes(const Replica& replica) {
 }
 
 Task<Verified> VerifyFiles(replication::Context& context, std::shared_ptr<Replica> replica,
-                           Awaited awaited) {
+                           Awaited awaited, Duration within) {
   const replication::Store& store = replica->store();
   Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
+  const files::ErrandRef errand =
+      context.files.errands().Begin({.within = within, .read_bytes = FileBytes(*replica)});
   for (const FileInfo& file : engine::Files(store.history().manifest())) {
     if (!store.holdings().needs(file.id)) continue;  // It has been rewritten meanwhile.
     if (awaited == Awaited::kSkip && store.holdings().missing(file.id)) continue;
     ++verified.files;
     verified.bytes += file.size_bytes;
-    if (Result<> sound = co_await context.files.Verify(store.id(), file); !sound) {
+    if (Result<> sound = co_await context.files.Verify(store.id(), file, errand); !sound) {
       verified.problems.push_back(std::move(sound.error().message));
     }
   }
@@ -123,7 +127,8 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
 Task<Result<Verified>> Office::Answer(Verify request) {
   NEAP_CO_LET(std::shared_ptr<Replica> replica, replicas_.Require(request.id));
   const Result<> segments = co_await context_.log.VerifySegments();
-  Verified verified = co_await VerifyFiles(context_, std::move(replica), Awaited::kReport);
+  const Duration within = files::Unhurried(replica->record().settings.interval).copy;
+  Verified verified = co_await VerifyFiles(context_, std::move(replica), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
   co_return verified;
 }
@@ -151,9 +156,9 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
     Image& image = request.image;
-    NEAP_CO_LET(
-        std::vector<files::FileRef> files,
-        co_await CopyFiles(context_.files, channel, image.manifest, request.stored_as, request.id));
+    NEAP_CO_LET(std::vector<files::FileRef> files,
+                co_await CopyFiles(context_.files, channel, image.manifest, request.stored_as,
+                                   request.id, replica->record().settings.interval));
     co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));

@@ -38,6 +38,7 @@ enum class Awaited : std::uint8_t { kReport, kSkip };
 
 // Reads all of the replica's files, and has those that are damaged fetched from a peer.
 Task<Verified> VerifyFiles(replication::Context& context,
-                           std::shared_ptr<replication::Replica> replica, Awaited awaited);
+                           std::shared_ptr<replication::Replica> replica, Awaited awaited,
+                           Duration within);
 
 }  // namespace neap::host

@@ -6,11 +6,14 @@
 
 #include "base/rare.h"
 #include "base/units.h"
+#include "host/office.h"
 
 namespace neap::host {
 namespace {
 
 constexpr Duration kFlushEvery = 1s;
+// Replicas begin to move away before any write is refused.
+constexpr std::uint64_t kLeastSpareShare = 25;
 
 }  // namespace
 
@@ -18,6 +21,30 @@ void RoomKeeper::Start() {
   context_.files.errands().space().Watch(
       {[this] { return context_.memory_bytes; }, [this] { return LargestSliceBytes(); }},
       [this] { OnChanged(); });
+}
+
+bool RoomKeeper::NearlyFull() const {
+  const files::Space& space = context_.files.errands().space();
+  return space.low() || space.spare_bytes() < space.measured().total_bytes / kLeastSpareShare;
+}
+
+control::Usage RoomKeeper::Usage() const {
+  control::Usage usage{.nearly_full = NearlyFull()};
+  std::uint64_t held_bytes = context_.load.bytes;
+  for (const auto& [id, replica] : replicas_.all()) {
+    const replication::Store& store = replica->store();
+    const bool current = store.standing() == replication::Standing::kCurrent;
+    usage.replicas.push_back(
+        {.id = id,
+         .bytes = FileBytes(*replica),
+         .stayed_up = current && !replica->Obstacle().empty(),
+         .purged_through = store.PurgedThrough().value_or(context_.runtime.WallTime()),
+         .lacks_room = !store.holdings().lack_of_room().empty()});
+    held_bytes -= store.holdings().absent_bytes();
+  }
+  const files::Space& space = context_.files.errands().space();
+  if (space.measured().total_bytes > 0) usage.capacity_bytes = held_bytes + space.spare_bytes();
+  return usage;
 }
 
 std::uint64_t RoomKeeper::LargestSliceBytes() {

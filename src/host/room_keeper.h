@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "control/messages.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -14,6 +15,10 @@ class RoomKeeper {
 
   // Once the replicas are open.
   void Start();
+
+  // Whether the host should be given no more replicas.
+  [[nodiscard]] bool NearlyFull() const;
+  [[nodiscard]] control::Usage Usage() const;
 
  private:
   [[nodiscard]] std::uint64_t LargestSliceBytes();

@@ -37,6 +37,10 @@ class File {
   // Write, then make all of the file's bytes durable. After a failure, bytes written since the last
   // sync may be lost even though reads return them and a later sync succeeds.
   virtual Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, Lane lane) = 0;
+
+  // Frees up to so many bytes at the end of a removed file, and returns how many are left to free.
+  // It frees none, and returns zero, if the file has a name or may be open elsewhere.
+  virtual Task<std::uint64_t> Cut(std::uint64_t bytes) = 0;
 };
 
 struct FolderEntry {

@@ -7,6 +7,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdlib>
 
 #include "os/files.h"
@@ -85,7 +86,27 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
         });
   }
 
+  Task<std::uint64_t> Cut(std::uint64_t bytes) override {
+    return threads_.removals.Await([self = shared_from_this(), bytes]() -> std::uint64_t {
+      const int file = self->descriptor_.get();
+      struct stat status{};
+      if (fstat(file, &status) != 0 || status.st_nlink > 0 || !self->OpenOnlyHere()) return 0;
+      const std::uint64_t size = status.st_size;
+      // A cut inside a page would have the rest of that page written as zeros.
+      const std::uint64_t left = (size - std::min(size, bytes)) / kPageBytes * kPageBytes;
+      return ftruncate(file, left) == 0 ? left : 0;
+    });
+  }
+
  private:
+  // The kernel grants a write lease only on a file that nobody else has open or mapped.
+  [[nodiscard]] bool OpenOnlyHere() const {
+    // If the lease is broken in its short life the signal would be SIGIO, which kills.
+    if (fcntl(descriptor_.get(), F_SETSIG, SIGURG) != 0) return false;
+    if (fcntl(descriptor_.get(), F_SETLEASE, F_WRLCK) != 0) return false;
+    return fcntl(descriptor_.get(), F_SETLEASE, F_UNLCK) == 0;
+  }
+
   static std::shared_ptr<char[]> Allocate(std::size_t size) {
     return std::make_shared_for_overwrite<char[]>(std::max<std::size_t>(size, 1));
   }

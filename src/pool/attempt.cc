@@ -1,5 +1,6 @@
 #include "pool/attempt.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/rare.h"
@@ -12,6 +13,15 @@ namespace {
 constexpr std::size_t kSmallJobBytes = 256 * kKiB;
 // The watchdog is what limits a job.
 constexpr Duration kForever = std::chrono::years(1);
+
+// Runs pile up behind a merge, until they slow their tenant's writes.
+constexpr Duration kLongestMerge = 30s;
+
+files::Terms TermsOf(const Job& job) {
+  Duration within = files::Unhurried(job.claim.interval).build;
+  if (job.claim.share == schedule::Share::kMerge) within = std::min(within, kLongestMerge);
+  return {files::Purpose::kJob, within, job.InputBytes(), job.InputBytes(), job.claim.tenant};
+}
 
 Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
   file.bytes = source.ReadCached(0, file.size_bytes);
@@ -78,12 +88,14 @@ Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, cons
     : runtime_(runtime),
       line_(line),
       progress_(std::make_shared<Progress>(runtime)),
-      inputs_(job),
-      output_(store, inputs_, job.claim.tenant, job.floor) {
+      errand_(store.errands().Begin(TermsOf(job))),
+      inputs_(job, errand_),
+      output_(store, inputs_, job.claim.tenant, job.floor, errand_) {
   line_.attempt = this;
 }
 
 Task<Result<Outcome>> Attempt::Run(Offer offer) {
+  NEAP_CO_TRY(co_await errand_->Reserve());
   const Result<Offer::Reply> reply = co_await Call(offer);
   if (inputs_.error()) co_return Failure(*inputs_.error());
   if (!reply) {
@@ -101,6 +113,7 @@ Task<Result<Outcome>> Attempt::Run(Offer offer) {
 void Attempt::On(Started /*message*/) {
   progress_->admitted = true;
   progress_->started = runtime_.Now();
+  errand_->Restart();
   progress_->changed.NotifyAll();
 }
 

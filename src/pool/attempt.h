@@ -72,6 +72,7 @@ class Attempt {
   io::Runtime& runtime_;
   Line& line_;
   std::shared_ptr<Progress> progress_;
+  files::ErrandRef errand_;
   Inputs inputs_;
   OutputWriter output_;
   Scope scope_;

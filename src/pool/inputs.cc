@@ -33,7 +33,7 @@ Result<Bytes> Pick(const Bytes& bytes, std::uint64_t offset, std::span<const tab
 
 }  // namespace
 
-Inputs::Inputs(const Job& job) {
+Inputs::Inputs(const Job& job, files::ErrandRef errand) : errand_(std::move(errand)) {
   for (const auto& inputs : job.slices) {
     for (const Input& input : inputs) files_.emplace_back(input);
   }
@@ -48,6 +48,7 @@ Result<Inputs::File*> Inputs::FileOf(const table::Excerpt& excerpt) {
 
 Task<Result<Bytes>> Inputs::Serve(table::Excerpt excerpt) {
   NEAP_CO_LET(File* const file, FileOf(excerpt));
+  co_await errand_->TurnToRead(excerpt.size_bytes);
   const Result<Bytes> bytes =
       co_await file->input.source->Read(excerpt.offset, excerpt.size_bytes, io::Lane::kBulk);
   if (bytes) {

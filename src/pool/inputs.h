@@ -16,7 +16,7 @@ namespace neap::pool {
 // It checks whatever a worker asks for. The job must outlive it.
 class Inputs {
  public:
-  explicit Inputs(const Job& job);
+  Inputs(const Job& job, files::ErrandRef errand);
 
   // These two keep the latest few MiB, for the next two to draw on.
   Task<Result<Bytes>> Serve(table::Excerpt excerpt);
@@ -53,6 +53,7 @@ class Inputs {
   Task<Result<Bytes>> Recall(table::Excerpt wanted);
   Failure Condemn(File& file, Failure why);
 
+  files::ErrandRef errand_;
   std::deque<File> files_;
   std::deque<Served> served_;  // Oldest first.
   std::optional<Error> error_;

@@ -30,7 +30,7 @@ Task<> OutputWriter::TakeTurn(table::Piece piece, Promise<Result<>> written) {
 
 Task<Result<>> OutputWriter::Store(table::Piece piece) {
   if (!file_) {
-    NEAP_CO_LET(file_, co_await store_.Create(db_, floor_));
+    NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_));
   }
   if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
     NEAP_CO_LET(piece.content, co_await inputs_.Apply(std::move(*patch)));

@@ -16,8 +16,9 @@ namespace neap::pool {
 // Destroying it removes whatever Finish has not returned.
 class OutputWriter {
  public:
-  OutputWriter(files::FileStore& store, Inputs& inputs, DbId db, Instant floor)
-      : store_(store), inputs_(inputs), db_(db), floor_(floor) {}
+  OutputWriter(files::FileStore& store, Inputs& inputs, DbId db, Instant floor,
+               files::ErrandRef errand)
+      : store_(store), inputs_(inputs), db_(db), floor_(floor), errand_(std::move(errand)) {}
 
   // Queues the piece at once. The task only waits for it, and may outlive the writer.
   Task<Result<>> Write(table::Piece piece);
@@ -34,6 +35,7 @@ class OutputWriter {
   Inputs& inputs_;
   DbId db_;
   Instant floor_;
+  files::ErrandRef errand_;
 
   Result<> health_;
   std::size_t queued_ = 0;

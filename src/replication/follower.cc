@@ -137,8 +137,9 @@ void Follower::Update(bool attached, const Ack& ack) {
   leader_.OnFollowerChanged();
 }
 
-Task<Result<Stocked>> Follower::Supply(std::vector<FileInfo> files, Instant floor) const {
-  return channel()->Call(Stock{store_.id(), std::move(files), floor}, kStockLimit);
+Task<Result<Stocked>> Follower::Supply(Stock stock) const {
+  const Duration limit = stock.within + kStockLimit;
+  return channel()->Call(std::move(stock), limit);
 }
 
 void Follower::OnSupplied(const Stocked& stocked) {

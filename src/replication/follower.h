@@ -48,7 +48,7 @@ class Follower final : Link::Watcher {
   void OnAck(const Ack& ack);
   void OnDetach();
   // Has it fetch the files. It must be attached. The task may outlive the follower.
-  Task<Result<Stocked>> Supply(std::vector<FileInfo> files, Instant floor) const;
+  Task<Result<Stocked>> Supply(Stock stock) const;
   void OnSupplied(const Stocked& stocked);
   // Its disk refuses files, so it counts as failing until it has caught up again.
   void Expel();

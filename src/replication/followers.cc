@@ -81,8 +81,11 @@ Reading Followers::Time() {
   return timekeeper_.Hear(now, context_.links.clock().Read(), {clocks.data(), clocks.size()});
 }
 
-Task<Result<>> Followers::Supply(std::vector<FileInfo> files) {
+Task<Result<>> Followers::Supply(std::vector<FileInfo> files, Duration within) {
   if (files.empty()) co_return {};
+  const files::FileRef first = context_.files.Find(store_.id(), files.front().id);
+  const bool of_job = first && first->terms().purpose == files::Purpose::kJob;
+  const Uptime due = context_.runtime.Now() + within;
   std::set<NodeName> supplied;
   while (true) {
     bool all_supplied = true;
@@ -93,8 +96,9 @@ Task<Result<>> Followers::Supply(std::vector<FileInfo> files) {
       all_supplied = false;
       if (follower.channel() == nullptr) continue;
       asked.push_back(follower.name());
-      calls.push_back(
-          follower.Supply(files, context_.files.Floor(store_.id()).value_or(Instant{})));
+      calls.push_back(follower.Supply(
+          {store_.id(), files, context_.files.Floor(store_.id()).value_or(Instant{}), of_job,
+           std::max(due - context_.runtime.Now(), Duration::zero())}));
     }
     if (all_supplied) co_return {};
     if (calls.empty()) co_await changed_.Wait();

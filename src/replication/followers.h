@@ -38,7 +38,7 @@ class Followers {
   [[nodiscard]] Reading Time();
 
   // Returns once every required follower has the files, without suspending after it has checked.
-  Task<Result<>> Supply(std::vector<FileInfo> files);
+  Task<Result<>> Supply(std::vector<FileInfo> files, Duration within = {});
   // Call whenever a follower has changed.
   void Wake() { changed_.NotifyAll(); }
 

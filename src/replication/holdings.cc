@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "io/patience.h"
+#include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
@@ -13,15 +14,22 @@ namespace {
 constexpr std::size_t kFetchesAtOnce = 16;
 // The edit follows its files at once. If it is late, they are only fetched again.
 constexpr Duration kLongestSpare = 30s;
+// What is left after a round of fetches that took less is not worth hurrying for.
+constexpr Duration kShortRound = 10s;
 
 }  // namespace
 
 std::uint64_t LargestSliceBytes(const engine::Manifest& manifest) {
   std::uint64_t largest = 0;
   for (const engine::Family& family : manifest.families) {
+    // Any slice may be about to take in all of the top tier.
+    std::uint64_t top_bytes = engine::SizeBytes(family);
+    std::uint64_t most_bytes = 0;
     for (const engine::Slice& slice : family.slices) {
-      largest = std::max(largest, engine::SizeBytes(slice));
+      top_bytes -= engine::SizeBytes(slice);
+      most_bytes = std::max(most_bytes, engine::SizeBytes(slice));
     }
+    largest = std::max(largest, most_bytes + top_bytes);
   }
   return largest;
 }
@@ -81,6 +89,26 @@ std::vector<files::FileRef> Holdings::NeedOnly(const std::vector<FileInfo>& file
   return released;
 }
 
+std::uint64_t Holdings::absent_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const FileId id : absent_) bytes += needed_.at(id).info.size_bytes;
+  return bytes;
+}
+
+void Holdings::KeepUntilSound(std::vector<files::FileRef> files) {
+  new_here_ = files.empty();
+  found_ = std::move(files);
+  // Those that prove to be left over are freed as any old file is.
+  for (const files::FileRef& file : found_) {
+    if (!needs(file->id())) file->Retire(files::Unhurried(record_.settings.interval).free);
+  }
+}
+
+void Holdings::OnSound() {
+  new_here_ = false;
+  found_ = {};
+}
+
 void Holdings::OnDamage(FileId id) {
   if (!needed_.contains(id) || absent(id)) return;
   damaged_.insert(id);
@@ -89,6 +117,8 @@ void Holdings::OnDamage(FileId id) {
 
 void Holdings::Clear() {
   mending_.Cancel();
+  new_here_ = true;
+  lack_of_room_.clear();
   (void)NeedOnly({}, Instant{});
   found_ = {};
   spares_ = {};
@@ -112,21 +142,55 @@ void Holdings::StartMending() {
 
 Task<> Holdings::Mend() {
   io::Patience patience(context_.runtime, 20ms, 1s);
+  Duration within = files::Unhurried(record_.settings.interval).copy;
   while (missing_files() > 0) {
     std::vector<FileId> ids(damaged_.begin(), damaged_.end());
     ids.insert(ids.end(), absent_.begin(), absent_.end());
-    bool all_came = true;
-    for (auto id = ids.begin(); id != ids.end();) {
-      std::vector<Task<Result<>>> fetches;
-      for (; id != ids.end() && fetches.size() < kFetchesAtOnce; ++id) {
-        const auto needed = needed_.find(*id);
-        if (needed == needed_.end()) continue;
-        fetches.push_back(WhenEither(Fetch(needed->second.info), AwaitRelease(*id)));
-      }
-      if (!co_await AllSucceed(std::move(fetches))) all_came = false;
+    files::Terms terms{.purpose = new_here_ ? files::Purpose::kCopy : files::Purpose::kJob,
+                       .within = within,
+                       .db = record_.id};
+    if (Awaited()) terms.within = {};
+    if (Awaited() && !new_here_) terms.purpose = files::Purpose::kFlush;
+    for (const FileId id : ids) terms.write_bytes += needed_.at(id).info.size_bytes;
+    const files::ErrandRef errand = context_.files.errands().Begin(terms);
+    const Uptime began = context_.runtime.Now();
+    if (!co_await WhenEither(FetchAll(std::move(ids), errand), HurryOnceAwaited(errand))) {
+      co_await patience.Pause();
+    } else {
+      // It must gain on the rewrites that make new files meanwhile.
+      within = std::min(within, std::max(context_.runtime.Now() - began, kShortRound) / 2);
     }
-    if (!all_came) co_await patience.Pause();
   }
+  lack_of_room_.clear();
+}
+
+// Whether tenants are waiting for its files: for a primary to read, a commit or a second copy.
+bool Holdings::Awaited() const {
+  const catalog::Config& config = record_.config;
+  const bool in_sync = std::ranges::count(config.in_sync, context_.self) > 0;
+  return config.primary == context_.self || (in_sync && !complete()) || config.in_sync.size() < 2;
+}
+
+Task<Result<>> Holdings::HurryOnceAwaited(files::ErrandRef errand) {
+  for (;; co_await io::Sleep(context_.runtime, kTick)) {
+    if (Awaited()) errand->Hurry();
+  }
+}
+
+Task<Result<>> Holdings::FetchAll(std::vector<FileId> ids, files::ErrandRef errand) {
+  // A new replica is begun only if all of it fits. Another takes what room there is, file by file.
+  if (new_here_) {
+    const Result<> reserved = co_await errand->Reserve();
+    lack_of_room_ = reserved ? "" : reserved.error().message;
+    NEAP_CO_TRY(reserved);
+  }
+  co_return co_await ForEach(
+      ids.size(), kFetchesAtOnce,
+      [&](std::size_t i) -> Task<Result<>> {
+        if (!missing(ids[i])) co_return {};
+        co_return co_await WhenEither(Fetch(needed_.at(ids[i]).info, errand), AwaitRelease(ids[i]));
+      },
+      AfterFailure::kGoOn);
 }
 
 // A fetch keeps a damaged copy on disk, and may wait long for a dead member. That must not put off
@@ -136,14 +200,15 @@ Task<Result<>> Holdings::AwaitRelease(FileId id) {
   co_return {};
 }
 
-Task<Result<>> Holdings::Fetch(FileInfo info) {
-  NEAP_CO_LET(files::FileRef file,
-              co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}));
+Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
+  NEAP_CO_LET(files::FileRef file, co_await context_.files.Fetch(record_.id, info, Peers(),
+                                                                 Instant{}, std::move(errand)));
   if (damaged_.erase(info.id) > 0) {
     Rare<"replication: a damaged file was fetched from a peer">();
     ++context_.counters.files_repaired;
     spdlog::info("{}: repaired file {:016x}", record_.name, static_cast<std::uint64_t>(info.id));
   }
+  if (needs(info.id)) file->Settle();
   if (absent(info.id)) {
     Adopt(needed_.at(info.id), std::move(file));
     fetched_();
@@ -153,22 +218,33 @@ Task<Result<>> Holdings::Fetch(FileInfo info) {
 
 // Only from the primary, which holds up its flushes and jobs meanwhile. If it can't read a new file
 // it had better make another, than wait while a dead member is asked for it again and again.
-Task<Result<>> Holdings::Stock(std::vector<FileInfo> files, Instant floor) {
+Task<Result<>> Holdings::Stock(replication::Stock stock) {
   const catalog::Node* const primary = context_.directory.Find(record_.config.primary);
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "{} has no address for its primary", context_.self);
   }
+  files::Terms terms{.purpose = stock.of_job ? files::Purpose::kJob : files::Purpose::kFlush,
+                     .within = stock.within,
+                     .db = record_.id};
+  for (const FileInfo& info : stock.files) {
+    if (!context_.files.Find(record_.id, info.id)) terms.write_bytes += info.size_bytes;
+  }
+  const Address source = primary->peer;
+  const files::ErrandRef errand = context_.files.errands().Begin(terms);
+  if (terms.write_bytes > 0) NEAP_CO_TRY(co_await errand->Reserve());
   std::vector<Task<Result<files::FileRef>>> fetches;
-  fetches.reserve(files.size());
-  for (const FileInfo& info : files) {
-    fetches.push_back(context_.files.Fetch(record_.id, info, {primary->peer}, floor));
+  fetches.reserve(stock.files.size());
+  for (const FileInfo& info : stock.files) {
+    fetches.push_back(context_.files.Fetch(record_.id, info, {source}, stock.floor, errand));
   }
   Spares spares;
   for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
     NEAP_CO_LET(files::FileRef file, std::move(fetched));
     if (!needed_.contains(file->id())) spares.files.push_back(std::move(file));
   }
-  spares.until = context_.runtime.Now() + std::min(record_.settings.interval / 4, kLongestSpare);
+  // Another backup may take all of the time that was allowed.
+  spares.until = context_.runtime.Now() + errand->time_left() +
+                 std::min(record_.settings.interval / 4, kLongestSpare);
   spares_.push_back(std::move(spares));
   ExpireSpares();
   fetched_();

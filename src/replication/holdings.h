@@ -37,16 +37,19 @@ class Holdings {
   // Absent or damaged, and so being fetched.
   [[nodiscard]] bool missing(FileId id) const { return absent(id) || damaged_.contains(id); }
   [[nodiscard]] std::size_t missing_files() const { return absent_.size() + damaged_.size(); }
+  [[nodiscard]] std::uint64_t absent_bytes() const;
+  // Why its files could not be fetched, if the disk has no room for them.
+  [[nodiscard]] const std::string& lack_of_room() const { return lack_of_room_; }
   void OnDamage(FileId id);
 
   // Fetches files that an edit may soon need, and keeps them for a while.
-  Task<Result<>> Stock(std::vector<FileInfo> files, Instant floor);
+  Task<Result<>> Stock(replication::Stock stock);
   [[nodiscard]] bool has_spares() const { return !spares_.empty(); }
   // For an erasure request, which must not wait for the output of a job that was overtaken.
   void DropSpares() { spares_ = {}; }
   // Files found on disk. They may belong to entries that this replica lost and will get back.
-  void KeepUntilSound(std::vector<files::FileRef> files) { found_ = std::move(files); }
-  void OnSound() { found_ = {}; }
+  void KeepUntilSound(std::vector<files::FileRef> files);
+  void OnSound();
 
   void Clear();
 
@@ -64,8 +67,11 @@ class Holdings {
   void Adopt(Needed& needed, files::FileRef file);
   void StartMending();
   Task<> Mend();
+  [[nodiscard]] bool Awaited() const;
+  Task<Result<>> HurryOnceAwaited(files::ErrandRef errand);
+  Task<Result<>> FetchAll(std::vector<FileId> ids, files::ErrandRef errand);
   Task<Result<>> AwaitRelease(FileId id);
-  Task<Result<>> Fetch(FileInfo info);
+  Task<Result<>> Fetch(FileInfo info, files::ErrandRef errand);
   void ExpireSpares();
 
   Context& context_;
@@ -76,6 +82,8 @@ class Holdings {
   std::set<FileId> absent_;
   std::set<FileId> damaged_;
   Signal released_;
+  bool new_here_ = true;  // The reserve was not sized for it.
+  std::string lack_of_room_;
 
   std::vector<files::FileRef> found_;
   std::vector<Spares> spares_;

@@ -107,10 +107,14 @@ struct Stocked {
 // Has a backup fetch files that an edit is about to add.
 struct Stock {
   static constexpr rpc::Type kType = 8;
+  static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr bool kAdvisory = true;
   using Reply = Stocked;
   DbId db{};
   std::vector<FileInfo> files;
   Instant floor{};
+  bool of_job = false;  // And not of a flush.
+  Duration within{};
 };
 
 // What a replica's log is worth in an election.

@@ -156,7 +156,9 @@ Task<> Primary::Committed(LogIndex index) {
 }
 
 Task<> Primary::Ship(std::vector<FileInfo> files) {
-  (void)co_await followers_.Supply(std::move(files));  // Commit tries again, and reports.
+  const files::FileRef last = context_.files.Find(store_.id(), files.back().id);
+  const Duration within = last ? files::Unhurried::ToShip(last->terms()) : Duration::zero();
+  (void)co_await followers_.Supply(std::move(files), within);  // Commit tries again, and reports.
 }
 
 Task<Result<>> Primary::Commit(engine::Edit edit) {

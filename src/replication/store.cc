@@ -145,6 +145,9 @@ void Store::SetRecord(catalog::Database record) {
   if (record.settings.interval < record_.settings.interval && context_.log.OldestData(id())) {
     context_.log.ShortenKeep(record.settings.interval / 4);
   }
+  if (record.settings.interval < record_.settings.interval) {
+    context_.files.Hasten(id(), files::Unhurried(record.settings.interval).free);
+  }
   context_.load.Add(record, context_.self);
   context_.load.Remove(record_, context_.self);
   record_ = std::move(record);

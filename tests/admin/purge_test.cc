@@ -18,6 +18,12 @@ TEST(Purge, DoesNotWaitForTheOutputOfAMergeThatItOvertook) {
     rig.Fill(0, Rig::kKeys, "value");
     rig.Must(rig.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
   }
+  // A merge soon gives up on a silent worker, so the purge comes just after a new one has begun.
+  const auto merging = [&] {
+    return rig.replica(0).primary()->engine()->Report().merges_running > 0;
+  };
+  ASSERT_TRUE(rig.world().RunUntil([&] { return !merging(); }));
+  ASSERT_TRUE(rig.world().RunUntil(merging));
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
   rig.world().RunFor(10ms);
   rig.worker().runtime().Resume();

@@ -13,12 +13,12 @@ using catalog::Database;
 
 class StandInHost {
  public:
-  StandInHost(sim::Machine& machine, Controller::ListReplicas replicas)
+  StandInHost(sim::Machine& machine, std::function<std::vector<ReplicaUsage>()> replicas)
       : catalog_(machine.runtime(), machine.consensus()),
         directory_(machine.runtime(), machine.consensus()),
         controller_(machine.runtime(), machine.network(), catalog_, directory_, machine.name()),
         server_(machine.runtime(), handlers_) {
-    Controller::Serve(handlers_, machine.disk(), std::move(replicas));
+    Controller::Serve(handlers_, [replicas] { return Usage{.replicas = replicas()}; });
     NEAP_CHECK(server_.Listen(machine.network(), machine.name() + ":1"));
   }
 

@@ -94,6 +94,52 @@ TEST_F(FileStoreTest, AFinishedFileSurvivesAPowerLoss) {
   }
 }
 
+// As a restore does whose command is suspended.
+TEST_F(FileStoreTest, ASourceThatStallsHoldsUpNoOthersFiles) {
+  std::vector<WrittenFile> stalled;
+  for (int i = 0; i < 8; ++i) stalled.push_back(a.Put(Noise(5 * kMiB, i)));
+  const WrittenFile flushed = b.Put(Noise(5 * kMiB));
+  Scope fetches;
+  for (const WrittenFile& file : stalled) fetches.Spawn(Fulfil(c.Fetch(file.info, {"a"}), {}));
+  a.machine.disk().Stall(1h);
+  a.machine.disk().conditions().cache_hit_chance = 0;
+  world.RunFor(100ms);
+  EXPECT_TRUE(world.Run(c.Fetch(flushed.info, {"b"}), 500ms));
+}
+
+TEST_F(FileStoreTest, ACopyIsPacedIfEitherSideHasTenants) {
+  const auto serve_tenants = [](Host& host) -> Task<> {
+    for (;; co_await io::Sleep(host.machine.runtime(), 10ms)) {
+      host.store->errands().pace().OnTenant();
+    }
+  };
+  const std::string bytes = Noise(16 * kMiB);
+  for (Host* const busy : {&a, &b, &c}) {
+    const WrittenFile written = a.Put(bytes);
+    Scope tenants;
+    world.RunFor(2s);
+    tenants.Spawn(serve_tenants(*busy));
+    const Duration began = world.elapsed();
+    const ErrandRef errand = b.store->errands().Begin({.within = 1h, .write_bytes = bytes.size()});
+    const FileRef copy =
+        world.Run(b.store->Fetch(kDb, written.info, {"a"}, kFloor, errand)).value();
+    EXPECT_EQ(world.elapsed() - began > 300ms, busy != &c);
+    EXPECT_EQ(b.Read(copy), bytes);
+  }
+}
+
+TEST_F(FileStoreTest, TheFloorHoldsUntilTheLastCut) {
+  FileRef file = a.Put("secret" + Noise(32 * kMiB)).file;
+  file->Retire(1h);
+  a.store->errands().pace().OnTenant();
+  file.reset();
+  world.RunFor(100ms);
+  EXPECT_THAT(a.machine.disk().Paths(), IsEmpty());
+  EXPECT_THAT(a.machine.disk().Search("secret"), SizeIs(1));
+  ASSERT_TRUE(world.RunUntil([&] { return !a.store->Floor(kDb); }));
+  EXPECT_THAT(a.machine.disk().Search("secret"), IsEmpty());
+}
+
 TEST_F(FileStoreTest, TheFloorHoldsUntilARemovalIsDurable) {
   FileRef file = a.Put("secret").file;
   EXPECT_EQ(a.Read(file), "secret");

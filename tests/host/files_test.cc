@@ -210,7 +210,8 @@ TEST(Files, ADeadMemberIsNotAskedForANewFileThatThePrimaryCannotGive) {
   world.RunFor(3s);
   const Duration asked = world.elapsed();
   const FileInfo unreadable{FileId{7}, 100};
-  EXPECT_FALSE(world.Run(cluster.replica(1).store().holdings().Stock({unreadable}, Instant{})));
+  EXPECT_FALSE(
+      world.Run(cluster.replica(1).store().holdings().Stock({Cluster::kDb, {unreadable}})));
   EXPECT_LT(world.elapsed() - asked, 1s);
 }
 

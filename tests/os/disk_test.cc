@@ -1,5 +1,7 @@
 #include "os/disk.h"
 
+#include <thread>
+
 #include "tests/os/fixture.h"
 
 namespace neap::os {
@@ -34,6 +36,29 @@ TEST_F(DiskTest, ReadsWhatWasWritten) {
   EXPECT_EQ(file->ReadCached(0, 5).value_or(Bytes("hello")).view(), "hello");
   EXPECT_THAT(runtime.Run(file->Write(0, Bytes("x"), Lane::kBulk)),
               FailsWith(ErrorKind::kSystem, "node/f"));
+}
+
+TEST_F(DiskTest, CutsOnlyAFileThatNobodyElseCanRead) {
+  Put("f", std::string(3 * 4096, 'x'));
+  const std::filesystem::path path = folder() / "a/node/f";
+  const std::filesystem::path link = folder() / "link";
+  std::filesystem::create_hard_link(path, link);
+  const auto file = Do(disk->Edit("f"));
+  auto reader = Do(disk->Open("f"));
+  const auto size = [&] { return Do(file->Read(0, kMiB, Lane::kRead)).size(); };
+
+  Do(disk->Remove("f"));
+  std::filesystem::rename(link, path);
+  EXPECT_EQ(runtime.Run(file->Cut(4096)), 0);
+  Do(disk->Remove("f"));
+  EXPECT_EQ(runtime.Run(file->Cut(4096)), 0);
+  EXPECT_EQ(size(), 3 * 4096);
+
+  reader.reset();  // It is closed on another thread.
+  while (runtime.Run(file->Cut(4096)) == 0 && size() == 3 * 4096) std::this_thread::yield();
+  EXPECT_EQ(size(), 2 * 4096);
+  EXPECT_EQ(runtime.Run(file->Cut(UINT64_MAX)), 0);
+  EXPECT_EQ(size(), 0);
 }
 
 TEST_F(DiskTest, ColdWritesMayHaveAnySizeAndPlace) {

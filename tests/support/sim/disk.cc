@@ -39,10 +39,14 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
   File(Disk& disk, std::string path, std::shared_ptr<Inode> inode, bool writable)
       : disk_(disk), path_(std::move(path)), inode_(std::move(inode)), writable_(writable) {
     ++disk_.open_files_;
+    ++inode_->openings;
   }
   File(const File&) = delete;
   File& operator=(const File&) = delete;
-  ~File() override { --disk_.open_files_; }
+  ~File() override {
+    --disk_.open_files_;
+    --inode_->openings;
+  }
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane) override {
     return Later(disk_.conditions_.latency, [=, this]() -> Result<Bytes> {
@@ -67,6 +71,17 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
 
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
     return ThenSync(shared_from_this(), Write(offset, std::move(bytes), lane));
+  }
+
+  Task<std::uint64_t> Cut(std::uint64_t bytes) override {
+    return Later(disk_.conditions_.latency, [=, this]() -> std::uint64_t {
+      const auto& names = disk_.files_.names();
+      const bool named = std::ranges::count(names, inode_, &FileSystem::Names::value_type::second);
+      if (named || inode_->openings > 1 || !writable_) return 0;
+      const std::uint64_t size = inode_->cached().size();
+      disk_.files_.Truncate(*inode_, size - std::min(size, bytes));
+      return inode_->cached().size();
+    });
   }
 
  private:

@@ -28,6 +28,13 @@ void Inode::Write(ChangeNumber number, std::size_t offset, std::string_view byte
   unsynced_.push_back({number, offset, bytes.size()});
 }
 
+void Inode::Truncate(std::size_t size) {
+  cached_.resize(std::min(cached_.size(), size));
+  stored_.resize(std::min(stored_.size(), size));
+  std::erase_if(unsynced_,
+                [size](const Unsynced& write) { return write.offset + write.size > size; });
+}
+
 void Inode::Store(std::size_t offset, std::size_t size) {
   Overwrite(stored_, offset, std::string_view(cached_).substr(offset, size));
 }
@@ -133,6 +140,11 @@ std::shared_ptr<Inode> FileSystem::Create(const std::string& path) {
 
 void FileSystem::Write(Inode& file, std::size_t offset, std::string_view bytes) {
   file.Write(++changes_, offset, bytes);
+}
+
+void FileSystem::Truncate(Inode& file, std::size_t size) {
+  ++changes_;
+  file.Truncate(size);
 }
 
 void FileSystem::Sync(Inode& file, ChangeNumber through) {

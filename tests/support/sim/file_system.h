@@ -29,12 +29,16 @@ class Inode {
   [[nodiscard]] bool Holds(std::string_view bytes) const;
 
   void Write(ChangeNumber number, std::size_t offset, std::string_view bytes);
+  // It reaches the disk at once, which is the worst for a name whose removal has not.
+  void Truncate(std::size_t size);
   void Sync(ChangeNumber through);
   // Each unsynced write is stored, lost or torn, but still reads back whole. So a failed sync
   // leaves a file on Linux.
   void AbandonUnsynced(Random& random);
   void DropCache() { cached_ = stored_; }
   void FlipBit(std::size_t offset, unsigned bit);
+
+  std::size_t openings = 0;
 
  private:
   struct Unsynced {
@@ -77,6 +81,7 @@ class FileSystem {
   void CreateFolder(std::string path);
   std::shared_ptr<Inode> Create(const std::string& path);
   void Write(Inode& file, std::size_t offset, std::string_view bytes);
+  void Truncate(Inode& file, std::size_t size);
   void Sync(Inode& file, ChangeNumber through);
   void Rename(const std::string& from, const std::string& to);
   void Remove(const std::string& path);

@@ -103,9 +103,12 @@ void Cluster::Start(Node& node) {
 Task<> Cluster::RunHost(Node& node) {
   sim::Machine& machine = node.machine;
   co_await io::Yield(machine.runtime());  // A paused machine starts nothing.
-  node.host = &machine.Start<host::Host>(
-      machine.runtime(), machine.disk(), machine.network(), machine.consensus(),
-      host::Options{node.record, setup_.memory_bytes, setup_.cache_bytes});
+  node.host = &machine.Start<host::Host>(machine.runtime(), machine.disk(), machine.network(),
+                                         machine.consensus(),
+                                         host::Options{.self = node.record,
+                                                       .memory_bytes = setup_.memory_bytes,
+                                                       .cache_bytes = setup_.cache_bytes,
+                                                       .piece_bytes = setup_.piece_bytes});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
   Exit(node);
 }

@@ -50,6 +50,8 @@ Setup Setup::Draw(Random& random) {
     setup.keys = 300;
     setup.value_bytes = 40 * kKiB;
   }
+  setup.piece_bytes =
+      OneOf(random, {defaults.slice_bytes / 32, defaults.slice_bytes / 8, 128 * kKiB});
   if (random.Chance(0.2)) {
     setup.first_format = Format::kV1;
     if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
