@@ -54,6 +54,14 @@ Task<Result<>> Log::Erase(DbId db) {
   co_return co_await Scour(db);
 }
 
+std::vector<DbId> Log::Erasing() const {
+  std::vector<DbId> erasing;
+  for (const auto& [id, database] : context_.databases) {
+    if (database.erased) erasing.push_back(id);
+  }
+  return erasing;
+}
+
 std::optional<Instant> Log::OldestData(DbId db) const {
   if (context_.has_stray_bytes) return Instant{};
   const auto found = context_.databases.find(db);

@@ -63,6 +63,9 @@ class Log {
 
   // Call when the disk is short of space.
   void MakeRoom() { rounds_.Review(); }
+  // The databases whose erasure has yet to end. After Open, those that a crash interrupted.
+  [[nodiscard]] std::vector<DbId> Erasing() const;
+
   // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
   // again after Open.
   void ShortenKeep(Duration keep_at_most) { rounds_.ShortenKeep(keep_at_most); }

@@ -32,6 +32,8 @@ Task<Result<>> Replicas::Open() {
   halves.push_back(log_.Open());
   NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
   for (const auto& [id, found] : found_files_) Ensure(id);
+  // Their writes are still in the log, and a database with no replica here would count as gone.
+  for (const DbId id : log_.Erasing()) Ensure(id);
   for (const auto& [id, replica] : replicas_) {
     replica->store().OnOpened(std::move(found_files_[id]));
     unlisted_.insert(id);
@@ -215,7 +217,7 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
     if (!replica->store().member()) {
       co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
     }
-    NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock.files), stock.floor));
+    NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock)));
     co_return Stocked{replica->store().PurgedThrough()};
   });
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
