@@ -12,6 +12,7 @@
 #include "engine/jobs.h"
 #include "engine/memtable.h"
 #include "engine/quota.h"
+#include "engine/salvager.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
 #include "engine/watchlist.h"
@@ -56,6 +57,7 @@ struct Engine::Parts {
   Watchlist watchlist{context.shared.runtime.random().Next()};
   Tree tree{context};
   Editor editor{context, memtables, tree};
+  Salvager salvager{context, tree, editor};
   Drainer drainer{context, tree, editor};
   Flusher flusher{context, memtables, tree, editor, drainer};
   Jobs jobs{context, memtables, tree, editor, flusher};
@@ -191,6 +193,10 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
 Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }
 
 Task<Result<Snapshot>> Engine::TakeSnapshot() { co_return co_await parts_->flusher.TakeSnapshot(); }
+
+Task<Result<Salvaged>> Engine::Salvage(std::vector<FileId> files) {
+  co_return co_await parts_->salvager.SalvageOne(files);
+}
 
 std::size_t Engine::memory_bytes() const { return parts_->memtables.memory_bytes(); }
 

@@ -76,6 +76,8 @@ class Engine {
   Task<Result<>> Flush();
   // Flushes, and returns a moment during the call.
   Task<Result<Snapshot>> TakeSnapshot();
+  // Gives up what cannot be read of one of these files. Call it until it finds none.
+  Task<Result<Salvaged>> Salvage(std::vector<FileId> files);
 
   // Of unflushed writes.
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -46,6 +46,12 @@ struct EngineReport {
   static constexpr bool kAdvisory = true;
 };
 
+// What giving up damaged files came to.
+struct Salvaged {
+  std::uint64_t files = 0;
+  std::uint64_t lost_bytes = 0;  // Stored bytes that could not be read, or that lay beneath such.
+};
+
 // One slice's rewrites to come.
 struct Upcoming {
   std::uint64_t bytes = 0;

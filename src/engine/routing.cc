@@ -64,11 +64,14 @@ Place Tree::PlaceOf(const SliceRef& slice) const {
   return place;
 }
 
+bool Tree::OwesTopAtStart(const LiveSlice& slice) const {
+  const SliceRef before = Before(slice);
+  return before && !(Above(*before).empty() && Above(slice).empty());
+}
+
 bool Tree::MustNotGuess(const LiveSlice& blind) const {
-  const SliceRef before = Before(blind);
-  const SliceRef after = After(blind);
-  if (after && IsBlind(*after)) return true;
-  return before && (IsBlind(*before) || !Above(*before).empty() || !Above(blind).empty());
+  const auto is_blind = [](const SliceRef& slice) { return slice && IsBlind(*slice); };
+  return is_blind(Before(blind)) || is_blind(After(blind)) || OwesTopAtStart(blind);
 }
 
 std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {

@@ -127,9 +127,8 @@ class Tree {
   bool Apply(const Edit& edit, const Observer& observer);
   [[nodiscard]] Signal& edited() { return edited_; }
 
-  // Whether guessing a blind slice's bound could send a key to the wrong runs: the slice next to it
-  // is blind too, or it matters which of two slices has taken in the top.
-  [[nodiscard]] bool MustNotGuess(const LiveSlice& blind) const;
+  // Whether it, or the slice before it, has top runs to take in. Its start must then be known.
+  [[nodiscard]] bool OwesTopAtStart(const LiveSlice& slice) const;
 
  private:
   using RunsById = std::map<FileId, RunRef>;
@@ -147,6 +146,8 @@ class Tree {
   [[nodiscard]] Route Search(FamilyIndex family, std::string_view key) const;
   // The nearest slice, from this one down, that is not blind; or else the first.
   [[nodiscard]] const SliceRef& Anchor(const LiveSlice& slice) const;
+  // Whether guessing a blind slice's bound could send a key to the wrong runs.
+  [[nodiscard]] bool MustNotGuess(const LiveSlice& blind) const;
   // These need the anchors' runs to have been tried.
   [[nodiscard]] std::string StartOf(const LiveSlice& slice) const;
   [[nodiscard]] Place PlaceOf(const SliceRef& slice) const;

@@ -210,11 +210,15 @@ struct Scour {
 };
 
 struct Verified {
+  static constexpr std::size_t kFieldsInV1 = 5;
+  static constexpr bool kAdvisory = true;
+
   LogIndex committed = 0;
   std::uint64_t manifest_checksum = 0;  // The same on all replicas, once an edit has reached them.
   std::uint64_t files = 0;
   std::uint64_t bytes = 0;
   std::vector<std::string> problems;  // What is damaged is then replaced.
+  std::vector<FileId> damaged_files;  // Or missing.
 };
 
 // Reads every file of the replica, its checkpoint, and the host's log.
@@ -222,6 +226,14 @@ struct Verify {
   static constexpr rpc::Type kType = 56;
   using Reply = Verified;
   DbId id{};
+};
+
+// To the primary, at format 2. Gives up what it cannot read of one of the files.
+struct Salvage {
+  static constexpr rpc::Type kType = 68;
+  using Reply = engine::Salvaged;
+  DbId id{};
+  std::vector<FileId> files;
 };
 
 // One moment of a database, all of it in files.

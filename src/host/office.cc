@@ -65,6 +65,7 @@ Task<Verified> VerifyFiles(replication::Context& context, std::shared_ptr<Replic
     ++verified.files;
     verified.bytes += file.size_bytes;
     if (Result<> sound = co_await context.files.Verify(store.id(), file, errand); !sound) {
+      if (sound.error().kind != ErrorKind::kSystem) verified.damaged_files.push_back(file.id);
       verified.problems.push_back(std::move(sound.error().message));
     }
   }
@@ -82,7 +83,7 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 }
 
 void Office::Serve(rpc::Handlers& handlers) {
-  AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify>(handlers);
+  AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
   handlers.On<Export>(
@@ -131,6 +132,24 @@ Task<Result<Verified>> Office::Answer(Verify request) {
   Verified verified = co_await VerifyFiles(context_, std::move(replica), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
   co_return verified;
+}
+
+Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
+  engine::Salvaged salvaged;
+  const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
+    NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
+  co_return salvaged;
+}
+
+Task<Result<>> Office::UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work) {
+  if (Primary* const primary = replicas_.PrimaryOf(id)) {
+    NEAP_CO_LET(const Served served, co_await primary->Use(std::move(work)));
+    if (served == Served::kDone) co_return {};
+  }
+  co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
 }
 
 Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {

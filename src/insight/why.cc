@@ -44,6 +44,18 @@ void ExplainService(const DatabaseView& view, Findings& findings) {
   }
 }
 
+void ExplainDamage(const DatabaseView& view, Findings& findings) {
+  const auto lacks_files = [](const auto& each) { return each.second.missing_files > 0; };
+  if (!view.serving() || !std::ranges::all_of(view.replicas, lacks_files)) return;
+  findings.push_back(
+      {Severity::kProblem, "damaged",
+       "Every replica that answers has a damaged file. If it is the same one, its keys cannot be "
+       "read and its slice cannot be purged.",
+       fmt::format(
+           "{}Run `neap db salvage {}`, which checks, and asks before it gives anything up.",
+           view.away.empty() ? "" : BringBack(view) + ". ", view.record.name)});
+}
+
 std::string QuotaRemedy(const DatabaseView& view, const PoolHealth& pool) {
   const engine::EngineReport& engine = *view.engine();
   if (engine.dead_bytes < view.Bytes() / 20 ||
@@ -149,6 +161,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
   Explanation explanation;
   Findings& findings = explanation.findings;
   ExplainService(view, findings);
+  ExplainDamage(view, findings);
   ExplainWrites(view, pool, findings);
   ExplainFlushes(view, findings);
   ExplainPurge(view, pool, findings);

@@ -3,6 +3,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/salvage.h"
 #include "admin/set_aside.h"
 #include "admin/survivor.h"
 #include "admin/verify.h"
@@ -230,6 +231,31 @@ Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& option
   co_return outcome;
 }
 
+struct SalvageOptions : NamedOptions {
+  bool yes = false;
+};
+
+Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& options) {
+  NEAP_CO_LET(const std::vector<FileId> lost, co_await admin::FindLostFiles(cluster, options.name));
+  engine::Salvaged salvaged;
+  std::string text =
+      fmt::format("Every file of {} has a sound copy. Nothing changed.\n", options.name);
+  if (!lost.empty()) {
+    NEAP_CO_TRY(
+        Confirm(fmt::format("give up {} of '{}' that no replica has a sound copy of. The keys "
+                            "that cannot be read now will be deleted for good",
+                            Count(lost.size(), "file"), options.name),
+                options.yes));
+    NEAP_CO_LET(salvaged, co_await admin::SalvageFiles(cluster, options.name, lost));
+    text =
+        fmt::format("Replaced {} of {}. The keys in {} of its data are gone.\n",
+                    Count(salvaged.files, "file"), options.name, FormatSize(salvaged.lost_bytes));
+  }
+  co_return Outcome{
+      {{"name", options.name}, {"files", salvaged.files}, {"lost_bytes", salvaged.lost_bytes}},
+      text};
+}
+
 struct AcceptLossOptions : NamedOptions {
   std::optional<NodeName> host;
   bool yes = false;
@@ -276,6 +302,10 @@ void AddDbCommands(CLI::App& neap) {
   drop.command.add_flag("--set-aside", drop.options.set_aside,
                         "Erase only an earlier database of this name, which the catalog lacks");
   AddYesFlag(drop.command, drop.options.yes);
+
+  auto salvage = AddNamed(db, "salvage",
+                          "Give up the keys in files that are damaged on every replica", Salvage);
+  AddYesFlag(salvage.command, salvage.options.yes);
 
   auto loss = AddNamed(db, "accept-loss",
                        "Bring back a database from a replica that may lack writes", AcceptLoss);

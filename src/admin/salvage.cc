@@ -1,0 +1,50 @@
+#include "admin/salvage.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/upgrade.h"
+#include "admin/verify.h"
+#include "admin/waiting.h"
+
+namespace neap::admin {
+
+Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
+  NEAP_CO_TRY(RequireNewestFormat(cluster, "db salvage"));
+  NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
+  NEAP_CO_LET(const Verification verification, co_await VerifyDatabase(cluster, name));
+  const std::vector<NodeName> members = Members(record);
+  std::map<FileId, std::size_t> damaged_copies;
+  for (const NodeName& host : members) {
+    const auto verified = verification.replicas.find(host);
+    if (verified == verification.replicas.end()) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "{} did not answer, and may have a sound copy. Bring it back, or remove it "
+                     "with `neap host remove`",
+                     host);
+    }
+    for (const FileId file : verified->second.damaged_files) ++damaged_copies[file];
+  }
+  std::vector<FileId> lost;
+  for (const auto& [file, copies] : damaged_copies) {
+    if (copies == members.size()) lost.push_back(file);
+  }
+  co_return lost;
+}
+
+Task<Result<engine::Salvaged>> SalvageFiles(Cluster& cluster, std::string name,
+                                            std::vector<FileId> files) {
+  for (engine::Salvaged total;;) {
+    NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
+    const NodeName& primary = record.config.primary;
+    NEAP_CO_LET(
+        const engine::Salvaged one,
+        co_await WhileAlive(cluster, primary,
+                            cluster.Call(primary, host::Salvage{record.id, files}, kLongCall)));
+    if (one.files == 0) co_return total;
+    total = {total.files + one.files, total.lost_bytes + one.lost_bytes};
+    cluster.Report(fmt::format("salvaged {} of {} files", total.files, files.size()));
+  }
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,19 @@
+// admin/salvage.h: giving up the files that no replica has a sound copy of.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/cluster.h"
+#include "engine/report.h"
+
+namespace neap::admin {
+
+// Reads every replica. Fails if one does not answer, since it might have a sound copy.
+Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name);
+
+// The keys that cannot be read because of these files become absent, for good.
+Task<Result<engine::Salvaged>> SalvageFiles(Cluster& cluster, std::string name,
+                                            std::vector<FileId> files);
+
+}  // namespace neap::admin

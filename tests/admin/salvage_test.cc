@@ -1,0 +1,70 @@
+#include "admin/salvage.h"
+
+#include <gmock/gmock.h>
+
+#include "admin/verify.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::HasSubstr;
+
+class Salvage : public testing::Test {
+ protected:
+  Salvage() {
+    rig_.Change([](catalog::Database& record) {
+      record.settings.interval = 24h;
+      record.settings.slice_bytes = kGiB;
+      record.settings.compression = Compression::kNone;
+    });
+    rig_.Fill(0, Rig::kKeys, std::string(300, 'v'));
+    rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+  }
+
+  void DamageCopies(std::size_t hosts) {
+    for (std::size_t host = 0; host < hosts; ++host) {
+      sim::Disk& disk = rig_.machine(host).disk();
+      for (const std::string& path : disk.Paths()) {
+        if (path.starts_with("files/")) disk.FlipBit(path, 100);
+      }
+    }
+  }
+
+  Rig rig_;
+};
+
+TEST_F(Salvage, GivesUpNothingThatSomeReplicaHas) {
+  DamageCopies(2);
+  EXPECT_THAT(rig_.Must(FindLostFiles(rig_.admin(), "acme")), testing::IsEmpty());
+}
+
+TEST_F(Salvage, WaitsForAReplicaThatMayHaveTheFile) {
+  DamageCopies(2);
+  rig_.machine(2).LosePower();
+  const auto lost = rig_.world().Run(FindLostFiles(rig_.admin(), "acme"));
+  ASSERT_FALSE(lost);
+  EXPECT_THAT(lost.error().message, HasSubstr("host-2 did not answer"));
+}
+
+TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
+  DamageCopies(3);
+  std::map<std::string, std::string> expected;
+  std::size_t failing = 0;
+  for (std::size_t i = 0; i < Rig::kKeys; ++i) {
+    const std::string key = fmt::format("key-{}", i);
+    expected[key] = rig_.Do(0, {"GET", key});
+    if (!expected[key].starts_with('-')) continue;
+    EXPECT_THAT(std::exchange(expected[key], "(nil)"), HasSubstr("damaged"));
+    ++failing;
+  }
+  EXPECT_THAT(failing, testing::AllOf(testing::Gt(0), testing::Lt(Rig::kKeys)));
+
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, lost.size());
+  for (const auto& [key, value] : expected) EXPECT_EQ(rig_.Do(0, {"GET", key}), value);
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace neap::admin
