@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "engine/lapsed.h"
 
 namespace neap::engine {
 namespace {
@@ -51,10 +52,11 @@ Expiry TimeOfShare(std::vector<Fate> fates, double share) {
 
 }  // namespace
 
-DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree,
+DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
                      Flusher& flusher, Tree::Observer marked)
     : context_(context),
       tree_(tree),
+      editor_(editor),
       flusher_(flusher),
       marked_(std::move(marked)),
       sampler_(context, memtables, tree),
@@ -99,11 +101,18 @@ void DeadSpace::LookWithin(Duration delay) {
   });
 }
 
+void DeadSpace::LookAt(Expiry time, Duration least) {
+  if (time == Expiry::max()) return;
+  const Expiry now = ToExpiry(context_.Horizon());
+  LookWithin(std::max<Duration>(least, std::clamp(time, now, now + std::chrono::days(1)) - now));
+}
+
 Task<> DeadSpace::LookWhileWanted() {
   while (std::exchange(wanted_, false) && WorthLooking()) co_await Look();
 }
 
 Task<> DeadSpace::Look() {
+  LookAt(co_await DropLapsedRuns(context_, tree_, editor_), kChangeDelay);
   const bool pressed = Pressed();
   const Policy& policy = pressed ? kPressed : kUsual;
   std::vector<Fate> fates = co_await sampler_.Draw(AllSlices(), kGlanceSamples);
@@ -116,12 +125,7 @@ Task<> DeadSpace::Look() {
   dead_bytes_ = static_cast<std::uint64_t>(share * static_cast<double>(tree_.size_bytes()));
 
   // It looks again when more has expired, and soon if enough is dead: the slices' samples may err.
-  if (const Expiry ripe = TimeOfShare(fates, policy.slice_share); ripe < Expiry::max()) {
-    const auto wait = std::clamp<Expiry::duration>(
-        std::max(ripe, now) - now, std::chrono::ceil<Expiry::duration>(policy.delay),
-        std::chrono::days(1));
-    LookWithin(wait);
-  }
+  LookAt(TimeOfShare(fates, policy.slice_share), policy.delay);
   if (share < policy.database_share) co_return;
 
   std::erase_if(fates, [now](const Fate& fate) { return fate.dies > now; });

@@ -21,8 +21,8 @@ namespace neap::engine {
 class DeadSpace {
  public:
   // `marked` is told of each slice that it marks as wasteful.
-  DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Flusher& flusher,
-            Tree::Observer marked);
+  DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
+            Flusher& flusher, Tree::Observer marked);
 
   void Start();
   void OnWrite();
@@ -37,6 +37,8 @@ class DeadSpace {
   [[nodiscard]] bool Pressed() const;
   [[nodiscard]] bool WorthLooking() const;
   void LookWithin(Duration delay);
+  // Not before `least`, and within a day, since the clock may step.
+  void LookAt(Expiry time, Duration least);
   Task<> LookWhileWanted();
   Task<> Look();
   Task<> MarkWorst(std::vector<Fate> fates, double least_share);
@@ -44,6 +46,7 @@ class DeadSpace {
 
   const Context& context_;
   Tree& tree_;
+  Editor& editor_;
   Flusher& flusher_;
   Tree::Observer marked_;
   Sampler sampler_;

@@ -62,8 +62,9 @@ struct Engine::Parts {
   Flusher flusher{context, memtables, tree, editor, drainer};
   Jobs jobs{context, memtables, tree, editor, flusher};
   Agenda agenda{context, tree, editor, jobs};
-  DeadSpace dead_space{context, memtables, tree, flusher,
-                       [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
+  DeadSpace dead_space{context, memtables,
+                       tree,    editor,
+                       flusher, [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.

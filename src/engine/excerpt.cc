@@ -77,6 +77,7 @@ std::size_t Excerpt::CountWithin(const table::KeyRange& bounds) const {
 Excerpt Excerpt::Within(const table::KeyRange& bounds) const {
   const Items inside = Inside(items, bounds);
   Excerpt part{.owner = owner, .items = {inside.begin(), inside.end()}};
+  part.many_deletes = many_deletes;
   for (const Deleted& each : From(deleted, bounds.start)) {
     if (!bounds.EndsAfter(each.range.start)) break;
     part.deleted.push_back(each);

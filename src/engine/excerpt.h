@@ -47,6 +47,7 @@ struct Excerpt {
   std::vector<Deleted> deleted;       // No two overlap.
   // Set if it was cut short: it is complete only before this key.
   std::optional<std::string> stop;
+  bool many_deletes = false;  // Among the flush that it is a part of.
 };
 
 }  // namespace neap::engine

@@ -162,13 +162,16 @@ Excerpt FamilyKeys::Cut(const table::KeyRange& range, Limits limits) {
 Excerpt FamilyKeys::Sorted() const {
   std::vector<SortKey> keys;
   keys.reserve(slots_.size());
+  std::size_t tombstones = 0;
   for (std::uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    const std::string_view key = EntryOf(slots_[slot].write()).key;
-    if (!Shadowed(key, slots_[slot])) keys.push_back({0, key, slot});
+    const table::Entry entry = EntryOf(slots_[slot].write());
+    if (Shadowed(entry.key, slots_[slot])) continue;
+    keys.push_back({0, entry.key, slot});
+    if (entry.tombstone) ++tombstones;
   }
   Sort(keys);
 
-  Excerpt excerpt;
+  Excerpt excerpt{.many_deletes = tombstones > keys.size() / 3};
   excerpt.items.reserve(keys.size());
   for (const SortKey& each : keys) {
     excerpt.items.push_back({slots_[each.slot].write(), slots_[each.slot].index});

@@ -5,6 +5,7 @@
 
 #include "base/rare.h"
 #include "engine/merge_policy.h"
+#include "engine/pruning.h"
 #include "engine/run_builder.h"
 #include "engine/stacking.h"
 #include "engine/writes.h"
@@ -95,6 +96,7 @@ std::size_t Intake::CountFolded(const LiveSlice& slice, const Runs& runs) const 
 
 Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index) {
   const LiveSlice& slice = *place.slice;
+  co_await PruneTombstones(context_, excerpt, tree_.Layers(slice));
   Stack stack = static_cast<const Stack&>(slice);
   stack.ahead_index = std::max(stack.ahead_index, ahead_index);
   stack.top_index = TopIndex(slice.family);

@@ -22,6 +22,11 @@ class Reach {
   [[nodiscard]] static Reach Everything();
 
   [[nodiscard]] bool Has(std::string_view key) const { return keys_.Covers(key); }
+  // Whether it has any key from `first` to `last`, both included.
+  [[nodiscard]] bool Meets(std::string_view first, std::string_view last) const {
+    const table::KeyRange* range = keys_.From(first);
+    return range != nullptr && range->start <= last;
+  }
   // An end that lies beyond the older keys is left open rather than cut to one of their names.
   [[nodiscard]] table::RangeSet Trim(const table::RangeSet& deleted) const;
 

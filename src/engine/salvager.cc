@@ -135,8 +135,8 @@ Task<Result<>> Salvager::HideOlder(FamilyIndex family, const RunRef& run,
   for (std::optional<std::string> from = lost.first_key; from && *from <= lost.last_key;) {
     NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *from));
     Runs older = place.slice ? tree_.Layers(*place.slice) : Runs{};
-    const auto found = std::ranges::find(older, run);
-    older.erase(older.begin(), found == older.end() ? found : found + 1);
+    const auto own = std::ranges::find(older, run);
+    older.erase(older.begin(), own == older.end() ? own : own + 1);
     NEAP_CO_TRY(co_await OpenAll(older));
 
     std::vector<table::MergingCursor::Layer> layers;
@@ -146,9 +146,14 @@ Task<Result<>> Salvager::HideOlder(FamilyIndex family, const RunRef& run,
       if (cursor.done()) break;
       const std::string_view key = cursor.entry().key;
       if (key > lost.last_key || !place.bounds.EndsAfter(key)) break;
-      // The lost block's filter clears most keys, unless that is lost too.
-      if (lost.entries == 0 || !co_await run->reader().Get(table::Probe(key))) {
+      // The lost block's filter clears most keys, unless that is lost too. The cache may have a
+      // few.
+      Result<table::Found> found = table::Found{table::Found::Kind::kDeleted};
+      if (lost.entries > 0) found = co_await run->reader().Get(table::Probe(key));
+      if (!found || found->kind == table::Found::Kind::kDeleted) {
         builder.Add(table::Entry::Tombstone(key));
+      } else if (found->kind == table::Found::Kind::kValue) {
+        builder.Add({key, found->value.view(), found->expiry});
       }
       if (builder.full()) NEAP_CO_TRY(co_await builder.Spill());
       if (++keys % kKeysPerTurn == 0) co_await io::Yield(context_.shared.runtime);

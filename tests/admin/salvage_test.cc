@@ -49,6 +49,8 @@ TEST_F(Salvage, WaitsForAReplicaThatMayHaveTheFile) {
 
 TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   DamageCopies(3);
+  rig_.RestartEverything();  // Or a cache would answer for some of what is lost.
+  ASSERT_TRUE(rig_.Settle());
   std::map<std::string, std::string> expected;
   std::size_t failing = 0;
   for (std::size_t i = 0; i < Rig::kKeys; ++i) {
@@ -62,7 +64,7 @@ TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
 
   const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
   EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, lost.size());
-  for (const auto& [key, value] : expected) EXPECT_EQ(rig_.Do(0, {"GET", key}), value);
+  for (const auto& [key, value] : expected) EXPECT_EQ(rig_.Do(0, {"GET", key}), value) << key;
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
 }
 

@@ -91,6 +91,51 @@ TEST_F(DeadSpaceTest, AfterExpiryInAnIdleDatabaseWithANewPrimary) {
   ExpectReclaimed(kLoadedBytes / 20);
 }
 
+TEST_F(DeadSpaceTest, RunsThatHaveWhollyExpiredNeedNoPool) {
+  Load(1min);
+  rig_.StopPool();
+  rig_.world.RunFor(1min);
+  EXPECT_EQ(FileBytes(), 0);
+}
+
+TEST_F(DeadSpaceTest, AnExpiredRunStaysWhileItHidesOlderValues) {
+  Load();
+  rig_.StopPool();
+  Load(1min);
+  rig_.world.RunFor(2min);
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_FALSE(rig_.Get(db_, Key(key)).value());
+}
+
+TEST_F(DeadSpaceTest, AQueueLeavesNoTombstonesBetweenStoredKeys) {
+  Load();
+  for (const bool deleting : {false, true}) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) {
+      for (int job = 0; job < 1000; ++job) {
+        const std::string key = fmt::format("{}-job{}", Key(10), job);
+        deleting ? t.Delete(0, key) : t.Put(0, key, "v", {});
+      }
+      if (deleting) t.Delete(0, Key(11));
+    }));
+  }
+  rig_.Flush(db_);
+  EXPECT_EQ(db_.manifest.families[0].slices[0].runs[0].counts.tombstones, 1);
+  EXPECT_FALSE(rig_.Get(db_, Key(11)).value());
+}
+
+TEST_F(DeadSpaceTest, AJobWhoseDataIsClearedEndsAtOnceAndLetsGoOfItsFiles) {
+  Load();
+  rig_.StopPool();
+  rig_.StartWorker(0).SetRate(10 * kKiB);
+  db_.settings.purge_before = rig_.world.WallTime();
+  rig_.engine(db_).OnSettings();
+  rig_.world.RunFor(3s);
+  ASSERT_GT(rig_.engine(db_).Report().rewrites_running, 0);
+  ASSERT_TRUE(rig_.Write(db_, [](Transaction& t) { t.DeleteRange(0, {}); }));
+  rig_.world.RunFor(2s);
+  EXPECT_EQ(rig_.engine(db_).Report().rewrites_running, 0);
+  EXPECT_THAT(rig_.host().disk().Paths(), testing::IsEmpty());
+}
+
 TEST_F(DeadSpaceTest, AfterAFewLargeValuesAmongManySmallAreDeleted) {
   ForKeys(true, Putting(10));
   for (const bool deleting : {false, true}) {

@@ -98,6 +98,7 @@ class Trial {
     for (int phase = 0; phase < 16 && !testing::Test::HasFailure(); ++phase) {
       pause_ = Pick<Duration>({2ms, 20ms, 300ms});
       deletes_ = Pick({0.1, 0.1, 0.9});
+      expiring_ = Pick({0.2, 0.2, 0.2, 1.0});
       range_deletes_ = Pick({0.0, 0.003, 0.05});
       rig_.world.RunFor(random_.Between(0s, kInterval / 2));
       Disturb();
@@ -192,7 +193,7 @@ class Trial {
     Step step = NewStep(Step::kPut, key);
     step.cell.value = fmt::format("<v{} {}>", key, ++values_) +
                       std::string(random_.Below(random_.Chance(0.005) ? 10000 : 100), '.');
-    if (random_.Chance(0.2)) {
+    if (random_.Chance(expiring_)) {
       step.cell.expiry = std::chrono::floor<std::chrono::milliseconds>(
           rig_.world.WallTime() + random_.Between(-1ms, Pick<Duration>({10ms, kInterval})));
     }
@@ -341,6 +342,7 @@ class Trial {
   std::uint64_t values_ = 0;
   Duration pause_ = 2ms;
   double deletes_ = 0;
+  double expiring_ = 0;
   double range_deletes_ = 0;
   bool stopped_ = false;
 };
@@ -362,7 +364,8 @@ TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
        {"engine: transaction run again", "engine: flush failed",
         "engine: cut runs again after a rewrite", "engine: job given up", "engine: merge overtaken",
         "engine: a flush wrote to the top", "engine: a slice took in the top for its neighbour",
-        "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined"}) {
+        "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined",
+        "engine: expired runs were dropped", "engine: idle tombstones were left out"}) {
     EXPECT_GT(RarePaths().at(path), 0) << path;
   }
 }

@@ -14,6 +14,7 @@ from .availability import AVAILABILITY_CASES
 from .full_size import LATENCY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
+from .large_tenants import LARGE_TENANT_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .rewrite import REWRITE_CASES
@@ -34,6 +35,7 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     **LATENCY_CASES,
+    **LARGE_TENANT_CASES,
     **LOG_CASES,
     **METRICS_FLEET_CASES,
     **REWRITE_CASES,

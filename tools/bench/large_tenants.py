@@ -1,0 +1,257 @@
+"""Tenants with very many slices, and tenants whose data keeps dying. All run over TLS."""
+
+import contextlib
+import json
+import random
+import socket
+import ssl
+import statistics
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from pathlib import Path
+
+from .cluster import Cluster, running_cluster
+from .growth import memory_mib, require
+from .harness import BenchmarkError, Case, Figures, Setting, progress
+from .load import PASSWORD, Load, load_on
+from .peers import built
+
+TENANT = "tenant-0"
+MIB = 1 << 20
+GIVE_UP_S = 60  # A figure of this much means that it never happened.
+
+Command = tuple[bytes, ...]
+
+
+class Wire:
+    """A connection to the tenant's primary that is quick enough to pipeline millions."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        primary = cluster.json("db", "show", TENANT)["primary"]
+        host, port = cluster.node(primary)["client"].split(":")
+        self.socket = ssl.create_default_context(cafile=cluster.authority).wrap_socket(
+            socket.create_connection((host, int(port))), server_hostname=host)
+        self.replies = self.socket.makefile("rb")
+        self.expect([(b"AUTH", TENANT.encode(), PASSWORD.encode())], b"+OK")
+
+    def send(self, commands: Iterable[Command]) -> None:
+        self.socket.sendall(b"".join(
+            b"*%d\r\n" % len(command) + b"".join(b"$%d\r\n%s\r\n" % (len(a), a) for a in command)
+            for command in commands))
+
+    def receive(self) -> bytes:
+        """An array's items come joined by spaces."""
+        line = self.replies.readline()[:-2]
+        if line.startswith(b"*"):
+            return b" ".join(self.receive() for _ in range(int(line[1:])))
+        if line.startswith(b"$") and line != b"$-1":
+            return self.replies.read(int(line[1:]) + 2)[:-2]
+        return line
+
+    def call(self, *command: bytes) -> bytes:
+        self.send([command])
+        return self.receive()
+
+    def expect(self, commands: Iterable[Command], *replies: bytes, at_once: int = 200) -> None:
+        rest = iter(commands)
+        while batch := list(islice(rest, at_once)):
+            self.send(batch)
+            for command, reply in [(command, self.receive()) for command in batch]:
+                while reply.startswith(b"-TRYAGAIN"):
+                    reply = self.call(*command)
+                require(reply in replies, f"{reply!r} to {command[:2]}")
+
+
+@contextlib.contextmanager
+def one_tenant(setting: Setting, *flags: object) -> Iterator[Cluster]:
+    with running_cluster(setting, "--tls") as cluster:
+        cluster.neap("db", "create", TENANT, "--password", PASSWORD)
+        if flags:
+            cluster.neap("db", "set", TENANT, *flags)
+        cluster.wait_until_settled()
+        yield cluster
+
+
+def file_sizes(cluster: Cluster) -> list[int]:
+    """Of one host's run files, whole or not."""
+    sizes = []
+    for path in (Path(cluster.nodes("host")[0]["dir"]) / "files").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sizes.append(path.stat().st_size)
+    return sizes
+
+
+def slice_count(cluster: Cluster) -> int:
+    return int(cluster.json("db", "show", TENANT)["families"][0]["slices"])
+
+
+def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
+    start = time.monotonic()
+    while not condition() and time.monotonic() - start < GIVE_UP_S:
+        time.sleep(every)
+    return time.monotonic() - start
+
+
+@contextlib.contextmanager
+def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, Load]]:
+    """A loaded database of about that many slices; with 0, of default ones."""
+    with one_tenant(setting) as cluster, load_on(
+            setting, cluster, "--tenants", 1, "--size", size, "--value-bytes", 1000,
+            "--connections", 16, "--threads", 2) as load:
+        progress(f"filling {slices or 'a few'} slices")
+        load.take("fill")
+        if slices:
+            cluster.neap("db", "purge", TENANT, "--wait")
+            cluster.neap("db", "set", TENANT, "--slice-size", sum(file_sizes(cluster)) // slices)
+            seconds_until(lambda: slice_count(cluster) > 0.8 * slices)
+        yield cluster, load
+
+
+def flat_out(load: Load, seconds: float, meanwhile: Callable[[], None]) -> Figures:
+    """Overwrites keys at random."""
+    load.begin("run", seconds=seconds, write_share=1, pipeline=16)
+    for _ in range(int(seconds)):
+        time.sleep(1)
+        meanwhile()
+    outcome = load.end("run", may_fail=True)
+    return {"MB/s": outcome["operations_per_s"] / 1000, "writes refused": outcome["failed"]}
+
+
+def scattered(setting: Setting) -> Figures:
+    """Random overwrites of 3 GB in 3,000 slices, against the same in a few."""
+    figures: Figures = {}
+    for name, slices in [("a few", 0), ("3,000", 3000)]:
+        with sliced(setting, 3_000_000_000, slices) as (cluster, load):
+            files = [0]
+            speed = flat_out(load, 20, lambda: files.append(len(file_sizes(cluster))))
+            figures |= {f"{name}: {what}": figure for what, figure in speed.items()}
+            figures[f"{name}: most files for each slice"] = max(files) / slice_count(cluster)
+            load.take("read_back")
+    figures["3,000 over a few"] = figures["3,000: MB/s"] / figures["a few: MB/s"]
+    return figures
+
+
+def reads_again(cluster: Cluster) -> bool:
+    try:
+        return Wire(cluster).call(b"GET", b"absent") == b"$-1"
+    except (OSError, ValueError, BenchmarkError):
+        return False
+
+
+def many_slices(setting: Setting) -> Figures:
+    """What writes, a failover, a restart and memory cost with 300, 3,000 and 30,000 slices."""
+    figures: Figures = {}
+    for slices in [300, 3000, 30_000]:
+        with sliced(setting, 1_000_000_000, slices) as (cluster, load):
+            primary = cluster.json("db", "show", TENANT)["primary"]
+            before = cluster.cpu_seconds("host")
+            load.begin("run", seconds=10, write_share=1, rate=20_000)
+            outcome = load.end("run", may_fail=True)
+            row = {"hosts' CPU for a write (us)":
+                   (cluster.cpu_seconds("host") - before) * 1e6 / outcome["writes"]["count"],
+                   "write p99 (ms)": outcome["writes"]["p99_ms"],
+                   "files": len(file_sizes(cluster)),
+                   "the primary's memory (MiB)": memory_mib(cluster.node(primary)["pid"], "VmRSS")}
+            load.take("read_back")
+            cluster.kill(primary)
+            row["failover (s)"] = seconds_until(lambda: reads_again(cluster), every=0.01)
+            cluster.kill("host")
+            start = time.monotonic()
+            cluster.up()
+            seconds_until(lambda: reads_again(cluster), every=0.01)
+            row["restart to first read (s)"] = time.monotonic() - start
+        figures |= {f"{what}, {slices:,} slices": figure for what, figure in row.items()}
+    return dict(sorted(figures.items(), key=lambda each: each[0].split(", ")[0]))
+
+
+def queue(setting: Setting) -> Figures:
+    """Popping a queue of 100 jobs that lies among 400 MB of other keys, as its history grows."""
+    def job(number: int) -> bytes:
+        return b"m:job:%012d" % number
+
+    def turns(first: int, end: int) -> Iterator[Command]:
+        for number in range(first, end):
+            yield b"SET", job(number + 100), b"payload"
+            yield b"DEL", job(number)
+
+    figures, done, noise = {}, 0, random.Random(setting.seed)
+    with one_tenant(setting) as cluster:
+        wire = Wire(cluster)
+        wire.expect(((b"SET", noise.randbytes(12), noise.randbytes(4000)) for _ in range(100_000)),
+                    b"+OK")
+        wire.expect(((b"DELRANGE", b"m", b"n"),), b"+OK")
+        wire.expect(((b"SET", job(number), b"payload") for number in range(100)), b"+OK")
+        for history in [0, 1_000_000, 4_000_000]:
+            wire.expect(turns(done, max(done, history)), b"+OK", b":1", at_once=2000)
+            done, pops = max(done, history), []
+            for done in range(done + 1, done + 51):
+                start = time.monotonic()
+                head = wire.call(b"RANGE", b"m:job:", b"m:job;", b"LIMIT", b"1")
+                pops.append((time.monotonic() - start) * 1000)
+                require(head == job(done - 1) + b" payload", f"the head is {head!r}")
+                wire.expect(turns(done - 1, done), b"+OK", b":1")
+            figures |= {f"after {history:,} jobs: median pop (ms)": statistics.median(pops),
+                        f"after {history:,} jobs: first pop (ms)": pops[0]}
+    return figures
+
+
+def dead_space(setting: Setting) -> Figures:
+    """How soon files are under twice the live data plus 32 MiB, after 95% of 1 GiB has died."""
+    keys = [b"%08d" % number for number in range(MIB // 8)]
+    doomed = [key for number, key in enumerate(keys) if number % 20]
+    noise = random.Random(setting.seed)
+    ways: dict[str, list[Command]] = {
+        "deleted, at its quota": [(b"DEL", key) for key in doomed],
+        "overwritten by 1 byte": [(b"SET", key, b"x") for key in doomed],
+        "deleted by range": [(b"DELRANGE", first + b"+", end) for first, end
+                             in zip(keys[::20], [*keys[20::20], b"z"])],
+        "expired": []}
+    figures = {}
+    for way, commands in ways.items():
+        with one_tenant(setting) as cluster:
+            wire, end = Wire(cluster), time.time() + 20
+            life = () if commands else (b"PXAT", b"%d" % (end * 1000))
+            wire.expect(((b"SET", key, noise.randbytes(8192), *(life if number % 20 else ()))
+                         for number, key in enumerate(keys)), b"+OK")
+            if "quota" in way:
+                cluster.neap("db", "set", TENANT, "--max-bytes", "512MiB")
+            wire.expect(commands, b"+OK", b":1")
+            time.sleep(0 if commands else max(0, end - time.time()))
+            start = time.monotonic()
+            if "quota" in way:
+                figures[f"{way}: writes resume (s)"] = seconds_until(
+                    lambda: wire.call(b"SET", keys[1], b"x") == b"+OK")
+            seconds_until(lambda: sum(file_sizes(cluster)) < (2 * 1024 / 20 + 32) * MIB)
+            figures[f"{way}: space is back (s)"] = min(time.monotonic() - start, GIVE_UP_S)
+            for key in keys[::200]:
+                require(len(wire.call(b"GET", key)) == 8192, f"{key!r} is lost")
+    return figures
+
+
+def churn(setting: Setting) -> Figures:
+    """The space that 3 GB takes while it is overwritten at random, flat out, for a minute."""
+    with sliced(setting, 3_000_000_000, 0) as (cluster, load):
+        live = sum(file_sizes(cluster))
+        sizes = [live]
+        figures = flat_out(load, 60, lambda: sizes.append(sum(file_sizes(cluster))))
+        load.take("read_back")
+    return figures | {"files over live data, median": statistics.median(sizes[20:]) / live,
+                      "files over live data, most": max(sizes) / live}
+
+
+def retention(setting: Setting) -> Figures:
+    """The pool's input for series that live for 0.15 of an interval. Nothing is timed."""
+    names = {"pool": "pool's input for each byte sent", "written": "written for each byte sent",
+             "runs": "runs in a slice", "space": "files over live data"}
+    program, figures = built(setting, "retention"), {}
+    for memtables in [8, 16, 48]:
+        outcome = json.loads(subprocess.check_output([program, str(memtables), str(setting.seed)]))
+        figures |= {f"{memtables} memtables alive: {names[key]}": outcome[key] for key in names}
+    return figures
+
+
+LARGE_TENANT_CASES: dict[str, Case] = {
+    "scattered": scattered, "many-slices": many_slices, "queue": queue, "dead-space": dead_space,
+    "churn": churn, "retention": retention}
