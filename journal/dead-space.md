@@ -25,3 +25,24 @@ rewritten every ten seconds for no gain, so only an overwrite by a much smaller 
 Refusing `EXPIRE` at the limit would take away one way of getting under it, and allowing it let a loop log without bound. It
 gets a quarter of the quota as room. `DELRANGE` had the same hole, by its bounds. Refusing it would break clean-up scripts,
 so at the limit a range that covers no live key is answered and not logged.
+
+## Short retention
+
+Series that live for 0.15 of an interval cost the pool mostly merges. `make bench BENCH=retention` gives its input for each byte sent,
+by how many memtables of data are alive at once. The periodic rewrite accounts for 0.15.
+
+| | 4 | 8 | 16 | 30 | 48 | files over live data | runs in a slice |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 27fa33d | 1.26 | 2.09 | 2.19 | 2.93 | 2.98 | 1.6 to 2.5 | 4.5 to 7.4 |
+| reclaiming, and dropping runs that have wholly expired | | 2.74 | 2.42 | | 3.51 | 1.3 | 3.7 to 6.1 |
+| **and the three rules below** | 0.32 | 0.32 | 1.19 | 1.33 | 1.63 | 1.0 to 1.2 | 4.0 to 8.6 |
+
+The guess that dropping expired runs would be enough was wrong: it made the pool's load worse. Hardly any run expired whole, because every
+merge and every reclaiming rewrite tied the oldest values to the newest, and the result was 40% dead again two thirds of a lifetime later. So:
+
+1. If the dead bytes are expired values in the oldest run, only that run is sifted.
+2. A run is not merged with one that has over twice as long to live.
+3. Runs that will expire within an interval pile up to 10 before any is merged.
+
+The price is the third rule's: a read may ask up to half as many runs again. "Drop expired runs and idle tombstones without a job" is the
+middle row.

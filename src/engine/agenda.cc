@@ -156,9 +156,8 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return settings.purge_before;
     return std::nullopt;
   }
-  const bool wanted = lane == kSplit
-                          ? slice.wasteful || Oversize(slice)
-                          : RunsToMerge(LiveSlice::FreeSizes(slice.runs), settings.slice_bytes) > 0;
+  const bool wanted =
+      lane == kSplit ? slice.wasteful || Oversize(slice) : !jobs_.MergeInputs(slice).empty();
   return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
 }
 

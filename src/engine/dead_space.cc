@@ -35,6 +35,10 @@ constexpr std::size_t kMostSlicesJudged = 2 * kMostMarked;
 
 constexpr Duration kChangeDelay = 250ms;
 
+bool IsMarked(const LiveSlice& slice) {
+  return !slice.gone && (slice.wasteful || slice.runs.back()->wasteful);
+}
+
 double ShareDeadBy(const std::vector<Fate>& fates, Expiry time) {
   const auto dead =
       std::ranges::count_if(fates, [&](const Fate& fate) { return fate.dies <= time; });
@@ -146,18 +150,21 @@ Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
 
   std::size_t judged = 0;
   for (const auto& [samples, slice] : suspects) {
-    std::erase_if(wasteful_, [](const SliceRef& each) { return each->gone || !each->wasteful; });
+    std::erase_if(wasteful_, [](const SliceRef& each) { return !IsMarked(*each); });
     if (wasteful_.size() == kMostMarked || judged == kMostSlicesJudged) break;
-    if (slice->gone || slice->wasteful || slice->reserved()) continue;
+    if (slice->gone || IsMarked(*slice) || slice->reserved()) continue;
     ++judged;
-    const Instant purged = slice->state.purged_through;
-    const std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
-    if (slice->gone || slice->reserved() || slice->state.purged_through != purged ||
-        ShareDeadBy(own, ToExpiry(context_.Horizon())) < least_share) {
-      continue;
-    }
+    const RunRef oldest = slice->runs.back();
+    std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
+    const Expiry now = ToExpiry(context_.Horizon());
+    const double share = ShareDeadBy(own, now);
+    if (oldest->left || oldest->reserved || share < least_share) continue;
     Rare<"engine: a slice is mostly dead">();
-    slice->wasteful = true;
+    for (Fate& fate : own) fate.dies = fate.in_oldest ? fate.dies : Expiry::max();
+    // Rewriting it all would tie new values to old ones, and so never let a run expire whole.
+    const bool alone = oldest->size_bytes() < SizeBytes(slice->runs) * 3 / 4 &&
+                       ShareDeadBy(own, now) >= share * 3 / 4;
+    (alone ? oldest->wasteful : slice->wasteful) = true;
     wasteful_.push_back(slice);
     marked_(slice);
   }

@@ -34,9 +34,28 @@ Jobs::Jobs(const Context& context, const Memtables& memtables, Tree& tree, Edito
            Flusher& flusher)
     : context_(context), memtables_(memtables), tree_(tree), editor_(editor), flusher_(flusher) {}
 
+Runs Jobs::MergeInputs(const LiveSlice& slice) const {
+  if (slice.gone) return {};
+  const RunRef& oldest = slice.runs.back();
+  if (oldest->wasteful && !oldest->merging && !oldest->reserved) return {oldest};
+
+  const Settings& settings = context_.settings;
+  const std::vector<std::uint64_t> sizes = LiveSlice::FreeSizes(slice.runs);
+  const Expiry now = ToExpiry(context_.Horizon());
+  Runs inputs = slice.runs;
+  // Those that outlive an interval are joined by the periodic rewrite anyway.
+  if (GoneBy(slice.runs).value_or(Expiry::max()) < ToExpiry(now + settings.interval)) {
+    std::vector<Duration> lives;
+    for (const RunRef& run : slice.runs) lives.push_back(run->record().gone_by.value_or(now) - now);
+    inputs.resize(MortalRunsToMerge(sizes, lives, settings.slice_bytes));
+  } else {
+    inputs.resize(RunsToMerge(sizes, settings.slice_bytes));
+  }
+  return inputs;
+}
+
 Task<Result<>> Jobs::Merge(SliceRef slice, Ask ask, std::function<void()> on_taken) {
-  Runs inputs = slice->runs;
-  inputs.resize(RunsToMerge(LiveSlice::FreeSizes(inputs), context_.settings.slice_bytes));
+  const Runs inputs = MergeInputs(*slice);
   for (const RunRef& run : inputs) run->merging = true;
   on_taken();
   if (inputs.empty()) co_return {};

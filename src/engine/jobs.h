@@ -26,6 +26,8 @@ class Jobs {
   Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
        Flusher& flusher);
 
+  // The runs that should be merged now, if any.
+  [[nodiscard]] Runs MergeInputs(const LiveSlice& slice) const;
   // Merges whichever runs the policy picks, if any, and calls `on_taken` once it has marked them.
   Task<Result<>> Merge(SliceRef slice, Ask ask, std::function<void()> on_taken);
   // Rewrites adjacent slices, which no other rewrite may have, into as many as their keys need. It

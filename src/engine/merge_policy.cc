@@ -11,6 +11,9 @@ namespace {
 // byte is merged about once for each such step between a flush's size and a slice's.
 constexpr double kGrowth = 6;
 
+// Runs that will expire pile up to this before any are merged.
+constexpr std::size_t kMostMortalRuns = 10;
+
 // A file takes a whole block of the disk anyway, so this much is folded for nothing.
 constexpr std::uint64_t kDiskBlockBytes = 4 * kKiB;
 // Most families are small and quiet. Up to this size they are kept in one file.
@@ -23,7 +26,8 @@ std::size_t CountWithin(std::span<const std::uint64_t> sizes, std::uint64_t limi
   return count;
 }
 
-std::size_t RunsToJoin(std::span<const std::uint64_t> sizes) {
+// If `forced`, it takes the best that there is.
+std::size_t RunsToJoin(std::span<const std::uint64_t> sizes, bool forced = false) {
   std::size_t worthwhile = 0;
   std::size_t best = 0;
   double best_growth = 1;
@@ -39,7 +43,7 @@ std::size_t RunsToJoin(std::span<const std::uint64_t> sizes) {
       best_growth = growth;
     }
   }
-  return worthwhile == 0 && sizes.size() > kMostRuns ? best : worthwhile;
+  return worthwhile == 0 && (forced || sizes.size() > kMostRuns) ? best : worthwhile;
 }
 
 }  // namespace
@@ -59,6 +63,16 @@ std::size_t RunsToFold(std::span<const std::uint64_t> sizes, std::uint64_t slice
 
 std::size_t RunsToMerge(std::span<const std::uint64_t> sizes, std::uint64_t slice_bytes) {
   const std::size_t chosen = RunsToJoin(sizes);
+  return chosen > CountWithin(sizes, FoldLimit(slice_bytes)) ? chosen : 0;
+}
+
+std::size_t MortalRunsToMerge(std::span<const std::uint64_t> sizes, std::span<const Duration> lives,
+                              std::uint64_t slice_bytes) {
+  if (lives.size() <= kMostMortalRuns) return 0;
+  if (lives.size() > kMostRuns + kMostRuns / 2) return RunsToMerge(sizes, slice_bytes);
+  std::size_t young = 0;
+  while (young < sizes.size() && lives[young] >= lives.front() / 2) ++young;
+  const std::size_t chosen = RunsToJoin(sizes.first(young), lives.size() > kMostRuns);
   return chosen > CountWithin(sizes, FoldLimit(slice_bytes)) ? chosen : 0;
 }
 

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <span>
 
+#include "base/time.h"
+
 namespace neap::engine {
 
 // Past this many runs a slice is merged even if that gains little.
@@ -21,5 +23,12 @@ inline constexpr std::size_t kMostRuns = 12;
 // How many runs the pool should merge: none, or more bytes than a flush would fold.
 [[nodiscard]] std::size_t RunsToMerge(std::span<const std::uint64_t> sizes,
                                       std::uint64_t slice_bytes);
+
+// The same for a slice whose runs will all expire, with the time that each has left. `sizes` may be
+// of only the newest. Runs leave by themselves at no cost, so it puts merging off, and does not tie
+// those that will leave soon to those that will not.
+[[nodiscard]] std::size_t MortalRunsToMerge(std::span<const std::uint64_t> sizes,
+                                            std::span<const Duration> lives,
+                                            std::uint64_t slice_bytes);
 
 }  // namespace neap::engine

@@ -44,9 +44,11 @@ class RunFile {
   // After AwaitRepair.
   [[nodiscard]] pool::Input AsInput() const;
 
-  bool merging = false;    // It is an input of a merge in the pool.
-  bool reserved = false;   // Or of a rewrite. Such runs are their slice's oldest.
-  bool left = false;       // It is no longer in the manifest.
+  bool merging = false;   // It is an input of a merge in the pool.
+  bool reserved = false;  // Or of a rewrite. Such runs are their slice's oldest.
+  bool wasteful =
+      false;          // It is its slice's oldest, and mostly expired. A job should sift it alone.
+  bool left = false;  // It is no longer in the manifest.
   bool rewritten = false;  // A rewrite made it, so another would not split it further.
 
  private:

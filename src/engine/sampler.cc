@@ -74,9 +74,11 @@ Fate Sampler::AfterUnflushed(const Byte& byte, const table::Entry& entry) const 
     const auto hit = keys != nullptr ? keys->Find(memtables_.Hash(entry.key)) : std::nullopt;
     if (!hit) continue;
     const bool frees = hit->entry.tombstone || hit->entry.value.size() < entry.value.size() / 2;
-    return {byte.slice, frees ? Expiry::min() : hit->entry.expiry.value_or(Expiry::max()), true};
+    return {byte.slice, frees ? Expiry::min() : hit->entry.expiry.value_or(Expiry::max()), false,
+            true};
   }
-  return {byte.slice, entry.expiry.value_or(Expiry::max())};
+  const bool oldest = !byte.slice->gone && byte.runs.back() == byte.slice->runs.back();
+  return {byte.slice, entry.expiry.value_or(Expiry::max()), oldest};
 }
 
 }  // namespace neap::engine

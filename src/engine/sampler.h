@@ -19,6 +19,7 @@ namespace neap::engine {
 struct Fate {
   SliceRef slice;
   Expiry dies = Expiry::max();  // Expiry::min() if it is deleted or overwritten.
+  bool in_oldest = false;       // It lies in its slice's oldest run, and dies by its own expiry.
   bool by_unflushed = false;    // A write that is only in memory decides it.
 };
 

@@ -176,7 +176,8 @@ def queue(setting: Setting) -> Figures:
             yield b"SET", job(number + 100), b"payload"
             yield b"DEL", job(number)
 
-    figures, done, noise = {}, 0, random.Random(setting.seed)
+    figures: Figures = {}
+    done, noise = 0, random.Random(setting.seed)
     with one_tenant(setting) as cluster:
         wire = Wire(cluster)
         wire.expect(((b"SET", noise.randbytes(12), noise.randbytes(4000)) for _ in range(100_000)),
@@ -245,7 +246,8 @@ def retention(setting: Setting) -> Figures:
     """The pool's input for series that live for 0.15 of an interval. Nothing is timed."""
     names = {"pool": "pool's input for each byte sent", "written": "written for each byte sent",
              "runs": "runs in a slice", "space": "files over live data"}
-    program, figures = built(setting, "retention"), {}
+    program = built(setting, "retention")
+    figures: Figures = {}
     for memtables in [8, 16, 48]:
         outcome = json.loads(subprocess.check_output([program, str(memtables), str(setting.seed)]))
         figures |= {f"{memtables} memtables alive: {names[key]}": outcome[key] for key in names}
