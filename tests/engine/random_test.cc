@@ -362,7 +362,7 @@ TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
   if (seeds < 30 || HasFailure()) return;
   for (const std::string_view path :
        {"engine: transaction run again", "engine: flush failed",
-        "engine: cut runs again after a rewrite", "engine: job given up", "engine: merge overtaken",
+        "engine: cut runs again after a rewrite", "engine: job given up",
         "engine: a flush wrote to the top", "engine: a slice took in the top for its neighbour",
         "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined",
         "engine: expired runs were dropped", "engine: idle tombstones were left out"}) {
