@@ -62,6 +62,7 @@ Result<> Quota::CheckReplacement() const {
 }
 
 Failure Quota::Refusal() const {
+  context_.shared.store.errands().Hurry(context_.db, files::Purpose::kJob);
   return Fail(ErrorKind::kInvalid,
               "the database's files hold {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",

@@ -148,7 +148,9 @@ Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
   std::string packed = trivial ? work() : co_await io::Offload(shared.runtime, std::move(work));
   if (packed.empty()) co_return {};
   if (!file_) {
-    NEAP_CO_LET(file_, co_await shared.store.Create(context_.db, floor_));
+    const files::ErrandRef errand = shared.store.errands().Begin(
+        {.within = files::Unhurried(context_.settings.interval).flush, .db = context_.db});
+    NEAP_CO_LET(file_, co_await shared.store.Create(context_.db, floor_, errand));
   }
   shared.counters.flush_output_bytes += packed.size();
   co_return co_await file_->Append(Bytes(std::move(packed)));

@@ -42,6 +42,9 @@ Task<Result<>> Throttle::Wait() {
   const Uptime deadline = runtime.Now() + kLongestWait;
   const Semaphore::Permit first_in_line = co_await line_.Acquire();
   while (engaged()) {
+    files::Errands& errands = context_.shared.store.errands();
+    errands.Hurry(context_.db, files::Purpose::kFlush);
+    if (PilePressure() > 0) errands.Hurry(context_.db, files::Purpose::kJob);
     const Uptime now = runtime.Now();
     const Duration wait = Pressure() < 1 ? next_turn_ - now : kPoll;
     if (wait <= kSlack) break;

@@ -61,7 +61,7 @@ Duration Errand::TimeToWrite(std::size_t bytes) const {
 
 Duration Errand::time_left() const {
   const Uptime now = errands_.runtime_.Now();
-  const bool reclaiming = terms_.purpose == Purpose::kJob && errands_.space_.low();
+  const bool reclaiming = terms_.purpose != Purpose::kCopy && errands_.space_.low();
   return due_ > now && !reclaiming ? due_ - now : Duration::zero();
 }
 
@@ -129,6 +129,12 @@ std::uint64_t Errands::BytesToGo(DbId db) const {
     bytes += errand.terms_.write_bytes - std::min(errand.written_bytes_, errand.terms_.write_bytes);
   }
   return bytes;
+}
+
+void Errands::Hurry(DbId db, Purpose purpose) {
+  for (Errand& errand : errands_) {
+    if (errand.terms_.db == db && errand.terms_.purpose == purpose) errand.Hurry();
+  }
 }
 
 void Errands::Hasten(DbId db, Duration within) {

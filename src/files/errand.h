@@ -13,6 +13,7 @@
 // no other. See files/pace.h for when turns come, and files/space.h for who gets room.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 
@@ -32,11 +33,15 @@ struct Terms {
   DbId db{};
 };
 
-// How long work may take that nobody is waiting for. The steps of a rewrite add up to a hundredth
-// of the interval, since the deadline outranks latency and the scheduler needs the rest.
+// How long work may take that nobody is waiting for. The steps of a rewrite, shipping included, add
+// up to a hundredth of the interval: the deadline outranks latency, and the scheduler needs the
+// rest.
 struct Unhurried {
   explicit constexpr Unhurried(Duration interval)
-      : copy(interval / 100), build(copy * 4 / 10), free(copy * 2 / 10) {}
+      : copy(interval / 100),
+        build(copy * 4 / 10),
+        free(copy * 2 / 10),
+        flush(std::min<Duration>(copy / 20, 4s)) {}
 
   // For a file that was built on these terms.
   [[nodiscard]] static constexpr Duration ToShip(const Terms& built) {
@@ -46,6 +51,7 @@ struct Unhurried {
   Duration copy;   // For all of a replica's files to reach a new host, a clone or a backup.
   Duration build;  // For a job's output to be written,
   Duration free;   // and, once every replica has that, for its inputs to be freed.
+  Duration flush;  // For a flush to be written. Its memory is wanted back soon.
 };
 
 class Errands;
@@ -107,6 +113,8 @@ class Errands {
   [[nodiscard]] std::uint64_t BytesToGo(DbId db) const;
   // Makes all of the database's errands and removals due `within` that time, or sooner.
   void Hasten(DbId db, Duration within);
+  // Makes those of its errands due now, because tenants are waiting for them.
+  void Hurry(DbId db, Purpose purpose);
 
   [[nodiscard]] Shredder& shredder() { return shredder_; }
   [[nodiscard]] Pace& pace() { return pace_; }

@@ -154,7 +154,7 @@ Task<> FileFolder::RemoveDurably(std::string path, std::uint64_t size_bytes,
   Shredder& shredder = errands_.shredder();
   for (;;) {
     const Result<> removed =
-        co_await (shredder.Worthwhile(size_bytes) && errands_.pace().tenants_active()
+        co_await (shredder.Worthwhile(size_bytes)
                       ? shredder.Remove(path, size_bytes, file.free_within_, file.db_)
                       : RemoveSmall(path));
     if (removed) co_return;

@@ -17,7 +17,7 @@ constexpr std::int64_t kMostCutsAtOnce = 32;
 }  // namespace
 
 bool Shredder::Worthwhile(std::uint64_t size_bytes) const {
-  return size_bytes > kPiecesPerCut * pace_.piece_bytes();
+  return pace_.tenants_active() && size_bytes > kPiecesPerCut * pace_.piece_bytes();
 }
 
 Task<Result<>> Shredder::Remove(std::string path, std::uint64_t size_bytes, Duration within,

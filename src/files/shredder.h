@@ -25,7 +25,7 @@ class Shredder {
   Shredder(io::Runtime& runtime, io::Disk& disk, Pace& pace, const Space& space)
       : runtime_(runtime), disk_(disk), pace_(pace), space_(space) {}
 
-  // Whether a file is large enough to need this.
+  // Whether a file of that size needs this now.
   [[nodiscard]] bool Worthwhile(std::uint64_t size_bytes) const;
   // The file is durably gone on return, as are its bytes. It keeps its name until its turn. It may
   // be gone already.

@@ -37,7 +37,7 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       files_(runtime, disk, network,
              {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs,
               .piece_bytes = options_.piece_bytes}),
-      cache_(options_.cache_bytes),
+      cache_(options_.cache_bytes, runtime),
       pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
       rewrites_(runtime, files_.errands().disk(), {}),
       engines_{runtime, files_, cache_, pool_,

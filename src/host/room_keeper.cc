@@ -34,12 +34,14 @@ control::Usage RoomKeeper::Usage() const {
   for (const auto& [id, replica] : replicas_.all()) {
     const replication::Store& store = replica->store();
     const bool current = store.standing() == replication::Standing::kCurrent;
+    const bool in_sync = std::ranges::count(store.record().config.in_sync, context_.self) > 0;
     usage.replicas.push_back(
         {.id = id,
          .bytes = FileBytes(*replica),
          .stayed_up = current && !replica->Obstacle().empty(),
          .purged_through = store.PurgedThrough().value_or(context_.runtime.WallTime()),
-         .lacks_room = !store.holdings().lack_of_room().empty()});
+         .lacks_room = !store.holdings().lack_of_room().empty() ||
+                       (context_.condition.disk_low && !in_sync)});
     held_bytes -= store.holdings().absent_bytes();
   }
   const files::Space& space = context_.files.errands().space();

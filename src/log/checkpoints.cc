@@ -84,7 +84,12 @@ Task<Result<>> Checkpoints::Write(Database& database, const files::ErrandRef& er
   const std::string part = path + std::string(files::kPartSuffix);
   Result<> done = co_await WriteFile(part, file, errand);
   if (!light) context_.runtime.Compute([large = std::move(file)]() mutable { large = {}; }, [] {});
-  if (done) done = co_await context_.disk.Rename(part, path);
+  if (done) {
+    const bool was_large = std::exchange(database.checkpoint_is_large, !light);
+    done =
+        co_await (was_large ? context_.errands.shredder().Replace(part, path, errand->time_left())
+                            : context_.disk.Rename(part, path));
+  }
   // A full disk needs the room. If this fails too, the next attempt overwrites the file.
   if (!done) std::ignore = co_await context_.disk.Remove(part);
   NEAP_CO_TRY(done);

@@ -52,6 +52,7 @@ class Database {
   Lsn announced = 0;  // durable() at its last OnDurable.
   // The `last` of its checkpoint, or less if a failed rename took effect. Absent if it has none.
   std::optional<Lsn> checkpointed;
+  bool checkpoint_is_large = false;
   bool erased = false;
 
  private:

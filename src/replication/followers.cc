@@ -81,10 +81,17 @@ Reading Followers::Time() {
   return timekeeper_.Hear(now, context_.links.clock().Read(), {clocks.data(), clocks.size()});
 }
 
-Task<Result<>> Followers::Supply(std::vector<FileInfo> files, Duration within) {
+Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose paced) {
   if (files.empty()) co_return {};
-  const files::FileRef first = context_.files.Find(store_.id(), files.front().id);
-  const bool of_job = first && first->terms().purpose == files::Purpose::kJob;
+  bool of_job = true;
+  Duration within = Duration::max();
+  for (const FileInfo& info : files) {
+    const files::FileRef file = context_.files.Find(store_.id(), info.id);
+    const files::Terms built = file ? file->terms() : files::Terms{};
+    of_job = of_job && built.purpose == files::Purpose::kJob;
+    within =
+        std::min(within, built.purpose == paced ? files::Unhurried::ToShip(built) : Duration{});
+  }
   const Uptime due = context_.runtime.Now() + within;
   std::set<NodeName> supplied;
   while (true) {

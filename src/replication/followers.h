@@ -38,7 +38,8 @@ class Followers {
   [[nodiscard]] Reading Time();
 
   // Returns once every required follower has the files, without suspending after it has checked.
-  Task<Result<>> Supply(std::vector<FileInfo> files, Duration within = {});
+  // Files that were made for the purpose `paced` may take about as long as their making was given.
+  Task<Result<>> Supply(std::vector<FileInfo> files, files::Purpose paced);
   // Call whenever a follower has changed.
   void Wake() { changed_.NotifyAll(); }
 

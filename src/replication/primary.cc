@@ -156,14 +156,13 @@ Task<> Primary::Committed(LogIndex index) {
 }
 
 Task<> Primary::Ship(std::vector<FileInfo> files) {
-  const files::FileRef last = context_.files.Find(store_.id(), files.back().id);
-  const Duration within = last ? files::Unhurried::ToShip(last->terms()) : Duration::zero();
-  (void)co_await followers_.Supply(std::move(files), within);  // Commit tries again, and reports.
+  (void)co_await followers_.Supply(std::move(files),
+                                   files::Purpose::kJob);  // Commit tries again, and reports.
 }
 
 Task<Result<>> Primary::Commit(engine::Edit edit) {
   // First, so that any in-sync backup that logs the edit could go on to commit it alone.
-  NEAP_CO_TRY(co_await followers_.Supply(engine::NewFiles(edit)));
+  NEAP_CO_TRY(co_await followers_.Supply(engine::NewFiles(edit), files::Purpose::kFlush));
   co_await Committed(Log(true, Bytes(Encode(edit))));
   co_return {};
 }
@@ -211,6 +210,7 @@ bool Primary::Lighten() {
     lightened_ = now;
     FlushSoon();
   }
+  context_.files.errands().Hurry(store_.id(), files::Purpose::kFlush);
   return scope_.empty() || now - *lightened_ >= kLightenLimit;
 }
 

@@ -11,7 +11,42 @@ namespace {
 // filled less than this part of the cache.
 constexpr std::size_t kCloseShare = 16;
 
+// The allocator gives memory back to the kernel as fast as it is freed, which is what takes time.
+constexpr Duration kFreeEvery = 2ms;
+constexpr std::size_t kFreedAtOnceBytes = 128 * kKiB;
+constexpr std::size_t kMostFreedAtOnce = 64;
+
 }  // namespace
+
+Cache::Slot::~Slot() {
+  if (page_ && cache_->freeing_) {
+    cache_->dead_.push_back({page_, std::exchange(size_bytes_, 0)});
+    cache_->FreeSoon();
+  }
+  Clear();
+}
+
+Cache::~Cache() {
+  freeing_.reset();
+  while (!dead_.empty()) FreeOneDead();
+}
+
+void Cache::FreeSoon() {
+  if (dead_.empty() || freeing_->pending()) return;
+  freeing_->Set(kFreeEvery, [this] {
+    const std::size_t before = size_bytes_;
+    for (std::size_t i = 0; i < kMostFreedAtOnce && !dead_.empty(); ++i) {
+      if (before - size_bytes_ < kFreedAtOnceBytes) FreeOneDead();
+    }
+    FreeSoon();
+  });
+}
+
+void Cache::FreeOneDead() {
+  const Dead dead = std::move(dead_.back());  // Its own slots may add more.
+  dead_.pop_back();
+  size_bytes_ -= dead.size_bytes;
+}
 
 void Cache::Slot::Clear() {
   if (!page_) return;
@@ -39,7 +74,9 @@ void Cache::Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_b
   if (size_bytes > budget_bytes_) return;
   // Rows keep their place on the clock, or those of a block that is often missed would never age.
   if (!is_rows) slot.Clear();
-  while (size_bytes_ - slot.size_bytes_ + size_bytes > budget_bytes_) AdvanceHand();
+  while (size_bytes_ - slot.size_bytes_ + size_bytes > budget_bytes_) {
+    dead_.empty() ? AdvanceHand() : FreeOneDead();
+  }
   if (!slot.is_linked()) clock_.push_back(slot);
   slot.cache_ = this;
   slot.used_ = false;

@@ -1,15 +1,18 @@
 // table/cache.h: one budget for the decoded index pages, blocks and rows of a host's runs.
 //
 // There is no table to search. Whoever can name a page has a Slot for it, and the cache only
-// decides which slots to empty. A run's pages therefore leave memory as soon as the run does.
+// decides which slots to empty. A run's pages therefore leave memory along with the run.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <memory>
+#include <optional>
 #include <type_traits>
 
 #include "base/task.h"
+#include "io/runtime.h"
 #include "table/rows.h"
 
 namespace neap::table {
@@ -23,7 +26,7 @@ class Cache {
     Slot() = default;
     Slot(const Slot&) = delete;
     Slot& operator=(const Slot&) = delete;
-    ~Slot() { Clear(); }
+    ~Slot();
 
     // The page that it holds, if that is a Page. Unlike Get, this does not keep it cached longer.
     template <class Page>
@@ -44,6 +47,12 @@ class Cache {
   };
 
   explicit Cache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  // This one frees a dead run's pages a few at a time, since all of them can take tens of ms.
+  Cache(std::size_t budget_bytes, io::Runtime& runtime)
+      : budget_bytes_(budget_bytes), freeing_(runtime) {}
+  Cache(const Cache&) = delete;
+  Cache& operator=(const Cache&) = delete;
+  ~Cache();
 
   // The Page that was put in `slot`, or null.
   template <class Page>
@@ -65,14 +74,23 @@ class Cache {
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
 
  private:
+  struct Dead {
+    std::shared_ptr<const void> page;
+    std::size_t size_bytes = 0;
+  };
+
   void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes, bool is_rows);
   void Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
   void AdvanceHand();
+  void FreeSoon();
+  void FreeOneDead();
 
   std::size_t budget_bytes_;
   std::size_t size_bytes_ = 0;
   std::uint64_t misses_ = 0;
   internal::LinkedList<Slot> clock_;
+  std::deque<Dead> dead_;  // They count until they are freed, and are the first to be evicted.
+  std::optional<io::Timer> freeing_;
 };
 
 }  // namespace neap::table

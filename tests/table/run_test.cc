@@ -44,6 +44,21 @@ class RunTest : public testing::Test {
   std::shared_ptr<TestSource> source_;
 };
 
+TEST_F(RunTest, ADeadRunsPagesAreFreedAFewAtATime) {
+  Cache cache(64 * kMiB, world_.AddMachine("host").runtime());
+  const Model model = Plain(20'000);
+  auto run = Open(Build(model, Compression::kNone, kBlockBytes), cache);
+  for (std::uint64_t i = 0; i < 20'000; i += 20) ExpectLookup(*run, model, Key(2 * i));
+  const std::size_t cached_bytes = cache.size_bytes();
+  ASSERT_GT(cached_bytes, kMiB);
+  run.reset();
+  world_.RunFor(5ms);
+  EXPECT_GT(cache.size_bytes(), cached_bytes / 2);
+  EXPECT_LT(cache.size_bytes(), cached_bytes);
+  world_.RunFor(1s);
+  EXPECT_EQ(cache.size_bytes(), 0);
+}
+
 TEST_F(RunTest, LookupsAndScansMatchTheModel) {
   for (std::uint64_t seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
