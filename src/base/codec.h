@@ -224,6 +224,13 @@ class Decoder {
     });
   }
 
+  // Bytes whose number is known.
+  std::string_view TakeBytes(std::size_t size) {
+    if (!Require(size <= rest_.size())) return {};
+    rest_.remove_prefix(size);
+    return {rest_.data() - size, size};
+  }
+
   template <class T>
   T Take() {
     T value{};

@@ -62,7 +62,7 @@ table::RangeSet Reach::Trim(const table::RangeSet& deleted) const {
 class RunBuilder::Packer {
  public:
   Packer(const Context& context, Reach older)
-      : writer_(context.settings.compression),
+      : writer_(context.settings.compression, context.shared.runtime.format()),
         reach_(std::move(older)),
         now_(ToExpiry(context.Horizon())) {}
 
@@ -88,7 +88,7 @@ class RunBuilder::Packer {
   }
 
   // A run that holds nothing has no bytes.
-  [[nodiscard]] std::string Take() { return empty_ ? "" : writer_.Take(); }
+  [[nodiscard]] Bytes Take() { return empty_ ? Bytes() : writer_.Take(); }
   [[nodiscard]] const table::Counts& counts() const { return counts_; }
   [[nodiscard]] Expiry gone_by() const { return gone_by_; }
 
@@ -145,7 +145,7 @@ Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
     return packer->Take();
   };
   Shared& shared = context_.shared;
-  std::string packed = trivial ? work() : co_await io::Offload(shared.runtime, std::move(work));
+  Bytes packed = trivial ? work() : co_await io::Offload(shared.runtime, std::move(work));
   if (packed.empty()) co_return {};
   if (!file_) {
     const files::ErrandRef errand = shared.store.errands().Begin(
@@ -153,7 +153,7 @@ Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
     NEAP_CO_LET(file_, co_await shared.store.Create(context_.db, floor_, errand));
   }
   shared.counters.flush_output_bytes += packed.size();
-  co_return co_await file_->Append(Bytes(std::move(packed)));
+  co_return co_await file_->Append(std::move(packed));
 }
 
 }  // namespace neap::engine

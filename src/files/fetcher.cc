@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "files/cook.h"
 
 namespace neap::files {
 namespace {
@@ -84,6 +85,9 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
     const Semaphore::Permit slot = co_await AwaitSlot(transfer, source.address);
     if (!transfer.writer)
       transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, transfer.errand, lane);
+    if (std::exchange(transfer.supply.try_recipe, false)) {
+      NEAP_CO_TRY(co_await FollowRecipe(transfer, source));
+    }
     NEAP_CO_LET(const Result<> pulled, co_await Pull(transfer, source));
     if (!pulled) {
       Rare<"files: source failed">();
@@ -109,6 +113,17 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   }
   co_return Fail(ErrorKind::kUnavailable, "cannot fetch {}: {}",
                  folder_.PathOf(transfer.file->db(), transfer.info.id), why);
+}
+
+Task<Result<>> Fetcher::FollowRecipe(Transfer& transfer, Source source) {
+  if (runtime_.format() < Format::kV2) co_return {};
+  const DbId db = transfer.supply.db;
+  const auto ask = [&](std::uint64_t step) {
+    return transfer.dialer.Call(source.address, ReadRecipe{db, transfer.info.id, step},
+                                source.patience);
+  };
+  co_return co_await Cook(runtime_, folder_, db, ask, transfer.info.size_bytes, *transfer.writer,
+                          *transfer.errand);
 }
 
 Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {

@@ -47,6 +47,7 @@ struct Supply {
   std::vector<Address> peers;
   rpc::Channel* channel = nullptr;  // If set, the only peer is at the other end of this.
   bool patient = true;              // If not, a silent peer is asked only once.
+  bool try_recipe = false;  // The first peer may have just made it from files that are here.
 };
 
 class Fetcher {
@@ -82,6 +83,7 @@ class Fetcher {
   class Claim;
 
   Task<Result<>> Copy(Transfer& transfer);
+  Task<Result<>> FollowRecipe(Transfer& transfer, Source source);
   // The outer error is this host's, and the inner the source's.
   Task<Result<Result<>>> Pull(Transfer& transfer, Source source);
   Task<Semaphore::Permit> AwaitSlot(const Transfer& transfer, Address source);

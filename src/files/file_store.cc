@@ -22,7 +22,8 @@ FileStore::FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network,
     : runtime_(runtime),
       errands_(runtime, disk, options.piece_bytes),
       folder_(runtime, errands_, std::move(options.folder), options.max_open_files),
-      fetcher_(runtime, network, folder_) {}
+      fetcher_(runtime, network, folder_),
+      recipes_(options.recipe_bytes) {}
 
 Task<Result<std::map<DbId, std::vector<FileRef>>>> FileStore::Open() {
   NEAP_CO_LET(std::vector<FileRef> files, co_await folder_.Open());
@@ -33,6 +34,10 @@ Task<Result<std::map<DbId, std::vector<FileRef>>>> FileStore::Open() {
 
 void FileStore::Serve(rpc::Handlers& handlers) {
   handlers.On<ReadChunk>([this](rpc::Channel&, ReadChunk request) { return ServeChunk(request); });
+  handlers.On<ReadRecipe>(
+      [this](rpc::Channel&, ReadRecipe request) -> Task<Result<ReadRecipe::Reply>> {
+        co_return recipes_.Serve(request);
+      });
   handlers.On<DoubtFile>([this](rpc::Channel&, DoubtFile doubt) -> Task<Result<rpc::Done>> {
     if (rechecking_.size() < kMostRechecks && rechecking_.emplace(doubt.db, doubt.info.id).second) {
       scope_.Spawn(Recheck(doubt.db, doubt.info));

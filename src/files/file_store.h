@@ -16,6 +16,7 @@
 #include "files/fetcher.h"
 #include "files/file_folder.h"
 #include "files/file_writer.h"
+#include "files/recipe.h"
 #include "files/stored_file.h"
 #include "io/disk.h"
 #include "io/network.h"
@@ -30,6 +31,7 @@ class FileStore {
     std::string folder = "files";
     std::size_t max_open_files = 512;
     std::size_t piece_bytes = kPieceBytes;  // See Pace.
+    std::size_t recipe_bytes = 512 * kMiB;
   };
 
   FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
@@ -48,6 +50,7 @@ class FileStore {
   [[nodiscard]] std::size_t CountSound(DbId db) const { return folder_.CountSound(db); }
   // Whatever takes an errand is done as part of that. With none, it is a flush, and due now.
   [[nodiscard]] Errands& errands() { return errands_; }
+  [[nodiscard]] Recipes& recipes() { return recipes_; }
   // With Lane::kCold the file is kept out of the page cache, for a host that will not read it.
   Task<Result<std::unique_ptr<FileWriter>>> Create(DbId db, Instant floor,
                                                    ErrandRef errand = nullptr,
@@ -91,6 +94,7 @@ class FileStore {
   Errands errands_;
   FileFolder folder_;
   Fetcher fetcher_;
+  Recipes recipes_;
   std::uint64_t verified_bytes_ = 0;
   std::set<std::pair<DbId, FileId>> rechecking_;
   Scope scope_;

@@ -31,7 +31,7 @@ Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
   co_return {};
 }
 
-Task<Result<rpc::Done>> Acknowledge(Task<Result<>> task) {
+Task<Result<rpc::Done>> Acknowledge(Task<Result<table::SymbolSet>> task) {
   NEAP_CO_TRY(co_await task);
   co_return rpc::Done{};
 }
@@ -80,7 +80,7 @@ Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<ReadInput>(ask);
   handlers.On<WriteOutput>(ask);
   handlers.On<SkimInput>(ask);
-  handlers.On<WritePatch>(ask);
+  handlers.On<WritePiece>(ask);
   handlers.On<Ping>(ask);
 }
 
@@ -89,14 +89,15 @@ Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, cons
       line_(line),
       progress_(std::make_shared<Progress>(runtime)),
       errand_(store.errands().Begin(TermsOf(job))),
-      inputs_(job, errand_),
-      output_(store, inputs_, job.claim.tenant, job.floor, errand_) {
+      format_(runtime.format()),
+      inputs_(runtime, job, errand_),
+      output_(runtime, store, inputs_, job, format_, errand_) {
   line_.attempt = this;
 }
 
 Task<Result<Outcome>> Attempt::Run(Offer offer) {
   NEAP_CO_TRY(co_await errand_->Reserve());
-  const Result<Offer::Reply> reply = co_await Call(offer);
+  const Result<Offer::Reply> reply = co_await Call(std::move(offer));
   if (inputs_.error()) co_return Failure(*inputs_.error());
   if (!reply) {
     Rare<"pool: a worker failed a job">();
@@ -129,24 +130,25 @@ Task<Result<Bytes>> Attempt::On(ReadInput read) {
 }
 
 Task<Result<Bytes>> Attempt::On(SkimInput skim) {
-  return Own(inputs_.Skim(skim.excerpt, std::move(skim.parts)));
+  return Own(inputs_.Skim(skim.input, std::move(skim.stride)));
 }
 
 Task<Result<rpc::Done>> Attempt::On(WriteOutput write) {
-  return Acknowledge(output_.Write({std::move(write.piece.bytes), write.piece.end}));
-}
-
-Task<Result<rpc::Done>> Attempt::On(WritePatch write) {
   return Acknowledge(output_.Write(
-      {.content = std::move(write.patch), .end = write.end, .holes = std::move(write.holes)}));
+      {.patch = files::Patch::Whole(std::move(write.piece.bytes)), .end = write.piece.end}));
 }
 
-Task<Result<Offer::Reply>> Attempt::Call(const Offer& offer) {
+Task<Result<table::SymbolSet>> Attempt::On(WritePiece write) {
+  return output_.Write(std::move(write.piece));
+}
+
+Task<Result<Offer::Reply>> Attempt::Call(Offer offer) {
   const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
-  if (line_.makes_patches) {
-    Result<Offer::Reply> reply = co_await line_.channel->Call(PatchOffer{offer}, kForever);
-    if (reply || progress_->started || reply.error().kind != ErrorKind::kInvalid) co_return reply;
-    line_.makes_patches = false;
+  if (format_ >= Format::kV2) {
+    offer.plan.format = format_;
+    // A piece is sent when it is nearly full, and the host does not write it all in one turn.
+    offer.plan.piece_bytes =
+        std::clamp(2 * errand_->piece_bytes(), table::Plan::kLeastPieceBytes, kMiB);
   }
   co_return co_await line_.channel->Call(offer, kForever);
 }

@@ -36,7 +36,6 @@ struct Line {
   Line(io::Runtime& runtime, io::Network& network, Address address);
 
   Address worker;
-  bool makes_patches = true;  // Until the worker shows that it doesn't.
   Attempt* attempt = nullptr;
   Uptime idle_since;
   rpc::Handlers handlers;
@@ -64,15 +63,16 @@ class Attempt {
   Task<Result<Bytes>> On(ReadInput read);
   Task<Result<Bytes>> On(SkimInput skim);
   Task<Result<rpc::Done>> On(WriteOutput write);
-  Task<Result<rpc::Done>> On(WritePatch write);
+  Task<Result<table::SymbolSet>> On(WritePiece write);
 
-  Task<Result<Offer::Reply>> Call(const Offer& offer);
+  Task<Result<Offer::Reply>> Call(Offer offer);
   Task<Result<Bytes>> Own(Task<Result<Bytes>> read);
 
   io::Runtime& runtime_;
   Line& line_;
   std::shared_ptr<Progress> progress_;
   files::ErrandRef errand_;
+  Format format_;
   Inputs inputs_;
   OutputWriter output_;
   Scope scope_;

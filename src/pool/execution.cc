@@ -46,22 +46,21 @@ class HostFile final : public table::Source {
   Offer::File file_;
 };
 
-table::Skimmer SkimmerOf(rpc::Channel& channel, std::uint32_t input) {
-  return
-      [&channel, input](std::uint64_t offset, std::size_t size, std::vector<table::Extent> parts) {
-        return channel.Call(SkimInput{{input, offset, size}, std::move(parts)}, kHostLimit);
-      };
+table::Skim SkimOf(rpc::Channel& channel, std::uint32_t input) {
+  return [&channel, input](table::Stride stride) {
+    return channel.Call(SkimInput{input, std::move(stride)}, kHostLimit);
+  };
 }
 
-std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer,
-                                                bool skims) {
+std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer) {
+  const bool skims = offer.plan.format >= Format::kV2;
   std::vector<std::vector<table::Input>> slices;
   std::uint32_t number = 0;
   for (const auto& files : offer.slices) {
     auto& inputs = slices.emplace_back();
     for (const Offer::File& file : files) {
       inputs.push_back({std::make_shared<HostFile>(channel, number, file), file.checksum});
-      if (skims && !file.bytes) inputs.back().skimmer = SkimmerOf(channel, number);
+      if (skims && !file.bytes) inputs.back().skim = SkimOf(channel, number);
       ++number;
     }
   }
@@ -70,44 +69,57 @@ std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Off
 
 class HostOutlet final : public table::Outlet {
  public:
-  HostOutlet(rpc::Channel& channel, bool takes_patches, Meter& meter)
-      : channel_(channel), takes_patches_(takes_patches), meter_(meter) {}
+  HostOutlet(rpc::Channel& channel, Format format, Meter& meter)
+      : channel_(channel), format_(format), meter_(meter) {}
 
   Task<> Pace(std::size_t input_bytes) override { return meter_.Pace(input_bytes); }
   void OnComputed(Duration time) override { meter_.OnComputed(time); }
 
   Task<Result<>> Write(table::Piece piece) override {
-    if (writes_.size() == kWritesAhead) {
-      NEAP_CO_TRY(co_await writes_.front());
-      writes_.pop_front();
-    }
-    meter_.OnOutput(piece.size_bytes);
-    if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
-      writes_.push_back(channel_.Call(
-          WritePatch{std::move(*patch), piece.end, std::move(piece.holes)}, kHostLimit));
+    if (writes_.size() == kWritesAhead) NEAP_CO_TRY(co_await AwaitOldest());
+    meter_.OnOutput(piece.patch.size_bytes);
+    if (format_ == Format::kV1) {
+      const WriteOutput write{{std::move(piece.patch.fresh), piece.end}};
+      writes_.push_back(FindingNothing(channel_.Call(write, kHostLimit)));
     } else {
-      const WriteOutput write{{std::get<Bytes>(piece.content), piece.end}};
-      writes_.push_back(channel_.Call(write, kHostLimit));
+      // Most are found in the first piece, and then the host need not look any more.
+      std::erase_if(piece.sought,
+                    [this](char code) { return found_.find(code) != std::string::npos; });
+      writes_.push_back(channel_.Call(WritePiece{std::move(piece)}, kHostLimit));
     }
     co_return {};
   }
 
-  [[nodiscard]] bool takes_patches() const override { return takes_patches_; }
+  Task<Result<table::SymbolSet>> TakeFoundSymbols() override {
+    while (!writes_.empty()) NEAP_CO_TRY(co_await AwaitOldest());
+    co_return std::exchange(found_, {});
+  }
 
  private:
+  static Task<Result<table::SymbolSet>> FindingNothing(Task<Result<rpc::Done>> write) {
+    NEAP_CO_TRY(co_await write);
+    co_return table::SymbolSet();
+  }
+
+  Task<Result<>> AwaitOldest() {
+    NEAP_CO_LET(const table::SymbolSet found, co_await writes_.front());
+    writes_.pop_front();
+    found_ += found;
+    co_return {};
+  }
+
   rpc::Channel& channel_;
-  bool takes_patches_;
+  Format format_;
   Meter& meter_;
-  std::deque<Task<Result<rpc::Done>>> writes_;
+  std::deque<Task<Result<table::SymbolSet>>> writes_;
+  table::SymbolSet found_;
 };
 
 }  // namespace
 
-Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer,
-                       bool takes_patches, Meter& meter) {
-  HostOutlet outlet(host, takes_patches, meter);
-  co_return co_await table::Compact(runtime, offer.plan, InputsOf(host, offer, takes_patches),
-                                    outlet);
+Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter) {
+  HostOutlet outlet(host, offer.plan.format, meter);
+  co_return co_await table::Compact(runtime, offer.plan, InputsOf(host, offer), outlet);
 }
 
 }  // namespace neap::pool

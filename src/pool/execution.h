@@ -19,7 +19,6 @@ class Meter {
 };
 
 // It does not wait for its last writes, so the slot is free while the host syncs them.
-Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer,
-                       bool takes_patches, Meter& meter);
+Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter);
 
 }  // namespace neap::pool

@@ -3,59 +3,51 @@
 
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/checksum.h"
-#include "base/sync.h"
+#include "files/patch.h"
 #include "pool/job.h"
-#include "table/patch.h"
 
 namespace neap::pool {
 
 // It checks whatever a worker asks for. The job must outlive it.
 class Inputs {
  public:
-  Inputs(const Job& job, files::ErrandRef errand);
+  Inputs(io::Runtime& runtime, const Job& job, files::ErrandRef errand);
+  ~Inputs();
 
-  // These two keep the latest few MiB, for the next two to draw on.
-  Task<Result<Bytes>> Serve(table::Excerpt excerpt);
-  // See table::Skimmer.
-  Task<Result<Bytes>> Skim(table::Excerpt excerpt, std::vector<table::Extent> parts);
+  Task<Result<Bytes>> Serve(files::Excerpt excerpt);
+  // See table::Skim. It keeps the latest few MiB that it read, for Recall.
+  Task<Result<Bytes>> Skim(std::uint32_t input, table::Stride stride);
+  // The bytes of the patch's excerpts.
+  Task<Result<std::vector<Bytes>>> Recall(const files::Patch& patch);
 
-  Task<Result<Bytes>> Apply(table::Patch patch);
-  // Puts a verified block in each of the holes.
-  Task<Result<Bytes>> Fill(Bytes bytes, std::vector<table::Hole> holes);
-  // For a job whose output turns out to draw on nothing.
-  void Forget() { served_.clear(); }
-
+  // For a patch that made the wrong bytes. Reads its inputs through, to see if one is to blame.
+  Task<> Inspect(const files::Patch& patch);
   void ReportDamage(std::uint32_t input);
   // Why an input is of no use, if one is.
   [[nodiscard]] const std::optional<Error>& error() const { return error_; }
+  // Absent unless all are stored files.
+  [[nodiscard]] std::optional<std::vector<FileId>> ids() const;
 
  private:
-  struct File {
-    explicit File(const Input& given) : input(given) {}
-
-    const Input& input;
-    std::uint64_t recalled_offset = 0;  // Output goes through an input in order.
-    Semaphore skim_turn{1};
-    std::uint64_t skimmed_bytes = 0;
-    RunningChecksum skimmed_checksum;
-  };
-  struct Served {
-    table::Excerpt excerpt;
+  class File;
+  struct Kept {
+    files::Excerpt excerpt;
     Bytes bytes;
   };
 
-  [[nodiscard]] Result<File*> FileOf(const table::Excerpt& excerpt);
-  void Keep(const table::Excerpt& excerpt, const Bytes& bytes);
-  Task<Result<Bytes>> Recall(table::Excerpt wanted);
-  Failure Condemn(File& file, Failure why);
+  [[nodiscard]] Result<> CheckInside(const files::Excerpt& excerpt) const;
+  Task<Result<Bytes>> Read(files::Excerpt excerpt, io::Lane lane);
+  void Keep(const files::Excerpt& excerpt, const Bytes& bytes);
+  [[nodiscard]] std::optional<Bytes> FindKept(const files::Excerpt& wanted) const;
 
   files::ErrandRef errand_;
-  std::deque<File> files_;
-  std::deque<Served> served_;  // Oldest first.
+  std::vector<std::shared_ptr<File>> files_;
+  std::deque<table::Skimmer> skimmers_;
+  std::deque<Kept> kept_;  // Oldest first.
   std::optional<Error> error_;
 };
 

@@ -37,6 +37,8 @@ struct Output {
   files::FileRef file;  // Durable on this host.
   FileInfo info;
   table::Counts counts;
+  // While this is held, other replicas that fetch the file make it from their own inputs.
+  std::shared_ptr<const files::Recipe> recipe;
 };
 
 struct Outcome {

@@ -1,56 +1,93 @@
 #include "pool/output_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
+#include "base/rare.h"
+#include "io/crunch.h"
 #include "pool/protocol.h"
 
 namespace neap::pool {
 
-Task<Result<>> OutputWriter::Write(table::Piece piece) {
-  const Promise<Result<>> written;
+OutputWriter::OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs,
+                           const Job& job, Format format, files::ErrandRef errand)
+    : runtime_(runtime),
+      store_(store),
+      inputs_(inputs),
+      db_(job.claim.tenant),
+      floor_(job.floor),
+      format_(format),
+      errand_(std::move(errand)) {}
+
+Task<Result<table::SymbolSet>> OutputWriter::Write(table::Piece piece) {
+  const Promise<Result<table::SymbolSet>> written;
   if (queued_ < kWritesAhead) {
     ++queued_;
     scope_.Spawn(TakeTurn(std::move(piece), written));
   } else {
     health_ = Fail(ErrorKind::kUnavailable, "a worker sent output faster than it may");
-    written.Set(health_);
+    written.Set(Failure(health_.error()));
   }
   return written.Get();
 }
 
-Task<> OutputWriter::TakeTurn(table::Piece piece, Promise<Result<>> written) {
+Task<> OutputWriter::TakeTurn(table::Piece piece, Promise<Result<table::SymbolSet>> written) {
   const Semaphore::Permit permit = co_await turn_.Acquire();
-  if (health_) {
-    if (Result<> stored = co_await Store(std::move(piece)); !stored) health_ = std::move(stored);
-  }
+  Result<table::SymbolSet> found = co_await Store(std::move(piece));
+  if (!found) health_ = Failure(found.error());
   --queued_;
   dequeued_.NotifyAll();
-  written.Set(health_);
+  written.Set(std::move(found));
 }
 
-Task<Result<>> OutputWriter::Store(table::Piece piece) {
-  if (!file_) {
-    NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_));
+Task<Result<table::SymbolSet>> OutputWriter::Store(table::Piece piece) {
+  NEAP_CO_TRY(health_);
+  if (!file_) NEAP_CO_TRY(co_await BeginFile());
+  const std::optional<table::Piece::End> end = piece.end;
+  table::Assembled made{piece.patch.fresh};
+  if (format_ >= Format::kV2) {
+    NEAP_CO_LET(made, co_await Assemble(std::move(piece)));
   }
-  if (auto* patch = std::get_if<table::Patch>(&piece.content)) {
-    NEAP_CO_LET(piece.content, co_await inputs_.Apply(std::move(*patch)));
-  } else {
-    inputs_.Forget();
-  }
-  Bytes bytes = std::get<Bytes>(std::move(piece.content));
-  checksum_.Add(bytes.view());
-  if (!piece.holes.empty()) {
-    NEAP_CO_LET(bytes, co_await inputs_.Fill(bytes, std::move(piece.holes)));
-  }
-  NEAP_CO_TRY(co_await file_->Append(std::move(bytes)));
-  if (!piece.end) co_return {};
+  NEAP_CO_TRY(co_await file_->Append(std::move(made.bytes)));
+  if (end) NEAP_CO_TRY(co_await EndFile(*end));
+  co_return std::move(made.found);
+}
 
+Task<Result<>> OutputWriter::BeginFile() {
+  NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_));
+  if (auto ids = inputs_.ids(); ids && format_ >= Format::kV2) {
+    recipe_ = store_.recipes().Begin(db_, file_->info().id, *std::move(ids));
+  }
+  co_return {};
+}
+
+// Nothing reaches the file unchecked, so the other replicas need only make the same bytes.
+Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
+  const files::Patch patch = piece.patch;
+  NEAP_CO_LET(std::vector<Bytes> excerpts, co_await inputs_.Recall(patch));
+  Result<table::Assembled> made = co_await io::Crunch(
+      runtime_, patch.size_bytes, [piece = std::move(piece), excerpts = std::move(excerpts)] {
+        return table::Assemble(piece, excerpts);
+      });
+  if (made) {
+    if (recipe_ && !made->bytes.empty()) recipe_->Add(patch, made->checksum);
+    co_return made;
+  }
+  if (made.error().kind == ErrorKind::kDamaged) co_await inputs_.Inspect(patch);
+  if (inputs_.error()) co_return Failure(*inputs_.error());
+  Rare<"pool: a wrong patch was refused">();
+  spdlog::error("refused a worker's patch that makes the wrong bytes");
+  co_return Fail(ErrorKind::kUnavailable, "a worker sent a patch that makes the wrong bytes");
+}
+
+Task<Result<>> OutputWriter::EndFile(table::Piece::End end) {
   NEAP_CO_LET(files::WrittenFile written, co_await file_->Finish());
   file_.reset();
-  if (std::exchange(checksum_, {}).value() != piece.end->checksum) {
+  if (format_ == Format::kV1 && written.info.checksum != end.checksum) {
     co_return Fail(ErrorKind::kUnavailable, "a job's output was damaged on its way");
   }
-  outputs_.push_back({std::move(written.file), written.info, piece.end->counts});
+  outputs_.push_back({std::move(written.file), written.info, end.counts, std::move(recipe_)});
   co_return {};
 }
 

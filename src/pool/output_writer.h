@@ -16,25 +16,31 @@ namespace neap::pool {
 // Destroying it removes whatever Finish has not returned.
 class OutputWriter {
  public:
-  OutputWriter(files::FileStore& store, Inputs& inputs, DbId db, Instant floor,
-               files::ErrandRef errand)
-      : store_(store), inputs_(inputs), db_(db), floor_(floor), errand_(std::move(errand)) {}
+  // `format` is the job's.
+  OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs, const Job& job,
+               Format format, files::ErrandRef errand);
 
-  // Queues the piece at once. The task only waits for it, and may outlive the writer.
-  Task<Result<>> Write(table::Piece piece);
+  // Queues the piece at once. The task only waits for it, and may outlive the writer. It returns
+  // those of the symbols sought that the piece uses.
+  Task<Result<table::SymbolSet>> Write(table::Piece piece);
   // Waits until all that was queued is durable.
   Task<Result<std::vector<Output>>> Finish();
   // The first failure, after which nothing more is stored.
   [[nodiscard]] const Result<>& health() const { return health_; }
 
  private:
-  Task<> TakeTurn(table::Piece piece, Promise<Result<>> written);
-  Task<Result<>> Store(table::Piece piece);
+  Task<> TakeTurn(table::Piece piece, Promise<Result<table::SymbolSet>> written);
+  Task<Result<table::SymbolSet>> Store(table::Piece piece);
+  Task<Result<>> BeginFile();
+  Task<Result<table::Assembled>> Assemble(table::Piece piece);
+  Task<Result<>> EndFile(table::Piece::End end);
 
+  io::Runtime& runtime_;
   files::FileStore& store_;
   Inputs& inputs_;
   DbId db_;
   Instant floor_;
+  Format format_;
   files::ErrandRef errand_;
 
   Result<> health_;
@@ -42,7 +48,7 @@ class OutputWriter {
   Signal dequeued_;
   Semaphore turn_{1};
   std::unique_ptr<files::FileWriter> file_;
-  RunningChecksum checksum_;  // Of the bytes of `file_` that the worker has seen.
+  std::shared_ptr<files::Recipe> recipe_;  // Of `file_`. May be null.
   std::vector<Output> outputs_;
   Scope scope_;
 };

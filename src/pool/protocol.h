@@ -42,15 +42,6 @@ struct Offer {
       within;  // It is running elsewhere. Refuse it unless it can be done so soon.
 };
 
-// An offer whose inputs may be skimmed, and whose output may come as patches. A worker of version
-// 0.1 fails it with kInvalid, as it does any call that it doesn't know.
-struct PatchOffer {
-  static constexpr rpc::Type kType = 37;
-  using Reply = Offer::Reply;
-
-  Offer offer;
-};
-
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.
 
 struct Pong {
@@ -89,8 +80,7 @@ struct InputDamaged {
   std::uint32_t input = 0;
 };
 
-// Answered once it is written. No more than kWritesAhead are unanswered at a time, patches
-// included.
+// For a job of format 1. Answered once it is written. No more than kWritesAhead are unanswered.
 struct WriteOutput {
   static constexpr rpc::Type kType = 36;
   using Reply = rpc::Done;
@@ -103,27 +93,24 @@ struct WriteOutput {
   Piece piece;
 };
 
-// As WriteOutput, after a PatchOffer.
-struct WritePatch {
-  static constexpr rpc::Type kType = 38;
-  using Reply = rpc::Done;
+// In place of WriteOutput, from format 2.
+struct WritePiece {
+  static constexpr rpc::Type kType = 40;
+  using Reply = table::SymbolSet;  // Those of the symbols sought that it uses.
 
-  table::Patch patch;
-  std::optional<table::Piece::End> end;
-  std::vector<table::Hole> holes;
+  table::Piece piece;
 };
 
-// After a PatchOffer, in place of ReadInput for all of an input's windows. See table::Skimmer.
+// From format 2, in place of ReadInput for all of an input's windows. See table::Skim.
 struct SkimInput {
-  static constexpr rpc::Type kType = 39;
+  static constexpr rpc::Type kType = 41;
   using Reply = Bytes;
 
-  table::Excerpt excerpt;
-  std::vector<table::Extent> parts;
+  std::uint32_t input = 0;
+  table::Stride stride;
 };
 
 inline constexpr std::size_t kWritesAhead = 4;
 inline constexpr std::size_t kMaxReadBytes = 4 * kMiB;
-static_assert(table::kMaxSkimBytes <= kMaxReadBytes);
 
 }  // namespace neap::pool

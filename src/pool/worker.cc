@@ -127,12 +127,8 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
       admission_(options_.limits),
       pacer_(runtime, options_.rate_bytes_per_s),
       server_(runtime, handlers_) {
-  handlers_.On<Offer>([this](rpc::Channel& channel, Offer offer) {
-    return Serve(channel, std::move(offer), false);
-  });
-  handlers_.On<PatchOffer>([this](rpc::Channel& channel, PatchOffer message) {
-    return Serve(channel, std::move(message.offer), true);
-  });
+  handlers_.On<Offer>(
+      [this](rpc::Channel& channel, Offer offer) { return Serve(channel, std::move(offer)); });
   handlers_.On<GetStats>(
       [this](rpc::Channel&, GetStats) -> Task<Result<WorkerStats>> { co_return stats(); });
   SetRate(options_.rate_bytes_per_s);
@@ -154,7 +150,7 @@ Task<Result<>> Worker::Run() {
   for (Signal never;;) co_await never.Wait();
 }
 
-Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, bool takes_patches) {
+Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   Job job(*this, channel, offer.claim.share);
   std::uint64_t bytes = 0;
   for (const auto& files : offer.slices) {
@@ -178,7 +174,7 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer, boo
 
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
-  const Result<> done = co_await Execute(runtime_, channel, offer, takes_patches, job);
+  const Result<> done = co_await Execute(runtime_, channel, offer, job);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);

@@ -42,7 +42,7 @@ class Worker {
  private:
   class Job;
 
-  Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer, bool takes_patches);
+  Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer);
   [[nodiscard]] bool TooSlow(std::uint64_t bytes, std::optional<Duration> within) const;
   void StartJobs();
 

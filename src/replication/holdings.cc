@@ -229,13 +229,14 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
   for (const FileInfo& info : stock.files) {
     if (!context_.files.Find(record_.id, info.id)) terms.write_bytes += info.size_bytes;
   }
-  const Address source = primary->peer;
+  const files::Supply supply{
+      .db = record_.id, .peers = {primary->peer}, .try_recipe = stock.of_job};
   const files::ErrandRef errand = context_.files.errands().Begin(terms);
   if (terms.write_bytes > 0) NEAP_CO_TRY(co_await errand->Reserve());
   std::vector<Task<Result<files::FileRef>>> fetches;
   fetches.reserve(stock.files.size());
   for (const FileInfo& info : stock.files) {
-    fetches.push_back(context_.files.Fetch(record_.id, info, {source}, stock.floor, errand));
+    fetches.push_back(context_.files.FetchFrom(record_.id, info, supply, stock.floor, errand));
   }
   Spares spares;
   for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {

@@ -1,1 +1,1 @@
-neap_part(table USES neap_io lz4 zstd TESTS_USE neap_sim)
+neap_part(table USES neap_files lz4 zstd TESTS_USE neap_sim)

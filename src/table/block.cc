@@ -61,37 +61,84 @@ std::uint64_t Digits(const char* bytes) { return boost::endian::endian_reverse(L
 
 }  // namespace
 
-Result<std::shared_ptr<const Block>> Block::Decode(const Child& line, const Bytes& stored) {
-  NEAP_TRY(Verify(line.extent, stored.view()));
-  const Result<StoredBlock> columns = neap::Decode<StoredBlock>(stored);
+Result<std::shared_ptr<const Block>> Block::Decode(const Child& line, const Bytes& stored,
+                                                   const Style& style) {
   auto block = std::make_shared<Block>();
-  if (!columns || !block->Unpack(*columns, line.entries) || !block->ExpandKeys(*columns) ||
-      block->key(0) != line.first_key || block->key(block->size() - 1) != line.last_key) {
-    return Damaged("a malformed block", line.extent.offset);
+  if (style.loose()) {
+    NEAP_LET(const std::string_view skeleton, VerifyLoose(line.extent, stored.view()));
+    block->form_ = Form::kLoose;
+    if (block->TakeSkeleton(line, skeleton) && block->DecodeValues(stored.view(), style)) {
+      return block;
+    }
+  } else {
+    NEAP_TRY(Verify(line.extent, stored.view()));
+    if (block->Unpack(line, stored)) return block;
   }
-  return block;
+  return Damaged("a malformed block", line.extent.offset);
 }
 
-bool Block::Unpack(const StoredBlock& stored, std::size_t entries) {
-  const auto& [key_bytes, keys, values] = stored;
-  if (entries == 0 || entries > keys.raw_bytes || keys.raw_bytes > kMaxKeyColumnBytes ||
-      key_bytes > kMaxKeyColumnBytes || values.raw_bytes > kMaxValueBytes) {
+Result<std::shared_ptr<const Block>> Block::DecodeSkeleton(const Child& line,
+                                                           std::string_view skeleton) {
+  NEAP_TRY(Verify(line.extent, skeleton));
+  auto block = std::make_shared<Block>();
+  block->form_ = Form::kSkeleton;
+  if (block->TakeSkeleton(line, skeleton)) return block;
+  return Damaged("a malformed block", line.extent.offset);
+}
+
+bool Block::Unpack(const Child& line, const Bytes& stored) {
+  const Result<StoredBlock> columns = neap::Decode<StoredBlock>(stored);
+  if (!columns) return false;
+  const auto& [key_bytes, keys, values] = *columns;
+  const Totals totals{key_bytes, values.raw_bytes};
+  return Allocate(line.entries, totals, keys.raw_bytes) &&
+         Decompress(keys.compression, keys.stored, {coded_keys_, keys.raw_bytes}) &&
+         Decompress(values.compression, values.stored, {values_, values.raw_bytes}) &&
+         ExpandKeys<false>(line, totals, keys.raw_bytes);
+}
+
+bool Block::TakeSkeleton(const Child& line, std::string_view skeleton) {
+  const std::optional<Totals> totals = Totals::TakeFrom(skeleton);
+  if (!totals || !Allocate(line.entries, *totals, skeleton.size())) return false;
+  skeleton.copy(coded_keys_, skeleton.size());
+  stored_offsets_ = std::make_unique_for_overwrite<std::uint32_t[]>(size_ + 1);  // NOLINT(*-arrays)
+  return ExpandKeys<true>(line, *totals, skeleton.size());
+}
+
+bool Block::DecodeValues(std::string_view stored, const Style& style) {
+  stored_offsets_.reset();
+  const Bytes entries(nullptr, stored);
+  Decoder decoder(entries);
+  for (std::size_t at = 0; at < size_; ++at) {
+    const CodedKey key = CodedKey::Take(decoder);
+    if (key.kind == EntryKind::kTombstone) continue;
+    if (!StoredValue::Take(decoder).Decode(style, {values_ + items_[at].value, key.value_bytes})) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Block::Allocate(std::size_t entries, const Totals& totals, std::size_t coded_bytes) {
+  if (entries == 0 || entries > coded_bytes || coded_bytes > kMaxKeyColumnBytes ||
+      totals.whole_key_bytes > kMaxKeyColumnBytes || totals.value_bytes > kMaxValueBytes) {
     return false;
   }
-  const std::size_t bytes = key_bytes + keys.raw_bytes + values.raw_bytes + (2 * kMarginBytes);
+  const std::size_t value_bytes = form_ == Form::kSkeleton ? 0 : totals.value_bytes;
+  const std::size_t bytes = totals.whole_key_bytes + coded_bytes + value_bytes + (2 * kMarginBytes);
   size_ = entries;
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)
   bytes_ = std::make_unique_for_overwrite<char[]>(bytes);        // NOLINT(*-c-arrays)
   keys_ = bytes_.get();
-  coded_keys_ = keys_ + key_bytes + kMarginBytes;
-  values_ = coded_keys_ + keys.raw_bytes + kMarginBytes;
-  return Decompress(keys.compression, keys.stored, {coded_keys_, keys.raw_bytes}) &&
-         Decompress(values.compression, values.stored, {values_, values.raw_bytes});
+  coded_keys_ = keys_ + totals.whole_key_bytes + kMarginBytes;
+  values_ = coded_keys_ + coded_bytes + kMarginBytes;
+  return true;
 }
 
-bool Block::ExpandKeys(const StoredBlock& stored) {
-  const Bytes column(nullptr, {coded_keys_, stored.keys.raw_bytes});
+template <bool IsSkeleton>
+bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t coded_bytes) {
+  const Bytes column(nullptr, {coded_keys_, coded_bytes});
   Decoder decoder(column);
   char* const keys = keys_;
   Item* const items = items_.get();
@@ -99,20 +146,26 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
   KeyJoiner joiner;
   std::size_t key_end = 0;
   std::size_t value_end = 0;
+  std::uint64_t left_out_bytes = 0;  // By the skeleton so far, less its digests.
   const auto start_item = [&](std::size_t at) {
     items[at] = {static_cast<std::uint32_t>(key_end),
                  static_cast<std::uint32_t>(column.size() - decoder.rest().size()),
                  static_cast<std::uint32_t>(value_end), EntryKind::kValue};
+    if constexpr (IsSkeleton) stored_offsets_[at] = items[at].coded_key + left_out_bytes;
   };
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     start_item(at);
     const auto [shared, kind, expiry, value_bytes, suffix] = CodedKey::Take(decoder);
     value_end += value_bytes;
+    if (IsSkeleton && kind != EntryKind::kTombstone) {
+      left_out_bytes += std::uint64_t{Coding::Take(decoder).stored_bytes} - kDigestBytes;
+      decoder.TakeBytes(kDigestBytes);
+    }
 
     const std::size_t key_size = shared + suffix.size();
     if (decoder.failed() || shared > previous.size() || key_size > kMaxKeyBytes ||
-        key_end + key_size > stored.whole_key_bytes ||
+        key_end + key_size > totals.whole_key_bytes ||
         (at > 0 && !Increases(previous, shared, suffix))) {
       return false;
     }
@@ -121,13 +174,15 @@ bool Block::ExpandKeys(const StoredBlock& stored) {
     key_end += key_size;
   }
   start_item(size_);
-  if (!decoder.rest().empty() || value_end != stored.values.raw_bytes) return false;
   prefix_bytes_ = CommonPrefix(key(0), previous);
-  return true;
+  return decoder.rest().empty() && value_end == totals.value_bytes && key(0) == line.first_key &&
+         previous == line.last_key &&
+         (!IsSkeleton || coded_bytes + left_out_bytes == line.extent.size_bytes);
 }
 
 Entry Block::entry(std::size_t at) const {
-  Entry entry{key(at), values(at, at + 1), std::nullopt, kind(at) == EntryKind::kTombstone};
+  Entry entry{key(at), {}, std::nullopt, kind(at) == EntryKind::kTombstone};
+  if (form_ != Form::kSkeleton) entry.value = values(at, at + 1);
   if (kind(at) == EntryKind::kExpiringValue) {
     const Bytes coded(nullptr, coded_keys(at, at + 1));
     Decoder decoder(coded);

@@ -9,14 +9,23 @@
 #include "base/bytes.h"
 #include "table/entry.h"
 #include "table/format.h"
+#include "table/loose.h"
 
 namespace neap::table {
 
 class Block {
  public:
-  // Checks `stored` against `line`, the index line that points to it. The block keeps none of it.
-  static Result<std::shared_ptr<const Block>> Decode(const Child& line, const Bytes& stored);
+  // What it was decoded from. A skeleton's entries have empty values.
+  enum class Form : std::uint8_t { kPacked, kLoose, kSkeleton };
 
+  // These check their bytes against `line`, the index line that points to the block, and keep none
+  // of them.
+  static Result<std::shared_ptr<const Block>> Decode(const Child& line, const Bytes& stored,
+                                                     const Style& style);
+  static Result<std::shared_ptr<const Block>> DecodeSkeleton(const Child& line,
+                                                             std::string_view skeleton);
+
+  [[nodiscard]] Form form() const { return form_; }
   // At least one.
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::string_view key(std::size_t at) const { return keys(at, at + 1); }
@@ -33,6 +42,7 @@ class Block {
   [[nodiscard]] std::string_view keys(std::size_t from, std::size_t to) const {
     return {keys_ + items_[from].key, keys_ + items_[to].key};
   }
+  // Unless it is packed, these are a part of its skeleton.
   [[nodiscard]] std::string_view coded_keys(std::size_t from, std::size_t to) const {
     return {coded_keys_ + items_[from].coded_key, coded_keys_ + items_[to].coded_key};
   }
@@ -40,7 +50,11 @@ class Block {
     return {values_ + items_[from].value, values_ + items_[to].value};
   }
 
-  [[nodiscard]] std::size_t value_offset(std::size_t at) const { return items_[at].value; }
+  [[nodiscard]] Totals totals(std::size_t from, std::size_t to) const {
+    return {items_[to].key - items_[from].key, items_[to].value - items_[from].value};
+  }
+  // Where a skeleton's entry starts in the stored block.
+  [[nodiscard]] std::size_t stored_offset(std::size_t at) const { return stored_offsets_[at]; }
 
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
@@ -53,9 +67,14 @@ class Block {
     EntryKind kind;
   };
 
-  [[nodiscard]] bool Unpack(const StoredBlock& stored, std::size_t entries);
-  [[nodiscard]] bool ExpandKeys(const StoredBlock& stored);
+  [[nodiscard]] bool Unpack(const Child& line, const Bytes& stored);
+  [[nodiscard]] bool TakeSkeleton(const Child& line, std::string_view skeleton);
+  [[nodiscard]] bool DecodeValues(std::string_view stored, const Style& style);
+  [[nodiscard]] bool Allocate(std::size_t entries, const Totals& totals, std::size_t coded_bytes);
+  template <bool IsSkeleton>
+  [[nodiscard]] bool ExpandKeys(const Child& line, const Totals& totals, std::size_t coded_bytes);
 
+  Form form_ = Form::kPacked;
   std::size_t size_ = 0;
   std::size_t prefix_bytes_ = 0;  // Shared by all of its keys.
   std::size_t memory_bytes_ = 0;
@@ -64,6 +83,7 @@ class Block {
   char* keys_ = nullptr;
   char* coded_keys_ = nullptr;
   char* values_ = nullptr;
+  std::unique_ptr<std::uint32_t[]> stored_offsets_;  // NOLINT(*-c-arrays): likewise
 };
 
 }  // namespace neap::table

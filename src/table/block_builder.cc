@@ -12,84 +12,102 @@
 namespace neap::table {
 namespace {
 
-EntryKind KindOf(const Entry& entry) {
-  if (entry.tombstone) return EntryKind::kTombstone;
-  return entry.expiry ? EntryKind::kExpiringValue : EntryKind::kValue;
-}
-
 // Readers pay for compression at every miss, so it has to save an eighth.
-StoredBlock::Column Choose(Compression compression, std::string_view raw, std::string_view packed) {
+StoredBlock::Column Pack(Compression compression, std::string_view raw, std::string& scratch) {
   const auto raw_bytes = static_cast<std::uint32_t>(raw.size());
-  if (packed.size() >= raw.size() - (raw.size() / 8)) {
-    return {Compression::kNone, raw_bytes, raw};
-  }
+  const std::string_view packed = Compress(compression, raw, scratch);
+  if (packed.size() >= raw.size() - (raw.size() / 8)) return {Compression::kNone, raw_bytes, raw};
   return {compression, raw_bytes, packed};
 }
 
 }  // namespace
 
 // Growing these by doubling would be a tenth of a small job's cost.
-BlockBuilder::BlockBuilder(Compression compression) : compression_(compression) {
+BlockBuilder::BlockBuilder(Style style) : style_(std::move(style)) {
   constexpr std::size_t kUsualEntries = 256;
   keys_.reserve(kBlockBytes / 4);
   values_.reserve(2 * kBlockBytes);
-  values_scratch_.reserve(2 * kBlockBytes);
   hashes_.reserve(kUsualEntries);
-  stretches_.reserve(kUsualEntries / 4);
-  loans_.reserve(kUsualEntries / 4);
+  if (style_.loose()) coder_.emplace(style_);
 }
 
 void BlockBuilder::Add(const Entry& entry) {
   NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
   NEAP_CHECK(!entry.tombstone || (entry.value.empty() && !entry.expiry));
-  AddKey(entry);
+  const std::string_view coded_key = AddKey(entry.key, CodedKey::Of(entry));
+  if (!coder_) {
+    values_.append(entry.value);
+  } else if (entry.tombstone) {
+    values_.append(coded_key);
+  } else {
+    const std::size_t start = keys_.size() - coded_key.size();
+    const StoredValue value = coder_->Code(entry.value);
+    Encoder encoder(keys_);
+    Coding{static_cast<std::uint32_t>(value.bytes.size()), value.symbols}.Put(encoder);
+    values_.append(keys_, start).append(value.bytes);
+    AppendDigest(keys_, value.bytes);
+  }
   Tally(entry);
   hashes_.push_back(HashKey(entry.key));
-  whole_key_bytes_ += entry.key.size();
-  values_.append(entry.value);
+  totals_.whole_key_bytes += entry.key.size();
+  totals_.value_bytes += entry.value.size();
   last_key_ = entry.key;
-  copied_to_.reset();
 }
 
-void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to,
-                        const std::shared_ptr<Origin>& origin) {
-  // Entries come one by one where each hides an older one.
-  const bool continues =
-      !stretches_.empty() && stretches_.back().origin == origin.get() && copied_to_ == from;
-  if (continues) {
-    keys_.append(block.coded_keys(from, to));
-  } else {
+void BlockBuilder::Copy(const Block& block, std::size_t from, std::size_t to, files::Place place) {
+  if (block.form() == Block::Form::kSkeleton) {
+    Borrow(block, from, to, place);
+  } else if (block.form() == Block::Form::kPacked && !style_.loose()) {
     // Only the first key follows a different key here than it did there.
-    AddKey(block.entry(from));
+    AddKey(block.key(from), CodedKey::Of(block.entry(from)));
     keys_.append(block.coded_keys(from + 1, to));
-    if (std::ranges::find(origins_, origin) == origins_.end()) origins_.push_back(origin);
-    stretches_.emplace_back() = {origin.get(), block.value_offset(from), values_.size()};
+    values_.append(block.values(from, to));
+  } else {
+    for (std::size_t at = from; at < to; ++at) Add(block.entry(at));
+    return;
   }
   for (std::size_t at = from; at < to; ++at) {
     if (block.kind(at) != EntryKind::kValue) Tally(block.entry(at));
     hashes_.push_back(HashKey(block.key(at)));
   }
-  whole_key_bytes_ += block.keys(from, to).size();
-  const std::string_view values = block.values(from, to);
-  stretches_.back().size += values.size();
-  copied_to_ = to;
-  values_.append(values);
+  const Totals added = block.totals(from, to);
+  totals_.whole_key_bytes += added.whole_key_bytes;
+  totals_.value_bytes += added.value_bytes;
   last_key_ = block.key(to - 1);
 }
 
-void BlockBuilder::AddKey(const Entry& entry) {
-  std::size_t shared = 0;
-  if (empty()) {
-    first_key_ = entry.key;
-  } else {
-    shared = CommonPrefix(last_key_, entry.key);
-    NEAP_CHECK(Before(std::string_view(last_key_).substr(shared), entry.key.substr(shared)));
+void BlockBuilder::Borrow(const Block& block, std::size_t from, std::size_t to,
+                          files::Place place) {
+  NEAP_CHECK(style_.loose());
+  const Bytes skeleton(nullptr, block.coded_keys(from, to));
+  Decoder decoder(skeleton);
+  const CodedKey old_key = CodedKey::Take(decoder);
+  const std::size_t old_key_bytes = skeleton.size() - decoder.rest().size();
+  const std::string_view new_key = AddKey(block.key(from), old_key);
+
+  // The first key may have to be spelt anew, since it follows a different one here.
+  std::size_t start = block.stored_offset(from);
+  if (new_key != skeleton.view().substr(0, old_key_bytes)) {
+    values_.append(new_key);
+    start += old_key_bytes;
   }
+  keys_.append(decoder.rest());
+  loans_.emplace_back() = {values_.size(), place.After(start), block.stored_offset(to) - start};
+}
+
+std::string_view BlockBuilder::AddKey(std::string_view key, CodedKey coded) {
+  coded.shared = 0;
+  if (empty()) {
+    first_key_ = key;
+  } else {
+    coded.shared = CommonPrefix(last_key_, key);
+    NEAP_CHECK(Before(std::string_view(last_key_).substr(coded.shared), key.substr(coded.shared)));
+  }
+  coded.suffix = key.substr(coded.shared);
+  const std::size_t start = keys_.size();
   Encoder encoder(keys_);
-  encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(KindOf(entry)));
-  if (entry.expiry) encoder.Put(*entry.expiry);
-  if (!entry.tombstone) encoder.Put(entry.value.size());
-  encoder.Put(entry.key.substr(shared));
+  coded.Put(encoder);
+  return std::string_view(keys_).substr(start);
 }
 
 void BlockBuilder::Tally(const Entry& entry) {
@@ -99,42 +117,35 @@ void BlockBuilder::Tally(const Entry& entry) {
   }
 }
 
-StoredBlock::Column BlockBuilder::PackKeys() {
+void BlockBuilder::SealPacked(files::PatchBuilder& out) {
   // Without their shared prefixes, keys are often too small a part to be worth LZ4's time.
-  const bool skip = compression_ == Compression::kLz4 && keys_.size() < values_.size() / 8;
-  return Choose(compression_, keys_,
-                skip ? std::string_view(keys_) : Compress(compression_, keys_, keys_scratch_));
+  const bool skip = style_.compression == Compression::kLz4 && keys_.size() < values_.size() / 8;
+  block_scratch_.clear();
+  Encoder(block_scratch_)
+      .Put(StoredBlock{totals_.whole_key_bytes,
+                       Pack(skip ? Compression::kNone : style_.compression, keys_, keys_scratch_),
+                       Pack(style_.compression, values_, values_scratch_)});
+  out.Append(block_scratch_);
+  line_.extent.checksum = Checksum(block_scratch_);
 }
 
-StoredBlock::Column BlockBuilder::PackValues() {
-  const std::string_view packed = CompressValues();
-  const StoredBlock::Column column = Choose(compression_, values_, packed);
-  if (column.compression != Compression::kNone) return column;
-  loans_.clear();
-  for (const auto& [origin, from, to, size] : stretches_) {
-    if (origin->compression() == Compression::kNone) {
-      NoteLoan(loans_, to, size, origin->place().After(from));
-    }
+void BlockBuilder::SealLoose(files::PatchBuilder& out) {
+  const std::string_view own = values_;
+  std::size_t done = 0;
+  for (const auto& [after, from, size] : loans_) {
+    out.Append(own.substr(done, after - done));
+    out.Borrow(from, size);
+    done = after;
   }
-  return column;
+  out.Append(own.substr(done));
+  totals_.AppendTo(keys_);
+  line_.extent.checksum = Checksum(keys_);
 }
 
-std::string_view BlockBuilder::CompressValues() {
-  if (compression_ != Compression::kLz4) return Compress(compression_, values_, values_scratch_);
-  const std::size_t size = values_.size();
-  values_.append(kStrideBytes, '\0');
-  const std::string_view packed =
-      splicer_.Compress({values_.data(), size}, stretches_, values_scratch_, loans_);
-  values_.resize(size);
-  return packed;
-}
-
-Child BlockBuilder::Seal(std::string& out, std::vector<Loan>& loans) {
-  const StoredBlock::Column values = PackValues();
-  Encoder(out).Put(StoredBlock{static_cast<std::uint32_t>(whole_key_bytes_), PackKeys(), values});
-  const std::size_t values_at = out.size() - values.stored.size();
-  for (const auto& [at, size, from] : loans_) NoteLoan(loans, values_at + at, size, from);
-  loans_.clear();
+Child BlockBuilder::Seal(files::PatchBuilder& out) {
+  const std::size_t start = out.size_bytes();
+  style_.loose() ? SealLoose(out) : SealPacked(out);
+  line_.extent.size_bytes = out.size_bytes() - start;
 
   BuildFilter(hashes_, filter_);
   line_.first_key = first_key_;
@@ -144,10 +155,9 @@ Child BlockBuilder::Seal(std::string& out, std::vector<Loan>& loans) {
 
   keys_.clear();
   values_.clear();
-  stretches_.clear();
-  origins_.clear();
+  loans_.clear();
   hashes_.clear();
-  whole_key_bytes_ = 0;
+  totals_ = {};
   return std::exchange(line_, {});
 }
 

@@ -1,65 +1,66 @@
-// table/block_builder.h: gathers entries into one block.
+// table/block_builder.h: gathers entries into one block, of either layout.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "files/patch.h"
 #include "table/block.h"
 #include "table/format.h"
-#include "table/lz4_splicer.h"
+#include "table/loose.h"
 
 namespace neap::table {
 
 class BlockBuilder {
  public:
-  explicit BlockBuilder(Compression compression);
+  explicit BlockBuilder(Style style);
 
   // What entries count for against a block's size.
+  [[nodiscard]] static std::size_t Weight(const Totals& totals, std::size_t entries) {
+    return (entries * kEntryWeight) + totals.whole_key_bytes + totals.value_bytes;
+  }
   [[nodiscard]] static std::size_t Weight(const Entry& entry) {
-    return entry.key.size() + entry.value.size() + kEntryWeight;
-  }
-  [[nodiscard]] static std::size_t Weight(const Block& block, std::size_t from, std::size_t to) {
-    return block.keys(from, to).size() + block.values(from, to).size() +
-           ((to - from) * kEntryWeight);
-  }
-  [[nodiscard]] static std::size_t Weight(const StoredBlock& block, std::size_t entries) {
-    return (entries * kEntryWeight) + block.whole_key_bytes + block.values.raw_bytes;
+    return kEntryWeight + entry.key.size() + entry.value.size();
   }
 
   void Add(const Entry& entry);
-  // As Add for each of the block's entries from `from` up to `to`, but they are not coded again.
-  void Copy(const Block& block, std::size_t from, std::size_t to,
-            const std::shared_ptr<Origin>& origin);
+  // As Add for each of the block's entries from `from` up to `to`. Those of a skeleton must be in
+  // this builder's style, and are borrowed from the stored block, which begins at `place`.
+  void Copy(const Block& block, std::size_t from, std::size_t to, files::Place place = {});
 
-  // Appends the block to `out` and its loans to `loans`, and returns its line, without the extent.
-  // The line is valid until the next call. The builder is then empty.
-  Child Seal(std::string& out, std::vector<Loan>& loans);
+  // Appends the block to `out`, and returns its line, without the offset. The line is valid until
+  // the next call. The builder is then empty.
+  Child Seal(files::PatchBuilder& out);
 
+  [[nodiscard]] const Style& style() const { return style_; }
   [[nodiscard]] bool empty() const { return hashes_.empty(); }
-  [[nodiscard]] std::size_t weight() const {
-    return whole_key_bytes_ + values_.size() + (hashes_.size() * kEntryWeight);
-  }
+  [[nodiscard]] std::size_t weight() const { return Weight(totals_, hashes_.size()); }
 
  private:
   static constexpr std::size_t kEntryWeight = 4;
 
-  void AddKey(const Entry& entry);
-  void Tally(const Entry& entry);
-  [[nodiscard]] StoredBlock::Column PackKeys();
-  [[nodiscard]] StoredBlock::Column PackValues();
-  [[nodiscard]] std::string_view CompressValues();
+  // The stored bytes at `from` come after this many of the block's own.
+  struct Loan {
+    std::size_t after = 0;
+    files::Place from;
+    std::size_t size = 0;
+  };
 
-  Compression compression_;
-  std::string keys_;
-  std::string values_;
-  std::vector<Stretch> stretches_;
-  std::vector<std::shared_ptr<Origin>> origins_;  // Those of the stretches.
-  std::optional<std::size_t> copied_to_;  // The entry after the last stretch, if that came last.
-  std::size_t whole_key_bytes_ = 0;
+  // `coded` gives all but the key itself. Returns what it appended to `keys_`.
+  std::string_view AddKey(std::string_view key, CodedKey coded);
+  void Borrow(const Block& block, std::size_t from, std::size_t to, files::Place place);
+  void Tally(const Entry& entry);
+  void SealPacked(files::PatchBuilder& out);
+  void SealLoose(files::PatchBuilder& out);
+
+  Style style_;
+  std::string keys_;    // The column of keys, or the skeleton.
+  std::string values_;  // The column of values, or all of a loose block that is not borrowed.
+  std::vector<Loan> loans_;
+  Totals totals_;
   std::vector<std::uint64_t> hashes_;
 
   Child line_;
@@ -67,10 +68,10 @@ class BlockBuilder {
   std::string last_key_;
   std::string filter_;
 
-  Lz4Splicer splicer_;
+  std::optional<ValueCoder> coder_;  // If it is loose.
   std::string keys_scratch_;
   std::string values_scratch_;
-  std::vector<Loan> loans_;  // Of the packed values.
+  std::string block_scratch_;
 };
 
 }  // namespace neap::table

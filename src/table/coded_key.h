@@ -14,6 +14,14 @@ namespace neap::table {
 inline constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
 
 struct CodedKey {
+  // All but the key itself.
+  [[nodiscard]] static CodedKey Of(const Entry& entry) {
+    if (entry.tombstone) return {.kind = EntryKind::kTombstone};
+    return {.kind = entry.expiry ? EntryKind::kExpiringValue : EntryKind::kValue,
+            .expiry = entry.expiry.value_or(Expiry{}),
+            .value_bytes = static_cast<std::uint32_t>(entry.value.size())};
+  }
+
   [[nodiscard, gnu::always_inline]] static CodedKey Take(Decoder& decoder) {
     const auto head = decoder.Take<std::uint32_t>();
     CodedKey key{head / kEntryKinds, static_cast<EntryKind>(head % kEntryKinds)};
@@ -21,6 +29,13 @@ struct CodedKey {
     if (key.kind != EntryKind::kTombstone) decoder.Get(key.value_bytes);
     decoder.Get(key.suffix);
     return key;
+  }
+
+  void Put(Encoder& encoder) const {
+    encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(kind));
+    if (kind == EntryKind::kExpiringValue) encoder.Put(expiry);
+    if (kind != EntryKind::kTombstone) encoder.Put(value_bytes);
+    encoder.Put(suffix);
   }
 
   std::size_t shared = 0;  // All that it has in common with the key before.

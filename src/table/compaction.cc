@@ -1,19 +1,24 @@
 #include "table/compaction.h"
 
 #include <algorithm>
+#include <deque>
 #include <string_view>
 #include <utility>
 
 #include "table/compactor.h"
+#include "table/styling.h"
 #include "table/sweep.h"
 #include "table/untouched.h"
 
 namespace neap::table {
 namespace {
 
-// A slice's runs share this in proportion to their sizes, so that they run dry about as often.
-// A window is never less than a section.
-constexpr std::size_t kWindowBytes = 512 * kKiB;
+// A worker holds three windows of each run, and these have all of their bytes.
+constexpr std::size_t kWholeWindowBytes = 512 * kKiB;
+
+// Choosing a style takes some milliseconds, so a smaller job keeps that of its largest input.
+constexpr std::uint64_t kLeastRestyledBytes = 16 * kMiB;
+constexpr std::size_t kSampleBlocks = 12;
 
 using Sweeps = std::vector<std::unique_ptr<Sweep>>;
 
@@ -26,6 +31,10 @@ std::uint64_t SizeBytes(const Sweeps& runs) {
 Result<> CheckPlan(const Plan& plan, std::size_t slices) {
   if (plan.kind > Plan::Kind::kRewrite || plan.compression > Compression::kZstd) {
     return Fail(ErrorKind::kInvalid, "a job is of a kind, or has a compression, that is unknown");
+  }
+  if (plan.format > kNewestFormat || plan.piece_bytes < Plan::kLeastPieceBytes ||
+      plan.piece_bytes > Plan::kMostPieceBytes) {
+    return Fail(ErrorKind::kInvalid, "a job has a format, or a size of piece, that is unknown");
   }
   if (plan.slice_bytes == 0) return Fail(ErrorKind::kInvalid, "a job has a slice size of zero");
   if (slices == 0 || (plan.kind == Plan::Kind::kMerge && slices > 1)) {
@@ -51,13 +60,51 @@ Result<> CheckOrder(const std::vector<Sweeps>& slices) {
   return {};
 }
 
-Task<Result<>> CompactSlice(io::Runtime& runtime, const Plan& plan,
-                            const std::shared_ptr<Compactor>& compactor, const Sweeps& runs,
-                            Outlet& outlet) {
-  const std::uint64_t windows = 1 + (SizeBytes(runs) / kWindowBytes);
-  for (const auto& run : runs) {
-    run->Start(1 + (run->source().size_bytes() / windows), UntouchedSections(plan, *run, runs));
+Task<Result<Style>> StyleFor(io::Runtime& runtime, const Plan& plan,
+                             const std::vector<Sweeps>& slices) {
+  Sweep* largest = nullptr;
+  std::uint64_t largest_bytes = 0;
+  for (const Sweeps& runs : slices) {
+    for (const auto& run : runs) {
+      if (run->source().size_bytes() <= largest_bytes) continue;
+      largest = run.get();
+      largest_bytes = run->source().size_bytes();
+    }
   }
+  if (largest == nullptr || plan.format == Format::kV1) co_return Style{plan.compression};
+  const Style& present = largest->outline().style;
+  if (present.compression == plan.compression &&
+      largest_bytes < std::min(kLeastRestyledBytes, plan.slice_bytes / 4)) {
+    co_return present;
+  }
+  NEAP_CO_LET(auto sample, co_await largest->TakeSample(kSampleBlocks));
+  const std::uint64_t file_bytes = std::min(largest_bytes, plan.slice_bytes);
+  co_return co_await io::Offload(runtime, [=, sample = std::move(sample)] {
+    return ChooseStyle(sample, plan.compression, present, file_bytes);
+  });
+}
+
+// A slice's runs share a window's worth in proportion to their sizes, so that they run dry about as
+// often. A window is never less than a section.
+Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs) {
+  for (const auto& run : runs) {
+    const bool lends = plan.format >= Format::kV2 && run->outline().style.Matches(style);
+    const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
+    std::vector<Depth> depths(run->sections().size(), touched);
+    if (lends) {
+      std::ranges::transform(UntouchedSections(plan, *run, runs), depths.begin(),
+                             [&](bool untouched) { return untouched ? Depth::kIndex : touched; });
+    }
+    const std::size_t shared_bytes =
+        touched == Depth::kAll ? std::min(plan.piece_bytes, kWholeWindowBytes) : plan.piece_bytes;
+    const std::uint64_t windows = 1 + (SizeBytes(runs) / shared_bytes);
+    NEAP_TRY(run->Start(1 + (run->source().size_bytes() / windows), depths));
+  }
+  return {};
+}
+
+Task<Result<>> CompactSlice(io::Runtime& runtime, const std::shared_ptr<Compactor>& compactor,
+                            const Sweeps& runs, Outlet& outlet) {
   Cursor& merge = compactor->merge();
   do {
     if (merge.blocked()) NEAP_CO_TRY(co_await merge.Load());
@@ -65,6 +112,10 @@ Task<Result<>> CompactSlice(io::Runtime& runtime, const Plan& plan,
     auto pieces = co_await io::Offload(runtime, [compactor] { return compactor->Step(); });
     outlet.OnComputed(runtime.Now() - began);
     for (Piece& piece : pieces) NEAP_CO_TRY(co_await outlet.Write(std::move(piece)));
+    if (compactor->awaits_symbols()) {
+      NEAP_CO_LET(const SymbolSet used, co_await outlet.TakeFoundSymbols());
+      NEAP_CO_TRY(co_await outlet.Write(compactor->EndOutput(used)));
+    }
   } while (!merge.done());
   for (const auto& run : runs) NEAP_CO_TRY(co_await run->Finish());
   co_return {};
@@ -76,13 +127,19 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
                        Outlet& outlet) {
   NEAP_CO_TRY(CheckPlan(plan, slices.size()));
   const auto pace = [&outlet](std::size_t bytes) { return outlet.Pace(bytes); };
+  std::deque<Skimmer> skimmers;
   std::vector<Sweeps> sweeps;
   std::vector<Task<Result<>>> opening;
   std::uint64_t input_bytes = 0;
   for (const std::vector<Input>& inputs : slices) {
     Sweeps& runs = sweeps.emplace_back();
     for (const Input& input : inputs) {
-      runs.push_back(std::make_unique<Sweep>(input.source, input.checksum, input.skimmer, pace));
+      Skim skim = input.skim;
+      if (!skim) {
+        skim = std::bind_front(&Skimmer::Next,
+                               &skimmers.emplace_back(runtime, input.source, input.checksum));
+      }
+      runs.push_back(std::make_unique<Sweep>(input.source, std::move(skim), pace));
       opening.push_back(runs.back()->Open());
     }
     input_bytes += SizeBytes(runs);
@@ -90,10 +147,12 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   NEAP_CO_TRY(co_await AllSucceed(std::move(opening)));
   NEAP_CO_TRY(CheckOrder(sweeps));
 
-  const auto compactor = std::make_shared<Compactor>(plan, input_bytes, outlet.takes_patches());
+  NEAP_CO_LET(const Style style, co_await StyleFor(runtime, plan, sweeps));
+  const auto compactor = std::make_shared<Compactor>(plan, style, input_bytes);
   for (const Sweeps& runs : sweeps) {
     compactor->Begin(runs, &runs == &sweeps.back());
-    NEAP_CO_TRY(co_await CompactSlice(runtime, plan, compactor, runs, outlet));
+    NEAP_CO_TRY(StartSweeps(plan, style, runs));
+    NEAP_CO_TRY(co_await CompactSlice(runtime, compactor, runs, outlet));
   }
   co_return {};
 }

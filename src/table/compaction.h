@@ -2,16 +2,14 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
-#include <optional>
-#include <variant>
 #include <vector>
 
 #include "base/bytes.h"
 #include "io/runtime.h"
-#include "table/patch.h"
+#include "table/piece.h"
 #include "table/plan.h"
+#include "table/skim.h"
 #include "table/source.h"
 #include "table/summary.h"
 
@@ -20,23 +18,10 @@ namespace neap::table {
 struct Input {
   std::shared_ptr<Source> source;
   std::uint64_t checksum = 0;  // Checksum() of all its bytes.
-  Skimmer skimmer;  // If set, untouched sections are not fetched, and leave holes in the output.
+  Skim skim;                   // Set if the source's holder can do that. Otherwise it is done here.
 };
 
-// The next bytes of the output files, which come one after the other.
-struct Piece {
-  struct End {
-    std::uint64_t checksum = 0;  // Of the whole file, less its holes.
-    Counts counts;
-  };
-
-  std::variant<Bytes, Patch> content;
-  std::optional<End> end;      // In a file's last piece.
-  std::size_t size_bytes = 0;  // Once it is patched and its holes are filled.
-  std::vector<Hole> holes;     // In order. Only with a patch.
-};
-
-// Where a compaction's input is metered and its output goes. Either call may wait.
+// Where a compaction's input is metered and its output goes. Its calls may wait.
 class Outlet {
  public:
   // Each byte of the inputs is counted here once, before it is used.
@@ -44,7 +29,8 @@ class Outlet {
   // The time that a step took, with its wait for a thread.
   virtual void OnComputed(Duration /*time*/) {}
   virtual Task<Result<>> Write(Piece piece) = 0;
-  [[nodiscard]] virtual bool takes_patches() const = 0;
+  // Of the symbols that the pieces since the last call sought, those that any of them uses.
+  virtual Task<Result<SymbolSet>> TakeFoundSymbols() = 0;
 
  protected:
   ~Outlet() = default;

@@ -10,13 +10,8 @@
 namespace neap::table {
 namespace {
 
-constexpr std::size_t kPieceBytes = kMiB;
-
 // Where the largest run's block ends, a block that is less full than this goes on.
 constexpr double kLeastFill = 0.75;
-
-// A patch costs both sides a copy, which must be worth it.
-constexpr double kLeastLentShare = 0.25;
 
 bool Within(std::string_view key, std::optional<std::string_view> limit) {
   return !limit || Before(key, *limit);
@@ -24,8 +19,8 @@ bool Within(std::string_view key, std::optional<std::string_view> limit) {
 
 }  // namespace
 
-Compactor::Compactor(const Plan& plan, std::uint64_t input_bytes, bool patches)
-    : plan_(plan), input_bytes_(input_bytes), patches_(patches) {
+Compactor::Compactor(const Plan& plan, Style style, std::uint64_t input_bytes)
+    : plan_(plan), style_(std::move(style)), input_bytes_(input_bytes) {
   StartOutput();
 }
 
@@ -37,7 +32,7 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
   for (std::size_t i = 0; i < runs.size(); ++i) {
     const Outline& outline = runs[i]->outline();
     auto cursor = std::make_unique<SweepCursor>(*runs[i]);
-    runs_[i] = {cursor.get(), outline.summary.deleted, outline.compression == plan_.compression,
+    runs_[i] = {cursor.get(), outline.summary.deleted, outline.style.Matches(style_),
                 begun_inputs_++};
     layers.push_back({std::move(cursor), &runs_[i].deleted});
     begun_input_bytes_ += runs[i]->source().size_bytes();
@@ -50,23 +45,25 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
 std::vector<Piece> Compactor::Step() {
   const bool rewrite = plan_.kind == Plan::Kind::kRewrite;
   // The last block may overshoot, but the output is seldom longer than the input.
-  writer_->Reserve(
-      std::min(input_bytes_, std::min(plan_.slice_bytes, kPieceBytes) + (2 * kBlockBytes)));
-  const std::uint64_t stop_bytes =
-      earlier_output_bytes_ + writer_->size_bytes() - writer_->untaken_bytes() + kPieceBytes;
-  while (merge_->ready() && earlier_output_bytes_ + writer_->size_bytes() < stop_bytes) {
+  const auto most_bytes = std::min({input_bytes_, plan_.slice_bytes, plan_.piece_bytes});
+  writer_->Reserve((style_.loose() ? most_bytes / 16 : most_bytes) + (2 * kBlockBytes));
+  const auto worth_sending = [&](std::size_t bytes) {
+    return writer_->untaken_bytes() >= bytes || writer_->excerpt_bytes() >= 2 * bytes;
+  };
+  std::uint64_t made_bytes = 0;
+  while (merge_->ready() && !awaits_symbols_ && made_bytes < plan_.piece_bytes &&
+         !worth_sending(plan_.piece_bytes)) {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
     const std::uint64_t added = writer_->size_bytes() - before;
-    if (rewrite && added > 0 && SliceIsFull(added)) {
-      EndOutput();
-      StartOutput();
-    }
+    made_bytes += added;
+    if (rewrite && added > 0 && SliceIsFull(added)) CloseOutput();
   }
+  if (awaits_symbols_) return std::exchange(pieces_, {});
   if (merge_->done() && last_slice_) {
-    if (!rewrite || !writer_->empty()) EndOutput();
-  } else if (writer_->untaken_bytes() >= kPieceBytes / 2) {
-    TakePiece();
+    if (!rewrite || !writer_->empty()) CloseOutput();
+  } else if (worth_sending(plan_.piece_bytes * 3 / 4)) {
+    pieces_.push_back(TakePiece());
   }
   return std::exchange(pieces_, {});
 }
@@ -77,11 +74,9 @@ void Compactor::TakeFromLeader() {
   SweepCursor& cursor = *run.cursor;
   const std::optional<std::string_view> limit = merge_->limit();
   if (MayCopyWhole(run, limit)) {
-    if (cursor.skimming()) {
-      writer_->LeaveHole(cursor.line(), run.input);
-      cursor.NextBlock();
-    } else if (const std::optional<Bytes> stored = cursor.Verified()) {
-      writer_->CopyWhole(cursor.line(), stored->view(), run.place());
+    if (cursor.depth() == Depth::kIndex || cursor.Verify()) {
+      plan_.format == Format::kV1 ? writer_->CopyWhole(cursor.line(), cursor.fetched().view())
+                                  : writer_->BorrowWhole(cursor.line(), run.place());
       cursor.NextBlock();
     }
   } else if (const Block* block = cursor.Decoded()) {
@@ -93,24 +88,19 @@ void Compactor::TakeFromLeader() {
 
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
-  if (run.cursor->at() != 0 || !run.same_compression) return false;
+  if (run.cursor->at() != 0 || !run.same_style) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite && line.tombstones > 0) return false;
   if (!plan_.MayCopy(line.extent.size_bytes) || !Within(line.last_key, limit)) return false;
-  if (run.cursor->skimming()) return true;
-  const Result<StoredBlock> block = Decode<StoredBlock>(run.cursor->stored());
-  return block && !writer_->ShouldJoin(BlockBuilder::Weight(*block, line.entries));
+  if (run.cursor->depth() == Depth::kIndex) return true;
+  const std::optional<Totals> totals = run.cursor->totals();
+  return totals && !writer_->ShouldJoin(BlockBuilder::Weight(*totals, line.entries));
 }
 
-// Blocks end where the largest run's did, if they can. Its matches are then still within reach,
-// and its next block can be copied whole.
+// Blocks end where the largest run's did, if they can, so that its next can be copied whole.
 void Compactor::Enter(RunState& run) {
   run.entered_offset = run.cursor->offset();
   if (writer_->fill() >= (&run == largest_ ? kLeastFill : 1)) writer_->EndBlock();
-  const Bytes stored = run.cursor->stored();
-  const StoredBlock::Column values = Decode<StoredBlock>(stored).value().values;
-  run.origin = std::make_shared<Origin>(values.compression, stored.Share(values.stored),
-                                        run.place().After(values.stored.data() - stored.data()));
 }
 
 void Compactor::TakeEntries(const RunState& run, const Block& block,
@@ -122,7 +112,7 @@ void Compactor::TakeEntries(const RunState& run, const Block& block,
     const std::size_t end = limit ? block.Onward(from, *limit) : block.size();
     if (cursor.line().tombstones == 0 && !cursor.line().first_expiry) to = end;
     while (to < end && Keeps(block, to)) ++to;
-    to = writer_->Copy(block, from, to, run.origin);
+    to = writer_->Copy(block, from, to, run.place());
   } else if (plan_.kind == Plan::Kind::kMerge) {
     // Dropping an expired entry would uncover an older value.
     writer_->Add(Entry::Tombstone(block.key(from)));
@@ -160,30 +150,36 @@ void Compactor::StartOutput() {
     block_bytes =
         std::clamp<std::uint64_t>(plan_.slice_bytes / Plan::kLeastBlocksInSlice, 1, block_bytes);
   }
-  writer_ = std::make_unique<Writer>(plan_.compression, block_bytes);
+  writer_ = std::make_unique<Writer>(style_, block_bytes);
   checksum_ = {};
 }
 
-void Compactor::EndOutput() {
+void Compactor::CloseOutput() {
+  if (!style_.symbols) return pieces_.push_back(EndOutput({}));
+  writer_->EndBlock();
+  pieces_.push_back(TakePiece());
+  awaits_symbols_ = true;
+}
+
+Piece Compactor::EndOutput(const SymbolSet& used) {
   RangeSet deleted;
   if (plan_.kind == Plan::Kind::kMerge) {
     for (const RunState& run : runs_) deleted.Add(run.deleted);
   }
-  const Counts counts = writer_->Finish(deleted);
-  Piece& last = TakePiece();
-  last.end = {checksum_.value(), counts};
+  const Counts counts = writer_->Finish(deleted, used);
+  Piece last = TakePiece();
+  last.sought.clear();
+  last.end = {plan_.format == Format::kV1 ? checksum_.value() : 0, counts};
   earlier_output_bytes_ += writer_->size_bytes();
+  awaits_symbols_ = false;
+  StartOutput();
+  return last;
 }
 
-Piece& Compactor::TakePiece() {
-  checksum_.Add(writer_->ready());
-  Piece& piece = pieces_.emplace_back(Piece{.size_bytes = writer_->untaken_bytes()});
-  piece.holes = writer_->TakeHoles();
-  if (!piece.holes.empty() || (patches_ && writer_->lent_share() >= kLeastLentShare)) {
-    piece.content = writer_->TakePatch();
-  } else {
-    piece.content = Bytes(writer_->Take());
-  }
+Piece Compactor::TakePiece() {
+  Piece piece = writer_->TakePiece();
+  if (plan_.format == Format::kV1) checksum_.Add(piece.patch.fresh.view());
+  if (style_.symbols) piece.sought = style_.symbols->all();
   return piece;
 }
 

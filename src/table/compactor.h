@@ -18,7 +18,7 @@ namespace neap::table {
 class Compactor {
  public:
   // `input_bytes` is of all slices.
-  Compactor(const Plan& plan, std::uint64_t input_bytes, bool patches);
+  Compactor(const Plan& plan, Style style, std::uint64_t input_bytes);
 
   // Turns to the next slice's runs, newest first, once merge() is done.
   void Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_slice);
@@ -26,18 +26,22 @@ class Compactor {
 
   // Works until merge() is blocked or done, or there is output enough to send.
   [[nodiscard]] std::vector<Piece> Step();
+  // An output has all of its blocks, and only its host can tell which symbols they use. The next
+  // call must then be EndOutput.
+  [[nodiscard]] bool awaits_symbols() const { return awaits_symbols_; }
+  [[nodiscard]] Piece EndOutput(const SymbolSet& used);
 
  private:
   struct RunState {
     SweepCursor* cursor = nullptr;
     RangeSet deleted;
-    bool same_compression = false;
+    bool same_style = false;
     std::uint32_t input = 0;
-    // Of the last block that entries were taken from.
-    std::uint64_t entered_offset = 0;
-    std::shared_ptr<Origin> origin;
+    std::uint64_t entered_offset = 0;  // Of the last block that entries were taken from.
 
-    [[nodiscard]] Place place() const { return {input, cursor->windows(), cursor->offset()}; }
+    [[nodiscard]] files::Place place() const {
+      return {input, cursor->windows(), cursor->offset()};
+    }
   };
 
   void TakeFromLeader();
@@ -48,12 +52,12 @@ class Compactor {
 
   [[nodiscard]] bool SliceIsFull(std::uint64_t block_bytes) const;
   void StartOutput();
-  void EndOutput();
-  Piece& TakePiece();
+  void CloseOutput();
+  [[nodiscard]] Piece TakePiece();
 
   Plan plan_;
+  Style style_;
   std::uint64_t input_bytes_;
-  bool patches_;
   std::uint32_t begun_inputs_ = 0;
   std::uint64_t begun_input_bytes_ = 0;    // Of this slice and earlier ones.
   std::uint64_t earlier_input_bytes_ = 0;  // Of earlier ones.
@@ -63,7 +67,8 @@ class Compactor {
   const RunState* largest_ = nullptr;
 
   std::unique_ptr<Writer> writer_;
-  RunningChecksum checksum_;
+  bool awaits_symbols_ = false;
+  RunningChecksum checksum_;  // In format 1.
   std::uint64_t earlier_output_bytes_ = 0;
   std::vector<Piece> pieces_;
 };

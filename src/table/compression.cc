@@ -38,6 +38,17 @@ std::string_view Compress(Compression compression, std::string_view raw, std::st
   return {scratch.data(), size};
 }
 
+SmallLz4::SmallLz4() : stream_(LZ4_createStream(), LZ4_freeStream) {}
+
+std::string_view SmallLz4::Compress(std::string_view raw) {
+  scratch_.resize(std::max<std::size_t>(scratch_.size(), LZ4_compressBound(IntSize(raw))));
+  LZ4_resetStream_fast(stream_.get());
+  const int size = LZ4_compress_fast_continue(stream_.get(), raw.data(), scratch_.data(),
+                                              IntSize(raw), IntSize(scratch_), 1);
+  NEAP_CHECK(size > 0);
+  return {scratch_.data(), static_cast<std::size_t>(size)};
+}
+
 bool Decompress(Compression compression, std::string_view packed, std::span<char> raw) {
   switch (compression) {
     case Compression::kNone:

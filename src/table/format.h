@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "table/entry.h"
+#include "table/style.h"
 #include "table/summary.h"
 
 namespace neap::table {
@@ -47,7 +49,7 @@ struct Child {
   std::string_view filter;
 };
 
-// Keys are kept apart from values, so that values can be recompressed cheaply: see lz4_splicer.h.
+// A packed block. A loose one is in loose.h.
 struct StoredBlock {
   struct Column {
     Compression compression = Compression::kNone;
@@ -65,11 +67,15 @@ inline constexpr std::uint32_t kEntryKinds = 3;
 
 // It is followed by each deleted range.
 struct Trailer {
+  static constexpr std::size_t kFieldsInV1 = 5;
+
   Compression compression = Compression::kNone;
   Counts counts;
   std::string_view first_key;
   std::string_view last_key;
   Extent root;
+  Layout layout = Layout::kPacked;
+  std::vector<std::string_view> symbols;
 };
 
 [[nodiscard]] inline Failure Damaged(std::string_view what, std::uint64_t offset) {

@@ -2,17 +2,25 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <string>
 #include <string_view>
 
 namespace neap::table {
 
 [[nodiscard]] inline std::uint64_t LoadWord(const char* bytes) {
   return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes));
+}
+
+inline void AppendWord(std::string& out, std::uint64_t word) {
+  std::array<unsigned char, 8> bytes{};
+  boost::endian::store_little_u64(bytes.data(), word);
+  out.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
 // How many of their first `size` bytes are the same.

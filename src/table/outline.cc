@@ -28,10 +28,16 @@ Result<Outline> DecodeTrailer(const Extent& extent, const Bytes& stored) {
   Decoder decoder(stored);
   const auto trailer = decoder.Take<Trailer>();
   Outline outline{{trailer.counts, std::string(trailer.first_key), std::string(trailer.last_key)},
-                  trailer.compression,
+                  {trailer.compression, trailer.layout},
                   trailer.root};
   bool sound = trailer.root.Inside(kMagic.size(), extent.offset) &&
-               outline.has_entries() == (trailer.counts.entries > 0);
+               outline.has_entries() == (trailer.counts.entries > 0) &&
+               trailer.layout <= Layout::kLoose;
+  if (!trailer.symbols.empty()) {
+    const std::optional<Symbols> symbols = Symbols::Of(trailer.symbols);
+    sound = sound && symbols && outline.style.loose();
+    if (sound) outline.style.symbols = std::make_shared<Symbols>(*symbols);
+  }
 
   RangeSet& deleted = outline.summary.deleted;
   while (sound && !decoder.rest().empty()) {

@@ -13,7 +13,7 @@ namespace neap::table {
 // The decoded end of a file.
 struct Outline {
   Summary summary;
-  Compression compression = Compression::kNone;
+  Style style;
   Extent root;
 
   [[nodiscard]] bool has_entries() const { return root.size_bytes > 0; }

@@ -10,6 +10,7 @@ namespace neap::table {
 
 // Checks `stored` against `line`, the index line that points to it. No key is put together, and
 // values are decompressed only as far as the one that is wanted.
-[[nodiscard]] Result<Found> Pick(const Child& line, const Bytes& stored, std::string_view key);
+[[nodiscard]] Result<Found> Pick(const Child& line, const Bytes& stored, const Style& style,
+                                 std::string_view key);
 
 }  // namespace neap::table

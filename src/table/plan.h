@@ -4,12 +4,15 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "table/entry.h"
 
 namespace neap::table {
 
 struct Plan {
+  static constexpr std::size_t kFieldsInV1 = 4;
+
   enum class Kind : std::uint8_t {
     // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
     // turns expired entries into tombstones.
@@ -22,6 +25,9 @@ struct Plan {
   // Slices end between blocks, so small slices need small blocks.
   static constexpr std::size_t kLeastBlocksInSlice = 4;
 
+  static constexpr std::size_t kLeastPieceBytes = 16 * kKiB;
+  static constexpr std::size_t kMostPieceBytes = 8 * kMiB;
+
   // Whether a block of this size is small enough to be copied whole.
   [[nodiscard]] bool MayCopy(std::uint64_t size_bytes) const {
     return kind == Kind::kMerge || size_bytes <= slice_bytes / kLeastBlocksInSlice;
@@ -32,6 +38,11 @@ struct Plan {
   Compression compression = Compression::kLz4;
   // A rewrite's outputs are as few, and as even, as fit this size.
   std::uint64_t slice_bytes = kGiB;
+
+  // From format 2, inputs are skimmed, outputs come as patches, and their blocks may be loose.
+  Format format = Format::kV1;
+  // About how much of the files the host is asked to read or to write at a time.
+  std::size_t piece_bytes = kMiB;
 };
 
 }  // namespace neap::table

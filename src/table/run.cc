@@ -109,7 +109,7 @@ Result<Found> Run::Learn(const Child& line, Cache::Slot& slot, const Bytes& stor
     NEAP_LET(Ref<Block> block, Admit<Block>(line, slot, stored));
     return Search(std::move(block), probe.key);
   }
-  NEAP_LET(Found found, Pick(line, stored, probe.key));
+  NEAP_LET(Found found, Pick(line, stored, outline_.style, probe.key));
   if (found.kind == Found::Kind::kNothing) found = Missing(probe.key);
   cache_.PutRow(slot, probe, found);
   return found;
@@ -151,7 +151,12 @@ Task<Result<Run::Ref<Page>>> Run::LoadPage(const Child& line, Cache::Slot& slot)
 
 template <class Page>
 Result<Run::Ref<Page>> Run::Admit(const Child& line, Cache::Slot& slot, const Bytes& stored) {
-  NEAP_LET(Ref<Page> page, Page::Decode(line, stored));
+  Ref<Page> page;
+  if constexpr (std::is_same_v<Page, Block>) {
+    NEAP_LET(page, Block::Decode(line, stored, outline_.style));
+  } else {
+    NEAP_LET(page, Index::Decode(line, stored));
+  }
   cache_.Put(slot, page);
   return page;
 }
@@ -203,7 +208,8 @@ class Run::Scanner final : public Cursor {
     } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
       NEAP_CO_LET(const Bytes stored, co_await ReadAhead(line.extent));
       if (meter_.MustRest()) co_await meter_.Rest();
-      NEAP_CO_LET(block_, Reported(*run_->source_, Block::Decode(line, stored)));
+      NEAP_CO_LET(block_,
+                  Reported(*run_->source_, Block::Decode(line, stored, run_->outline_.style)));
     }
     meter_.Spend(block_->memory_bytes());
     NEAP_CO_TRY(loan_.Resize(ahead_.size() + block_->memory_bytes()));

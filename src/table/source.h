@@ -3,16 +3,14 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "io/disk.h"
-#include "table/format.h"
 
 namespace neap::table {
 
@@ -28,14 +26,9 @@ class Source {
   virtual std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) = 0;
   // Some of its bytes failed a check. Called before a reader returns kDamaged for them.
   virtual void ReportDamage() {}
+  // Set for a stored file, which other replicas may have too.
+  [[nodiscard]] virtual std::optional<FileId> id() const { return std::nullopt; }
 };
-
-// Has whoever holds a file read its next `size` bytes. Returns only `parts` of them, joined, or all
-// if none are named. Calls go through the file in order, and the last fails unless the whole has
-// the checksum on record.
-using Skimmer = std::function<Task<Result<Bytes>>(std::uint64_t offset, std::size_t size,
-                                                  std::vector<Extent> parts)>;
-inline constexpr std::size_t kMaxSkimBytes = 4 * kMiB;
 
 class MemorySource : public Source {
  public:

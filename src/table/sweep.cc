@@ -9,8 +9,8 @@ namespace neap::table {
 namespace {
 
 constexpr std::size_t kWindowsAhead = 2;
-// Of the file. So little of it is sent that nearly all of the cost is the round trip.
-constexpr std::size_t kSkimmedWindowBytes = 768 * kKiB;
+constexpr std::uint64_t kTailStrideBytes = kMiB;
+constexpr std::size_t kMostSampleBytes = kMiB;
 
 }  // namespace
 
@@ -24,31 +24,56 @@ Task<Result<>> Sweep::Open() {
   co_return {};
 }
 
-void Sweep::Start(std::size_t window_bytes, const std::vector<bool>& untouched) {
-  if (skimmer_ && std::ranges::count(untouched, true) > 0) PlanStrides(window_bytes, untouched);
-  const auto too_long = [](const Stride& stride) { return stride.size_bytes > kMaxSkimBytes; };
-  if (strides_.empty() || std::ranges::any_of(strides_, too_long)) {
-    skimmer_ = nullptr;
-    PlanStrides(window_bytes, std::vector<bool>(untouched.size()));
-  }
-  FetchAhead();
+Task<Result<std::shared_ptr<const Block>>> Sweep::ReadMiddleBlock(const Child& section) {
+  const auto read = [this](const Extent& extent) {
+    return ReadExactly(*source_, extent.offset, extent.size_bytes, io::Lane::kRead);
+  };
+  NEAP_CO_LET(const Bytes page, co_await read(section.extent));
+  NEAP_CO_LET(const auto index, Reported(*source_, Index::Decode(section, page)));
+  const Child& line = index->children()[index->children().size() / 2];
+  NEAP_CO_LET(const Bytes stored, co_await read(line.extent));
+  co_return Reported(*source_, Block::Decode(line, stored, outline_.style));
 }
 
-// A window is skimmed all through, or not at all. The last runs on to the end of the file.
-void Sweep::PlanStrides(std::size_t window_bytes, const std::vector<bool>& skimmed) {
-  strides_ = {Stride{}};
-  for (std::size_t i = 0; i < skimmed.size(); ++i) {
-    const Stride& last = strides_.back();
-    const std::size_t full_bytes = skimmed[i] ? kSkimmedWindowBytes : window_bytes;
-    if (i > 0 && (skimmed[i] != skimmed[i - 1] || last.size_bytes >= full_bytes)) {
-      strides_.push_back({last.offset + last.size_bytes});
+Task<Result<std::vector<std::shared_ptr<const Block>>>> Sweep::TakeSample(std::size_t count) {
+  std::vector<std::shared_ptr<const Block>> blocks;
+  count = std::min(count, sections().size());
+  std::size_t memory_bytes = 0;
+  for (std::size_t i = 0; i < count && memory_bytes < kMostSampleBytes; ++i) {
+    const Child& section = sections()[((2 * i) + 1) * sections().size() / (2 * count)];
+    NEAP_CO_LET(blocks.emplace_back(), co_await ReadMiddleBlock(section));
+    memory_bytes += blocks.back()->memory_bytes();
+  }
+  co_return blocks;
+}
+
+Result<> Sweep::Start(std::size_t window_bytes, const std::vector<Depth>& depths) {
+  PlanStrides(window_bytes, depths);
+  for (const Stride& stride : strides_) {
+    if (stride.size_bytes <= kMaxStrideBytes) continue;
+    return Reported<void>(*source_, Damaged("too long a section", stride.offset));
+  }
+  FetchAhead();
+  return {};
+}
+
+// A window has one depth all through. What follows the last section is read only to be checked.
+void Sweep::PlanStrides(std::size_t window_bytes, const std::vector<Depth>& depths) {
+  strides_ = {Stride{.depth = depths.empty() ? Depth::kIndex : depths.front()}};
+  const auto end = [this] { return strides_.back().offset + strides_.back().size_bytes; };
+  for (std::size_t i = 0; i < depths.size(); ++i) {
+    if (depths[i] != strides_.back().depth || strides_.back().size_bytes >= window_bytes) {
+      strides_.push_back({.offset = end(), .depth = depths[i]});
     }
     Stride& stride = strides_.back();
     const Extent& page = sections()[i].extent;
     stride.size_bytes = page.end() - stride.offset;
-    if (skimmed[i]) stride.pages.push_back(page);
+    if (stride.depth != Depth::kAll) stride.pages.push_back(page);
   }
-  strides_.back().size_bytes = source_->size_bytes() - strides_.back().offset;
+  for (bool first = true; end() < source_->size_bytes(); first = false) {
+    if (!first) strides_.push_back({.offset = end(), .depth = Depth::kIndex});
+    strides_.back().size_bytes += std::min(source_->size_bytes() - end(), kTailStrideBytes);
+  }
 }
 
 void Sweep::FetchAhead() {
@@ -58,23 +83,15 @@ void Sweep::FetchAhead() {
 }
 
 Task<Result<Sweep::Window>> Sweep::Fetch(Stride stride) {
-  const auto& [offset, size_bytes, pages] = stride;
-  Window window{offset, size_bytes, !pages.empty()};
-  if (!skimmer_) {
-    NEAP_CO_LET(window.bytes, co_await ReadExactly(*source_, offset, size_bytes, io::Lane::kBulk));
-    co_return window;
-  }
-  NEAP_CO_LET(window.bytes, co_await skimmer_(offset, size_bytes, pages));
-  std::size_t expected_bytes = window.skimmed ? 0 : size_bytes;
-  for (const Extent& page : pages) expected_bytes += page.size_bytes;
-  if (window.bytes.size() == expected_bytes) co_return window;
+  Window window{stride.offset, stride.size_bytes, stride.depth};
+  NEAP_CO_LET(window.bytes, co_await skim_(std::move(stride)));
+  if (window.depth != Depth::kAll || window.bytes.size() == window.size_bytes) co_return window;
   co_return Fail(ErrorKind::kInvalid, "a skim gave other bytes than were asked for");
 }
 
 Task<Result<Sweep::Window>> Sweep::Next() {
   NEAP_CO_LET(Window window, co_await fetching_.front().Get());
   fetching_.pop_front();
-  if (!skimmer_) used_checksum_.Add(window.bytes.view());
   co_await pace_(window.size_bytes);
   FetchAhead();
   co_return window;
@@ -82,13 +99,14 @@ Task<Result<Sweep::Window>> Sweep::Next() {
 
 Task<Result<>> Sweep::Finish() {
   while (!fetching_.empty()) NEAP_CO_TRY(co_await Next());
-  if (skimmer_ || used_checksum_.value() == checksum_) co_return {};
-  source_->ReportDamage();
-  co_return WrongChecksum();
+  co_return {};
 }
 
 SweepCursor::SweepCursor(Sweep& sweep)
-    : sweep_(sweep), root_(sweep.root()), file_bytes_(sweep.source().size_bytes()) {
+    : sweep_(sweep),
+      root_(sweep.root()),
+      style_(sweep.outline().style),
+      file_bytes_(sweep.source().size_bytes()) {
   if (root_) section_ = &root_->children().front();
   EnterSection();
 }
@@ -121,19 +139,27 @@ void SweepCursor::CatchUp() {
   target_.reset();
 }
 
-std::optional<Bytes> SweepCursor::Verified() {
-  Bytes bytes = stored();
-  const Result<> verified = Verify(line_->extent, bytes.view());
-  if (verified) return bytes;
-  Stop(verified.error());
-  return std::nullopt;
+std::optional<Totals> SweepCursor::totals() const {
+  if (std::string_view skeleton = fetched_.view(); depth() == Depth::kKeys) {
+    return Totals::TakeFrom(skeleton);
+  }
+  const Result<StoredBlock> block = Decode<StoredBlock>(fetched_);
+  if (!block) return std::nullopt;
+  return Totals{block->whole_key_bytes, block->values.raw_bytes};
+}
+
+bool SweepCursor::Verify() {
+  const Result<> verified = table::Verify(line_->extent, fetched_.view());
+  if (!verified) Stop(verified.error());
+  return verified.has_value();
 }
 
 const Block* SweepCursor::Decoded() {
-  if (skimming()) {
+  if (depth() == Depth::kIndex) {
     Stop(Damaged("a block that belies its summary", offset_).value());
   } else if (!block_) {
-    auto decoded = Block::Decode(*line_, stored());
+    auto decoded = depth() == Depth::kKeys ? Block::DecodeSkeleton(*line_, fetched_.view())
+                                           : Block::Decode(*line_, fetched_, style_);
     if (decoded) {
       block_ = *std::move(decoded);
     } else {
@@ -164,7 +190,7 @@ void SweepCursor::EnterSection() {
   }
   state_ = State::kBlocked;
   if (section_->extent.end() > window_.offset + window_.size_bytes) return;
-  auto index = Index::Decode(*section_, TakePage());
+  auto index = Index::Decode(*section_, Take(section_->extent, true));
   if (!index) return Stop(index.error());
   index_ = *std::move(index);
   line_ = &index_->children().front();
@@ -176,6 +202,7 @@ void SweepCursor::EnterSection() {
 
 void SweepCursor::EnterBlock() {
   state_ = State::kReady;
+  fetched_ = depth() == Depth::kIndex ? Bytes() : Take(line_->extent, false);
   block_.reset();
   at_ = 0;
   offset_ = line_->extent.offset;
@@ -187,16 +214,16 @@ void SweepCursor::Stop(Error error) {
   error_ = std::move(error);
 }
 
-Bytes SweepCursor::TakePage() {
-  if (!skimming()) return Part(section_->extent);
-  const Bytes pages = window_.bytes;
-  window_.bytes = pages.Share(pages.view().substr(section_->extent.size_bytes));
-  return pages.Share(pages.view().substr(0, section_->extent.size_bytes));
-}
-
-Bytes SweepCursor::Part(const Extent& extent) const {
-  const Bytes& bytes = window_.bytes;
-  return bytes.Share(bytes.view().substr(extent.offset - window_.offset, extent.size_bytes));
+// What was skimmed comes in the order in which it is needed. If it is cut short, a checksum fails.
+Bytes SweepCursor::Take(const Extent& extent, bool is_page) {
+  Bytes& bytes = window_.bytes;
+  if (depth() == Depth::kAll) {
+    return bytes.Share(bytes.view().substr(extent.offset - window_.offset, extent.size_bytes));
+  }
+  Decoder decoder(bytes);
+  Bytes taken = is_page ? bytes.Share(decoder.TakeBytes(extent.size_bytes)) : decoder.Take<Bytes>();
+  bytes = bytes.Share(decoder.rest());
+  return taken;
 }
 
 }  // namespace neap::table

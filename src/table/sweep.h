@@ -11,16 +11,16 @@
 #include <string>
 #include <vector>
 
-#include "base/checksum.h"
 #include "base/sync.h"
 #include "table/block.h"
 #include "table/cursor.h"
 #include "table/index.h"
 #include "table/outline.h"
+#include "table/skim.h"
 
 namespace neap::table {
 
-// The loop's half: it fetches the file in windows of whole sections, and checks its checksum.
+// The loop's half: it fetches the file in windows of whole sections.
 class Sweep {
  public:
   // Called with each window's size before it is used. It may wait.
@@ -29,21 +29,19 @@ class Sweep {
   struct Window {
     std::uint64_t offset = 0;
     std::size_t size_bytes = 0;
-    bool skimmed = false;
-    Bytes bytes;  // If it is skimmed, only its index pages, end to end.
+    Depth depth = Depth::kAll;
+    Bytes bytes;
   };
 
-  // `checksum` is the Checksum() of all its bytes. `skimmer` may be null.
-  Sweep(std::shared_ptr<Source> source, std::uint64_t checksum, Skimmer skimmer, Pace pace)
-      : source_(std::move(source)),
-        checksum_(checksum),
-        skimmer_(std::move(skimmer)),
-        pace_(std::move(pace)) {}
+  Sweep(std::shared_ptr<Source> source, Skim skim, Pace pace)
+      : source_(std::move(source)), skim_(std::move(skim)), pace_(std::move(pace)) {}
 
-  // These two come first, in this order. It then holds up to three windows.
+  // It comes first.
   Task<Result<>> Open();
-  // `untouched` tells, for each section, whether it may be skimmed.
-  void Start(std::size_t window_bytes, const std::vector<bool>& untouched);
+  // A block from each of `count` places in the file, or fewer if it is short.
+  Task<Result<std::vector<std::shared_ptr<const Block>>>> TakeSample(std::size_t count);
+  // `depths` says how much is needed of each section. It then holds up to three windows.
+  Result<> Start(std::size_t window_bytes, const std::vector<Depth>& depths);
 
   Task<Result<Window>> Next();
   // Reads the windows that were not needed, and checks the whole.
@@ -58,26 +56,18 @@ class Sweep {
   }
 
  private:
-  // A window that is yet to be fetched.
-  struct Stride {
-    std::uint64_t offset = 0;
-    std::size_t size_bytes = 0;
-    std::vector<Extent> pages;  // If it is to be skimmed.
-  };
-
-  void PlanStrides(std::size_t window_bytes, const std::vector<bool>& skimmed);
+  Task<Result<std::shared_ptr<const Block>>> ReadMiddleBlock(const Child& section);
+  void PlanStrides(std::size_t window_bytes, const std::vector<Depth>& depths);
   void FetchAhead();
   Task<Result<Window>> Fetch(Stride stride);
 
   std::shared_ptr<Source> source_;
-  std::uint64_t checksum_;
-  Skimmer skimmer_;  // From Start on, set only if it is used, and then for every window.
+  Skim skim_;
   Pace pace_;
   Outline outline_;
   std::shared_ptr<const Index> root_;
 
   std::deque<Stride> strides_;
-  RunningChecksum used_checksum_;
   std::deque<Promise<Result<Window>>> fetching_;
   Scope scope_;
 };
@@ -96,10 +86,12 @@ class SweepCursor final : public Cursor {
 
   // The present block, as it is in the file.
   [[nodiscard]] const Child& line() const { return *line_; }
-  // Whether it has only the line, and not the bytes that the next two give.
-  [[nodiscard]] bool skimming() const { return window_.skimmed; }
-  [[nodiscard]] Bytes stored() const { return Part(line_->extent); }
-  [[nodiscard]] std::optional<Bytes> Verified();
+  [[nodiscard]] Depth depth() const { return window_.depth; }
+  // At that depth: its bytes, its skeleton or nothing.
+  [[nodiscard]] const Bytes& fetched() const { return fetched_; }
+  // These two are for a block that is fetched, and is packed or a skeleton.
+  [[nodiscard]] std::optional<Totals> totals() const;
+  [[nodiscard]] bool Verify();
   void NextBlock();
 
   // The present block, and the present entry's place in it.
@@ -118,11 +110,11 @@ class SweepCursor final : public Cursor {
   void EnterBlock();
   void CatchUp();
   void Stop(Error error);
-  [[nodiscard]] Bytes TakePage();
-  [[nodiscard]] Bytes Part(const Extent& extent) const;
+  [[nodiscard]] Bytes Take(const Extent& extent, bool is_page);
 
   Sweep& sweep_;
   std::shared_ptr<const Index> root_;
+  Style style_;
   std::uint64_t file_bytes_;
   Sweep::Window window_;
   std::uint32_t windows_ = 0;
@@ -130,6 +122,7 @@ class SweepCursor final : public Cursor {
   const Child* section_ = nullptr;
   std::shared_ptr<const Index> index_;
   const Child* line_ = nullptr;
+  Bytes fetched_;
   std::shared_ptr<const Block> block_;  // Null until it is needed.
   std::size_t at_ = 0;
   std::uint64_t offset_ = 0;

@@ -8,8 +8,7 @@ namespace {
 // A root says nothing of tombstones or expiries, so this goes by the whole run's counts.
 bool KeepsAllEntries(const Plan& plan, const Outline& outline) {
   const Counts& counts = outline.summary.counts;
-  return outline.compression == plan.compression &&
-         (plan.kind == Plan::Kind::kMerge || counts.tombstones == 0) &&
+  return (plan.kind == Plan::Kind::kMerge || counts.tombstones == 0) &&
          (!counts.first_expiry || *counts.first_expiry > plan.now);
 }
 

@@ -10,8 +10,8 @@
 
 namespace neap::table {
 
-// For each of the run's sections, whether every block in it goes to the output as it is. `runs` are
-// all of its slice's, and are open.
+// For each of the run's sections, whether every block in it can go to the output as it is, if their
+// styles match. `runs` are all of its slice's, and are open.
 [[nodiscard]] std::vector<bool> UntouchedSections(const Plan& plan, const Sweep& run,
                                                   std::span<const std::unique_ptr<Sweep>> runs);
 

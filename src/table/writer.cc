@@ -1,12 +1,12 @@
 #include "table/writer.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "table/keys.h"
+#include "table/styling.h"
 
 namespace neap::table {
 namespace {
@@ -17,52 +17,58 @@ constexpr std::size_t kSectionBytes = 256 * kKiB;
 // Long keys make longer sections, so that the root stays about this much smaller than the file.
 constexpr std::size_t kRootRatio = 64;
 
-void AppendWord(std::string& out, std::uint64_t word) {
-  std::array<unsigned char, 8> bytes{};
-  boost::endian::store_little_u64(bytes.data(), word);
-  out.append(bytes.begin(), bytes.end());
-}
-
 }  // namespace
 
-Writer::Writer(Compression compression, std::size_t block_bytes)
-    : compression_(compression), block_bytes_(block_bytes), block_(compression), ready_(kMagic) {
+Writer::Writer(Style style, std::size_t block_bytes)
+    : block_bytes_(block_bytes), block_(std::move(style)) {
   NEAP_CHECK(block_bytes > 0 && block_bytes <= kBlockBytes);
+  Write(kMagic);
+}
+
+Writer::Writer(Compression compression, Format format, std::size_t block_bytes)
+    : Writer(Style{compression}, block_bytes) {
+  choosing_ = format >= Format::kV2;
 }
 
 void Writer::Add(const Entry& entry) {
-  if (block_.weight() + BlockBuilder::Weight(entry) > block_bytes_) EndBlock();
+  if (!block_.empty() && block_.weight() + BlockBuilder::Weight(entry) > block_bytes_) {
+    if (std::exchange(choosing_, false)) ChooseStyleByBlock();
+    EndBlock();
+  }
   block_.Add(entry);
 }
 
-std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to,
-                         const std::shared_ptr<Origin>& origin) {
-  const auto fits = [&](std::size_t end) { return Fits(BlockBuilder::Weight(block, from, end)); };
+void Writer::ChooseStyleByBlock() {
+  const Style packed = block_.style();
+  files::PatchBuilder scratch;
+  const Child line = block_.Seal(scratch);
+  const auto first = Block::Decode(line, scratch.Take().fresh, packed).value();
+  block_ = BlockBuilder(ChooseStyle({&first, 1}, packed.compression));
+  block_.Copy(*first, 0, first->size());
+}
+
+std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to, files::Place place) {
+  const auto fits = [&](std::size_t end) {
+    return Fits(BlockBuilder::Weight(block.totals(from, end), end - from));
+  };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
     const std::size_t wanted = std::exchange(to, from + 1);
     while (to < wanted && fits(to + 1)) ++to;
   }
-  block_.Copy(block, from, to, origin);
+  block_.Copy(block, from, to, place);
   return to;
 }
 
-void Writer::CopyWhole(const Child& line, std::string_view stored, Place place) {
+void Writer::CopyWhole(const Child& line, std::string_view verified) {
   EndBlock();
-  NoteLoan(loans_, ready_.size(), stored.size(), place);
-  ready_.append(stored);
-  AddMovedLine(line);
+  out_.Append(verified);
+  AddLine(line);
 }
 
-void Writer::LeaveHole(const Child& line, std::uint32_t input) {
+void Writer::BorrowWhole(const Child& line, files::Place place) {
   EndBlock();
-  holes_.push_back({ready_.size(), input, line.extent});
-  hole_bytes_ += line.extent.size_bytes;
-  AddMovedLine(line);
-}
-
-void Writer::AddMovedLine(Child line) {
-  line.extent.offset = size_bytes() - line.extent.size_bytes;
+  out_.Borrow(place, line.extent.size_bytes);
   AddLine(line);
 }
 
@@ -72,14 +78,12 @@ bool Writer::ShouldJoin(std::size_t weight) const {
 }
 
 void Writer::EndBlock() {
-  if (block_.empty()) return;
-  const std::size_t start = ready_.size();
-  Child line = block_.Seal(ready_, loans_);
-  line.extent = LastExtent(ready_.size() - start);
-  AddLine(line);
+  if (!block_.empty()) AddLine(block_.Seal(out_));
 }
 
-void Writer::AddLine(const Child& line) {
+void Writer::AddLine(Child line) {
+  line.extent.offset = size_bytes() - line.extent.size_bytes;
+  parts_.push_back({line.extent.size_bytes, line.extent.checksum, block_.style().loose()});
   if (root_.empty() && section_blocks_ == 0) {
     first_key_ = line.first_key;
   } else {
@@ -105,60 +109,47 @@ void Writer::AddLine(const Child& line) {
 
 void Writer::EndSection() {
   if (section_blocks_ == 0) return;
-  ready_.append(section_index_);
-  Encoder(root_).Put(Child{section_first_key_, last_key_, LastExtent(section_index_.size())});
+  Encoder(root_).Put(Child{section_first_key_, last_key_, Write(section_index_)});
   section_index_.clear();
   section_blocks_ = 0;
   section_block_bytes_ = 0;
 }
 
-Counts Writer::Finish(const RangeSet& deleted) {
+Counts Writer::Finish(const RangeSet& deleted, const SymbolSet& used) {
   EndBlock();
   EndSection();
-  ready_.append(root_);
   counts_.deleted_ranges = deleted.ranges().size();
-  const Trailer trailer{compression_, counts_, first_key_, last_key_, LastExtent(root_.size())};
+  const Style& style = block_.style();
+  Trailer trailer{style.compression, counts_, first_key_, last_key_, Write(root_), style.layout};
+  if (style.symbols) trailer.symbols = style.symbols->Texts(used);
 
-  const std::size_t start = ready_.size();
-  Encoder encoder(ready_);
-  encoder.Put(trailer);
-  for (const KeyRange& range : deleted.ranges()) encoder.Put(range);
-  const Extent extent = LastExtent(ready_.size() - start);
-  AppendWord(ready_, extent.size_bytes);
-  AppendWord(ready_, extent.checksum);
-  ready_.append(kMagic);
+  std::string bytes = Encode(trailer);
+  for (const KeyRange& range : deleted.ranges()) Encoder(bytes).Put(range);
+  const Extent extent = Write(bytes);
+  bytes.clear();
+  AppendWord(bytes, extent.size_bytes);
+  AppendWord(bytes, extent.checksum);
+  Write(bytes.append(kMagic));
   return counts_;
 }
 
-Extent Writer::LastExtent(std::size_t size) const {
-  NEAP_CHECK(std::in_range<std::uint32_t>(size));
-  return {size_bytes() - size, static_cast<std::uint32_t>(size),
-          Checksum(std::string_view(ready_).substr(ready_.size() - size))};
+Extent Writer::Write(std::string_view bytes) {
+  NEAP_CHECK(std::in_range<std::uint32_t>(bytes.size()));
+  const Extent extent{size_bytes(), static_cast<std::uint32_t>(bytes.size()), Checksum(bytes)};
+  out_.Append(bytes);
+  parts_.push_back({extent.size_bytes, extent.checksum});
+  return extent;
 }
 
-std::string Writer::Take() {
-  taken_bytes_ += ready_.size();
-  loans_.clear();
-  return std::exchange(ready_, {});
+Bytes Writer::Take() {
+  files::Patch patch = TakePiece().patch;
+  NEAP_CHECK(patch.excerpts.empty());
+  return std::move(patch.fresh);
 }
 
-std::vector<Hole> Writer::TakeHoles() {
-  taken_bytes_ += std::exchange(hole_bytes_, 0);
-  return std::exchange(holes_, {});
-}
-
-double Writer::lent_share() const {
-  std::size_t lent_bytes = 0;
-  for (const Loan& loan : loans_) lent_bytes += loan.size;
-  return static_cast<double>(lent_bytes) / static_cast<double>(ready_.size());
-}
-
-Patch Writer::TakePatch() {
-  Patch patch = MakePatch(ready_, loans_);
-  taken_bytes_ += ready_.size();
-  loans_.clear();
-  ready_.clear();
-  return patch;
+Piece Writer::TakePiece() {
+  taken_bytes_ += out_.size_bytes();
+  return {out_.Take(), std::exchange(parts_, {})};
 }
 
 }  // namespace neap::table

@@ -4,15 +4,16 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "table/block_builder.h"
 #include "table/entry.h"
-#include "table/patch.h"
+#include "table/piece.h"
 #include "table/summary.h"
 
 namespace neap::table {
@@ -20,7 +21,9 @@ namespace neap::table {
 class Writer {
  public:
   // `block_bytes` is at most kBlockBytes.
-  explicit Writer(Compression compression, std::size_t block_bytes = kBlockBytes);
+  explicit Writer(Style style, std::size_t block_bytes = kBlockBytes);
+  // It chooses a style by the first block, of those that `format` has.
+  Writer(Compression compression, Format format, std::size_t block_bytes = kBlockBytes);
 
   // Keys must increase, and keys and values be within their limits.
   void Add(const Entry& entry);
@@ -29,13 +32,11 @@ class Writer {
   // Adds the block's entries from `from`, up to `to` or until a block of its own is full. Returns
   // where it stopped, which is after `from`. See BlockBuilder::Copy. It lets a block grow by half,
   // so that the caller can end blocks where the input's did.
-  std::size_t Copy(const Block& block, std::size_t from, std::size_t to,
-                   const std::shared_ptr<Origin>& origin);
-  // Ends the block being filled, and adds another file's as it is, with the index line that it has
-  // there. The caller has verified it.
-  void CopyWhole(const Child& line, std::string_view stored, Place place);
-  // The same for a block that is not here.
-  void LeaveHole(const Child& line, std::uint32_t input);
+  std::size_t Copy(const Block& block, std::size_t from, std::size_t to, files::Place place);
+  // These end the block being filled, and add another file's as it is, with the index line that it
+  // has there. That file's style must match.
+  void CopyWhole(const Child& line, std::string_view verified);
+  void BorrowWhole(const Child& line, files::Place place);
   // Whether a block of this weight had better not be copied whole: it is short, or the one being
   // filled is, and they fit together. Short blocks compress badly, and would stay for good.
   [[nodiscard]] bool ShouldJoin(std::size_t weight) const;
@@ -44,19 +45,19 @@ class Writer {
   [[nodiscard]] double fill() const {
     return static_cast<double>(block_.weight()) / static_cast<double>(block_bytes_);
   }
-  void Reserve(std::size_t ready_bytes) { ready_.reserve(ready_bytes); }
+  void Reserve(std::size_t fresh_bytes) { out_.Reserve(fresh_bytes); }
 
-  // Ends the file, which may have no entries.
-  Counts Finish(const RangeSet& deleted = {});
+  // Ends the file, which may have no entries. Of its style's symbols it keeps only the `used`,
+  // which must be exactly those that its values use: any other could be a deleted value's bytes.
+  Counts Finish(const RangeSet& deleted = {}, const SymbolSet& used = {});
 
-  // The file's next bytes, whole or as a patch. They become ready a block at a time.
-  [[nodiscard]] std::string Take();
-  [[nodiscard]] Patch TakePatch();
-  // The holes among them, if any were left, must be taken first.
-  [[nodiscard]] std::vector<Hole> TakeHoles();
-  [[nodiscard]] double lent_share() const;
-  [[nodiscard]] std::string_view ready() const { return ready_; }
-  [[nodiscard]] std::size_t untaken_bytes() const { return ready_.size() + hole_bytes_; }
+  // The file's next bytes, which become ready a block at a time. Take is for a file that borrows
+  // nothing.
+  [[nodiscard]] Bytes Take();
+  [[nodiscard]] Piece TakePiece();
+  [[nodiscard]] std::size_t untaken_bytes() const { return out_.size_bytes(); }
+  // What must be read in order to make those.
+  [[nodiscard]] std::size_t excerpt_bytes() const { return out_.excerpt_bytes(); }
   // The file so far, taken or not, without the block being filled.
   [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + untaken_bytes(); }
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
@@ -65,19 +66,18 @@ class Writer {
   [[nodiscard]] bool Fits(std::size_t weight) const {
     return block_.weight() + weight <= block_bytes_ * 3 / 2;
   }
-  void AddMovedLine(Child line);
-  void AddLine(const Child& line);
+  void ChooseStyleByBlock();
+  // For the block that was written last, whatever the line says of its offset.
+  void AddLine(Child line);
   void EndSection();
-  // Of the last `size` bytes written.
-  [[nodiscard]] Extent LastExtent(std::size_t size) const;
+  // For all that is not a block.
+  Extent Write(std::string_view bytes);
 
-  Compression compression_;
   std::size_t block_bytes_;
+  bool choosing_ = false;
   BlockBuilder block_;
-  std::string ready_;
-  std::vector<Loan> loans_;  // Of `ready_`.
-  std::vector<Hole> holes_;
-  std::size_t hole_bytes_ = 0;
+  files::PatchBuilder out_;
+  std::vector<Piece::Part> parts_;  // Of `out_`.
   std::uint64_t taken_bytes_ = 0;
 
   // A section is some blocks, then their index page.

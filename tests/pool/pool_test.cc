@@ -168,7 +168,7 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
 }
 
 // It knows only the messages of version 0.1.
-TEST_F(PoolTest, AHostFromBeforePatchesGetsWholeOutput) {
+TEST_F(PoolTest, AHostAtFormatOneGetsWholeOutput) {
   StartWorker(AddMachine());
   const Bytes input = table::Build(Incompressible(20'000));
   std::string output;
@@ -188,12 +188,14 @@ TEST_F(PoolTest, AHostFromBeforePatchesGetsWholeOutput) {
   EXPECT_TRUE(output == input.view());
 }
 
-TEST_F(PoolTest, AWorkerFromBeforePatchesGetsThePlainOffer) {
+TEST_F(PoolTest, AWorkerOfTheFirstReleaseGetsAPlainOffer) {
+  host_.runtime().set_format(Format::kV1);
   sim::Machine& machine = AddMachine();
   int offers = 0;
   rpc::Handlers handlers;
   handlers.On<Offer>([&](rpc::Channel& channel, Offer offer) -> Task<Result<Offer::Reply>> {
     ++offers;
+    EXPECT_EQ(offer.plan.format, Format::kV1);
     const Offer::File file = offer.slices.at(0).at(0);
     channel.Send(Started{});
     const table::Piece::End end{file.checksum, {.entries = 1}};
@@ -222,8 +224,9 @@ TEST_F(PoolTest, MergesAndRewritesOfSkimmedRunsMatchTheModel) {
       model = table::RandomModel(random, 20'000);
       if (random.Chance(0.7)) model.cells = table::Live(model.cells);
       if (&model == &models.back()) model.cells["z"] = {table::Noise(random, 300 * kKiB)};
-      job.slices[0].push_back(
-          table::AsInput(table::Build(model, Compression::kLz4, kKiB << random.Below(3))));
+      job.slices[0].push_back(table::AsInput(
+          table::Build(model, Compression::kLz4, kKiB << random.Below(3),
+                       seed % 2 == 0 ? table::Layout::kPacked : table::Layout::kLoose)));
     }
     Cells merged = table::Merged(models);
     ASSERT_TRUE(Contents(Do(job)) == table::Live(merged));
@@ -261,17 +264,14 @@ TEST_F(PoolTest, ASectionIsTouchedAtItsVeryEdges) {
   }
 }
 
-// Damage that a worker finds is reported in other words than these.
 TEST_F(PoolTest, AnUntouchedRunStaysOnItsHostWhichChecksAndCopiesIt) {
   const Worker& worker = StartWorker(AddMachine());
   const Bytes file = table::Build(Incompressible(30'000));
   const auto rewrite = [&](const Input& input) {
     return Do({{kDb, schedule::Share::kRewrite}, {table::Plan::Kind::kRewrite}, {{input}}});
   };
-  const auto expect_damaged = [&](const Input& input, std::string_view why) {
-    const Error error = rewrite(input).error();
-    EXPECT_EQ(error.kind, ErrorKind::kDamaged);
-    EXPECT_THAT(error.message, testing::HasSubstr(why));
+  const auto expect_damaged = [&](const Input& input) {
+    EXPECT_EQ(rewrite(input).error().kind, ErrorKind::kDamaged);
     EXPECT_TRUE(dynamic_cast<table::TestSource&>(*input.source).damaged);
   };
   EXPECT_EQ(rewrite(table::AsInput(file)).value().outputs.at(0).info.checksum,
@@ -280,11 +280,11 @@ TEST_F(PoolTest, AnUntouchedRunStaysOnItsHostWhichChecksAndCopiesIt) {
 
   Input other = table::AsInput(file);
   ++other.checksum;
-  expect_damaged(other, "the checksum on record");
+  expect_damaged(other);
   // The checksum on record is that of the damaged bytes, so only the block's own can tell.
   std::string flipped(file.view());
   flipped[file.size() - (40 * kKiB)] ^= 1;
-  expect_damaged(table::AsInput(Bytes(flipped)), "a wrong checksum");
+  expect_damaged(table::AsInput(Bytes(flipped)));
   EXPECT_THAT(SettledPaths(), IsEmpty());
 }
 
@@ -303,7 +303,7 @@ TEST_F(PoolTest, AnInputThatChangesBeforeItIsPatchedFailsTheJob) {
   const Bytes file = table::Build({{{"key", {table::Noise(random_, 9000)}}}});
   const Input input{std::make_shared<FickleSource>(file), Checksum(file.view())};
   EXPECT_THAT(Do({.claim = {kDb}, .slices = {{input}}}).error().message,
-              testing::HasSubstr("output was damaged"));
+              testing::HasSubstr("makes the wrong bytes"));
   EXPECT_THAT(SettledPaths(), IsEmpty());
 }
 

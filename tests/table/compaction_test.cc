@@ -10,7 +10,33 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr Plan kRewrite{Plan::Kind::kRewrite, kNow};
+constexpr Plan kRewrite{.kind = Plan::Kind::kRewrite, .now = kNow, .format = Format::kV2};
+
+std::size_t CountSteps(const files::Patch& patch) {
+  std::size_t numbers = 0;
+  for (Decoder decoder(patch.steps); !decoder.rest().empty(); ++numbers)
+    decoder.Take<std::size_t>();
+  return numbers / 4;
+}
+
+// Makes one step copy from further on, through an excerpt of its own, and leaves the rest right.
+void Mislead(files::Patch& patch, std::size_t wrong, int by) {
+  std::vector<files::Excerpt> excerpts;
+  std::string steps;
+  for (Decoder decoder(patch.steps); !decoder.rest().empty();) {
+    const auto fresh_bytes = decoder.Take<std::size_t>();
+    files::Excerpt& from = patch.excerpts.at(decoder.Take<std::size_t>());
+    from.offset += decoder.Take<std::size_t>();
+    const auto size = decoder.Take<std::size_t>();
+    for (const std::size_t number : {fresh_bytes, excerpts.size(), std::size_t{0}, size}) {
+      steps += Encode(number);
+    }
+    excerpts.push_back({from.input, from.offset + (excerpts.size() == wrong ? by : 0), size});
+    from.offset += size;
+  }
+  patch.steps = Bytes(std::move(steps));
+  patch.excerpts = std::move(excerpts);
+}
 
 class CompactionTest : public testing::Test {
  protected:
@@ -46,7 +72,6 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    bench_.patches = seed % 3 != 0;
     const auto compression = [&] {
       return random.Chance(0.7) ? Compression::kLz4 : static_cast<Compression>(random.Below(3));
     };
@@ -56,12 +81,18 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
     std::size_t input_bytes = 0;
     for (Model& model : models) {
       model = RandomModel(random, seed % 20 == 0 ? 40'000 : 2000);
-      inputs.push_back(AsInput(Build(model, compression(), kBlockBytes >> random.Below(6))));
+      inputs.push_back(AsInput(Build(model, compression(), kBlockBytes >> random.Below(6),
+                                     random.Chance(0.6) ? Layout::kLoose : Layout::kPacked)));
       deleted.Add(model.deleted);
       input_bytes += inputs.back().source->size_bytes();
     }
     Cells expected = Merged(models);
-    Plan plan{Plan::Kind::kRewrite, kNow, compression(), 4 * kMiB >> random.Below(12)};
+    Plan plan{Plan::Kind::kRewrite,
+              kNow,
+              compression(),
+              4 * kMiB >> random.Below(12),
+              seed % 3 == 0 ? Format::kV1 : Format::kV2,
+              kMiB >> random.Below(7)};
     ASSERT_EQ(ReadAll(bench_.Compact(plan, {inputs}).value()), Live(expected));
     ASSERT_EQ(bench_.paced_bytes, input_bytes);
 
@@ -84,7 +115,9 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
 }
 
 TEST_F(CompactionTest, ARewriteLeavesNoByteOfWhatItDrops) {
-  for (const Compression compression : {Compression::kNone, Compression::kLz4}) {
+  for (int variant = 0; variant < 4; ++variant) {
+    const Compression compression = variant % 2 == 0 ? Compression::kNone : Compression::kLz4;
+    const Layout layout = variant < 2 ? Layout::kPacked : Layout::kLoose;
     Model older = Filled(0, 3000);
     Model newer;
     std::vector<std::string> secrets;
@@ -106,18 +139,18 @@ TEST_F(CompactionTest, ARewriteLeavesNoByteOfWhatItDrops) {
         return file.view().find(text) != std::string_view::npos;
       });
     };
-    const Bytes before = Build(older, compression);
+    const Bytes before = Build(older, compression, kBlockBytes, layout);
     ASSERT_GT(count_in(before), secrets.size() * 9 / 10);
 
-    const auto files = Rewrite({Build(newer), before}, {Plan::Kind::kRewrite, kNow, compression});
+    const auto files = Rewrite({Build(newer), before},
+                               {Plan::Kind::kRewrite, kNow, compression, kGiB, Format::kV2});
     ASSERT_THAT(files, SizeIs(1));
     EXPECT_EQ(count_in(files[0]), 0);
     EXPECT_EQ(ReadAll(files), Live(Merged({newer, older})));
   }
 }
 
-// Values whose matches are sparse, so that blocks are spliced, and values that do not compress.
-TEST_F(CompactionTest, PatchesAreSmallAndLendNothingThatWasDropped) {
+TEST_F(CompactionTest, NoValueTravelsAndNothingThatWasDroppedIsBorrowed) {
   for (const bool compressible : {true, false}) {
     const auto value = [&] {
       const std::string noise = Noise(random_, 100 + random_.Below(400));
@@ -125,14 +158,18 @@ TEST_F(CompactionTest, PatchesAreSmallAndLendNothingThatWasDropped) {
     };
     Model model;
     for (std::uint64_t i = 0; i < 8000; ++i) model.cells[Key(i)] = {value()};
-    Bytes file = Build(model);
+    const auto flush = [](const Model& writes) {
+      return Build(writes, Writer(Compression::kLz4, Format::kV2));
+    };
+    Bytes file = flush(model);
     for (int generation = 0; generation < 5; ++generation) {
       Model changes;
       for (int i = 0; i < 400; ++i) {
         changes.cells[Key(random_.Below(9000))] = random_.Chance(0.3) ? kTombstone : Cell{value()};
       }
-      file = Rewrite({Build(changes), file}).at(0);
-      EXPECT_LT(bench_.sent_bytes, file.size() / 4);
+      file = Rewrite({flush(changes), file}).at(0);
+      EXPECT_LT(bench_.skimmed_bytes, file.size() / 16);
+      EXPECT_LT(bench_.sent_bytes, file.size() / 32);
       for (const auto& [key, cell] : changes.cells) {
         if (!model.cells.contains(key)) continue;
         ASSERT_EQ(file.view().find(model.cells[key].value.substr(40, 12)), std::string::npos);
@@ -141,6 +178,58 @@ TEST_F(CompactionTest, PatchesAreSmallAndLendNothingThatWasDropped) {
       ASSERT_EQ(bench_.Read(file).cells, model.cells);
     }
   }
+}
+
+// Every step of the patch in turn takes the right number of bytes from the wrong place.
+TEST_F(CompactionTest, APatchThatCopiesTheWrongBytesIsCaughtWhereverItDoes) {
+  Model older;
+  Model newer;
+  for (std::uint64_t i = 0; i < 300; ++i) {
+    older.cells[Key(i)] = {Noise(random_, 40)};
+    if (i % 7 == 3 && i < 200) newer.cells[Key(i)] = {Noise(random_, 40)};
+  }
+  const auto loose = [](const Model& model) {
+    return AsInput(Build(model, Compression::kLz4, kKiB, Layout::kLoose));
+  };
+  const std::vector<std::vector<Input>> inputs = {{loose(newer), loose(older)}};
+  std::size_t steps = 0;
+  bench_.tamper = [&](Piece& piece) { steps += CountSteps(piece.patch); };
+  ASSERT_TRUE(bench_.Compact(kRewrite, inputs));
+  ASSERT_GT(steps, 50);
+  for (std::size_t wrong = 0; wrong < steps; ++wrong) {
+    // The next entry in the file has the same size, so the block is still well formed.
+    for (const int by : {1, 46}) {
+      bench_.tamper = [&](Piece& piece) { Mislead(piece.patch, wrong, by); };
+      const auto files = bench_.Compact(kRewrite, inputs);
+      ASSERT_TRUE(!files && files.error().kind == ErrorKind::kDamaged) << wrong;
+    }
+  }
+}
+
+TEST_F(CompactionTest, AFileIsLooseUnlessThatWouldMakeItMuchLarger) {
+  const auto rewritten = [&](const std::function<std::string()>& value) {
+    Model model;
+    for (std::uint64_t i = 0; i < 8000; ++i) model.cells[Key(i)] = {value()};
+    const Bytes packed = Build(model);
+    Plan plan = kRewrite;
+    plan.slice_bytes = 2 * packed.size();
+    const Bytes file = Rewrite({packed}, plan).at(0);
+    EXPECT_LT(file.size(), packed.size() * 115 / 100);
+    EXPECT_EQ(bench_.Read(file).cells, model.cells);
+    plan.format = Format::kV1;
+    EXPECT_FALSE(bench_.StyleOf(Rewrite({file}, plan).at(0)).loose());
+    return bench_.StyleOf(file);
+  };
+  const Style noise = rewritten([&] { return Noise(random_, 100); });
+  EXPECT_TRUE(noise.loose() && !noise.symbols);
+  EXPECT_TRUE(rewritten([&] { return Record(random_); }).symbols);
+  EXPECT_FALSE(rewritten([&] { return Noise(random_, 8); }).loose());
+  // A long value that its neighbours repeat.
+  std::string repeated;
+  int uses = 0;
+  EXPECT_FALSE(rewritten([&] {
+                 return uses++ % 20 == 0 ? repeated = Noise(random_, 300) : repeated;
+               }).loose());
 }
 
 TEST_F(CompactionTest, ARewriteOfNothingLiveHasNoOutput) {

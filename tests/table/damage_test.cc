@@ -15,9 +15,11 @@ class Forger {
   Forger(Bytes file, Random& random) : file_(std::move(file)), random_(random) {}
 
   Bytes Forge(const Outline& outline) {
+    loose_ = outline.style.loose();
     const Child root = Copy(outline.root_line(), 2);
-    std::string trailer = Encode(Trailer{outline.compression, outline.summary.counts,
-                                         root.first_key, root.last_key, root.extent});
+    std::string trailer =
+        Encode(Trailer{outline.style.compression, outline.summary.counts, root.first_key,
+                       root.last_key, root.extent, outline.style.layout});
     for (const KeyRange& range : outline.summary.deleted.ranges()) trailer += Encode(range);
     const Extent extent = Append(trailer, 0.2);
     std::array<unsigned char, 16> footer{};
@@ -36,6 +38,10 @@ class Forger {
       for (const Child& child : index->children()) part += Encode(Copy(child, levels - 1));
     }
     line.extent = Append(part, levels == 0 ? 0.02 : 0.2);
+    if (loose_ && levels == 0) {
+      const auto skeleton = SkeletonOf(std::string_view(out_).substr(line.extent.offset));
+      line.extent.checksum = Checksum(skeleton.value_or(""));
+    }
     return line;
   }
 
@@ -54,10 +60,11 @@ class Forger {
   Bytes file_;
   Random& random_;
   std::string out_{kMagic};
+  bool loose_ = false;
   bool changed_ = false;
 };
 
-class DamageTest : public testing::Test {
+class DamageTest : public testing::TestWithParam<Layout> {
  protected:
   DamageTest() {
     for (std::uint64_t i = 0; i < 120; ++i) {
@@ -78,8 +85,14 @@ class DamageTest : public testing::Test {
     for (const auto& [key, cell] : model_.cells) NEAP_TRY(bench_.world.Run(run->Get(Probe(key))));
     return {};
   }
+  Bytes Build(const Model& model, Compression compression = Compression::kLz4,
+              std::size_t block_bytes = kBlockBytes) {
+    return table::Build(model, compression, block_bytes, GetParam());
+  }
   Result<std::vector<Bytes>> Rewrite(const Input& input) {
-    return bench_.Compact({Plan::Kind::kRewrite, kNow}, {{AsInput(Build(changes_)), input}});
+    const Format format = GetParam() == Layout::kLoose ? Format::kV2 : Format::kV1;
+    return bench_.Compact({Plan::Kind::kRewrite, kNow, Compression::kLz4, kGiB, format},
+                          {{AsInput(Build(changes_)), input}});
   }
   template <class T>
   static bool IsDamaged(const Result<T>& result, const TestSource& source) {
@@ -92,7 +105,9 @@ class DamageTest : public testing::Test {
   Model changes_;
 };
 
-TEST_F(DamageTest, EveryFlippedByteIsFound) {
+INSTANTIATE_TEST_SUITE_P(Layouts, DamageTest, testing::Values(Layout::kPacked, Layout::kLoose));
+
+TEST_P(DamageTest, EveryFlippedByteIsFound) {
   const Bytes file = Build(model_, Compression::kLz4, 512);
   for (std::size_t at = 0; at < file.size(); ++at) {
     std::string bytes(file.view());
@@ -107,7 +122,7 @@ TEST_F(DamageTest, EveryFlippedByteIsFound) {
   }
 }
 
-TEST_F(DamageTest, EveryTruncationIsFound) {
+TEST_P(DamageTest, EveryTruncationIsFound) {
   const Bytes file = Build(model_);
   for (std::size_t size = 0; size < file.size(); ++size) {
     const auto source = std::make_shared<TestSource>(file.Share(file.view().substr(0, size)));
@@ -115,12 +130,12 @@ TEST_F(DamageTest, EveryTruncationIsFound) {
   }
 }
 
-TEST_F(DamageTest, ACompactionNoticesTheWrongFile) {
+TEST_P(DamageTest, ACompactionNoticesTheWrongFile) {
   const auto source = std::make_shared<TestSource>(Build(changes_));
   EXPECT_TRUE(IsDamaged(Rewrite({source, Checksum(Build(model_).view())}), *source));
 }
 
-TEST_F(DamageTest, AForgedFileIsReadOrRefusedButNeverCrashes) {
+TEST_P(DamageTest, AForgedFileIsReadOrRefusedButNeverCrashes) {
   std::size_t refused = 0;
   for (std::size_t trial = 0; trial < 6000; ++trial) {
     const Bytes sound = Build(model_, static_cast<Compression>(trial % 4 % 3), 128 << (trial % 5));

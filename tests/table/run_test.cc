@@ -66,7 +66,9 @@ TEST_F(RunTest, LookupsAndScansMatchTheModel) {
     const Model model = RandomModel(random, 3000);
     Cache cache(random.Below(kMiB) >> random.Below(12));
     const auto run =
-        Open(Build(model, static_cast<Compression>(seed % 3), kBlockBytes >> (seed % 8)), cache);
+        Open(Build(model, static_cast<Compression>(seed % 3), kBlockBytes >> (seed % 8),
+                   seed < 60 ? Layout::kPacked : Layout::kLoose),
+             cache);
     source_->in_page_cache = random.Chance(0.5);
 
     ASSERT_EQ(run->summary().counts.entries, model.cells.size());
@@ -89,11 +91,13 @@ TEST_F(RunTest, HoldsTheLargestAndSmallestKeysAndValues) {
   for (char last = 'a'; last <= 'z'; ++last) {
     model.cells[std::string(kMaxKeyBytes - 1, '\xff') + last] = {"long"};
   }
-  const auto run = Open(Build(model), cache_);
-  for (const auto& [key, cell] : model.cells) ExpectLookup(*run, model, key);
-  EXPECT_TRUE(world_.Run(Collect(*run->Scan())).value() == model.cells);
-  EXPECT_EQ(run->summary().first_key, "");
-  EXPECT_TRUE(run->summary().last_key == model.cells.rbegin()->first);
+  for (const Layout layout : {Layout::kPacked, Layout::kLoose}) {
+    const auto run = Open(Build(model, Compression::kLz4, kBlockBytes, layout), cache_);
+    for (const auto& [key, cell] : model.cells) ExpectLookup(*run, model, key);
+    EXPECT_TRUE(world_.Run(Collect(*run->Scan())).value() == model.cells);
+    EXPECT_EQ(run->summary().first_key, "");
+    EXPECT_TRUE(run->summary().last_key == model.cells.rbegin()->first);
+  }
 }
 
 TEST_F(RunTest, MayHoldOnlyRangeTombstones) {
@@ -182,7 +186,8 @@ TEST_F(RunTest, PicksKeysThatArePrefixesOfEachOther) {
     };
     Model model;
     for (int i = 0; i < 300; ++i) model.cells[word()] = {Prose(random, random.Below(40))};
-    const Bytes file = Build(model, static_cast<Compression>(seed % 3));
+    const Bytes file = Build(model, static_cast<Compression>(seed % 3), kBlockBytes,
+                             seed % 2 == 0 ? Layout::kPacked : Layout::kLoose);
     Cache none(0);
     const auto run = Open(file, none);
     for (int i = 0; i < 2000; ++i) ExpectLookup(*run, model, word());

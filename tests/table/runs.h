@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -54,11 +55,12 @@ inline std::string Prose(Random& random, std::size_t size) {
   return text;
 }
 
-// A word that recurs, then noise said twice: sparse matches, both between values and within them.
-inline std::string Echo(Random& random, std::size_t words) {
-  Random word(random.Below(words));
-  const std::string noise = Noise(random, random.Below(400) >> random.Below(4));
-  return Noise(word, 20 + word.Below(300)) + noise + noise;
+// Short, and with little that repeats but what other values have too.
+inline std::string Record(Random& random) {
+  const std::uint64_t id = random.Next() >> 16;
+  const char* state = random.Chance(0.5) ? "active" : "suspended";
+  return fmt::format(R"({{"id":"{:012x}","state":"{}","region":"eu-west-1","seen":{}}})", id, state,
+                     1'800'000'000 + random.Below(10'000'000));
 }
 
 // Some of the keys below `key_space`, of every kind, perhaps only from a part of it.
@@ -103,14 +105,18 @@ inline Cells Live(Cells cells) {
   return cells;
 }
 
-inline Bytes Build(const Model& model, Compression compression = Compression::kLz4,
-                   std::size_t block_bytes = kBlockBytes) {
-  Writer writer(compression, block_bytes);
+inline Bytes Build(const Model& model, Writer writer) {
   for (const auto& [key, cell] : model.cells) {
     writer.Add({key, cell.value, cell.expiry, cell.tombstone});
   }
   writer.Finish(model.deleted);
-  return Bytes(writer.Take());
+  return writer.Take();
+}
+
+inline Bytes Build(const Model& model, Compression compression = Compression::kLz4,
+                   std::size_t block_bytes = kBlockBytes, Layout layout = Layout::kPacked) {
+  if (compression == Compression::kZstd) layout = Layout::kPacked;
+  return Build(model, Writer({compression, layout}, block_bytes));
 }
 
 class TestSource final : public MemorySource {
@@ -161,9 +167,19 @@ class Bench final : Outlet {
   Result<std::vector<Bytes>> Compact(const Plan& plan, std::vector<std::vector<Input>> slices) {
     files_.clear();
     file_.clear();
+    found_.clear();
     inputs_.clear();
-    for (const auto& inputs : slices) inputs_.insert(inputs_.end(), inputs.begin(), inputs.end());
-    paced_bytes = sent_bytes = 0;
+    format_ = plan.format;
+    std::deque<Skimmer> skimmers;
+    for (auto& inputs : slices) {
+      for (Input& input : inputs) {
+        inputs_.push_back(input);
+        input.skim = [this,
+                      &skimmer = skimmers.emplace_back(runtime_, input.source, input.checksum)](
+                         Stride stride) { return Count(skimmer.Next(std::move(stride))); };
+      }
+    }
+    paced_bytes = skimmed_bytes = sent_bytes = 0;
     NEAP_TRY(world.Run(table::Compact(runtime_, plan, std::move(slices), *this)));
     NEAP_CHECK(file_.empty());
     return files_;
@@ -172,9 +188,15 @@ class Bench final : Outlet {
     return world.Run(ReadModel(std::make_shared<TestSource>(file))).value();
   }
 
+  Style StyleOf(const Bytes& file) {
+    TestSource source(file);
+    return world.Run(ReadOutline(source)).value().style;
+  }
+
   sim::World world;
-  bool patches = true;
+  std::function<void(Piece&)> tamper;
   std::size_t paced_bytes = 0;
+  std::size_t skimmed_bytes = 0;
   std::size_t sent_bytes = 0;
   std::size_t largest_piece_bytes = 0;
   Counts last_counts;
@@ -184,35 +206,37 @@ class Bench final : Outlet {
     paced_bytes += input_bytes;
     co_return;
   }
+  Task<Result<Bytes>> Count(Task<Result<Bytes>> skim) {
+    NEAP_CO_LET(const Bytes bytes, co_await skim);
+    skimmed_bytes += bytes.size();
+    co_return bytes;
+  }
   Task<Result<>> Write(Piece piece) override {
-    const Patch* patch = std::get_if<Patch>(&piece.content);
-    NEAP_CHECK(patches || patch == nullptr);
-    const Bytes bytes = patch != nullptr ? Apply(*patch) : std::get<Bytes>(piece.content);
-    sent_bytes += patch != nullptr ? patch->steps.size() : bytes.size();
-    NEAP_CHECK(bytes.size() == piece.size_bytes);
-    largest_piece_bytes = std::max(largest_piece_bytes, bytes.size());
-    file_ += bytes.view();
+    NEAP_CHECK(format_ > Format::kV1 || piece.patch.excerpts.empty());
+    if (tamper) tamper(piece);
+    std::vector<Bytes> excerpts;
+    for (const auto& [input, offset, size] : piece.patch.excerpts) {
+      auto& source = dynamic_cast<MemorySource&>(*inputs_.at(input).source);
+      excerpts.push_back(source.MemorySource::ReadCached(offset, size).value());
+    }
+    NEAP_CO_LET(const Assembled made, Assemble(piece, excerpts));
+    found_ += made.found;
+    sent_bytes += piece.patch.sent_bytes();
+    largest_piece_bytes = std::max(largest_piece_bytes, made.bytes.size());
+    file_ += made.bytes.view();
     if (piece.end) {
-      NEAP_CHECK(piece.end->checksum == Checksum(file_));
+      NEAP_CHECK(format_ > Format::kV1 || piece.end->checksum == Checksum(file_));
       last_counts = piece.end->counts;
       files_.emplace_back(std::exchange(file_, {}));
     }
     co_return {};
   }
-
-  [[nodiscard]] bool takes_patches() const override { return patches; }
-
-  Bytes Apply(const Patch& patch) {
-    std::vector<Bytes> excerpts;
-    for (const auto& [input, offset, size] : patch.excerpts) {
-      auto& source = dynamic_cast<MemorySource&>(*inputs_.at(input).source);
-      excerpts.push_back(source.MemorySource::ReadCached(offset, size).value());
-    }
-    return ApplyPatch(patch.steps, excerpts).value();
-  }
+  Task<Result<SymbolSet>> TakeFoundSymbols() override { co_return std::exchange(found_, {}); }
 
   io::Runtime& runtime_ = world.AddMachine("worker").runtime();
   std::vector<Input> inputs_;
+  Format format_{};
+  SymbolSet found_;
   std::string file_;
   std::vector<Bytes> files_;
 };

@@ -77,12 +77,13 @@ std::string Conversation(const auto&... messages) {
   return sender.tap->written;
 }
 
-pool::Offer SmallJob() {
-  table::Writer writer(Compression::kNone);
+pool::Offer SmallJob(Format format = Format::kV1) {
+  table::Writer writer(table::Style{});
   writer.Add({.key = "k", .value = "v"});
   writer.Finish();
-  const Bytes run(writer.Take());
-  return {.slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
+  const Bytes run = writer.Take();
+  return {.plan = {.format = format},
+          .slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
 }
 
 using Request = std::function<void(rpc::Channel&, const catalog::Database&)>;
@@ -124,9 +125,9 @@ void Fuzz(std::string_view input) {
   rpc::Handlers handlers;
   Take<host::DescribeHost, host::DescribeCluster, host::DescribeLoad, host::DescribeReplicas,
        host::Forecast, host::ReviewRewrites, host::FindDatabase, host::Scour, host::Verify,
-       host::Export, host::Import, files::ReadChunk, files::DoubtFile, control::GetUsage>(
-      handlers, into(for_host));
-  Take<pool::Offer, pool::PatchOffer>(handlers, into(for_worker));
+       host::Export, host::Import, files::ReadChunk, files::ReadRecipe, files::DoubtFile,
+       control::GetUsage>(handlers, into(for_host));
+  Take<pool::Offer>(handlers, into(for_worker));
   Take<r::Ping, r::Attach, r::Detach, r::Stock, r::Poll, r::FlushSoon>(handlers,
                                                                        into(for_replicas));
   bool forged_entries = false;
@@ -139,7 +140,7 @@ void Fuzz(std::string_view input) {
     take_over = true;
     into(for_replicas)(message);
   });
-  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePatch, pool::SkimInput>(
+  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePiece, pool::SkimInput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
@@ -168,7 +169,7 @@ std::vector<std::string> Seeds() {
       Conversation(files::ReadChunk{kDb, file.id}, files::DoubtFile{kDb, file},
                    control::GetUsage{}),
       Conversation(SmallJob(), pool::ReadInput{}, pool::WriteOutput{}),
-      Conversation(pool::PatchOffer{SmallJob()}, pool::WritePatch{}),
+      Conversation(SmallJob(Format::kV2), pool::WritePiece{}, files::ReadRecipe{kDb, file.id}),
       Conversation(r::Ping{}, r::Pong{}, r::Attach{record, last},
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),

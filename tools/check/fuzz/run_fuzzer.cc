@@ -12,8 +12,8 @@ constexpr table::Expiry kNow{1000ms};
 
 std::string Key(int number) { return fmt::format("key:{:03}", number); }
 
-std::string SoundRun(Compression compression, int keys) {
-  table::Writer writer(compression, 256);
+std::string SoundRun(const table::Style& style, int keys) {
+  table::Writer writer(style, 256);
   for (int i = 0; i < keys; ++i) {
     const std::string key = Key(i);
     const std::string value(i, 'v');
@@ -22,8 +22,8 @@ std::string SoundRun(Compression compression, int keys) {
   }
   table::RangeSet deleted;
   deleted.Add({Key(2), Key(4)});
-  writer.Finish(deleted);
-  return writer.Take();
+  writer.Finish(deleted, style.symbols ? style.symbols->all() : "");
+  return std::string(writer.Take().view());
 }
 
 table::Input AsInput(std::string_view bytes) {
@@ -47,7 +47,7 @@ Task<Result<>> Read(std::string_view bytes, table::Cache& cache) {
 struct Drain final : table::Outlet {
   Task<> Pace(std::size_t /*input_bytes*/) override { co_return; }
   Task<Result<>> Write(table::Piece /*piece*/) override { co_return {}; }
-  [[nodiscard]] bool takes_patches() const override { return true; }
+  Task<Result<table::SymbolSet>> TakeFoundSymbols() override { co_return "\1\2"; }
 };
 
 void Expect(const Result<>& outcome) {
@@ -58,7 +58,7 @@ void Expect(const Result<>& outcome) {
 }  // namespace
 
 void Fuzz(std::string_view input) {
-  static const std::string other = SoundRun(Compression::kLz4, 12);
+  static const std::string other = SoundRun({Compression::kLz4}, 12);
   sim::World world;
   io::Runtime& runtime = world.AddMachine("worker").runtime();
   // With no room for a block, a lookup picks its entry out of the stored one.
@@ -67,15 +67,24 @@ void Fuzz(std::string_view input) {
     Expect(world.Run(Read(input, cache)));
   }
   Drain drain;
-  Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow},
-                                  {{AsInput(input), AsInput(other)}}, drain)));
-  Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow},
-                                  {{AsInput(other), AsInput(input)}}, drain)));
+  const Format format = input.size() % 2 == 0 ? Format::kV1 : Format::kV2;
+  Expect(world.Run(
+      table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow, .format = format},
+                     {{AsInput(input), AsInput(other)}}, drain)));
+  Expect(world.Run(
+      table::Compact(runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow, .format = format},
+                     {{AsInput(other), AsInput(input)}}, drain)));
 }
 
 std::vector<std::string> Seeds() {
-  return {SoundRun(Compression::kNone, 0), SoundRun(Compression::kNone, 30),
-          SoundRun(Compression::kLz4, 50), SoundRun(Compression::kZstd, 50)};
+  const std::vector<std::string_view> texts = {"vv", "vvvvv", "v"};
+  const auto symbols = std::make_shared<table::Symbols>(table::Symbols::Of(texts).value());
+  return {SoundRun({Compression::kLz4, table::Layout::kLoose}, 50),
+          SoundRun({Compression::kLz4, table::Layout::kLoose, symbols}, 50),
+          SoundRun({Compression::kNone}, 0),
+          SoundRun({Compression::kNone}, 30),
+          SoundRun({Compression::kLz4}, 50),
+          SoundRun({Compression::kZstd}, 50)};
 }
 
 }  // namespace neap

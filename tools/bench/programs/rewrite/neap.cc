@@ -129,25 +129,26 @@ class Hosts {
   }
 
   Task<Result<files::WrittenFile>> Flush(int round) {
-    table::Writer writer(workload_.compression);
+    table::Writer writer(workload_.compression, kNewestFormat);
     std::vector<Bytes> pieces;
     workload_.Changes(round, [&](std::string_view key, std::optional<std::string_view> value) {
       writer.Add(value ? table::Entry{key, *value} : table::Entry::Tombstone(key));
-      if (writer.ready().size() >= kMiB) pieces.emplace_back(writer.Take());
+      if (writer.untaken_bytes() >= kMiB) pieces.emplace_back(writer.Take());
     });
     writer.Finish();
     pieces.emplace_back(writer.Take());
     NEAP_CO_LET(const auto file, co_await store().Create(kDb, {}));
     for (const Bytes& piece : pieces) NEAP_CO_TRY(co_await file->Append(piece));
     NEAP_CO_LET(files::WrittenFile written, co_await file->Finish());
-    NEAP_CO_TRY(co_await Ship(written.info));
+    NEAP_CO_TRY(co_await Ship(written.info, false));
     co_return written;
   }
 
-  Task<Result<>> Ship(FileInfo info) {
+  Task<Result<>> Ship(FileInfo info, bool of_job) {
+    const files::Supply supply{.db = kDb, .peers = {replicas_[0].address}, .try_recipe = of_job};
     const auto fetch = [&](std::size_t i) -> Task<Result<>> {
       NEAP_CO_LET(files::FileRef file,
-                  co_await replicas_[i].store.Fetch(kDb, info, {replicas_[0].address}, {}));
+                  co_await replicas_[i].store.FetchFrom(kDb, info, supply, {}));
       replicas_[i].runs.push_back(std::move(file));
       co_return {};
     };
@@ -167,7 +168,7 @@ class Hosts {
     NEAP_CO_LET(const pool::Outcome outcome, co_await client.Run(std::move(job)));
     if (outcome.outputs.size() != 1) co_return Fail(ErrorKind::kInvalid, "the job gave no output");
     const pool::Output& output = outcome.outputs[0];
-    NEAP_CO_TRY(co_await Ship(output.info));
+    NEAP_CO_TRY(co_await Ship(output.info, true));
     for (Replica& replica : replicas_) replica.runs = {replica.runs.back()};
     co_return files::WrittenFile{output.file, output.info};
   }

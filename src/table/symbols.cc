@@ -1,0 +1,203 @@
+#include "table/symbols.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <map>
+#include <utility>
+
+namespace neap::table {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "SymbolCoder compares text as numbers");
+
+// Each round can double a symbol's length.
+constexpr int kTrainingRounds = 6;
+// A rarer string saves next to nothing, and is likely to be one value's own.
+constexpr std::size_t kLeastUses = 4;
+
+// How often each symbol or escaped byte, and each two in a row, were used to spell some values.
+class Uses {
+ public:
+  explicit Uses(const Symbols& symbols) : symbols_(symbols) {}
+
+  void Add(std::string_view codes) {
+    std::uint32_t last = 0;
+    for (std::size_t at = 0; at < codes.size(); ++at) {
+      const bool first = at == 0;
+      std::uint32_t token = static_cast<std::uint8_t>(codes[at]);
+      if (token == Symbols::kEscape) token = kFirstByte + static_cast<std::uint8_t>(codes[++at]);
+      ++tokens_[token];
+      if (!first) pairs_.push_back((last * kTokens) + token);
+      last = token;
+    }
+  }
+
+  // The bytes that each string would cover as a symbol.
+  std::map<std::string, std::size_t> Gains() {
+    std::map<std::string, std::size_t> gains;
+    const auto propose = [&](std::string text, std::size_t uses) {
+      text.resize(std::min(text.size(), Symbols::kMaxSymbolBytes));
+      // A byte without a symbol takes two.
+      gains[text] += uses * std::max<std::size_t>(text.size(), 2);
+    };
+    for (std::uint32_t token = 0; token < kTokens; ++token) {
+      if (tokens_[token] >= kLeastUses) propose(TextOf(token), tokens_[token]);
+    }
+    std::ranges::sort(pairs_);
+    for (auto pair = pairs_.begin(); pair != pairs_.end();) {
+      const auto end = std::find_if(pair, pairs_.end(), [&](auto other) { return other != *pair; });
+      const std::size_t uses = end - pair;
+      if (uses >= kLeastUses) propose(TextOf(*pair / kTokens) + TextOf(*pair % kTokens), uses);
+      pair = end;
+    }
+    return gains;
+  }
+
+ private:
+  static constexpr std::uint32_t kFirstByte = 256;
+  static constexpr std::uint32_t kTokens = 512;
+
+  [[nodiscard]] std::string TextOf(std::uint32_t token) const {
+    if (token < kFirstByte) return std::string(symbols_.text(token));
+    return {static_cast<char>(token - kFirstByte)};
+  }
+
+  const Symbols& symbols_;
+  std::array<std::size_t, kTokens> tokens_{};
+  std::vector<std::uint32_t> pairs_;
+};
+
+}  // namespace
+
+std::optional<Symbols> Symbols::Of(std::span<const std::string_view> texts) {
+  if (texts.size() > kEscape) return std::nullopt;
+  Symbols symbols;
+  for (std::size_t code = 0; code < texts.size(); ++code) {
+    if (texts[code].size() > kMaxSymbolBytes) return std::nullopt;
+    symbols.sizes_[code] = texts[code].copy(symbols.texts_[code].data(), kMaxSymbolBytes);
+  }
+  return symbols;
+}
+
+Symbols Symbols::Train(std::span<const std::string_view> values) {
+  Symbols symbols;
+  std::string scratch;
+  for (int round = 0; round < kTrainingRounds; ++round) {
+    const SymbolCoder coder(symbols);
+    Uses uses(symbols);
+    for (const std::string_view value : values) uses.Add(coder.Code(value, scratch));
+    const std::map<std::string, std::size_t> gains = uses.Gains();
+    std::vector<std::pair<std::size_t, std::string_view>> ranked;
+    ranked.reserve(gains.size());
+    for (const auto& [text, gain] : gains) ranked.emplace_back(gain, text);
+    std::ranges::sort(ranked, std::greater());
+    std::vector<std::string_view> best(std::min<std::size_t>(ranked.size(), kEscape));
+    for (std::size_t code = 0; code < best.size(); ++code) best[code] = ranked[code].second;
+    symbols = Of(best).value();
+  }
+  return symbols;
+}
+
+SymbolSet Symbols::all() const {
+  SymbolSet codes;
+  for (std::uint8_t code = 0; code < kEscape; ++code) {
+    if (sizes_[code] > 0) codes.push_back(static_cast<char>(code));
+  }
+  return codes;
+}
+
+std::vector<std::string_view> Symbols::Texts(const SymbolSet& kept) const {
+  std::vector<std::string_view> texts;
+  for (const std::uint8_t code : kept) {
+    if (sizes_[code] == 0) continue;
+    texts.resize(std::max<std::size_t>(texts.size(), code + 1));
+    texts[code] = text(code);
+  }
+  return texts;
+}
+
+bool Symbols::Decode(std::string_view codes, std::span<char> raw) const {
+  char* out = raw.data();
+  char* const end = out + raw.size();
+  for (std::size_t at = 0; at < codes.size(); ++at) {
+    const auto code = static_cast<std::uint8_t>(codes[at]);
+    const std::size_t size = sizes_[code];
+    const std::size_t room = end - out;
+    if (size == 0) {
+      if (code != kEscape || ++at == codes.size() || room == 0) return false;
+      *out++ = codes[at];
+    } else if (room >= kMaxSymbolBytes) {
+      std::memcpy(out, texts_[code].data(), kMaxSymbolBytes);
+    } else {
+      if (size > room) return false;
+      std::memcpy(out, texts_[code].data(), size);
+    }
+    out += size;
+  }
+  return out == end;
+}
+
+SymbolCoder::SymbolCoder(const Symbols& symbols) {
+  buckets_.fill(Symbols::kEscape);
+  singles_.fill(Symbols::kEscape);
+  SymbolSet codes = symbols.all();
+  std::ranges::sort(codes, {}, [&](std::uint8_t code) { return symbols.text(code).size(); });
+  for (const std::uint8_t code : codes) {
+    const std::string_view text = symbols.text(code);
+    Candidate& candidate = candidates_[code];
+    candidate.size = text.size();
+    std::memcpy(&candidate.text, text.data(), text.size());
+    std::memset(&candidate.mask, 0xff, text.size());
+    if (text.size() == 1) {
+      singles_[static_cast<std::uint8_t>(text[0])] = code;
+    } else {
+      candidate.next = std::exchange(buckets_[Bucket(candidate.text)], code);
+    }
+  }
+}
+
+std::size_t SymbolCoder::Bucket(Wide text) {
+  return (static_cast<std::uint16_t>(text) * 2654435761U) >> 20;
+}
+
+std::uint8_t SymbolCoder::Longest(Wide text, std::size_t size) const {
+  for (std::uint8_t code = buckets_[Bucket(text)]; code != Symbols::kEscape;) {
+    const Candidate& candidate = candidates_[code];
+    if ((text & candidate.mask) == candidate.text && candidate.size <= size) return code;
+    code = candidate.next;
+  }
+  return singles_[static_cast<std::uint8_t>(text)];
+}
+
+std::string_view SymbolCoder::Code(std::string_view raw, std::string& scratch) const {
+  // The codes come first, and then a copy of the value that it is safe to read past.
+  scratch.resize(std::max(scratch.size(), (3 * raw.size()) + sizeof(Wide)));
+  char* out = scratch.data();
+  const char* in = out + (2 * raw.size());
+  raw.copy(out + (2 * raw.size()), raw.size());
+  for (const char* const end = in + raw.size(); in < end;) {
+    Wide text = 0;
+    std::memcpy(&text, in, sizeof(text));
+    const std::uint8_t code = Longest(text, end - in);
+    *out++ = static_cast<char>(code);
+    if (code == Symbols::kEscape) *out++ = *in++;
+    in += candidates_[code].size;
+  }
+  return {scratch.data(), out};
+}
+
+void SymbolTally::Add(std::string_view codes) {
+  for (std::size_t at = 0; at < codes.size(); ++at) {
+    const auto code = static_cast<std::uint8_t>(codes[at]);
+    used_[code] = true;
+    if (code == Symbols::kEscape) ++at;
+  }
+}
+
+SymbolSet SymbolTally::FoundAmong(SymbolSet sought) const {
+  std::erase_if(sought, [this](std::uint8_t code) { return !used_[code]; });
+  return sought;
+}
+
+}  // namespace neap::table
