@@ -12,8 +12,7 @@ namespace {
 
 // Every write but the last is a multiple of this, so that it can pass the page cache by.
 constexpr std::size_t kLeastWriteBytes = 128 * kKiB;
-// A commit may have to wait for one write, or for the device to save what is in its cache.
-constexpr std::size_t kMostWriteBytes = 256 * kKiB;
+// A commit may have to wait for the device to save what is in its cache.
 constexpr std::size_t kMostUnsyncedBytes = 4 * kMiB;
 constexpr std::size_t kMostReadOnLoopBytes = 64 * kKiB;
 
@@ -67,7 +66,7 @@ Task<Result<Bytes>> ReadWhole(io::Runtime& runtime, io::Disk& disk, std::string 
   }
 }
 
-Task<Result<>> Appender::Append(Bytes bytes) {
+Task<Result<>> Appender::Append(Bytes bytes, std::size_t most_write_bytes) {
   std::string_view left = bytes.view();
   if (!held_.empty()) {
     const std::string_view rest = left.substr(0, kLeastWriteBytes - held_.size());
@@ -78,7 +77,7 @@ Task<Result<>> Appender::Append(Bytes bytes) {
   }
   while (left.size() >= kLeastWriteBytes) {
     const std::size_t whole = left.size() / kLeastWriteBytes * kLeastWriteBytes;
-    const std::string_view piece = left.substr(0, std::min(whole, kMostWriteBytes));
+    const std::string_view piece = left.substr(0, std::min(whole, most_write_bytes));
     left.remove_prefix(piece.size());
     NEAP_CO_TRY(co_await Write(bytes.Share(piece)));
   }

@@ -65,7 +65,10 @@ class Appender {
   explicit Appender(std::shared_ptr<io::File> file, io::Lane lane = io::Lane::kBulk)
       : file_(std::move(file)), lane_(lane) {}
 
-  Task<Result<>> Append(Bytes bytes);
+  // A commit may have to wait for one write.
+  static constexpr std::size_t kMostWriteBytes = 256 * kKiB;
+
+  Task<Result<>> Append(Bytes bytes, std::size_t most_write_bytes = kMostWriteBytes);
   // Makes everything durable, and closes the file.
   Task<Result<>> Finish();
   [[nodiscard]] std::uint64_t size_bytes() const { return written_bytes_ + held_.size(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "base/pages.h"
 #include "base/rare.h"
 
 namespace neap::files {
@@ -70,6 +71,7 @@ bool Errand::paced() const {
 }
 
 std::size_t Errand::piece_bytes() const {
+  if (!errands_.pace_.tenants_active()) return kHugePageBytes;
   return paced() ? errands_.pace_.piece_bytes() : kHurriedPieceBytes;
 }
 

@@ -1,4 +1,5 @@
 #include "files/file_writer.h"
+#include "base/pages.h"
 
 namespace neap::files {
 
@@ -25,7 +26,9 @@ Task<Result<>> FileWriter::Append(Bytes bytes) {
     checksum_.Add(piece);
     if (errand_->terms().purpose == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
     NEAP_CO_LET(Appender* const output, co_await Output());
-    NEAP_CO_TRY(co_await output->Append(bytes.Share(piece)));
+    const bool polite = folder_.errands().pace().tenants_active();
+    NEAP_CO_TRY(co_await output->Append(bytes.Share(piece),
+                                        polite ? Appender::kMostWriteBytes : kHugePageBytes));
   }
   co_return {};
 }

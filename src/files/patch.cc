@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/pages.h"
 
 namespace neap::files {
 namespace {
@@ -75,7 +76,7 @@ Result<> CheckLimits(const Patch& patch) {
 
 Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts) {
   if (patch.steps.empty() && patch.size_bytes == patch.fresh.size()) return patch.fresh;
-  auto made = std::make_shared_for_overwrite<char[]>(patch.size_bytes + 1);  // NOLINT(*-c-arrays)
+  std::shared_ptr<char> made = AllocatePages(patch.size_bytes);
   std::size_t size = 0;
   const auto take = [&](std::string_view& from, std::size_t skipped, std::size_t taken) {
     if (skipped > from.size() || taken > std::min(from.size() - skipped, patch.size_bytes - size)) {

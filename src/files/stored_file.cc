@@ -29,6 +29,7 @@ void StoredFile::Retire(Duration within) {
 Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io::Lane lane) {
   if (offset >= size_bytes_) co_return Bytes();
   size = std::min(size, size_bytes_ - offset);
+  if (lane == io::Lane::kCold && size_bytes_ < kLeastColdBytes) lane = io::Lane::kBulk;
 
   const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
   if (!descriptor && descriptor.error().kind != ErrorKind::kNotFound) {

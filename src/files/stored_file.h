@@ -15,6 +15,9 @@ namespace neap::files {
 
 class FileFolder;
 
+// A smaller file may well be in the page cache, and pushes little out of it.
+inline constexpr std::uint64_t kLeastColdBytes = 4 * kMiB;
+
 class StoredFile : public internal::Linked {
  public:
   StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor);

@@ -19,8 +19,8 @@
 namespace neap::io {
 
 // Commits have threads of their own, so they never queue behind bulk work.
-// kCold is for bulk writes that nobody will read soon, which are kept out of the page cache.
-// Nothing else may use the file during one.
+// kCold is for bulk bytes that nobody will read soon, which are kept out of the page cache. Nothing
+// else may use the file during such a write.
 enum class Lane : std::uint8_t { kCommit, kRead, kBulk, kCold };
 
 // Closed when it is destroyed and its last operation has ended.

@@ -10,14 +10,13 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/pages.h"
 #include "os/files.h"
 
 namespace neap::os {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::size_t kPageBytes = 4096;
 
 struct Threads {
   explicit Threads(Runtime& runtime)
@@ -57,8 +56,11 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
-    return threads_.For(lane).Await(
-        [self = shared_from_this(), offset, size] { return self->ReadNow(offset, size); });
+    return threads_.For(lane).Await([self = shared_from_this(), offset, size, lane] {
+      std::optional<Bytes> direct;
+      if (lane == io::Lane::kCold) direct = self->ReadDirect(offset, size);
+      return direct ? Result<Bytes>(*std::move(direct)) : self->ReadNow(offset, size);
+    });
   }
 
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
@@ -125,14 +127,28 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     return Bytes(std::move(buffer), bytes);
   }
 
+  // Only a saving, so a failure is left for an ordinary read to explain. Others may be reading
+  // through `descriptor_`, so its flags must stay as they are.
+  [[nodiscard]] std::optional<Bytes> ReadDirect(std::uint64_t offset, std::size_t size) const {
+    const Descriptor direct(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
+                                 O_RDONLY | O_DIRECT | O_CLOEXEC));
+    const std::size_t lead = offset % kPageBytes;
+    const std::size_t whole = (lead + size + kPageBytes - 1) / kPageBytes * kPageBytes;
+    std::shared_ptr<char> pages = AllocatePages(whole);
+    if (std::cmp_less(pread(direct.get(), pages.get(), whole, offset - lead), lead + size)) {
+      return std::nullopt;
+    }
+    const std::string_view bytes(pages.get() + lead, size);
+    return Bytes(std::move(pages), bytes);
+  }
+
   [[nodiscard]] Result<> WriteNow(std::uint64_t offset, std::string_view bytes,
                                   io::Lane lane) const {
     if (lane != io::Lane::kCold || offset % kPageBytes != 0 || bytes.size() % kPageBytes != 0) {
       return WriteAt(descriptor_, offset, bytes, path_);
     }
     // Filling the page cache, and emptying it later, costs several times what this copy does.
-    const std::unique_ptr<char, decltype(&std::free)> aligned(
-        static_cast<char*>(std::aligned_alloc(kPageBytes, bytes.size())), std::free);
+    const std::shared_ptr<char> aligned = AllocatePages(bytes.size());
     bytes.copy(aligned.get(), bytes.size());
     fcntl(descriptor_.get(), F_SETFL, O_DIRECT);  // Only a saving, if the file system has it.
     Result<> written = WriteAt(descriptor_, offset, {aligned.get(), bytes.size()}, path_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/pages.h"
 #include "base/rare.h"
 #include "pool/watchdog.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 // A job with no more input than this sends it with the offer, and so takes one round trip.
 constexpr std::size_t kSmallJobBytes = 256 * kKiB;
+// A window runs on to the end of a section, and should still fit a huge page.
+constexpr std::size_t kLargestPieceBytes = kHugePageBytes - (320 * kKiB);
 // The watchdog is what limits a job.
 constexpr Duration kForever = std::chrono::years(1);
 
@@ -148,7 +151,7 @@ Task<Result<Offer::Reply>> Attempt::Call(Offer offer) {
     offer.plan.format = format_;
     // A piece is sent when it is nearly full, and the host does not write it all in one turn.
     offer.plan.piece_bytes =
-        std::clamp(2 * errand_->piece_bytes(), table::Plan::kLeastPieceBytes, kMiB);
+        std::clamp(2 * errand_->piece_bytes(), table::Plan::kLeastPieceBytes, kLargestPieceBytes);
   }
   co_return co_await line_.channel->Call(offer, kForever);
 }

@@ -12,9 +12,8 @@ namespace neap::pool {
 namespace {
 
 // A worker's output seldom trails its reads by more, even while it waits for the disk.
-constexpr std::size_t kKeptBytes = 12 * kMiB;
-// A smaller file may well be in the page cache, and reading it pushes little out.
-constexpr std::uint64_t kLeastColdBytes = 4 * kMiB;
+constexpr std::size_t kKeptBytes = 14 * kMiB;
+constexpr std::uint64_t kProbes = 8;
 
 Failure Unfit(std::string_view what) {
   return Fail(ErrorKind::kInvalid, "{} does not fit the job's files", what);
@@ -39,10 +38,9 @@ class Inputs::File final : public table::Source {
       : input(given), inputs_(inputs), number_(inputs.files_.size()) {}
 
   [[nodiscard]] std::uint64_t size_bytes() const override { return input.source->size_bytes(); }
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane /*lane*/) override {
     const files::Excerpt excerpt{number_, offset, size};
-    NEAP_CO_LET(Bytes bytes, co_await inputs_.Read(
-                                 excerpt, size_bytes() < kLeastColdBytes ? lane : io::Lane::kCold));
+    NEAP_CO_LET(Bytes bytes, co_await inputs_.Read(excerpt, io::Lane::kCold));
     inputs_.Keep(excerpt, bytes);
     co_return bytes;
   }
@@ -118,7 +116,9 @@ std::optional<Bytes> Inputs::FindKept(const files::Excerpt& wanted) const {
       return bytes.Share(bytes.view().substr(wanted.offset - excerpt.offset, wanted.size_bytes));
     }
   }
-  return files_[wanted.input]->input.source->ReadCached(wanted.offset, wanted.size_bytes);
+  table::Source& source = *files_[wanted.input]->input.source;
+  if (source.size_bytes() >= files::kLeastColdBytes) return std::nullopt;
+  return source.ReadCached(wanted.offset, wanted.size_bytes);
 }
 
 Task<Result<std::vector<Bytes>>> Inputs::Recall(const files::Patch& patch) {
@@ -129,7 +129,7 @@ Task<Result<std::vector<Bytes>>> Inputs::Recall(const files::Patch& patch) {
     files_[excerpt.input]->recalled_offset = excerpt.offset;
     std::optional<Bytes> bytes = FindKept(excerpt);
     if (!bytes) {
-      NEAP_CO_LET(bytes, co_await Read(excerpt, io::Lane::kBulk));
+      NEAP_CO_LET(bytes, co_await Read(excerpt, io::Lane::kCold));
     }
     excerpts.push_back(*std::move(bytes));
   }
@@ -148,6 +148,17 @@ void Inputs::ReportDamage(std::uint32_t input) {
   if (input >= files_.size()) return;
   Rare<"pool: a worker found an input damaged">();
   files_[input]->ReportDamage();
+}
+
+bool Inputs::Cold() const {
+  if (files_.empty()) return false;
+  table::Source& largest = *std::ranges::max(files_, {}, &File::size_bytes)->input.source;
+  if (largest.size_bytes() < files::kLeastColdBytes) return false;
+  std::uint64_t cached = 0;
+  for (std::uint64_t probe = 0; probe < kProbes; ++probe) {
+    if (largest.ReadCached(largest.size_bytes() / kProbes * probe, 1)) ++cached;
+  }
+  return cached < kProbes / 2;
 }
 
 std::optional<std::vector<FileId>> Inputs::ids() const {

@@ -29,6 +29,8 @@ class Inputs {
   void ReportDamage(std::uint32_t input);
   // Why an input is of no use, if one is.
   [[nodiscard]] const std::optional<Error>& error() const { return error_; }
+  // Whether they are large, and mostly out of the page cache.
+  [[nodiscard]] bool Cold() const;
   // Absent unless all are stored files.
   [[nodiscard]] std::optional<std::vector<FileId>> ids() const;
 

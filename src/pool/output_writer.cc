@@ -55,7 +55,9 @@ Task<Result<table::SymbolSet>> OutputWriter::Store(table::Piece piece) {
 }
 
 Task<Result<>> OutputWriter::BeginFile() {
-  NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_));
+  // Tenants' reads find the new files as warm as they found the old.
+  if (!lane_) lane_ = inputs_.Cold() ? io::Lane::kCold : io::Lane::kBulk;
+  NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_, *lane_));
   if (auto ids = inputs_.ids(); ids && format_ >= Format::kV2) {
     recipe_ = store_.recipes().Begin(db_, file_->info().id, *std::move(ids));
   }

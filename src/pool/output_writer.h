@@ -47,6 +47,7 @@ class OutputWriter {
   std::size_t queued_ = 0;
   Signal dequeued_;
   Semaphore turn_{1};
+  std::optional<io::Lane> lane_;
   std::unique_ptr<files::FileWriter> file_;
   std::shared_ptr<files::Recipe> recipe_;  // Of `file_`. May be null.
   std::vector<Output> outputs_;

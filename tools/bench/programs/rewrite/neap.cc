@@ -25,6 +25,7 @@ namespace neap::rewrite_bench {
 namespace {
 
 constexpr DbId kDb{1};
+constexpr Duration kInterval = std::chrono::weeks(1);
 
 template <class T>
 T Must(Result<T> result) {
@@ -102,6 +103,8 @@ class Hosts {
       const double worker_start_s = Seconds(worker_clock);
       const double hosts_start_s = Seconds();
       const double wall_start_s = Seconds(CLOCK_MONOTONIC);
+      Scope tenants;
+      if (workload_.busy) tenants.Spawn(SeemBusy());
       NEAP_CO_LET(base, co_await Rewrite(client, std::move(changes), std::move(base)));
       for (Replica& replica : replicas_) co_await replica.store.WaitRemoved(kDb);
       Round{input_bytes,
@@ -117,6 +120,13 @@ class Hosts {
 
  private:
   files::FileStore& store() { return replicas_.front().store; }
+
+  Task<> SeemBusy() {
+    while (true) {
+      for (Replica& replica : replicas_) replica.store.errands().pace().OnTenant();
+      co_await io::Sleep(process_.runtime, 100ms);
+    }
+  }
 
   Task<Result<>> WaitForWorker() {
     rpc::Dialer dialer(process_.runtime, process_.network);
@@ -137,7 +147,9 @@ class Hosts {
     });
     writer.Finish();
     pieces.emplace_back(writer.Take());
-    NEAP_CO_LET(const auto file, co_await store().Create(kDb, {}));
+    NEAP_CO_LET(const auto file,
+                co_await store().Create(kDb, {}, nullptr,
+                                        workload_.warm ? io::Lane::kBulk : io::Lane::kCold));
     for (const Bytes& piece : pieces) NEAP_CO_TRY(co_await file->Append(piece));
     NEAP_CO_LET(files::WrittenFile written, co_await file->Finish());
     NEAP_CO_TRY(co_await Ship(written.info, false));
@@ -147,8 +159,11 @@ class Hosts {
   Task<Result<>> Ship(FileInfo info, bool of_job) {
     const files::Supply supply{.db = kDb, .peers = {replicas_[0].address}, .try_recipe = of_job};
     const auto fetch = [&](std::size_t i) -> Task<Result<>> {
+      const files::ErrandRef errand = replicas_[i].store.errands().Begin(
+          {.within = of_job ? files::Unhurried(kInterval).build : 0s,
+           .write_bytes = info.size_bytes});
       NEAP_CO_LET(files::FileRef file,
-                  co_await replicas_[i].store.FetchFrom(kDb, info, supply, {}));
+                  co_await replicas_[i].store.FetchFrom(kDb, info, supply, {}, errand));
       replicas_[i].runs.push_back(std::move(file));
       co_return {};
     };
@@ -158,7 +173,7 @@ class Hosts {
   // Ends with the output durable on all three, and the inputs let go.
   Task<Result<files::WrittenFile>> Rewrite(pool::Client& client, files::WrittenFile changes,
                                            files::WrittenFile base) {
-    pool::Job job{{kDb, schedule::Share::kRewrite},
+    pool::Job job{{kDb, schedule::Share::kRewrite, kInterval, kInterval},
                   {table::Plan::Kind::kRewrite, {}, workload_.compression, 64 * kGiB},
                   {{}}};
     for (const auto& [file, info] : {changes, base}) {
@@ -169,7 +184,12 @@ class Hosts {
     if (outcome.outputs.size() != 1) co_return Fail(ErrorKind::kInvalid, "the job gave no output");
     const pool::Output& output = outcome.outputs[0];
     NEAP_CO_TRY(co_await Ship(output.info, true));
-    for (Replica& replica : replicas_) replica.runs = {replica.runs.back()};
+    for (Replica& replica : replicas_) {
+      for (const files::FileRef& old : replica.runs) {
+        if (old != replica.runs.back()) old->Retire(files::Unhurried(kInterval).free);
+      }
+      replica.runs = {replica.runs.back()};
+    }
     co_return files::WrittenFile{output.file, output.info};
   }
 

@@ -78,6 +78,8 @@ Workload Workload::FromFlags(int argc, char** argv) {
   app.add_flag("--json", workload.json, "Values are JSON, not random bytes said twice");
   app.add_option("--changed", workload.changed, "Share of keys")->check(CLI::Range(0.0, 1.0));
   app.add_flag("--contiguous", workload.contiguous, "The changed keys are neighbours");
+  app.add_flag("--warm", workload.warm, "Neap's primary has its files in the page cache");
+  app.add_flag("--busy", workload.busy, "Neap's hosts go at the pace that spares their tenants");
   app.add_option("--rounds", workload.rounds)->check(CLI::PositiveNumber);
   app.add_option("--compression", workload.compression)
       ->transform(CLI::CheckedTransformer(compressions));

@@ -34,6 +34,8 @@ struct Workload {
   bool json = false;
   double changed = 0.1;
   bool contiguous = false;
+  bool warm = false;
+  bool busy = false;
   int rounds = 3;
   Compression compression = Compression::kLz4;
 };
