@@ -5,6 +5,7 @@
 
 #include "admin/admitter.h"
 #include "admin/exporting.h"
+#include "admin/office_hours.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -47,6 +48,29 @@ Task<Result<>> FinishCopyOf(Cluster& cluster, DbId source, Created& copy) {
   }
   NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
   co_return {};
+}
+
+// How far a new clone's rewrites may settle after their phases, so that its kin don't crowd the
+// pool.
+Task<Result<double>> BandOfClone(Cluster& cluster, const Database& source) {
+  if (cluster.runtime().format() < Format::kV2) co_return 0;
+  NEAP_CO_LET(const std::size_t clones, co_await cluster.Persevere([&] {
+    return cluster.catalog().CountClones(source.settings.identity.phase_seed);
+  }));
+  if (schedule::BandOf(clones + 1, 1) == 0) co_return 0;
+  const DatabaseView view = co_await View(cluster, source);
+  if (view.engine() == nullptr) co_return source.settings.identity.band;
+  std::uint64_t first_slice = 0;
+  for (const engine::FamilyReport& family : view.engine()->families) {
+    first_slice = std::max(first_slice, family.bytes / std::max<std::uint64_t>(family.slices, 1));
+  }
+  std::uint64_t stored = 1;
+  for (const auto& report :
+       co_await cluster.CallAll(cluster.Names(catalog::Role::kHost), host::DescribeLoad{})) {
+    if (report) stored += report->load.bytes;
+  }
+  co_return schedule::BandOf(clones + 1, static_cast<double>(first_slice * source.wanted.size()) /
+                                             static_cast<double>(stored));
 }
 
 // One run of CreateDatabases.
@@ -98,7 +122,9 @@ class Creation {
     if (request_.password) {
       NEAP_CO_LET(chosen_, MakePassword(request_.password, cluster_.runtime().random()));
     }
-    co_return Apply(request_.settings, model_.settings);
+    NEAP_CO_TRY(Apply(request_.settings, model_.settings));
+    co_return CheckInterval(cluster_.directory().settings().office_hours, model_.settings.interval,
+                            "a new database");
   }
 
   [[nodiscard]] Database Draft(const std::string& name) const {
@@ -169,8 +195,12 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
                  .origin = catalog::Origin{original.id},
                  .templates = original.templates};
   draft.settings.identity.copy_seed = schedule::IdentityOf(draft.name).copy_seed;
+  NEAP_CO_LET(draft.settings.identity.band, co_await BandOfClone(cluster, original));
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] {
+    return cluster.catalog().NoteClone(original.settings.identity.phase_seed, clone.record.id);
+  }));
   NEAP_CO_TRY(co_await FinishCopyOf(cluster, original.id, clone));
   co_return clone;
 }

@@ -1,5 +1,6 @@
 #include "admin/settings.h"
 
+#include "admin/office_hours.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
@@ -53,6 +54,10 @@ Result<Password> MakePassword(const std::optional<std::string>& chosen, Random& 
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change) {
   NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
+  if (const std::optional<Duration> interval = change.settings.interval; interval > 0s) {
+    NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval,
+                              fmt::format("'{}'", found.name)));
+  }
   const Instant now = cluster.runtime().WallTime();
   NEAP_CO_LET(catalog::Database changed,
               co_await cluster.Update(found.id, [&](catalog::Database& record) -> Result<> {

@@ -105,6 +105,10 @@ class Catalog {
   Task<Result<>> NoteSource(DbId copy, std::uint64_t source);
   Task<Result<std::optional<std::uint64_t>>> SourceOf(DbId copy);
 
+  // The clones that have these phases. The count may include some that were dropped lately.
+  Task<Result<>> NoteClone(std::uint64_t phase_seed, DbId clone);
+  Task<Result<std::size_t>> CountClones(std::uint64_t phase_seed);
+
   // Makes `next` the controller if `current` still is. An empty name is nobody.
   Task<Result<>> ReplaceController(NodeName current, NodeName next);
 

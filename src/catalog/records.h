@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "engine/settings.h"
+#include "schedule/office_hours.h"
 
 namespace neap::catalog {
 
@@ -135,6 +136,7 @@ struct ClusterSettings {
   bool pool_paused = false;              // Holds back rewrites, not merges.
   Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
   std::uint64_t version = 0;             // From format 2 on, it rises with each change.
+  std::optional<schedule::OfficeHours> office_hours;
 
   bool operator==(const ClusterSettings&) const = default;
 };

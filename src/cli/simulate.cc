@@ -46,7 +46,7 @@ void PrintSummary(const model::Scenario& scenario, const model::Outcome& outcome
     const double lateness = worst(outcome.lateness, 1);
     table.Add(
         {fmt::format("{}-{}", first, first + count),
-         fmt::format("{:.2f}x", worst(outcome.demand, kBins) * kBins / scenario.FleetBytes()),
+         fmt::format("{:.2f}x", worst(outcome.demand, kBins) * kBins / scenario.IdealBytes()),
          fmt::format("{:.1f}%", worst(outcome.waste, 1) * 100),
          fmt::format("{:.3f} ({})", lateness, FormatDuration(Scale(scenario.interval, lateness)))});
   }

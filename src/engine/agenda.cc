@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "base/units.h"
 #include "engine/joining.h"
 #include "engine/merge_policy.h"
 
@@ -42,20 +43,37 @@ void Agenda::Start() {
 void Agenda::OnSettings() {
   if (!started_) return;
   const Settings& settings = context_.settings;
-  const bool retimed = reviewed_ && reviewed_->interval != settings.interval;
-  const bool unpaused = std::exchange(paused_, context_.shared.pool_paused) && !paused_;
-  if (!reviewed_ || retimed || unpaused) {
+  const bool in_order = context_.shared.runtime.format() >= Format::kV2;
+  const Instant now = context_.journal.Now();
+  bool returns =
+      std::exchange(pool_clock_, context_.shared.pool_clock) != context_.shared.pool_clock ||
+      !reviewed_;
+  std::optional<Duration> missed;
+  if (std::exchange(paused_, context_.shared.pool_paused) != context_.shared.pool_paused) {
+    const std::optional<Instant> began =
+        std::exchange(pause_began_, reviewed_ && paused_ ? std::optional(now) : std::nullopt);
+    if (began && in_order) missed = now - *began;
+    returns |= !paused_;
+  }
+  if (reviewed_ && reviewed_->interval != settings.interval) {
+    missed = in_order ? missed.value_or(0s) + reviewed_->interval - settings.interval : 0s;
+    returns = true;
+  }
+  if (returns) {
     // Their waits belong to the old schedule.
-    for (auto& [id, entry] : entries_) entry.retries[kPeriodic].reset();
+    for (auto& [id, entry] : entries_) {
+      entry.retries[kPeriodic].reset();
+      entry.called = false;
+    }
     if (tree_.slice_count() > 0) {
       ++resuming_;
-      scope_.Spawn(Resume(retimed));
+      scope_.Spawn(Resume(missed));
     }
   }
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
     for (auto& [id, entry] : entries_) entry.slice->runs.back()->rewritten = false;
   }
-  if (std::exchange(reviewed_, settings) != settings) ReviewAll();
+  if (std::exchange(reviewed_, settings) != settings || returns) ReviewAll();
   Wake();
 }
 
@@ -65,26 +83,30 @@ void Agenda::OnSchedule() {
 
 // Periodic rewrites wait until the schedule has stored how it will catch up, so that restarting
 // again and again cannot put them off.
-Task<> Agenda::Resume(bool retimed) {
+Task<> Agenda::Resume(std::optional<Duration> missed) {
   const auto store = [&]() -> Task<Result<>> {
-    const Settings& settings = context_.settings;
-    std::vector<std::vector<schedule::SliceState>> states(tree_.families());
-    std::vector<schedule::FamilySlices> families;
-    for (FamilyIndex family = 0; family < tree_.families(); ++family) {
-      for (const SliceRef& slice : tree_.slices(family)) states[family].push_back(slice->state);
-      families.push_back({settings.families[family], states[family]});
-    }
-    const schedule::DatabaseState& stored = context_.manifest.schedule;
-    const Instant now = context_.journal.Now();
-    const schedule::DatabaseState resumed =
-        retimed ? schedule::Retimed(now)
-                : schedule::Resume(stored, settings.identity, settings.interval, families, now,
-                                   LastActive());
-    co_return resumed == stored ? Result<>() : co_await tree_.Commit({.schedule = resumed});
+    const schedule::DatabaseState planned = PlanReturn(missed);
+    if (planned == context_.manifest.schedule) co_return {};
+    co_return co_await tree_.Commit({.schedule = planned});
   };
   while (!co_await editor_.Run(store)) co_await io::Sleep(context_.shared.runtime, kResumeRetry);
   --resuming_;
   Wake();
+}
+
+schedule::DatabaseState Agenda::PlanReturn(std::optional<Duration> missed) const {
+  const Settings& settings = context_.settings;
+  const Instant now = context_.journal.Now();
+  const schedule::DatabaseState& stored = context_.manifest.schedule;
+  if (missed) return schedule::Replay(stored, {settings.interval, pool_clock_.get()}, now, *missed);
+  std::vector<std::vector<schedule::SliceState>> states(tree_.families());
+  std::vector<schedule::FamilySlices> families;
+  for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+    for (const SliceRef& slice : tree_.slices(family)) states[family].push_back(slice->state);
+    families.push_back({settings.families[family], states[family]});
+  }
+  return schedule::Resume(stored, settings.identity, settings.interval, families, now, LastActive(),
+                          pool_clock_.get());
 }
 
 // A pause of the pool counts as an outage, or all that came due in it would be asked for at once.
@@ -132,6 +154,7 @@ void Agenda::Review(Entry& entry) {
     if (listed) queues_[lane].erase({*listed, id});
     listed = due;
     if (listed) queues_[lane].emplace(*listed, id);
+    if (lane == kPeriodic) Enlist(entry);
     Wake();
   }
 
@@ -139,6 +162,19 @@ void Agenda::Review(Entry& entry) {
   if (entry.pile > 0) piles_.erase(piles_.find(entry.pile));
   if (pile > 0) piles_.insert(pile);
   entry.pile = pile;
+}
+
+void Agenda::Enlist(Entry& entry) {
+  entry.place.reset();
+  const std::optional<Instant> turn = entry.due[kPeriodic];
+  if (!turn || entry.called || entry.retries[kPeriodic]) return;
+  if (!SteeringOf(context_, entry.slice->family).Missed(entry.slice->state)) return;
+  entry.place = std::make_unique<Waitlist::Place>(context_.shared.waitlist, *turn, [this, &entry] {
+    Rare<"engine: a slice was called forward">();
+    entry.place.reset();
+    entry.called = true;
+    Review(entry);
+  });
 }
 
 std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
@@ -149,11 +185,13 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     return std::nullopt;
   }
   if (lane == kPeriodic) {
+    if (entry.called) return slice.state.purged_through;
     const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
     return SteeringOf(context_, slice.family).Trigger(slice.state) - stood_still;
   }
   if (lane == kErasure) {
-    if (slice.state.purged_through < settings.purge_before) return settings.purge_before;
+    // The oldest go first, so a later request never sets an earlier one back.
+    if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
   const bool wanted =
@@ -263,6 +301,7 @@ Task<> Agenda::Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, As
     // It has done whatever any other job was waiting to do.
     if (rewritten) {
       entry->retries = {};
+      entry->called = false;
       entry->clock_offset = clock_offset_;
     }
     Review(*entry);
@@ -318,6 +357,11 @@ void Agenda::Describe(EngineReport& report) const {
   if (report.due_slices == 0) return;
   if (context_.shared.pool_paused) {
     report.why_waiting = "the pool is paused";
+  } else if (const Instant now = context_.journal.Now();
+             pool_clock_ && !rewrite_failure_.empty() && pool_clock_->Next(now).first <= now) {
+    report.why_waiting =
+        fmt::format("the pool is {}, until {}", schedule::Describe(pool_clock_->hours()),
+                    FormatTime(pool_clock_->Next(now).second));
   } else if (!rewrite_failure_.empty()) {
     report.why_waiting = "the last attempt failed, and is being retried: " + rewrite_failure_;
   }

@@ -60,17 +60,22 @@ class Agenda {
     std::array<std::unique_ptr<Retry>, kLanes> retries;
     Duration clock_offset{};  // When it was last rewritten, or first seen.
     std::size_t pile = 0;
+    std::unique_ptr<Waitlist::Place> place;  // While it waits for a turn in a catch-up,
+    bool called = false;                     // unless it was called forward.
     bool rewriting = false;
     bool taking_merge = false;  // A merge has begun, and has yet to mark its inputs.
   };
   // A family and a slice's number in it.
   using SliceId = std::pair<FamilyIndex, std::uint32_t>;
 
-  Task<> Resume(bool retimed);
+  // `missed` is how far back all of the fleet's triggers were passed over, if that is known.
+  Task<> Resume(std::optional<Duration> missed);
+  [[nodiscard]] schedule::DatabaseState PlanReturn(std::optional<Duration> missed) const;
   [[nodiscard]] Instant LastActive() const;
   void WatchClock(Instant now);
   void ReviewAll();
   void Review(Entry& entry);
+  void Enlist(Entry& entry);
   [[nodiscard]] std::optional<Instant> Due(const Entry& entry, Lane lane) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   // Null if the slice has gone.
@@ -95,7 +100,10 @@ class Agenda {
   Instant last_active_;               // Before this engine.
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
-  bool paused_ = false;  // As of the last OnSettings.
+  // These three are as of the last OnSettings.
+  bool paused_ = false;
+  std::optional<Instant> pause_began_;  // If this engine saw it begin.
+  std::shared_ptr<const schedule::PoolClock> pool_clock_;
   std::size_t resuming_ = 0;
   std::map<SliceId, Entry> entries_;
   std::array<std::set<std::pair<Instant, SliceId>>, kLanes> queues_;

@@ -106,14 +106,14 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
   std::vector<Stack> stacks{{.state = rewritten.state}};
   if (rewritten.outputs.size() > 1) {
     const FamilyIndex family = rewritten.slices.front()->family;
-    std::vector<std::uint32_t>& taken = numbers_[family];
+    std::vector<schedule::SliceState>& taken = states_[family];
     if (taken.empty()) {
-      for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state.number);
+      for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state);
     }
-    for (const schedule::SliceState& state :
-         schedule::SplitOff(rewritten.state, rewritten.outputs.size() - 1, taken)) {
+    for (const schedule::SliceState& state : schedule::SplitOff(
+             rewritten.state, rewritten.outputs.size() - 1, taken, context_.settings.interval)) {
       stacks.push_back({.state = state});
-      taken.push_back(state.number);
+      taken.push_back(state);
     }
   }
   for (std::size_t i = 0; i < stacks.size(); ++i) {

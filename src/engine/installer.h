@@ -49,7 +49,7 @@ class Installer {
   const Context& context_;
   const Tree& tree_;
   // For each family that the edit splits, the slice numbers in use.
-  std::map<FamilyIndex, std::vector<std::uint32_t>> numbers_;
+  std::map<FamilyIndex, std::vector<schedule::SliceState>> states_;
 };
 
 }  // namespace neap::engine

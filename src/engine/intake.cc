@@ -143,12 +143,12 @@ Task<Result<>> Intake::Begin(FamilyIndex family, SliceRef previous, Excerpt exce
   }
 
   Rare<"engine: a flush began a slice">();
-  std::vector<std::uint32_t> taken;
-  for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state.number);
+  std::vector<schedule::SliceState> taken;
+  for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state);
   for (const Change& change : draft_.changes) {
-    if (change.family == family) taken.push_back(change.after.back().state.number);
+    if (change.family == family) taken.push_back(change.after.back().state);
   }
-  stack.state = schedule::SplitOff(stack.state, 1, taken).front();
+  stack.state = schedule::SplitOff(stack.state, 1, taken, context_.settings.interval).front();
   Stack unchanged = static_cast<const Stack&>(*previous);
   unchanged.top_index = stack.top_index;
   draft_.changes.push_back({family, {previous}, {std::move(unchanged), std::move(stack)}});

@@ -111,10 +111,13 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
                       });
   job.claim = urgent ? ClaimFor(schedule::Share::kMerge, ask.first)
                      : ClaimFor(schedule::Share::kRewrite, due);
+  job.claim.drift =
+      SteeringOf(context_, family).DriftOf(states.front(), reservation->moment.time, cause);
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
+  const schedule::Advice advice = Heed(done.load.advice);
   for (const auto& run : done.outputs) run->rewritten = true;
   const schedule::SliceState state =
-      SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, done.load);
+      SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
   NEAP_CO_TRY(co_await editor_.Install(
       Rewritten{slices, inputs, done.outputs, state, reservation->moment.index}));
 
@@ -146,6 +149,17 @@ Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<Slice
   // If this fails the disk may be full, which is just what a rewrite can cure.
   std::ignore = co_await flusher_.Flush();
   co_return co_await editor_.Reserve(slices, std::numeric_limits<std::size_t>::max(), recent);
+}
+
+// An idle pool is no reason to hurry a host whose tenants would feel it.
+schedule::Advice Jobs::Heed(const schedule::Advice& given) const {
+  Shared& shared = context_.shared;
+  const schedule::Advice advice = shared.opinion.Weigh(given);
+  if (advice.idle && !shared.pool_paused &&
+      shared.store.errands().backlog() < schedule::kShortBacklog) {
+    shared.waitlist.CallForward();
+  }
+  return advice;
 }
 
 schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {

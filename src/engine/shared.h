@@ -3,14 +3,17 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string_view>
 
 #include "base/ids.h"
 #include "engine/memory_budget.h"
+#include "engine/waitlist.h"
 #include "files/file_store.h"
 #include "io/runtime.h"
 #include "pool/client.h"
 #include "schedule/measures.h"
+#include "schedule/pool_clock.h"
 #include "table/cache.h"
 
 namespace neap::engine {
@@ -52,6 +55,10 @@ struct Shared {
   // Holds back periodic rewrites. After changing it, call each engine's OnSettings.
   bool pool_paused = false;
   Instant pool_resumed{};  // When it was last unpaused.
+  // Null without office hours. After changing it, call each engine's OnSettings too.
+  std::shared_ptr<const schedule::PoolClock> pool_clock;
+  schedule::SecondOpinion opinion;
+  Waitlist waitlist;
   // Told of each periodic rewrite once it has committed. May be empty.
   std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
   Counters counters;

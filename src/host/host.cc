@@ -126,11 +126,27 @@ void Host::ServePeers() {
       [this] { return checkup_.CheckWorthKeeping(); });
 }
 
+// Returns whether the clock changed. Without one, rewrites are asked for at all hours.
+static bool FollowHours(std::shared_ptr<const schedule::PoolClock>& clock,
+                        const std::optional<schedule::OfficeHours>& hours) {
+  if (hours == (clock ? std::optional(clock->hours()) : std::nullopt)) return false;
+  clock = nullptr;
+  if (!hours) return true;
+  if (Result<schedule::PoolClock> made = schedule::PoolClock::For(*hours)) {
+    clock = std::make_shared<schedule::PoolClock>(*std::move(made));
+  } else {
+    spdlog::error("ignoring the pool's office hours: {}", made.error().message);
+  }
+  return true;
+}
+
 Task<> Host::FollowDirectory() {
   while (true) {
     const bool paused = directory_.settings().pool_paused;
     engines_.pool_resumed = directory_.pool_resumed();
-    if (std::exchange(engines_.pool_paused, paused) != paused) replicas_.Reconsider();
+    const bool hours_changed = FollowHours(engines_.pool_clock, directory_.settings().office_hours);
+    if (std::exchange(engines_.pool_paused, paused) != paused || hours_changed)
+      replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();
   }

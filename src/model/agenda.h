@@ -15,7 +15,16 @@ namespace neap::model {
 // time, and only the current bucket is a heap.
 class Agenda {
  public:
-  enum class Kind : std::uint8_t { kCapacityEnds, kPauseEnds, kLook, kWorker, kReturn, kSlice };
+  enum class Kind : std::uint8_t {
+    kCapacityEnds,
+    kPauseEnds,
+    kLook,
+    kHours,
+    kWorker,
+    kWritten,
+    kReturn,
+    kSlice
+  };
 
   struct Alarm {
     Instant at;

@@ -129,7 +129,7 @@ class Canvas {
 
 Panel DemandPanel(const Scenario& scenario, const Outcome& outcome) {
   return {.title = "Demand, as a multiple of the ideal load",
-          .values = Scaled(outcome.demand, schedule::kBinsPerInterval / scenario.FleetBytes()),
+          .values = Scaled(outcome.demand, schedule::kBinsPerInterval / scenario.IdealBytes()),
           .top = 2 * std::ceil(std::clamp(scenario.headroom, 2.0, 5.0)),
           .unit = "x",
           .colour = "#1f6fb2",

@@ -5,6 +5,7 @@
 #include <numbers>
 #include <numeric>
 #include <span>
+#include <unordered_map>
 #include <utility>
 
 #include "base/result.h"
@@ -44,6 +45,7 @@ void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
 
   for (std::uint32_t i = 0; i < shape.databases; ++i) {
     Database& database = scenario.databases.emplace_back(NamedDatabase(fmt::format("db-{}", i)));
+    database.interval = shape.intervals[i % shape.intervals.size()];
     if (i >= originals) {
       database.identity.phase_seed = scenario.databases[first_db + i % sources].identity.phase_seed;
     }
@@ -54,6 +56,21 @@ void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
                                    .bytes = static_cast<std::uint64_t>(std::ceil(bytes)),
                                    .age = shape.age + shape.age_spread * random.Fraction()});
     }
+  }
+}
+
+void BandClones(Scenario& scenario) {
+  std::vector<std::uint64_t> first_slice(scenario.databases.size());
+  for (const Family& family : scenario.families) {
+    first_slice[family.db] =
+        std::max(first_slice[family.db], std::min(family.bytes, scenario.slice_bytes));
+  }
+  const double fleet_bytes = scenario.FleetBytes();
+  std::unordered_map<std::uint64_t, std::size_t> copies;
+  for (std::size_t db = 0; db < first_slice.size(); ++db) {
+    schedule::Identity& identity = scenario.databases[db].identity;
+    identity.band = schedule::BandOf(copies[identity.phase_seed]++,
+                                     static_cast<double>(first_slice[db]) / fleet_bytes);
   }
 }
 

@@ -21,10 +21,14 @@ struct FleetShape {
   std::uint64_t bytes = 0;
   double sigma = 0;  // Of the logarithm of a family's size.
   double age = 0;
-  double age_spread = 0;  // Each family is older than `age` by up to this.
+  double age_spread = 0;                // Each family is older than `age` by up to this.
+  std::vector<double> intervals = {1};  // Dealt round the databases.
 };
 
 void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random);
+
+// Gives each clone the band that `db clone` would have, in the order of the databases.
+void BandClones(Scenario& scenario);
 
 // From `at` on, each family has bursts at its own random times, `every` apart on average.
 void AddScatteredBursts(Scenario& scenario, double at, double every, double share, Random& random);

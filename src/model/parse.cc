@@ -19,6 +19,7 @@ constexpr double kMostBytes = 1e18;
 constexpr double kMostSlices = 5e7;
 constexpr double kMostFamilies = 1e7;
 constexpr double kMostBursts = 1e8;
+constexpr double kHostJobs = 32;  // As in pool::Client.
 constexpr Fields::Range kTime{0, kMostIntervals};
 constexpr Fields::Range kShare{0, 1};
 constexpr Fields::Range kIntervalFactor{0.01, 100};
@@ -37,6 +38,11 @@ class Parser {
     Fields pool = top.Object("pool");
     scenario_.workers = pool.Count("workers", {1, 1e6});
     scenario_.headroom = pool.Number("headroom", {0.001, 1e6});
+    if (pool.Has("slots")) scenario_.limits = {.slots = pool.Count("slots", {1, 1024})};
+    scenario_.advice = {pool.Number("lying", kShare, 0), pool.Number("silent", kShare, 0),
+                        pool.Number("restarts", {0, 1000}, 0)};
+    if (pool.Has("office_hours")) NEAP_TRY(ReadHours(pool.Object("office_hours")));
+    if (top.Has("hosts")) NEAP_TRY(ReadHosts(top.Object("hosts")));
     std::optional<Fields> fleet;
     if (top.Has("fleet")) fleet.emplace(top.Object("fleet"));
     const auto families = top.List("families");
@@ -49,6 +55,7 @@ class Parser {
     NEAP_TRY(ReadEach(families, "families", &Parser::ReadFamily));
     NEAP_TRY(ResolveClones());
     NEAP_TRY(CheckSize());
+    BandClones(scenario_);
     NEAP_TRY(ReadEach(events, "events", &Parser::ReadEvent));
     NEAP_TRY(CheckSums());
     return std::move(scenario_);
@@ -65,6 +72,27 @@ class Parser {
     return {};
   }
 
+  Result<> ReadHours(Fields fields) {
+    const std::string text = fields.Text("hours");
+    const double speed = fields.Number("speed", kShare, 0);
+    const std::string time_zone = fields.Text("time_zone", "UTC");
+    const Duration day = Scale(1s, fields.Number("day_s", {0.1, 86400}, 86400));
+    NEAP_TRY(fields.Finish());
+    NEAP_LET(schedule::OfficeHours hours, schedule::ParseOfficeHours(text));
+    hours.speed = speed;
+    hours.time_zone = time_zone;
+    hours.day = day;
+    NEAP_LET(scenario_.clock, schedule::PoolClock::For(std::move(hours)));
+    if (schedule::Timeline(scenario_.interval, &*scenario_.clock).keeps_hours()) return {};
+    return Fail(ErrorKind::kInvalid, "pool.office_hours can take up over half of an interval");
+  }
+
+  Result<> ReadHosts(Fields fields) {
+    scenario_.hosts = {fields.Count("count", {1, 1e6}), fields.Count("jobs", {1, 1e6}, kHostJobs),
+                       static_cast<double>(fields.Size("bytes_per_s", {0, kMostBytes}, 0))};
+    return fields.Finish();
+  }
+
   Result<> ReadFleet(Fields& fields) {
     FleetShape shape;
     shape.databases = fields.Count("databases", {1, kMostFamilies});
@@ -75,6 +103,14 @@ class Parser {
     shape.sigma = fields.Number("sigma", {0, 10}, 0);
     shape.age = fields.Number("age", kTime, 0);
     shape.age_spread = fields.Number("age_spread", kTime, fields.Has("age") ? 0 : 1);
+    if (fields.Has("intervals")) shape.intervals.clear();
+    for (const nlohmann::json& each : fields.List("intervals")) {
+      shape.intervals.push_back(each.is_number() ? each.get<double>() : 0);
+    }
+    if (shape.intervals.empty() || std::ranges::min(shape.intervals) < kIntervalFactor.least ||
+        std::ranges::max(shape.intervals) > 1) {
+      fields.Reject("intervals", "must list numbers from 0.01 to 1");
+    }
     NEAP_TRY(fields.Finish());
     AddFleet(scenario_, shape, random_);
     for (std::uint32_t i = 0; i < scenario_.families.size(); ++i) {
@@ -95,6 +131,8 @@ class Parser {
     if (!families_.emplace(std::pair(family.db, family.name), scenario_.families.size()).second) {
       fields.Reject("cf", fmt::format("'{}' of '{}' is listed twice", family.name, entry->first));
     }
+    double& interval = scenario_.databases[family.db].interval;
+    interval = fields.Number("interval", {kIntervalFactor.least, 1}, interval);
     if (const std::string source = fields.Text("clone_of", ""); !source.empty()) {
       if (sources_.emplace(family.db, source).first->second != source) {
         fields.Reject("clone_of", "differs from that of the database's other families");

@@ -30,6 +30,7 @@ class Director {
     if (!BeginsInTheDark()) {
       for (std::uint32_t db = 0; db < returns_.size(); ++db) fleet_.ReturnToService(db);
     }
+    if (scenario_.clock) FollowHours();
     if (options_.give_up) agenda_.Set(At(0), Agenda::Kind::kLook, 0);
     for (const auto& [at, event] : scenario_.events) {
       if (at >= scenario_.intervals) break;
@@ -78,6 +79,12 @@ class Director {
         case Agenda::Kind::kPauseEnds:
           if (alarm->at == pause_ends_) fleet_.SetPaused(false);
           break;
+        case Agenda::Kind::kHours:
+          FollowHours();
+          break;
+        case Agenda::Kind::kWritten:
+          fleet_.OnWritten(alarm->target);
+          break;
         case Agenda::Kind::kLook:
           if (options_.give_up(fleet_.lateness())) return false;
           agenda_.Set(alarm->at + Span(kLookEvery), Agenda::Kind::kLook, 0);
@@ -93,9 +100,9 @@ class Director {
       std::generate(dark.begin(), dark.end(), [&] { return random_.Chance(event.hosts); });
     power_returns_.resize(dark.size());
     for (std::uint32_t db = 0; db < returns_.size(); ++db) {
-      if (!dark[db % dark.size()]) continue;
+      if (!dark[fleet_.HostOf(db)]) continue;
       // One power loss inside another cannot end it early.
-      Instant& power = power_returns_[db % dark.size()];
+      Instant& power = power_returns_[fleet_.HostOf(db)];
       power = std::max(power, agenda_.now() + Span(event.down));
       fleet_.Stop(db);
       const Instant back = power + Span(event.restart_within * random_.Fraction());
@@ -103,7 +110,7 @@ class Director {
     }
     if (event.hosts < 1) return;
     // The workers restart too, and forget how busy they were.
-    fleet_.pool().SetSpeed(0);
+    fleet_.SetPoolSpeed(0);
     UpdateSpeed();
   }
 
@@ -121,11 +128,18 @@ class Director {
 
   void Apply(const auto& event) { fleet_.Apply(event); }
 
+  void FollowHours() {
+    const auto [from, until] = scenario_.clock->Next(agenda_.now());
+    in_hours_ = from <= agenda_.now();
+    agenda_.Set(in_hours_ ? until : from, Agenda::Kind::kHours, 0);
+    UpdateSpeed();
+  }
+
   void UpdateSpeed() {
     factors_.erase(factors_.begin(), factors_.upper_bound(agenda_.now()));
-    double speed = 1;
+    double speed = in_hours_ ? scenario_.clock->hours().speed : 1;
     for (const auto& [end, factor] : factors_) speed *= factor;
-    fleet_.pool().SetSpeed(speed);
+    fleet_.SetPoolSpeed(speed);
   }
 
   const Scenario& scenario_;
@@ -133,6 +147,7 @@ class Director {
   Random random_;
   Agenda agenda_;
   Fleet fleet_;
+  bool in_hours_ = false;
   Instant pause_ends_{};
   std::vector<Instant> power_returns_;      // For each host.
   std::vector<Instant> returns_;            // When each database is next due back in service.

@@ -182,7 +182,12 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   }
   stats_.job_times.Add(runtime_.Now() - began);
   job.set_state(Job::State::kFinished);
-  co_return Offer::Reply{false, admission_.load(runtime_.Now())};
+  schedule::Load load = admission_.load(runtime_.Now());
+  if (const std::optional<schedule::Drift> drift = offer.claim.drift) {
+    load.advice = adviser_.Advise({*drift, bytes, offer.claim.interval},
+                                  {load.busy, admission_.queued()}, runtime_.Now());
+  }
+  co_return Offer::Reply{false, load};
 }
 
 // One that has yet to measure itself is worth a try.

@@ -50,6 +50,7 @@ class Worker {
   io::Network& network_;
   Options options_;
   schedule::Admission admission_;
+  schedule::Adviser adviser_;
   Pacer pacer_;
   Speed speed_;
   WorkerStats stats_;

@@ -1,1 +1,2 @@
-neap_part(schedule USES neap_base)
+find_package(absl REQUIRED GLOBAL)
+neap_part(schedule USES neap_base absl::strings absl::time)

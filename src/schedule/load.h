@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "schedule/advice.h"
 
 namespace neap::schedule {
 
@@ -13,8 +14,10 @@ struct Load {
   static constexpr bool kAdvisory = true;
 
   double busy = 0;  // The share of recent jobs that found no free slot, in [0, 1].
-  // Since it was last offered a job that was later than promised, if it ever was.
+  // Since it was last offered a job that was later than promised, if it ever was. Only hosts
+  // of version 0.1 read it.
   std::optional<Duration> since_flood;
+  Advice advice;  // With a finished rewrite.
 
   bool operator==(const Load&) const = default;
 };

@@ -15,66 +15,27 @@ namespace {
 // Multiples of the golden ratio fill a circle evenly, however many there are.
 constexpr double kGoldenStep = 0.6180339887498949;
 
-// The share of its gap that a slice closes in one cycle. Closing more would crowd the pool when
-// steering begins.
-constexpr double kSteerFraction = 0.6;
-constexpr double kCrampedFraction = 0.45;
+// The share of its gap that a slice closes in one cycle. The way home is extra work, so a fleet
+// that is spread takes it slowly, and more so as steering begins. Slices that were loaded together
+// are a herd, which lands on the pool at one over its fraction.
+constexpr double kUsualFraction = 0.6;
+constexpr double kFirstFraction = 0.4;
+constexpr double kNewFraction = 0.97;
 
-// In intervals: what a drifting slice saves in each cycle, and the most that it keeps. Gaps average
-// a half, so it wastes half of what it spends. That must stay under 2%, even while bursts that have
-// just begun are using up a whole fleet's savings.
-constexpr double kSavedPerCycle = 0.03;
-constexpr double kMostSaved = 0.075;
+// After an interval is cut, slices go to their new phases over this many cycles.
+constexpr double kLots = 6;
+// Any large number draws those lots evenly from the phases.
+constexpr double kShuffle = 7919;
+// In intervals: a slice that aims this near its phase has a place worth going back to.
+constexpr double kNear = 0.05;
 
-// In intervals: how long the pool must have been calm before a drifting slice steers again.
-// Steering home costs half a rewrite, which is 2% of the long patience.
-constexpr double kShortPatience = 2.5;
-constexpr double kLongPatience = 25;
-
-// A pool of twice the average load clears a whole fleet in half an interval. This leaves it room.
-constexpr double kLongestWait = 0.57;
-// A catch-up's window, in intervals, grows with the outage.
-constexpr double kShortestWindow = 0.03;
-constexpr double kWindowPerOutage = 1.5;
-// A backlog shorter than this needs no spreading.
-constexpr double kNegligible = 0.005;
-// Outages can put a slice off no more often than this.
-constexpr std::size_t kMostCatchUps = 3;
+// New slices are a load, and not steady growth, if enough of a family is born within this share of
+// an interval.
+constexpr double kTogether = 0.05;
+constexpr std::size_t kFewestInALoad = 4;
+constexpr std::size_t kMostForEachInALoad = 8;
 
 double Wrap(double turns) { return turns - std::floor(turns); }
-
-bool Drifts(const SliceState& slice) { return slice.pace != Pace::kSteering; }
-
-// Plans for all that is missed by `now`. `catch_ups` has those that are still unfinished.
-void CatchUpOn(std::vector<CatchUp>& catch_ups, Duration interval, Instant now, Duration outage) {
-  const Duration window =
-      std::min(Scale(interval, kShortestWindow) + Scale(outage, kWindowPerOutage),
-               Scale(interval, kLongestWait));
-  if (catch_ups.empty()) return catch_ups.push_back({now, window});
-  const Duration rest = catch_ups.back().end() - now;
-  if (outage > Scale(interval, kNegligible) && catch_ups.size() < kMostCatchUps) {
-    // The earlier window stood still while the database was away.
-    catch_ups.push_back({now, std::max(window, rest + outage)});
-  } else if (rest > 0s) {
-    // This puts nothing off, so it need not count.
-    if (catch_ups.size() > 1) catch_ups.pop_back();
-    catch_ups.push_back({now, rest});
-  }
-}
-
-// The least that `of` gives for any slice.
-template <class Of>
-auto Least(const DatabaseState& database, const Identity& identity, Duration interval,
-           std::span<const FamilySlices> families, Of of) {
-  auto least = std::invoke_result_t<Of, Steering, SliceState>::max();
-  for (const FamilySlices& family : families) {
-    const Steering steering(identity, family.name, interval, database);
-    for (const SliceState& slice : family.slices) {
-      least = std::min(least, std::invoke(of, steering, slice));
-    }
-  }
-  return least;
-}
 
 }  // namespace
 
@@ -83,16 +44,21 @@ double Phase(const Identity& identity, std::string_view family) {
 }
 
 SliceState FirstSlice(Instant oldest_write) {
-  return {.purged_through = oldest_write, .family_created = oldest_write};
+  return {.purged_through = oldest_write, .loaded = oldest_write};
 }
 
-std::vector<SliceState> SplitOff(const SliceState& first, std::size_t count,
-                                 std::span<const std::uint32_t> taken) {
-  // The lowest free numbers keep the fan even, however slices have come and gone.
-  std::vector<bool> used(taken.size() + count);
-  for (const std::uint32_t number : taken) {
-    if (number < used.size()) used[number] = true;
+std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
+                                 std::span<const SliceState> family, Duration interval) {
+  const Instant now = first.born = first.purged_through;
+  std::size_t births = count;
+  std::vector<bool> used(family.size() + count);
+  for (const SliceState& slice : family) {
+    if (slice.number < used.size()) used[slice.number] = true;
+    if (now - slice.born < Scale(interval, kTogether)) ++births;
   }
+  if (births >= std::max(kFewestInALoad, used.size() / kMostForEachInALoad))
+    first = {.purged_through = now, .born = now, .loaded = now};
+  // The lowest free numbers keep the fan even, however slices have come and gone.
   std::vector<SliceState> more;
   for (std::uint32_t number = 0; more.size() < count; ++number) {
     if (!used[number]) more.emplace_back(first).number = number;
@@ -101,150 +67,152 @@ std::vector<SliceState> SplitOff(const SliceState& first, std::size_t count,
 }
 
 Steering::Steering(const Identity& identity, std::string_view family, Duration interval,
-                   DatabaseState database)
+                   DatabaseState database, const PoolClock* clock)
     : phase_(Phase(identity, family)),
       fan_turn_(Random(identity.copy_seed).Fraction()),
-      interval_(interval),
+      band_(identity.band),
+      time_(interval, clock),
       database_(std::move(database)) {
   NEAP_CHECK(interval > 0s);
 }
 
 double Steering::SlicePhase(const SliceState& slice) const {
-  if (slice.number == 0) return phase_;
-  // A statement of its own, so that no compiler fuses it with the sum and rounds differently.
+  // Statements of their own, so that no compiler fuses them with the sum and rounds differently.
+  const double in_band = band_ * fan_turn_;
   const double steps = slice.number * kGoldenStep;
-  return Wrap(phase_ + fan_turn_ + steps);
+  return Wrap(slice.number == 0 ? phase_ + in_band : phase_ + fan_turn_ + steps);
 }
 
 Duration Steering::Gap(const SliceState& slice, Instant time) const {
-  const Duration gap = (time.time_since_epoch() - Scale(interval_, SlicePhase(slice))) % interval_;
-  return gap < 0s ? gap + interval_ : gap;
+  const Duration gap =
+      (time.time_since_epoch() - Scale(time_.cycle(), SlicePhase(slice))) % time_.cycle();
+  return gap < 0s ? gap + time_.cycle() : gap;
 }
 
-// A burst may have hit many tenants at once, so the cycle after one is where spreading pays. In any
-// other it spends only what it could not keep.
-Duration Steering::Spending(const SliceState& slice) const {
-  const Duration most = Scale(interval_, kMostSaved);
-  if (slice.displaced == slice.purged_through) return std::min(slice.credit, most);
-  return std::clamp(slice.credit - most, Duration{}, Scale(interval_, kSavedPerCycle));
+bool Steering::IsNew(const SliceState& slice, Instant now) const {
+  return slice.drifts == 0 && now - slice.loaded < time_.interval();
+}
+
+// The share of its gap that the slice closes in the cycle that ends at `end`.
+double Steering::Fraction(const SliceState& slice, Instant end) const {
+  // A slice that resumes with only part of its cycle left steers by only that part.
+  const double cycles = ToSeconds(end - time_.In(database_.resumed)) / ToSeconds(time_.cycle());
+  const double room = std::clamp(cycles, 0.0, 1.0);
+  if (slice.drifts != 0)
+    return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
+  if (room > kNewFraction && IsNew(slice, slice.purged_through)) return kNewFraction;
+  // A cut interval leaves the pool little room, and gaps that follow from times. Part of the way
+  // would fold slices onto each other, so each goes all of it, in a cycle drawn by lot.
+  if (InOrder(database_.catch_ups) && cycles < 2 + kLots) {
+    return cycles > 1 + kLots * Wrap(SlicePhase(slice) * kShuffle) ? 1 : 0;
+  }
+  return room * (room < 1 ? kFirstFraction : kUsualFraction);
 }
 
 Instant Steering::Aim(const SliceState& slice) const {
-  const Instant deadline = Deadline(slice);
-  // A slice that resumes with only part of its cycle left steers by only that part, and more
-  // gently: all that resumed with it are reaching back into the same short stretch.
-  const double room =
-      std::clamp(ToSeconds(deadline - database_.resumed) / ToSeconds(interval_), 0.0, 1.0);
-  if (Drifts(slice)) {
-    const double fraction = ToSeconds(Spending(slice)) / ToSeconds(interval_);
-    return deadline - Scale(Gap(slice, slice.purged_through), fraction * room);
-  }
-  const double fraction = std::lerp(kCrampedFraction, kSteerFraction, room);
-  const Duration step = Scale(Gap(slice, slice.purged_through - slice.credit), fraction * room);
-  return deadline - (slice.credit + step) % interval_;
+  const Instant end = time_.In(slice.purged_through) + time_.cycle();
+  const Duration delay = slice.drifts != 0 ? Duration{} : slice.credit;
+  return end - (delay + Scale(Gap(slice, end - delay), Fraction(slice, end))) % time_.cycle();
 }
 
 Instant Steering::Steered(const SliceState& slice) const {
-  return std::min(Aim(slice), Deadline(slice));
+  return std::min(time_.Out(std::min(Aim(slice), time_.Limit(slice.purged_through))),
+                  Deadline(slice));
 }
 
-bool Steering::IsLongest(const CatchUp& catch_up) const {
-  return catch_up.window >= Scale(interval_, kLongestWait);
+bool Steering::Missed(const SliceState& slice) const {
+  return !database_.catch_ups.empty() && Steered(slice) <= database_.catch_ups.back().returned;
 }
 
-// A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
-// and mirror that into the same stretch. Since phases are even, so are the waits.
-Duration Steering::Wait(const SliceState& slice) const {
-  const CatchUp& catch_up = database_.catch_ups.back();
-  const Duration missed = Gap(slice, catch_up.returned);
-  Duration wait = interval_ - missed;
-  // What an interrupted catch-up left may lie anywhere, and only the longest window mirrors it all.
-  if (database_.catch_ups.size() == 1 || IsLongest(catch_up)) {
-    wait = std::min(wait, Scale(missed, kLongestWait / (1 - kLongestWait)));
-  }
-  if (wait <= catch_up.window) return wait;
-  return Scale(catch_up.window, Random(missed.count()).Fraction());
+Instant Steering::Due(const SliceState& slice) const {
+  if (database_.catch_ups.empty() || InOrder(database_.catch_ups)) return Deadline(slice);
+  return std::max(Deadline(slice), database_.catch_ups.back().returned);
 }
 
 Instant Steering::Trigger(const SliceState& slice) const {
-  const Instant steered = Steered(slice);
-  if (steered > Returned()) return steered;
-  const Instant turn = Returned() + Wait(slice);
-  return Deadline(slice) > Returned() ? std::min(turn, Deadline(slice)) : turn;
+  if (!Missed(slice)) return Steered(slice);
+  const Instant returned = database_.catch_ups.back().returned;
+  const Instant from = time_.In(returned);
+  const Instant turn =
+      from + Wait(database_.catch_ups, time_, Gap(slice, from), from - time_.In(Steered(slice)));
+  if (Deadline(slice) <= returned) return time_.Out(turn);
+  return std::min(time_.Out(std::min(turn, time_.In(Deadline(slice)))), Deadline(slice));
 }
 
-// The slice now lies at a time as good as any, and chasing its phase would be waste.
-SliceState Steering::Displaced(SliceState slice) const {
-  // But a fleet's first load comes all at once, and its slices must not stay together.
-  if (slice.purged_through - slice.family_created < interval_) {
-    slice.credit = {};
-    return slice;
-  }
-  if (!Drifts(slice)) slice.credit = Scale(interval_, kMostSaved);
-  const Duration undisturbed = slice.purged_through - slice.displaced;
-  if (undisturbed > interval_ || !Drifts(slice)) {
-    slice.pace = undisturbed < Scale(interval_, kLongPatience) ? Pace::kRestless : Pace::kDrifting;
-  }
-  slice.displaced = slice.purged_through;
-  return slice;
-}
-
-// Whether the writes that displaced it also flooded the pool, and seem to be over.
-bool Steering::LeftInHerd(const SliceState& slice, const Load& load) const {
-  const double patience = slice.pace == Pace::kRestless ? kLongPatience : kShortPatience;
-  return load.since_flood && *load.since_flood > Scale(interval_, patience) &&
-         *load.since_flood < slice.purged_through - slice.displaced;
+Drift Steering::DriftOf(const SliceState& slice, Instant now, Cause cause) const {
+  const bool displaced = cause != Cause::kPeriodic && !IsNew(slice, now);
+  if (!displaced && slice.drifts == 0) return {};
+  return {ToSeconds(Gap(slice, time_.In(now))) / ToSeconds(time_.cycle()), displaced};
 }
 
 SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purged_through,
-                               Cause cause, const Load& load) const {
+                               Cause cause, const Advice& advice) const {
   NEAP_CHECK(!inputs.empty());
   const SliceState& before = *std::ranges::min_element(inputs, {}, &SliceState::number);
   SliceState after = before;
   after.purged_through = purged_through;
-  if (cause != Cause::kPeriodic) return Displaced(after);
+  after.credit = {};
+  if (cause != Cause::kPeriodic) {
+    // It now lies at a time as good as any, and chasing its phase would be waste.
+    if (IsNew(before, purged_through)) return after;
+    after.drifts = 1;
+    after.credit = Scale(time_.cycle(), advice.after_burst);
+    return after;
+  }
 
-  const bool caught_up = Trigger(before) != Steered(before);
-  const bool long_outage =
-      caught_up && std::ranges::any_of(database_.catch_ups,
-                                       [&](const CatchUp& each) { return IsLongest(each); });
-  if (long_outage || LeftInHerd(after, load)) after.pace = Pace::kSteering;
-  if (Drifts(after)) {
-    const Duration kept = std::min(before.credit - Spending(before), Scale(interval_, kMostSaved));
-    after.credit = kept + Scale(interval_, kSavedPerCycle);
-  } else if (inputs.size() > 1) {
-    after.credit = {};
-  } else if (caught_up || Drifts(before)) {
-    // A catch-up orders slices by phase, so part of the way back would fold them onto each other.
-    after.credit = Gap(after, purged_through);
-  } else {
-    after.credit = purged_through - Aim(before);
+  after.loaded = {};
+  const bool by_phase = Missed(before) && !InOrder(database_.catch_ups);
+  if (advice.calm || (by_phase && IsLong(database_.catch_ups.front(), time_))) after.drifts = 0;
+  const Instant now = time_.In(purged_through);
+  if (after.drifts != 0) {
+    after.credit = Scale(time_.cycle(), advice.adrift);
+  } else if (inputs.size() == 1 && (by_phase || before.drifts != 0)) {
+    // It is part of a herd, or of a catch-up in the order of phases, which part of the way back
+    // would fold onto itself.
+    after.credit = Gap(after, now);
+  } else if (inputs.size() == 1 &&
+             (!Missed(before) || Gap(before, Aim(before)) < Scale(time_.cycle(), kNear))) {
+    after.credit = now - Aim(before);
   }
   return after;
 }
 
 DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Duration interval,
-                     std::span<const FamilySlices> families, Instant now, Instant last_active) {
-  const auto least = [&](const DatabaseState& database, auto of) {
-    return Least(database, identity, interval, families, of);
+                     std::span<const FamilySlices> families, Instant now, Instant last_active,
+                     const PoolClock* clock) {
+  const auto earliest = [&](const DatabaseState& database, auto of) {
+    Instant least = now;
+    for (const FamilySlices& family : families) {
+      const Steering steering(identity, family.name, interval, database, clock);
+      for (const SliceState& slice : family.slices)
+        least = std::min(least, std::invoke(of, steering, slice));
+    }
+    return least;
   };
   // The database was away at least since its first missed trigger, unless it was there and refused.
-  const Instant left = std::max(least(stored, &Steering::Trigger), last_active);
-  const Duration outage = now - std::min(left, now);
-  const Duration negligible = Scale(interval, kNegligible);
-  const auto lag = [](const Steering& steering, const SliceState& slice) {
-    return steering.Steered(slice) - steering.Deadline(slice);
-  };
-  const bool begins = stored.resumed == Instant{} && least(stored, lag) < -negligible;
-  const bool interrupted =
-      outage > 0s && !stored.catch_ups.empty() && stored.catch_ups.back().end() > now;
-  if (outage <= negligible && !begins && !interrupted) return stored;
+  const Timeline time(interval, clock);
+  const Instant left = std::clamp(last_active, earliest(stored, &Steering::Trigger), now);
+  const Duration outage = time.In(now) - time.In(left);
+  const bool interrupted = Unfinished(stored.catch_ups, time, now);
+  if (outage <= Scale(time.cycle(), kNegligibleOutage) && !interrupted) return stored;
+  if (outage == 0s) return {now, stored.catch_ups};
 
   DatabaseState next{.resumed = now, .catch_ups = stored.catch_ups};
-  const Instant first = least(next, &Steering::Steered);
-  std::erase_if(next.catch_ups, [&](const CatchUp& earlier) { return earlier.returned < first; });
-  if (first <= now) CatchUpOn(next.catch_ups, interval, now, outage);
+  const Instant first = earliest(next, &Steering::Steered);
+  if (!next.catch_ups.empty() && next.catch_ups.back().returned < first) next.catch_ups.clear();
+  if (first < now)
+    CatchUpOn(next.catch_ups, time, now, outage, time.In(now) - time.In(stored.resumed));
   return next;
+}
+
+DatabaseState Replay(const DatabaseState& stored, const Timeline& time, Instant now,
+                     Duration missed) {
+  if (missed <= 0s) return {.resumed = now};
+  Duration outage = time.In(now) - time.In(now - missed);
+  // What an unfinished catch-up left is older still.
+  if (Unfinished(stored.catch_ups, time, now - missed)) outage = time.cycle();
+  if (outage <= Scale(time.cycle(), kNegligibleOutage)) return {now, stored.catch_ups};
+  return {now, {CatchUpInOrder(time, now, outage)}};
 }
 
 }  // namespace neap::schedule

@@ -87,7 +87,7 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     cluster.up()
     status = wait_until(lambda: (now := cluster.json("status"))["purge"]["catching_up"] and now)
     assert status["purge"]["state"] == "catching up"
-    assert "ends about" in cluster.run("status").stdout
+    assert "ends by about" in cluster.run("status").stdout
     why = cluster.json("why", "acme")
     topics = {finding["topic"] for finding in why["findings"]}
     # A replica or a worker may still be starting.
@@ -96,7 +96,8 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
 
     wait_until(lambda: cluster.json("status")["purge"]["overdue_bytes"] == 0)
     last_ask = max(ask for ask, before in rewrites(cluster) if before < status["time"] - 27)
-    assert last_ask == pytest.approx(status["purge"]["catch_up_ends"], abs=2)
+    # This pool is nearly idle, so it calls the last turns forward.
+    assert status["time"] < last_ask < status["purge"]["catch_up_ends"] + 2
 
 
 def rewrites(cluster):

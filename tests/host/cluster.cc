@@ -89,8 +89,9 @@ void Cluster::Start(std::size_t host, Options options) {
   on.Spawn(RunToExit(on, *hosts_[host], exits_[host]));
 }
 
-void Cluster::StartWorker() {
-  const pool::Worker::Options options{.address = NodeOf(worker(), catalog::Role::kWorker).peer};
+void Cluster::StartWorker(std::uint64_t rate_bytes_per_s) {
+  const pool::Worker::Options options{.address = NodeOf(worker(), catalog::Role::kWorker).peer,
+                                      .rate_bytes_per_s = rate_bytes_per_s};
   worker().Spawn(
       Ignore(worker().Start<pool::Worker>(worker().runtime(), worker().network(), options).Run()));
 }

@@ -28,6 +28,17 @@ class Schedule : public testing::Test {
     cluster_.Change([&](catalog::Database& record) { record.settings.interval = interval; });
   }
 
+  // Otherwise the pool is far larger than the database needs.
+  void CapThePoolAt(double times_the_load) {
+    const double load =
+        static_cast<double>(engine::SizeBytes(manifest().families[0])) / ToSeconds(kN);
+    cluster_.worker().Kill();
+    cluster_.StartWorker(static_cast<std::uint64_t>(times_the_load * load));
+  }
+
+  // A worker of the first format gives no advice, so nothing is called forward.
+  void SilenceThePool() { cluster_.worker().runtime().set_format(Format::kV1); }
+
   void SetPoolPaused(bool paused) {
     catalog::Catalog catalog(observer_.runtime(), observer_.consensus());
     ASSERT_TRUE(world_.Run(catalog.SetPoolPaused(paused)));
@@ -35,6 +46,7 @@ class Schedule : public testing::Test {
 
   // Pauses the pool until every slice is overdue, with the database in use to the end.
   void PauseForAnInterval() {
+    SilenceThePool();
     SetPoolPaused(true);
     world_.RunFor(kN * 13 / 10);
     ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
@@ -101,6 +113,7 @@ TEST_F(Schedule, RewritesComeAtTheirPhasesBeforeAndAfterAFailover) {
 }
 
 TEST_F(Schedule, ARestartHerdIsSpreadOutThoughOneHostKeepsRestarting) {
+  SilenceThePool();
   for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).LosePower();
   world_.RunFor(kN * 13 / 10);
   mark_ = world_.WallTime();
@@ -120,6 +133,7 @@ TEST_F(Schedule, ARestartHerdIsSpreadOutThoughOneHostKeepsRestarting) {
 }
 
 TEST_F(Schedule, APrimaryThatNeverServesDoesNotHideTheOutageFromTheNext) {
+  SilenceThePool();
   const auto logged = [&] { return cluster_.replica(1).store().history().last().index; };
   const LogIndex before = logged();
   for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).LosePower();
@@ -133,6 +147,67 @@ TEST_F(Schedule, APrimaryThatNeverServesDoesNotHideTheOutageFromTheNext) {
   for (const std::size_t host : {0, 2}) cluster_.Start(host);
   world_.RunFor(kN);
   EXPECT_LT(Peak(Rewrites()), 2.2);
+}
+
+TEST_F(Schedule, AnIdlePoolCallsACatchUpForward) {
+  CapThePoolAt(10);
+  world_.RunFor(kN);
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).LosePower();
+  world_.RunFor(kN * 13 / 10);
+  mark_ = world_.WallTime();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.Start(host);
+  world_.RunFor(kN * 15 / 100);
+  EXPECT_GT(PurgedThrough(), mark_);
+}
+
+TEST_F(Schedule, ButNoFurtherThanAPoolOfTwiceTheLoadCanTake) {
+  CapThePoolAt(2);
+  SetPoolPaused(true);
+  world_.RunFor(kN * 13 / 10);
+  mark_ = world_.WallTime();
+  SetPoolPaused(false);
+  ExpectAnEvenCatchUp();
+}
+
+TEST_F(Schedule, AShortPauseIsMadeUpOldestFirst) {
+  CapThePoolAt(2);
+  SetPoolPaused(true);
+  world_.RunFor(kN * 3 / 10);
+  SetPoolPaused(false);
+  world_.RunFor(kN);
+  for (const Rewrite& rewrite : Rewrites()) EXPECT_LT(Lateness(rewrite), kN * 35 / 100);
+  EXPECT_GT(PurgedThrough(), mark_);
+}
+
+TEST_F(Schedule, NothingIsAskedOfAPoolThatIsClosedAndNothingIsLate) {
+  const schedule::OfficeHours hours{.from_minute = 8 * 60, .until_minute = 18 * 60, .day = kN / 5};
+  catalog::Catalog catalog(observer_.runtime(), observer_.consensus());
+  ASSERT_TRUE(
+      world_.Run(catalog.UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
+        settings.office_hours = hours;
+        return {};
+      })));
+  world_.RunFor(1s);
+  mark_ = world_.WallTime();
+  world_.RunFor(3 * kN);
+  const schedule::PoolClock clock = schedule::PoolClock::For(hours).value();
+  const std::vector<Rewrite> rewrites = Rewrites();
+  EXPECT_NEAR(rewrites.size(), 3 * Slices(), Slices() / 2);
+  for (const Rewrite& rewrite : rewrites) {
+    EXPECT_GT(clock.Next(rewrite.asked).first, rewrite.asked);
+    EXPECT_LT(Lateness(rewrite), kN / 20);
+  }
+}
+
+TEST_F(Schedule, SlicesThatASmallerSizeMakesAreSpreadBeforeTheirFirstDeadline) {
+  cluster_.Change([](catalog::Database& record) { record.settings.slice_bytes = 128 * kKiB; });
+  world_.RunFor(8 * kN);
+  ASSERT_LT(Slices(), 12);
+  cluster_.Change([](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
+  mark_ = world_.WallTime();
+  world_.RunFor(kN * 11 / 10);
+  ASSERT_GT(Slices(), 80);
+  EXPECT_LT(Peak(Rewrites()), 2);
 }
 
 TEST_F(Schedule, AFailoverWhileThePoolIsGoneAddsNoWait) {

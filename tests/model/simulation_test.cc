@@ -94,6 +94,7 @@ TEST(Simulation, ASlowReturnFitsAPoolThatReturnsSlowlyToo) {
 TEST(Simulation, AFleetThatBeginsInTheDarkPlansItsCatchUpWhenItIsBack) {
   Scenario scenario = SmallFleet(1, 1.5);
   scenario.events.emplace(0, PowerLoss{0.2, 0});
+  scenario.advice.silent = 1;  // So that none is called forward.
   const auto mirrored = [&](const Family& family, const schedule::Rewrite& rewrite) {
     if (rewrite.purged_through > StartOf(scenario)) return;
     const schedule::CatchUp only{rewrite.in_service, Scale(scenario.interval, 0.57)};
@@ -124,10 +125,11 @@ TEST(Simulation, BurstsWasteLittleWhetherScatteredOrInWaves) {
     Scenario scattered = SmallFleet(10);
     scattered.charge_bursts = charged;
     Scenario waves = scattered;
+    waves.intervals = 12;
     AddScatteredBursts(scattered, 0, 1.5, 1, random);
-    for (int wave = 0; wave < 5; ++wave) AddWave(waves, 3 + 1.5 * wave, 0.3, 1, random);
+    for (int wave = 0; wave < 5; ++wave) AddWave(waves, 4.5 + 1.5 * wave, 0.3, 1, random);
     EXPECT_LT(MeanWasteFrom(Simulate(scattered, {}), 5), 0.02);
-    EXPECT_LT(MeanWasteFrom(Simulate(waves, {}), 5), 0.02);
+    EXPECT_LT(MeanWasteFrom(Simulate(waves, {}), 6), 0.02);  // Four whole periods.
   }
 }
 
@@ -180,7 +182,50 @@ TEST(Simulation, AClockThatStepsBackMakesNothingLate) {
 TEST(Simulation, APoolJustOverTheAverageLoadIsEnough) {
   const auto ignore = [](double, double) {};
   EXPECT_LE(SmallestHeadroom(SmallFleet(6), {}, {.after = 3}, ignore).value(), 1.05);
-  EXPECT_FALSE(SmallestHeadroom(SmallFleet(1, 2), {}, {}, ignore));
+  Scenario unadvised = SmallFleet(1, 2);
+  unadvised.advice.silent = 1;
+  EXPECT_FALSE(SmallestHeadroom(unadvised, {}, {}, ignore));
+}
+
+TEST(Simulation, AnIdlePoolShortensACatchUpAsFarAsTheHostsCanTakeIt) {
+  Scenario scenario = SmallFleet(2, 1.5);
+  scenario.interval = std::chrono::days(7);
+  scenario.headroom = 10;
+  scenario.hosts = {.count = 10, .jobs = 32};
+  EXPECT_LT(Lateness(Simulate(scenario, {})), 0.15);
+  scenario.hosts->bytes_per_s = 2.5 * scenario.FleetBytes() / 10 / ToSeconds(scenario.interval);
+  EXPECT_NEAR(Lateness(Simulate(scenario, {})), 0.45, 0.06);
+}
+
+TEST(Simulation, AHostsLimitOnJobsHoldsBackAPoolWithManySlots) {
+  Scenario scenario = SmallFleet(4);
+  scenario.limits = {.slots = 16};
+  scenario.hosts = {.count = 1, .jobs = 32};
+  EXPECT_LT(Lateness(Simulate(scenario, {})), 0.05);
+  scenario.hosts->jobs = 4;  // So only four of the ten workers can be busy.
+  EXPECT_GT(Lateness(Simulate(scenario, {})), 0.2);
+}
+
+TEST(Simulation, WorkersThatLieRestartOrSayNothingMakeNothingLate) {
+  for (const AdviceFaults faults : {AdviceFaults{.lying = 0.1}, {.silent = 1}, {.restarts = 1}}) {
+    Scenario scenario = SmallFleet(9);
+    scenario.advice = faults;
+    Random random(5);
+    AddScatteredBursts(scenario, 0, 1.5, 1, random);
+    const Outcome outcome = Simulate(scenario, {});
+    EXPECT_LT(MeanWasteFrom(outcome, 5), 0.03);
+    EXPECT_THAT(From(outcome.lateness, 5), Each(Lt(0.05)));
+  }
+}
+
+TEST(Simulation, APoolThatClosesForTenHoursADayNeedsUnderTwiceTheLoad) {
+  Scenario scenario = SmallFleet(8);
+  scenario.interval = std::chrono::days(7);
+  scenario.headroom = 1.95;
+  scenario.clock = schedule::PoolClock::For(*schedule::ParseOfficeHours("08:00-18:00")).value();
+  const Outcome outcome = Simulate(scenario, {});
+  EXPECT_THAT(From(outcome.lateness, 5), Each(Lt(0.05)));
+  EXPECT_LT(MeanWasteFrom(outcome, 5), 0.01);
 }
 
 Scenario RandomMix(Random& random) {

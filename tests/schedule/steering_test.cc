@@ -26,7 +26,7 @@ double InN(Duration duration) { return ToSeconds(duration) / ToSeconds(kN); }
 // A family whose pool rewrites at once whatever it is asked to.
 struct Family {
   explicit Family(std::size_t count, Identity given = kAcme) : identity(given) {
-    slices = SplitOff(FirstSlice(kStart), count, {});
+    for (std::uint32_t number = 0; number < count; ++number) slices.push_back({number, kStart});
   }
 
   [[nodiscard]] Steering steering() const { return {identity, "a", kN, stored}; }
@@ -38,8 +38,9 @@ struct Family {
     return gap - std::floor(gap + 1e-9);
   }
 
-  void Rewrite(std::size_t i, Instant at, Cause cause = Cause::kPeriodic, const Load& load = {}) {
-    slices[i] = steering().Rewritten({&slices[i], 1}, at, cause, load);
+  void Rewrite(std::size_t i, Instant at, Cause cause = Cause::kPeriodic,
+               const Advice& advice = {}) {
+    slices[i] = steering().Rewritten({&slices[i], 1}, at, cause, advice);
   }
 
   void RunUntil(Instant end) {
@@ -118,10 +119,33 @@ TEST(Phase, ClonesShareOnlyTheirFirstSlices) {
 }
 
 TEST(SplitOff, TakesTheLowestFreeNumbers) {
-  const std::vector<std::uint32_t> taken = {4, 0, 2, 900};
-  EXPECT_THAT(SplitOff(FirstSlice(kStart), 3, taken),
+  const std::vector<SliceState> taken = {{4}, {0}, {2}, {900}};
+  EXPECT_THAT(SplitOff(FirstSlice(kStart), 3, taken, kN),
               ElementsAre(Field(&SliceState::number, 1), Field(&SliceState::number, 3),
                           Field(&SliceState::number, 5)));
+}
+
+TEST(SplitOff, ALoadIsSpreadOverItsFirstIntervalButSteadyGrowthIsLeftAlone) {
+  for (const bool load : {true, false}) {
+    Family family = Converged(40);
+    std::vector<double> early;
+    for (int i = 0; i < 400; ++i) {
+      family.now += N(load ? 0.00001 : 0.03);
+      family.Rewrite(0, family.now, Cause::kWrites);
+      family.slices.push_back(SplitOff(family.slices[0], 1, family.slices, kN).front());
+      early.push_back(InN(family.now + kN - family.Trigger(family.slices.size() - 1)));
+    }
+    EXPECT_LT(load ? Peak(early, 10) : std::ranges::max(early), load ? 1.25 : 0.03);
+  }
+}
+
+TEST(Phase, OnlyClonesThatCrowdThePoolHaveABand) {
+  EXPECT_EQ(BandOf(3, 0.25), 0);
+  EXPECT_EQ(BandOf(100, 1e-6), 0);
+  const Identity clone{kAcme.phase_seed, 5, BandOf(100, 1e-5)};
+  const double after = Steering(clone, "a", kN, {}).SlicePhase({}) - Phase(kAcme, "a");
+  EXPECT_EQ(Phase(clone, "a"), Phase(kAcme, "a"));
+  EXPECT_THAT(after - std::floor(after), testing::AllOf(testing::Gt(0), testing::Lt(0.1)));
 }
 
 TEST(Steering, ClosesTheSameFractionOfTheGapInEachCycle) {
@@ -149,62 +173,74 @@ TEST(Steering, DoesNotGoRoundAgainAfterRunningALittleEarly) {
   }
 }
 
-TEST(Steering, ADisplacedSliceDriftsUntilItsFloodIsOver) {
-  Family family = Converged(1);
-  const Instant burst = family.Trigger(0) - N(0.1);
-  family.Rewrite(0, burst, Cause::kWrites);
-  const auto waste_after = [&](std::optional<Instant> flood) {
-    const Instant at = family.Trigger(0);
-    family.Rewrite(0, at, Cause::kPeriodic, flood ? Load{.since_flood = at - *flood} : Load{});
-    return InN(at + kN - family.Trigger(0));
-  };
-  EXPECT_LT(waste_after({}), 0.03);
-  EXPECT_LT(waste_after(burst + N(1)), 0.03) << "more may be coming";
-  EXPECT_LT(waste_after(burst - N(1)), 0.03) << "that flood was not its own";
-  EXPECT_GT(waste_after(burst + N(1)), 0.5);
-
-  family.Rewrite(0, family.Trigger(0));
-  const Instant again = family.Trigger(0) - N(0.1);
-  family.Rewrite(0, again, Cause::kWrites);
-  for (int cycle = 0; cycle < 20; ++cycle) EXPECT_LT(waste_after(again + N(0.5)), 0.03);
-}
-
 // The share of its gap that the first slice closes in its next cycle.
-double NextFraction(Family& family) {
+double NextFraction(Family& family, const Advice& advice = {}) {
   const double gap = family.Gap(0);
-  family.Rewrite(0, family.Trigger(0));
+  family.Rewrite(0, family.Trigger(0), Cause::kPeriodic, advice);
   return 1 - family.Gap(0) / gap;
 }
 
-TEST(Steering, ADriftingSliceSavesItsStepsForTheCycleAfterABurst) {
+TEST(Steering, ADisplacedSliceClosesWhatItIsAdvisedToUntilItIsCalm) {
   Family family = Converged(1);
-  const auto burst = [&] {
-    family.Rewrite(0, family.slices[0].purged_through + N(0.2), Cause::kWrites);
-  };
-  burst();
-  burst();
-  for (const double fraction : {0.075, 0.0, 0.0, 0.015, 0.03, 0.03}) {
-    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
-  }
-  for (const double fraction : {0.075, 0.06, 0.03, 0.03}) {
-    burst();
-    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
-  }
-}
-
-TEST(Steering, ASliceStoredWithNoSavingsBeginsToDrift) {
-  Family family = Converged(1);
-  family.Rewrite(0, family.Trigger(0) - N(0.1), Cause::kWrites);
-  family.slices[0].credit = {};
-  for (const double fraction : {0.0, 0.0, 0.0, 0.015, 0.03}) {
-    EXPECT_NEAR(NextFraction(family), fraction, 1e-6);
-  }
+  family.Rewrite(0, family.Trigger(0) - N(0.1), Cause::kWrites, {.after_burst = 0.25});
+  EXPECT_NEAR(NextFraction(family, {.adrift = 0.01}), 0.25, 1e-6);
+  EXPECT_NEAR(NextFraction(family), 0.01, 1e-6);
+  EXPECT_NEAR(NextFraction(family, {.calm = true}), 0.03, 1e-6);
+  EXPECT_NEAR(NextFraction(family), 1, 1e-6);
 }
 
 TEST(Steering, ANewFamilyKeepsSteeringThroughItsFirstLoad) {
   Family family(1);
+  family.slices[0] = FirstSlice(kStart);
   family.Rewrite(0, kStart + N(0.5), Cause::kWrites);
-  EXPECT_EQ(family.slices[0].pace, Pace::kSteering);
+  EXPECT_NEAR(NextFraction(family), 0.97, 1e-6);
+  EXPECT_NEAR(NextFraction(family), 0.6, 1e-6);
+}
+
+// The states are those of version 0.1, whose drifting slices kept savings of up to 0.105 in
+// `credit`.
+TEST(Steering, SlicesThatWereStoredBeforeAdviceKeepTheirPlaces) {
+  enum class Pace : std::uint8_t { kSteering, kDrifting, kRestless };
+  struct Old {
+    std::uint32_t number;
+    Instant purged_through;
+    Duration credit;
+    Pace pace;
+    Instant displaced;
+    Instant family_created;
+  };
+  const Family family = Converged(3000);
+  std::vector<double> triggers;
+  for (const SliceState& slice : family.slices) {
+    const auto pace = static_cast<Pace>(slice.number % 3);
+    const Duration late = N(pace == Pace::kSteering ? 0.01 : 0.4);
+    const Old old{slice.number,
+                  slice.purged_through + late,
+                  pace == Pace::kSteering ? late : N(0.105),
+                  pace,
+                  kStart,
+                  kStart};
+    const SliceState read = Decode<SliceState>(Bytes(Encode(old))).value();
+    const Instant trigger = family.steering().Trigger(read);
+    const double early = InN(old.purged_through + kN - trigger);
+    ASSERT_NEAR(early, pace == Pace::kSteering ? 0.01 : 0.042, 1e-6);
+    triggers.push_back(std::fmod(InN(trigger - kStart), 1));
+  }
+  EXPECT_LT(Peak(triggers, 20), 1.05);
+}
+
+TEST(Replay, APauseIsMadeUpOldestFirstAndLeavesNoTrace) {
+  Family family = Converged(10'000);
+  family.now += N(0.3);
+  family.stored = Replay(family.stored, {kN, nullptr}, family.now, N(0.3));
+  std::vector<double> waits;
+  for (std::size_t i = 0; i < family.slices.size(); ++i) {
+    ASSERT_LT(InN(family.Trigger(i) - family.slices[i].purged_through), 1.335);
+    waits.push_back(InN(family.Trigger(i) - family.now));
+  }
+  EXPECT_LT(Peak(waits, 100), 2);
+  family.RunUntil(family.now + kN);
+  for (std::size_t i = 0; i < family.slices.size(); ++i) ASSERT_NEAR(family.Gap(i), 0, 1e-6);
 }
 
 TEST(Resume, ABriefFailoverStoresNothingAndPutsNothingOff) {
@@ -287,12 +323,13 @@ void Disturb(Family& family, Random& random) {
     case 1:
       return family.RestartAfter(span);
     case 2:
-      family.stored = Retimed(family.now);
+      family.stored =
+          Replay(family.stored, {kN, nullptr}, family.now, random.Chance(0.5) ? span : 0s);
       return;
     default:
       family.now += span;
       family.Rewrite(i, family.now, static_cast<Cause>(random.Below(3)),
-                     {.since_flood = N(30 * std::pow(random.Fraction(), 3))});
+                     {random.Fraction(), random.Fraction(), random.Chance(0.3)});
   }
 }
 

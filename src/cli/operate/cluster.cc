@@ -1,4 +1,5 @@
 // cli/operate/cluster.cc: `neap cluster`, for cluster-wide settings, and `neap catalog rebuild`.
+#include "admin/office_hours.h"
 #include "admin/recovery.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
@@ -37,10 +38,12 @@ struct SetOptions : OperatingOptions {
 };
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
-  const auto change = [&](ClusterSettings& settings) {
+  const auto change = [&](ClusterSettings& settings) -> Result<> {
     settings.replace_after = options.replace_after.value_or(settings.replace_after);
     settings.replicas = options.replicas.value_or(settings.replicas);
-    return Apply(options.defaults, settings.defaults);
+    NEAP_TRY(Apply(options.defaults, settings.defaults));
+    return admin::CheckInterval(settings.office_hours, settings.defaults.interval,
+                                "a new database");
   };
   co_return (co_await ChangeSettings(cluster, change)).map(Describe);
 }

@@ -1,21 +1,35 @@
 // cli/operate/pool.cc: `neap pool`.
+#include "admin/office_hours.h"
 #include "admin/survey.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
+#include "insight/health.h"
 
 namespace neap::cli {
 namespace {
 
 using catalog::ClusterSettings;
 
+Json HoursJson(const std::optional<schedule::OfficeHours>& hours) {
+  if (!hours) return {};
+  return {{"hours", FormatDaysAndTimes(*hours)},
+          {"time_zone", hours->time_zone},
+          {"speed", hours->speed},
+          {"day_s", ToSeconds(hours->day)}};
+}
+
 Outcome Describe(const ClusterSettings& settings) {
   const std::uint64_t rate = settings.worker_bytes_per_s;
+  const std::optional<schedule::OfficeHours>& hours = settings.office_hours;
   return {
-      {{"paused", settings.pool_paused}, {"worker_rate", rate}},
-      fmt::format("Rewrites {}. {}\n",
+      {{"paused", settings.pool_paused}, {"worker_rate", rate}, {"office_hours", HoursJson(hours)}},
+      fmt::format("Rewrites {}. {}{}\n",
                   settings.pool_paused ? "are paused, but merges run" : "and merges run",
                   rate == 0 ? "Workers have no cap."
-                            : fmt::format("Each worker takes in at most {}/s.", FormatSize(rate)))};
+                            : fmt::format("Each worker takes in at most {}/s.", FormatSize(rate)),
+                  hours ? fmt::format(" Rewrites are planned for a pool that is {}.",
+                                      schedule::Describe(*hours))
+                        : "")};
 }
 
 Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -53,12 +67,44 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
 }
 
 struct SetOptions : OperatingOptions {
-  std::uint64_t worker_bytes_per_s = 0;
+  std::optional<std::uint64_t> worker_bytes_per_s;
+  std::optional<std::string> hours;
+  std::optional<std::string> time_zone;
+  double speed = 0;
+  std::optional<Duration> day;
 };
 
+// Absent if they are to be taken away.
+Task<Result<std::optional<schedule::OfficeHours>>> HoursToSet(admin::Cluster& cluster,
+                                                              const SetOptions& options) {
+  if (options.hours == "none") co_return std::nullopt;
+  NEAP_CO_LET(schedule::OfficeHours hours, schedule::ParseOfficeHours(options.hours.value_or("")));
+  if (!options.time_zone && !options.day) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "--office-hours needs --time-zone, such as Europe/Berlin or UTC");
+  }
+  hours.time_zone = options.time_zone.value_or(hours.time_zone);
+  hours.speed = options.speed;
+  hours.day = options.day.value_or(hours.day);
+  const insight::Health health = insight::Assess(co_await admin::SurveyFleet(cluster));
+  // A new cap makes what was measured out of date.
+  const bool known = !options.worker_bytes_per_s && health.pool.up == health.pool.workers;
+  NEAP_CO_TRY(
+      co_await admin::CheckOfficeHours(cluster, hours, known ? health.fullness() : std::nullopt));
+  co_return hours;
+}
+
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
+  if (!options.worker_bytes_per_s && !options.hours) {
+    co_return Fail(ErrorKind::kInvalid, "give --worker-rate or --office-hours");
+  }
+  std::optional<schedule::OfficeHours> hours;
+  if (options.hours) {
+    NEAP_CO_LET(hours, co_await HoursToSet(cluster, options));
+  }
   const auto change = [&](ClusterSettings& settings) -> Result<> {
-    settings.worker_bytes_per_s = options.worker_bytes_per_s;
+    settings.worker_bytes_per_s = options.worker_bytes_per_s.value_or(settings.worker_bytes_per_s);
+    if (options.hours) settings.office_hours = hours;
     return {};
   };
   co_return (co_await ChangeSettings(cluster, change)).map(Describe);
@@ -75,10 +121,21 @@ Task<Result<Outcome>> SetPaused(admin::Cluster& cluster, const OperatingOptions&
 void AddPoolCommands(CLI::App& neap) {
   CLI::App& pool = AddGroup(neap, "pool", "Inspect and throttle the compaction workers");
   AddOperation(pool, "show", "Show the workers and what they have done", Show, Needs::kNothing);
-  auto [set, options] = AddOperation(pool, "set", "Change the workers' cap while they run", Set);
+  auto [set, options] =
+      AddOperation(pool, "set", "Change the workers' cap, or the pool's office hours", Set);
   AddSize(set, "--worker-rate", options.worker_bytes_per_s,
-          "Input bytes a second for each worker; 0 for no cap")
-      ->required();
+          "Input bytes a second for each worker; 0 for no cap");
+  CLI::Option* hours = set.add_option(
+      "--office-hours", options.hours,
+      "When the pool is closed or slower: 08:00-18:00, 'mon-fri 08:00-18:00', or none");
+  set.add_option("--time-zone", options.time_zone, "Of those hours, such as Europe/Berlin")
+      ->needs(hours);
+  set.add_option("--office-speed", options.speed,
+                 "The pool's speed in them, as a share of its usual speed (default: 0, closed)")
+      ->needs(hours);
+  AddDuration(set, "--office-day", options.day,
+              "For trials at a short interval: how long a day lasts")
+      ->needs(hours);
   AddTimeoutFlag(set, options);
   for (auto [command, chosen] :
        {AddOperation(pool, "pause", "Hold back periodic rewrites, but not merges", SetPaused<true>),

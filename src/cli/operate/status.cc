@@ -50,7 +50,7 @@ std::string BacklogClause(const Health& health) {
   const std::string overdue = FormatSize(backlog.bytes) + " overdue";
   if (!backlog.ends) return fmt::format("{}; no end in sight: {}", overdue, backlog.why_endless);
   if (*backlog.ends < health.time + 1s) return overdue + "; ending now";
-  return fmt::format("{}; ends about {}", overdue, TimeText(backlog.ends, health.time));
+  return fmt::format("{}; ends by about {}", overdue, TimeText(backlog.ends, health.time));
 }
 
 std::string PoolClause(const Health& health) {

@@ -1,6 +1,7 @@
 #include "experiments.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <numeric>
 #include <span>
@@ -33,7 +34,7 @@ Measure PeakOverAverage(std::size_t first, std::size_t end) {
 Measure PeakOverIdeal(std::size_t first, std::size_t end) {
   return [=](const Run& run) {
     return std::ranges::max(Part(run.outcome.demand, first, end, kBins)) * kBins /
-           run.scenario.FleetBytes();
+           run.scenario.IdealBytes();
   };
 }
 
@@ -47,6 +48,13 @@ Measure WastePercent(std::size_t first, std::size_t end) {
 Measure Lateness(std::size_t first, std::size_t end, double less = 0) {
   return [=](const Run& run) {
     return std::ranges::max(Part(run.outcome.lateness, first, end)) - less;
+  };
+}
+
+Measure BeyondEdfOnReturn(std::size_t at) {
+  return [=](const Run& run) {
+    return Lateness(at, at + 1,
+                    run.overdue_bytes / run.scenario.IdealBytes() / run.scenario.headroom)(run);
   };
 }
 
@@ -116,14 +124,6 @@ Json RepeatedOutages() {
   return {{"events", events}};
 }
 
-// The pool is closed for ten hours of each day.
-Json OfficeHours() {
-  std::vector<Json> events = {Capacity(0, 2, 6)};
-  for (int day = 0; day < 63; ++day)
-    events.push_back(Capacity((day + 8.0 / 24) / 7, 0, 10.0 / 24 / 7));
-  return {{"events", events}};
-}
-
 // A search takes dozens of runs on a tight pool, so it and the experiments beside it use larger
 // slices.
 Json Coarse(Json changes) { return With(std::move(changes), {{"slice_bytes", 8 * kGiB}}); }
@@ -171,6 +171,25 @@ std::vector<Experiment> OnTwiceTheLoad() {
        11,
        clones,
        {{"peak, a third cloned from six templates", 1.2, PeakOverIdeal(8, 11)}}},
+      {"lying",
+       12,
+       Coarse(With(Events({Bursts(0)}), {{"pool", {{"lying", 0.1}}}})),
+       {{"waste %, a tenth of the workers lying", 3, WastePercent(6, 12)},
+        {"lateness, with those lies", 0.05, Lateness(6, 12)}}},
+      {"restarting",
+       12,
+       Coarse(With(Events({Bursts(0)}), {{"pool", {{"restarts", 1}}}})),
+       {{"waste %, each restarting once an interval", 3, WastePercent(6, 12)}}},
+      {"silent",
+       12,
+       Coarse(With(Events({Bursts(0)}), {{"pool", {{"silent", 1}}}})),
+       {{"waste %, all of them silent", 2, WastePercent(6, 12)},
+        {"lateness, in that silence", 0.05, Lateness(6, 12)}}},
+      {"mixed",
+       10,
+       Coarse(With(Events({Waves(6, 2)}), {{"fleet", {{"intervals", {1, 1, 1, 0.5, 0.25}}}}})),
+       {{"waste %, two waves on mixed intervals", 2, WastePercent(6, 10)},
+        {"lateness, on those intervals", 0.05, Lateness(6, 10)}}},
       {"all-new",
        10,
        Coarse(Aged(0)),
@@ -210,11 +229,11 @@ std::vector<Experiment> OnTwiceTheLoad() {
       {"part-overdue",
        8,
        Coarse(Events({part(0.1)})),
-       {{"lateness beyond EDF, a tenth of the hosts overdue", 0.05, Lateness(7, 8, 0.05)}}},
+       {{"lateness beyond EDF, a tenth of the hosts overdue", 0.05, BeyondEdfOnReturn(7)}}},
       {"third-overdue",
        8,
        Coarse(Events({part(0.3)})),
-       {{"lateness beyond EDF, 30% of the hosts overdue", 0.05, Lateness(7, 8, 0.15)}}},
+       {{"lateness beyond EDF, 30% of the hosts overdue", 0.05, BeyondEdfOnReturn(7)}}},
       {"pause",
        8,
        Coarse(Events({pause})),
@@ -237,6 +256,9 @@ std::vector<Experiment> OnTwiceTheLoad() {
 std::vector<Experiment> OnOtherPools() {
   const Json ample = Capacity(0, 2, 6);  // While a fleet converges.
   const Json same_tenants = With(Waves(6.2, 8, 1), {{"share", 0.3}, {"same_tenants", true}});
+  const Json full_hosts = {{"pool", {{"headroom", 10}}},
+                           {"fleet", {{"sigma", 1}}},
+                           {"hosts", {{"bytes_per_s", std::round(2 * 2e15 / 1200 / 604800)}}}};
   const auto catch_up = [](int pool, double target) {
     return Experiment{fmt::format("catch-up-{}x", pool),
                       8,
@@ -262,6 +284,10 @@ std::vector<Experiment> OnOtherPools() {
   return {
       catch_up(4, 0.3),
       catch_up(10, 0.15),
+      {"full-hosts",
+       8,
+       Coarse(With(Events({PowerLoss(6, 1)}), full_hosts)),
+       {{"the same, on hosts that take twice their usual rate", {}, Lateness(7, 8)}}},
       size("converged", "converged", 1.05, 9, Events({ample}), {.after = 6}),
       size("new", "a new fleet", 1.05, 4, Aged(0), {}),
       size("switch-on", "switched on with ages spread", 1.15, 4, Json::object(), {}),
@@ -277,7 +303,8 @@ std::vector<Experiment> OnOtherPools() {
       size("five-waves", "five waves", 2, 12, Events({ample, Waves(4.5, 5)}), {.after = 6}, true),
       size("weekly", "weekly jobs on the same tenants", 1.3, 14, Events({ample, same_tenants}),
            {.after = 7}, true),
-      size("office", "closed 10 hours a day", 1.85, 9, OfficeHours(),
+      size("office", "closed 10 hours a day", 1.85, 9,
+           With(Events({ample}), {{"pool", {{"office_hours", {{"hours", "08:00-18:00"}}}}}}),
            {.after = 6, .at_least = 1.7}),
   };
 }
@@ -304,6 +331,7 @@ Run Prepare(const Experiment& experiment, const Fleet& fleet, model::Rule rule) 
   if (Json& fleet_json = json["fleet"]; fleet_json.contains("clones")) {
     fleet_json["clones"] = static_cast<int>(fleet_json["clones"].get<int>() * scale);
   }
+  if (json.contains("hosts")) json["hosts"]["count"] = std::max(1, fleet.databases / 20);
   Result<model::Scenario> scenario = model::ParseScenario(json.dump(), fleet.seed);
   NEAP_CHECK(scenario.has_value());
 
@@ -316,6 +344,10 @@ void Perform(Run& run) {
   model::Options watched = run.options;
   watched.on_ask = [&](Instant at, bool retry) {
     if (retry) ++run.retries[(at - StartOf(run.scenario)) / (run.scenario.interval / kRetryBins)];
+  };
+  watched.on_rewrite = [&](const model::Family&, const schedule::Rewrite& rewrite) {
+    if (rewrite.purged_through + rewrite.interval < rewrite.in_service)
+      run.overdue_bytes += static_cast<double>(rewrite.bytes);
   };
   run.outcome = Simulate(run.scenario, watched);
 }

@@ -16,6 +16,7 @@ struct Run {
   model::Options options;
   model::Outcome outcome;
   std::vector<double> retries;  // In each thousandth of an interval.
+  double overdue_bytes = 0;     // When their databases returned to service.
 };
 
 // For every figure, less is better.

@@ -1,0 +1,86 @@
+#include "schedule/catch_up.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace neap::schedule {
+namespace {
+
+// In intervals. A pool of twice the average load clears a whole fleet in a half: this leaves it
+// room.
+constexpr double kLongestWindow = 0.57;
+constexpr double kShortestWindow = 0.03;
+constexpr double kWindowPerOutage = 1.5;
+// What is missed by m waits this many m, which adds 0.75 to the usual load.
+constexpr double kMirror = kLongestWindow / (1 - kLongestWindow);
+// Oldest first, they add this much.
+constexpr double kInOrderRate = 0.9;
+// Further outages put the first end off by at most this many times the time between two starts. So
+// the more often a database restarts, the less that can delay it.
+constexpr int kPutOffPerStart = 5;
+
+// A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
+// and mirror that into the same stretch. Since phases are even, so are the waits.
+Duration WaitIn(const CatchUp& catch_up, const Timeline& time, Duration since_phase,
+                Duration since_trigger, bool mirror) {
+  Duration wait = time.cycle() - since_phase;
+  if (mirror) wait = std::min(wait, Scale(since_phase, kMirror));
+  if (catch_up.in_order) wait = catch_up.window - Scale(since_trigger, 1 / kInOrderRate);
+  if (wait >= 0s && wait <= catch_up.window) return wait;
+  return Scale(catch_up.window, Random(since_phase.count()).Fraction());
+}
+
+}  // namespace
+
+void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant now, Duration outage,
+               Duration since_start) {
+  const auto cycles = [&](double count) { return Scale(time.cycle(), count); };
+  const auto rest = [&](const CatchUp& each) {
+    return time.In(each.returned) + each.window - time.In(now);
+  };
+  Duration window =
+      std::min(cycles(kShortestWindow) + Scale(outage, kWindowPerOutage), cycles(kLongestWindow));
+  if (!catch_ups.empty()) {
+    // For the second outage the window stands still. After more, the phases that they skipped need
+    // room.
+    const Duration own = window;
+    window = rest(catch_ups.back());
+    if (outage > cycles(kNegligibleOutage)) {
+      window = catch_ups.size() == 1
+                   ? std::max(own, window + outage)
+                   : std::max(window, rest(catch_ups.front()) + kPutOffPerStart * since_start);
+    }
+    window = std::min(window, cycles(kLongestWindow));
+    if (window <= 0s) return;
+    catch_ups.resize(1);
+  }
+  catch_ups.push_back({now, window});
+}
+
+CatchUp CatchUpInOrder(const Timeline& time, Instant now, Duration outage) {
+  const Duration window = Scale(outage, 1 / kInOrderRate);
+  const Duration longest = Scale(time.cycle(), kLongestWindow);
+  return {now, std::min(window, longest), window < longest};
+}
+
+bool IsLong(const CatchUp& catch_up, const Timeline& time) {
+  return catch_up.window >= Scale(time.cycle(), kLongestWindow);
+}
+
+Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_phase,
+              Duration since_trigger) {
+  const CatchUp& first = catch_ups.front();
+  const CatchUp& last = catch_ups.back();
+  const Duration elapsed = time.In(last.returned) - time.In(first.returned);
+  if (elapsed + last.window == first.window) {
+    // No outage has put its end off, so the turns that are still to come stand.
+    const Duration then = ((since_phase - elapsed) % time.cycle() + time.cycle()) % time.cycle();
+    const Duration wait = WaitIn(first, time, then, since_trigger - elapsed, true) - elapsed;
+    if (wait >= 0s) return wait;
+  }
+  // What an interrupted catch-up left may lie anywhere, and only the longest window mirrors it all.
+  return WaitIn(last, time, since_phase, since_trigger, IsLong(last, time));
+}
+
+}  // namespace neap::schedule
