@@ -34,6 +34,8 @@ class Catalog {
   Catalog(io::Runtime& runtime, io::Consensus& consensus)
       : runtime_(runtime), consensus_(consensus) {}
 
+  [[nodiscard]] io::Consensus& consensus() { return consensus_; }
+
   // A dropped database keeps its record for good. So kNotFound from Get or Swap, for an id that
   // once existed, means that the catalog was lost: it is never a reason to erase anything.
   Task<Result<Database>> Get(DbId id);

@@ -13,6 +13,7 @@ namespace neap::catalog::layout {
 
 inline constexpr const char* kClusterIds = "neap/cluster/";
 inline constexpr const char* kDatabases = "neap/db/";
+inline constexpr const char* kNames = "neap/name/";
 inline constexpr const char* kDirectory = "neap/directory/";
 inline constexpr const char* kNodes = "neap/directory/node/";
 inline constexpr const char* kSettings = "neap/directory/settings";

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLookupLimit = 1s;
 constexpr Duration kLookupPause = 500ms;
+constexpr Duration kMemberLimit = 100ms;
 constexpr Duration kCatalogRest = 2s;
 constexpr std::size_t kHostsAtOnce = 64;
 constexpr Duration kPatiencePerNode = 10ms;
@@ -31,11 +32,31 @@ bool Route::Learn(const catalog::Database& heard) {
   return true;
 }
 
+Effort Locator::FirstEffort(const std::string& name) const {
+  const auto known = routes_.find(name);
+  const bool used = known != routes_.end() && known->second->used;
+  return used || replicas_.Find(name) != nullptr ? Effort::kMember : Effort::kUsual;
+}
+
 Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effort) {
-  const replication::Replica* const replica = replicas_.Find(name);
-  if (replica != nullptr && effort == Effort::kOwnReplica) co_return Remember(replica->record());
+  if (effort == Effort::kMember) {
+    if (const auto record = co_await AskMember(name)) co_return Remember(*record);
+  }
   co_return co_await (effort == Effort::kNamesake ? FindNamesake(std::move(name))
                                                   : Look(std::move(name)));
+}
+
+// This host, or else the primary that it last knew of, over the link that forwarding will use.
+Task<Result<catalog::Database>> Locator::AskMember(std::string name) {
+  if (const replication::Replica* const replica = replicas_.Find(name)) co_return replica->record();
+  const auto known = routes_.find(name);
+  if (known == routes_.end() || known->second->record.dropped) co_return NobodyKnows();
+  const DbId id = known->second->record.id;
+  NEAP_CO_LET(catalog::Database record,
+              co_await context_.links.Call(known->second->record.config.primary, FindDatabase{name},
+                                           kMemberLimit));
+  if (record.id != id) co_return NobodyKnows();  // Only the catalog can say which is the later.
+  co_return record;
 }
 
 Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record,
@@ -56,7 +77,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
       context_.runtime.Now() - known->second->looked_up < kLookupPause) {
     co_return known->second;
   }
-  co_return co_await Find(std::move(name), Effort::kOwnReplica);
+  co_return co_await Find(std::move(name), Effort::kMember);
 }
 
 Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
@@ -101,9 +122,11 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindNamesake(std::string name) {
 
 Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
   NoteAsked();
-  Result<catalog::Database> record = co_await context_.catalog.FindLatest(name);
+  if (routes_.contains(name)) relay_.NoteFruitless();
+  Result<catalog::Database> record = co_await catalog_.FindLatest(name);
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
+    relay_.NoteFruitless();
     // A client that is told that its password is wrong does not try again.
     if (!co_await CatalogIsWhole()) co_return Fail(ErrorKind::kUnavailable, "it may be lost");
   }
@@ -132,7 +155,7 @@ bool Locator::CatalogGivenUp() const {
 Task<bool> Locator::CatalogIsWhole() {
   const std::optional<DbId> held = replicas_.AnyMember();
   if (!held) co_return true;
-  co_return (co_await context_.catalog.Get(*held)).has_value();
+  co_return (co_await catalog_.Get(*held)).has_value();
 }
 
 Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::string name,
@@ -171,8 +194,9 @@ Task<> Locator::Refresh(std::shared_ptr<Route> route) {
   if (runtime.Now() >= refresh_after_) {
     route->looked_up = runtime.Now();
     NoteAsked();
+    relay_.NoteFruitless();
     const Result<catalog::Database> record =
-        co_await io::WithTimeout(runtime, kLookupPause, context_.catalog.Get(route->record.id));
+        co_await io::WithTimeout(runtime, kLookupPause, catalog_.Get(route->record.id));
     if (record || record.error().kind == ErrorKind::kNotFound) unanswered_since_.reset();
     if (record) {
       route->Learn(*record);

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/relay.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -20,14 +21,15 @@ struct Route {
   catalog::Database record;
   Uptime looked_up{};
   bool from_catalog = false;  // When it was last looked up.
+  bool used = false;          // Someone has given its password here.
   bool sought = false;        // The hosts are being asked for it, or were a moment ago.
 };
 
 // How hard to look for a name.
 enum class Effort : std::uint8_t {
-  kOwnReplica,  // A member's record will do. It follows the catalog a moment behind.
-  kUsual,       // The catalog's, or failing that the newest that its hosts have.
-  kNamesake,    // The catalog is away. All hosts are asked for another database of that name.
+  kMember,    // A member's record will do. It follows the catalog a moment behind.
+  kUsual,     // The catalog's, or failing that the newest that its hosts have.
+  kNamesake,  // The catalog is away. All hosts are asked for another database of that name.
 };
 
 class Locator {
@@ -35,6 +37,10 @@ class Locator {
   explicit Locator(replication::Replicas& replicas)
       : replicas_(replicas), context_(replicas.context()) {}
 
+  void Serve(rpc::Handlers& handlers) { relay_.Serve(handlers); }
+
+  // The least that could find it.
+  [[nodiscard]] Effort FirstEffort(const std::string& name) const;
   // kNotFound if there is no such database.
   Task<Result<std::shared_ptr<Route>>> Find(std::string name, Effort effort);
   // Likewise, but content with an answer from a moment ago.
@@ -49,6 +55,7 @@ class Locator {
     std::size_t answered = 0;  // With any record, or with none.
   };
 
+  Task<Result<catalog::Database>> AskMember(std::string name);
   Task<Result<std::shared_ptr<Route>>> Look(std::string name);
   Task<Result<std::shared_ptr<Route>>> FindNamesake(std::string name);
   Task<> Seek(std::shared_ptr<Route> route);
@@ -64,6 +71,8 @@ class Locator {
 
   replication::Replicas& replicas_;
   replication::Context& context_;
+  Relay relay_{context_, context_.catalog.consensus()};
+  catalog::Catalog catalog_{context_.runtime, relay_};
   std::map<std::string, std::shared_ptr<Route>> routes_;
   // After the catalog has failed one, requests do not wait for it for a while.
   Uptime look_after_{};

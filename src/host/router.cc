@@ -66,6 +66,7 @@ class Router::Tenant final : public redis::Tenant {
 };
 
 void Router::Serve(rpc::Handlers& handlers) {
+  locator_.Serve(handlers);
   handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
     return Answer(channel, std::move(forward));
   });
@@ -98,18 +99,19 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
       Fail(ErrorKind::kInvalid, "there is no such database, or the password is wrong");
   if (!catalog::CheckName("database", database)) co_return wrong;
   // The password may have been set a moment ago, or the name may have gone to another database.
-  Effort effort = replicas_.Find(database) != nullptr ? Effort::kOwnReplica : Effort::kUsual;
-  for (;; effort = effort == Effort::kOwnReplica ? Effort::kUsual : Effort::kNamesake) {
+  Effort effort = locator_.FirstEffort(database);
+  for (;; effort = effort == Effort::kMember ? Effort::kUsual : Effort::kNamesake) {
     Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, effort);
     if (!route && route.error().kind != ErrorKind::kNotFound) co_return Failure(route.error());
+    const bool final = effort == Effort::kNamesake || !route || (*route)->from_catalog;
     if (route) {
       const catalog::Database& record = (*route)->record;
       if (const auto given = co_await passwords_.Accepts(record.passwords, password)) {
+        (*route)->used = true;
         co_return std::make_unique<Tenant>(*this, *route, LoginWith(*given, record));
       }
     }
-    if (effort == Effort::kOwnReplica) continue;
-    if (effort == Effort::kNamesake || !route || (*route)->from_catalog) co_return wrong;
+    if (final && effort != Effort::kMember) co_return wrong;
   }
 }
 

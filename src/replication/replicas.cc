@@ -186,17 +186,15 @@ Task<> Replicas::Trace(DbId id) {
 
 void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) {
-    if (sessions_.Find(channel) == nullptr) {
-      // A new caller may be a host that has just started, and that refused this one a moment ago.
-      context_.links.Redial();
-      // Or this host may have been away, and another have had its name and address meanwhile.
-      context_.incarnation.Doubt();
-    }
+    // A new caller may be a host that has just started, and that refused this one a moment ago.
+    if (sessions_.Find(channel) == nullptr) context_.links.Redial();
     sessions_.OnPing(channel, ping);
   });
   handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
     Session* const session = sessions_.Find(channel);
     if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
+    // This host may have been away, and another have had its name and address meanwhile.
+    context_.incarnation.Doubt();
     NEAP_CO_LET(const auto replica, Require(attach.record.id));
     co_return replica->OnAttach(*session, std::move(attach));
   });
