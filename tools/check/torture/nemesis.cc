@@ -52,6 +52,10 @@ Nemesis::Nemesis(Cluster& cluster)
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
     if (random_.Chance(0.1)) repertoire_.push_back(fault);
   }
+  for (const Fault fault : {&Nemesis::SwapFolders, &Nemesis::RemoveLabel, &Nemesis::StartCopy,
+                            &Nemesis::ReuseAddress}) {
+    if (random_.Chance(cluster.setup().fault_share / 2)) repertoire_.push_back(fault);
+  }
   const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
   for (Node* host : cluster.hosts()) {
     host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);

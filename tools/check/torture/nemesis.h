@@ -70,6 +70,13 @@ class Nemesis {
 
   void StepClock(Node& host);
 
+  // In mixups.cc.
+  void SwapFolders(Node& host);
+  void RemoveLabel(Node& host);
+  void StartCopy(Node& host);
+  void ReuseAddress(Node& host);
+  [[nodiscard]] bool Labelled(const Node& host) const;
+
   Node& Target();
   Node& AnyWorker() { return *cluster_.workers()[random_.Below(cluster_.workers().size())]; }
   void AwaitMoment(Node& host);
@@ -93,6 +100,8 @@ class Nemesis {
   std::map<NodeName, sim::Disk::Image> images_;
   Node* wrong_clock_ = nullptr;
   Duration stalls_end_{};
+  Node copy_{world_.AddMachine("copy")};
+  bool address_lent_ = false;
 };
 
 }  // namespace neap::torture

@@ -1,0 +1,105 @@
+// Nemesis: the faults in which a folder, a name or an address gets to the wrong machine.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "host/label.h"
+#include "torture/nemesis.h"
+
+namespace neap::torture {
+
+// A folder that has no label and no replica is rightly taken by whichever host is given it.
+bool Nemesis::Labelled(const Node& host) const {
+  const auto in_label = [](const Flip& flip) { return flip.path == host::kLabelPath; };
+  return host.machine.disk().TakeImage().files.contains(host::kLabelPath) &&
+         (victim_ != &host || std::ranges::none_of(flips_, in_label));
+}
+
+// No other fault begins meanwhile, since it would harm the wrong host's data.
+void Nemesis::SwapFolders(Node& host) {
+  std::vector<Node*> mixed = cluster_.hosts();
+  const double share = random_.Fraction();
+  std::erase_if(mixed, [&](const Node* node) {
+    return !Labelled(*node) || (node != &host && !random_.Chance(share));
+  });
+  if (mixed.size() < 2) return;
+  const auto rotate = [&](std::size_t by) {
+    std::vector<std::pair<sim::Disk::Image, bool>> folders;
+    for (Node* node : mixed) {
+      cluster_.Stop(*node, true);
+      folders.emplace_back(node->machine.disk().TakeImage(), node->rolled_back);
+    }
+    for (std::size_t i = 0; i < mixed.size(); ++i) {
+      const auto& [image, rolled_back] = folders[(i + by) % mixed.size()];
+      mixed[i]->machine.disk().Restore(image);
+      mixed[i]->rolled_back = rolled_back;
+    }
+  };
+  const std::size_t by = 1 + random_.Below(mixed.size() - 1);
+  spdlog::warn("FAULT {} hosts start on each other's folders", mixed.size());
+  rotate(by);
+  for (Node* node : mixed) cluster_.Start(*node);
+  world_.RunFor(random_.Between(0ms, 3s));
+  rotate(mixed.size() - by);
+  for (Node* node : mixed) Crash(*node, true);
+}
+
+// As if version 0.1 had written it.
+void Nemesis::RemoveLabel(Node& host) {
+  Crash(host, true);
+  spdlog::warn("FAULT {} has no label", host.name());
+  sim::Disk::Image image = host.machine.disk().TakeImage();
+  image.files.erase(host::kLabelPath);
+  host.machine.disk().Restore(image);
+}
+
+// What the copy acknowledges is lost with it, so the host is left with an old disk.
+void Nemesis::StartCopy(Node& host) {
+  if (host.host == nullptr || !MayDamage(host)) return;
+  host.rolled_back = true;
+  copy_.record = host.record;
+  copy_.record.peer = copy_.machine.name() + ":7402";
+  copy_.record.client = copy_.machine.name() + ":7400";
+  copy_.machine.disk().Restore(host.machine.disk().TakeImage());
+
+  const bool frozen = random_.Chance(0.6);
+  if (frozen) host.machine.runtime().Pause();
+  if (!frozen && random_.Chance(0.8)) sim::World::Cut(host.machine, copy_.machine);
+  sim::Consensus::Conditions& etcd = host.machine.consensus().conditions();
+  if (random_.Chance(0.7)) etcd.watch_lag = {1ms, 8s};
+  spdlog::warn("FAULT a copy of {}{} starts", host.name(), frozen ? ", which is frozen," : "");
+  cluster_.Start(copy_);
+  copy_.enabled = false;
+  world_.RunFor(random_.Between(0s, 8s));
+
+  spdlog::warn("FAULT the copy of {} dies", host.name());
+  cluster_.Stop(copy_, random_.Chance(0.5));
+  if (Node& other = Target(); &other != &host && random_.Chance(0.5)) Kill(other);
+  if (frozen) host.machine.runtime().Resume();
+  world_.RunFor(random_.Between(0s, 4s));
+
+  // Until it restarts it may look sound, and let a second host be damaged.
+  etcd.watch_lag = sim::Consensus::Conditions().watch_lag;
+  host.machine.network().Heal(copy_.machine.network());
+  copy_.machine.network().Heal(host.machine.network());
+  Kill(host);
+}
+
+void Nemesis::ReuseAddress(Node& host) {
+  Node& heir = cluster_.AnyHost();
+  if (&heir == &host || std::exchange(address_lent_, true)) return;
+  cluster_.Stop(host, true);
+  cluster_.Stop(heir, false);
+  const Address own = std::exchange(heir.record.peer, host.record.peer);
+  cluster_.Start(heir);
+  Inflict(fmt::format("{} is down, and {} has its address", host.name(), heir.name()),
+          [this, &host, &heir, own] {
+            address_lent_ = false;
+            cluster_.Stop(heir, false);
+            heir.record.peer = own;
+            cluster_.Start(heir);
+            cluster_.Start(host);
+          });
+}
+
+}  // namespace neap::torture
