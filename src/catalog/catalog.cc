@@ -70,6 +70,10 @@ Task<Result<>> Catalog::Edit(std::string key, Change<Record> change) {
     NEAP_CO_TRY(change(record));
     std::vector<Item> writes{{key, layout::ToValue(record)}};
     if (writes.front().value == value) co_return {};
+    // Last, so that a watcher who has the edition has the change.
+    if (key.starts_with(layout::kDirectory) && key != layout::kController) {
+      writes.push_back({layout::kEdition, layout::ToValue(runtime_.random().Next())});
+    }
     NEAP_CO_LET(auto swapped, co_await consensus_.Swap({key, value}, std::move(writes)));
     if (swapped.applied) co_return {};
     value = std::move(swapped.found);

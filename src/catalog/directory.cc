@@ -7,16 +7,28 @@
 
 namespace neap::catalog {
 
-Directory::Directory(io::Runtime& runtime, io::Consensus& consensus)
-    : Directory(runtime, consensus, [&runtime](Format format) {
-        runtime.set_format(std::max(runtime.format(), format));
-      }) {}
+Task<Result<io::Consensus::Listing>> ListSome(io::Consensus& consensus,
+                                              std::vector<std::string> keys) {
+  NEAP_CO_LET(auto listing, co_await consensus.List(layout::kEdition));
+  listing.items.resize(1);
+  for (std::string& key : keys) {
+    NEAP_CO_LET(auto value, co_await consensus.Get(key));
+    listing.items.push_back({std::move(key), std::move(value)});
+  }
+  co_return listing;
+}
 
-Directory::Directory(io::Runtime& runtime, io::Consensus& consensus,
-                     std::function<void(Format)> raise)
-    : raise_(std::move(raise)) {
+Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeName& self)
+    : Directory(runtime, consensus, Hooks{.list = [&consensus, self] {
+                  return ListSome(consensus,
+                                  {layout::kFormat, layout::kSettings, layout::NodeKey(self)});
+                }}) {}
+
+Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks)
+    : runtime_(runtime), hooks_(std::move(hooks)) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
-                      {.listing = [this] { controller_.clear(); },
+                      {.list = hooks_.list,
+                       .listing = [this] { controller_.clear(); },
                        .changed = [this](const auto& item) { OnChanged(item); },
                        .listed =
                            [this] {
@@ -46,6 +58,7 @@ const std::vector<Address>& Directory::workers() const {
 
 void Directory::OnChanged(const io::Consensus::Item& item) {
   if (!item.value) return;
+  if (hooks_.changed) hooks_.changed(item);
   if (const Result<> stored = Store(item.key, *item.value); !stored) {
     spdlog::error("{}", stored.error().message);
   }
@@ -59,7 +72,8 @@ Result<> Directory::Store(const std::string& key, const std::string& value) {
     NEAP_LET(const auto format, layout::FromValue<Format>(key, value));
     format_ = std::max(format_, format);
     NEAP_TRY(CheckReadable(format_));
-    raise_(format_);
+    hooks_.raise ? hooks_.raise(format_)
+                 : runtime_.set_format(std::max(runtime_.format(), format_));
   } else if (key == layout::kPoolResumed) {
     NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {

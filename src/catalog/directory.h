@@ -16,13 +16,27 @@
 
 namespace neap::catalog {
 
+// The directory's edition, and then these keys of it, which may be newer than the listing's
+// revision.
+Task<Result<io::Consensus::Listing>> ListSome(io::Consensus& consensus,
+                                              std::vector<std::string> keys);
+
 // Pointers and references that it returns last until the caller next waits.
 class Directory {
  public:
+  // Each may be left out.
+  struct Hooks {
+    // In place of raising the runtime's format, for a node that must first store the rise.
+    std::function<void(Format)> raise;
+    // In place of listing every key.
+    std::function<Task<Result<io::Consensus::Listing>>()> list;
+    std::function<void(const io::Consensus::Item&)> changed;
+  };
+
   // Starts following the store, and raises the runtime's format whenever the cluster's rises.
-  Directory(io::Runtime& runtime, io::Consensus& consensus);
-  // For a node that must store a rise before it acts on it, and so raises the runtime's itself.
-  Directory(io::Runtime& runtime, io::Consensus& consensus, std::function<void(Format)> raise);
+  Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks = {});
+  // One that lists no node but `self`, for a worker, which dials none.
+  Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeName& self);
 
   // Until the store has been read once, it is empty and has the default settings.
   [[nodiscard]] bool ready() const { return listings_ > 0; }
@@ -55,7 +69,8 @@ class Directory {
   void OnChanged(const io::Consensus::Item& item);
   Result<> Store(const std::string& key, const std::string& value);
 
-  std::function<void(Format)> raise_;
+  io::Runtime& runtime_;
+  Hooks hooks_;
   std::uint64_t listings_ = 0;
   std::map<NodeName, Node> nodes_;
   std::set<NodeName> removed_;

@@ -17,6 +17,7 @@ inline constexpr const char* kNames = "neap/name/";
 inline constexpr const char* kDirectory = "neap/directory/";
 inline constexpr const char* kNodes = "neap/directory/node/";
 inline constexpr const char* kSettings = "neap/directory/settings";
+inline constexpr const char* kEdition = "neap/directory/edition";
 inline constexpr const char* kFormat = "neap/directory/format";
 inline constexpr const char* kPoolResumed = "neap/directory/pool-resumed";
 inline constexpr const char* kController = "neap/directory/controller";

@@ -19,7 +19,7 @@ Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix
               MirrorReader reader) {
   bool warned = false;
   for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
-    if (auto listing = co_await consensus.List(prefix)) {
+    if (auto listing = co_await (reader.list ? reader.list() : consensus.List(prefix))) {
       warned = false;
       if (reader.ready) co_await reader.ready();
       if (reader.listing) reader.listing();

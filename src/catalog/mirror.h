@@ -10,6 +10,8 @@
 namespace neap::catalog {
 
 struct MirrorReader {
+  // In place of listing the prefix, for a reader that knows a cheaper way.
+  std::function<Task<Result<io::Consensus::Listing>>()> list;
   // Awaited between fetching a listing and reporting it, so a reader can get ready meanwhile.
   std::function<Task<>()> ready;
   // A listing begins: each key that exists now is about to be reported.

@@ -27,6 +27,14 @@ Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path) {
   co_return removed;
 }
 
+Task<Result<>> ReplaceFile(io::Disk& disk, std::string name, Bytes bytes, io::Lane lane) {
+  const std::string part = name + std::string(kPartSuffix);
+  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Create(part));
+  NEAP_CO_TRY(co_await file->WriteAndSync(0, std::move(bytes), lane));
+  NEAP_CO_TRY(co_await disk.Rename(part, std::move(name)));
+  co_return co_await disk.SyncFolder("");
+}
+
 Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder) {
   NEAP_CO_TRY(co_await disk.CreateFolder(folder));
   NEAP_CO_LET(std::vector<io::FolderEntry> entries, co_await disk.List(folder));

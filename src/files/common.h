@@ -48,6 +48,9 @@ std::optional<Numbers<Count>> ParseName(std::string_view name) {
 // Succeeds if the file is gone already.
 Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path);
 
+// For a small file at the top of the disk. Atomic, and durable on return.
+Task<Result<>> ReplaceFile(io::Disk& disk, std::string name, Bytes bytes, io::Lane lane);
+
 // Creates the folder if need be, removes its half-written files, and makes the rest's names
 // durable: the last process may have been killed before it synced them.
 Task<Result<std::vector<io::FolderEntry>>> OpenFolder(io::Disk& disk, std::string folder);

@@ -32,7 +32,11 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       options_(std::move(options)),
       catalog_(runtime, consensus),
       folder_(runtime, disk, catalog_, options_.self.name, options_.cluster),
-      directory_(runtime, consensus, [this](Format format) { folder_.Raise(format); }),
+      directory_copy_(runtime, disk, consensus),
+      directory_(runtime, consensus,
+                 {.raise = [this](Format format) { folder_.Raise(format); },
+                  .list = [this] { return directory_copy_.List(); },
+                  .changed = [this](const auto& item) { directory_copy_.OnChanged(item); }}),
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
       files_(runtime, disk, network,
              {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs,
@@ -90,6 +94,7 @@ Task<Result<>> Host::Serve() {
   ServePeers();
   listening_.Set(true);
   scope_.Spawn(FollowDirectory());
+  scope_.Spawn(directory_copy_.Keep());
   room_keeper_.Start();
   scope_.Spawn(Scrub());
   scope_.Spawn(checkup_.Run());

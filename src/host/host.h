@@ -7,6 +7,7 @@
 #include "control/controller.h"
 #include "host/api.h"
 #include "host/checkup.h"
+#include "host/directory_copy.h"
 #include "host/enlistment.h"
 #include "host/folder.h"
 #include "host/office.h"
@@ -68,6 +69,7 @@ class Host {
 
   catalog::Catalog catalog_;
   Folder folder_;
+  DirectoryCopy directory_copy_;
   catalog::Directory directory_;
   Enlistment enlistment_;
   files::FileStore files_;

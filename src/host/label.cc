@@ -50,12 +50,8 @@ Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk) {
   co_return FromText(text.view());
 }
 
-Task<Result<>> WriteLabel(io::Disk& disk, Label label) {
-  const std::string part = fmt::format("{}{}", kLabelPath, files::kPartSuffix);
-  NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Create(part));
-  NEAP_CO_TRY(co_await file->WriteAndSync(0, Bytes(ToText(label)), io::Lane::kCommit));
-  NEAP_CO_TRY(co_await disk.Rename(part, kLabelPath));
-  co_return co_await disk.SyncFolder("");
+Task<Result<>> WriteLabel(io::Disk& disk, const Label& label) {
+  return files::ReplaceFile(disk, kLabelPath, Bytes(ToText(label)), io::Lane::kCommit);
 }
 
 }  // namespace neap::host

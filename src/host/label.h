@@ -26,6 +26,6 @@ struct Label {
 // with kSystem if it cannot be opened.
 Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk);
 // Atomic, and durable on return.
-Task<Result<>> WriteLabel(io::Disk& disk, Label label);
+Task<Result<>> WriteLabel(io::Disk& disk, const Label& label);
 
 }  // namespace neap::host

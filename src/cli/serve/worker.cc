@@ -57,7 +57,7 @@ class WorkerService final : public Service {
               .peer = config.peer,
               .http = config.http},
         catalog_(runtime_, environment.consensus()),
-        directory_(runtime_, environment.consensus()),
+        directory_(runtime_, environment.consensus(), config.name),
         worker_(runtime_, environment.network(), OptionsFor(config)) {}
 
   // It takes jobs at once, even with etcd down: hosts may know it from before.

@@ -76,7 +76,11 @@ Task<Result<io::Consensus::Value>> Consensus::Get(std::string key) {
 }
 
 Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
-  return Call([this, prefix = std::move(prefix)] { return store_.List(prefix); });
+  return Call([this, prefix = std::move(prefix)] {
+    Listing listing = store_.List(prefix);
+    store_.keys_listed_ += listing.items.size();
+    return listing;
+  });
 }
 
 Task<Result<io::Consensus::Swapped>> Consensus::Swap(Item guard, std::vector<Item> changes) {

@@ -21,6 +21,8 @@ class ConsensusStore {
   [[nodiscard]] io::Consensus::Listing List(const std::string& prefix) const;
   io::Consensus::Swapped Swap(const Item& guard, const std::vector<Item>& changes);
   [[nodiscard]] Revision revision() const { return revision_; }
+  // The keys that listings have returned, to all machines together.
+  [[nodiscard]] std::uint64_t keys_listed() const { return keys_listed_; }
   [[nodiscard]] std::uint64_t wipes() const { return wipes_; }
 
   // While it is down no machine reaches it.
@@ -37,6 +39,7 @@ class ConsensusStore {
   std::map<std::string, std::string> values_;
   Revision revision_ = 1;
   std::uint64_t wipes_ = 0;
+  std::uint64_t keys_listed_ = 0;
   std::deque<std::vector<Item>> history_;  // The changes of the last revisions.
   Signal changed_;
   bool down_ = false;

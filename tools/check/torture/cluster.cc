@@ -119,7 +119,8 @@ Task<> Cluster::RunWorker(Node& node) {
   node.worker = &machine.Start<pool::Worker>(machine.runtime(), machine.network(),
                                              pool::Worker::Options{node.record.peer, {2, 2}});
   auto& catalog = machine.Start<catalog::Catalog>(machine.runtime(), machine.consensus());
-  auto& directory = machine.Start<catalog::Directory>(machine.runtime(), machine.consensus());
+  auto& directory =
+      machine.Start<catalog::Directory>(machine.runtime(), machine.consensus(), node.name());
   machine.Start<catalog::Registration>(machine.runtime(), catalog, directory, node.record);
   NEAP_CHECK(co_await node.worker->Run());
 }

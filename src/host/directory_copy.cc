@@ -1,0 +1,82 @@
+#include "host/directory_copy.h"
+
+#include "base/checksum.h"
+#include "base/rare.h"
+#include "catalog/directory.h"
+#include "catalog/layout.h"
+#include "files/common.h"
+
+namespace neap::host {
+namespace {
+
+namespace layout = catalog::layout;
+using Item = io::Consensus::Item;
+
+constexpr const char* kPath = "directory";
+constexpr Duration kSavePause = 5s;
+// A disk that has stalled must not keep the host from learning of its peers.
+constexpr Duration kLoadLimit = 1s;
+
+struct Sealed {
+  std::uint64_t checksum = 0;
+  Bytes items;
+};
+
+Task<Result<std::vector<Item>>> Read(io::Disk& disk) {
+  std::vector<std::string> paths{kPath};
+  NEAP_CO_LET(std::string file, std::move((co_await disk.ReadFiles(std::move(paths))).front()));
+  NEAP_CO_LET(const auto sealed, Decode<Sealed>(Bytes(std::move(file))));
+  if (Checksum(sealed.items.view()) != sealed.checksum) {
+    co_return Fail(ErrorKind::kDamaged, "the copy of the directory is damaged");
+  }
+  co_return Decode<std::vector<Item>>(sealed.items);
+}
+
+}  // namespace
+
+Task<> DirectoryCopy::Load() {
+  auto items = co_await io::WithTimeout(runtime_, kLoadLimit, Read(disk_));
+  if (!items) co_return;
+  for (Item& item : *items) values_[std::move(item.key)] = std::move(item.value).value_or("");
+}
+
+Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
+  if (!std::exchange(loaded_, true)) co_await Load();
+  if (const auto edition = values_.find(layout::kEdition); edition != values_.end()) {
+    const Item known{edition->first, edition->second};
+    NEAP_CO_LET(auto listing, co_await catalog::ListSome(consensus_, {layout::kController}));
+    // Version 0.1 changes the directory without a new edition.
+    if (runtime_.format() >= Format::kV2 && listing.items.front().value == known.value) {
+      Rare<"host: its copy of the directory was current">();
+      for (const auto& [key, value] : values_) listing.items.push_back({key, value});
+      co_return listing;
+    }
+  }
+  NEAP_CO_LET(auto listing, co_await consensus_.List(layout::kDirectory));
+  // All at once, lest a part of it be saved under its edition.
+  values_.clear();
+  for (const Item& item : listing.items) OnChanged(item);
+  co_return listing;
+}
+
+void DirectoryCopy::OnChanged(const Item& item) {
+  if (item.key == layout::kController || !item.value || values_[item.key] == item.value) return;
+  values_[item.key] = *item.value;
+  unsaved_ = true;
+  changed_.NotifyAll();
+}
+
+Task<> DirectoryCopy::Keep() {
+  while (true) {
+    while (!unsaved_) co_await changed_.Wait();
+    co_await io::Sleep(runtime_, kSavePause);
+    std::vector<Item> items;
+    for (const auto& [key, value] : values_) items.push_back({key, value});
+    const Bytes encoded(Encode(items));
+    unsaved_ = false;
+    const Bytes file(Encode(Sealed{Checksum(encoded.view()), encoded}));
+    if (!co_await files::ReplaceFile(disk_, kPath, file, io::Lane::kBulk)) unsaved_ = true;
+  }
+}
+
+}  // namespace neap::host

@@ -1,0 +1,41 @@
+// host/directory_copy.h: the directory as this host last knew it, kept on its disk.
+//
+// Every host needs every node's address. If each listed them as it started, a fleet's restart would
+// cost etcd the square of its size. So a host lists them only if the directory's edition has
+// changed.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "io/consensus.h"
+#include "io/disk.h"
+#include "io/runtime.h"
+
+namespace neap::host {
+
+class DirectoryCopy {
+ public:
+  DirectoryCopy(io::Runtime& runtime, io::Disk& disk, io::Consensus& consensus)
+      : runtime_(runtime), disk_(disk), consensus_(consensus) {}
+
+  // For catalog::Directory::Hooks. They change nothing on the disk.
+  Task<Result<io::Consensus::Listing>> List();
+  void OnChanged(const io::Consensus::Item& item);
+
+  // Stores it a moment after each change. It never returns.
+  Task<> Keep();
+
+ private:
+  Task<> Load();
+
+  io::Runtime& runtime_;
+  io::Disk& disk_;
+  io::Consensus& consensus_;
+  bool loaded_ = false;
+  std::map<std::string, std::string> values_;
+  bool unsaved_ = false;
+  Signal changed_;
+};
+
+}  // namespace neap::host
