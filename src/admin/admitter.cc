@@ -1,10 +1,41 @@
 #include "admin/admitter.h"
 
+#include <algorithm>
+
 #include "control/placement.h"
 
 namespace neap::admin {
 
 using catalog::Database;
+
+namespace {
+
+// The best of this many is nearly as good as the best of all, and the controller evens out the
+// rest.
+constexpr std::size_t kLeastChoices = 64;
+constexpr std::size_t kChoicesPerName = 8;
+
+// In random order, but so that any first few cover the zones evenly.
+std::vector<NodeName> InTurnByZone(Cluster& cluster) {
+  std::map<std::string, std::vector<NodeName>> zones;
+  for (const auto& [name, node] : cluster.nodes()) {
+    if (node.role == catalog::Role::kHost) zones[node.zone].push_back(name);
+  }
+  Random& random = cluster.runtime().random();
+  std::vector<std::pair<double, NodeName>> turns;
+  for (auto& [zone, hosts] : zones) {
+    for (double turn = 0; !hosts.empty(); hosts.pop_back(), ++turn) {
+      std::swap(hosts[random.Below(hosts.size())], hosts.back());
+      turns.emplace_back(turn + random.Fraction(), std::move(hosts.back()));
+    }
+  }
+  std::ranges::sort(turns);
+  std::vector<NodeName> hosts;
+  for (auto& [turn, host] : turns) hosts.push_back(std::move(host));
+  return hosts;
+}
+
+}  // namespace
 
 Failure Taken(const std::string& name) {
   return Fail(ErrorKind::kInvalid, "there is already a database named '{}'", name);
@@ -12,14 +43,31 @@ Failure Taken(const std::string& name) {
 
 Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
   map_.SetNodes(cluster_.directory().nodes());
-  const std::vector<NodeName> hosts = cluster_.Names(catalog::Role::kHost);
-  NEAP_CO_TRY(co_await ForEach(hosts.size(), kCallsAtOnce,
-                               [&](std::size_t i) { return Consult(hosts[i]); }));
+  NEAP_CO_TRY(co_await ConsultEnough(std::max(kLeastChoices, kChoicesPerName * names.size())));
   NEAP_CO_TRY(co_await CheckCatalogNotLost());
   NEAP_CO_LET(reserved_,
               co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));
   co_return co_await ForEach(names.size(), kCreationsAtOnce,
                              [&](std::size_t i) { return LookUp(names[i]); });
+}
+
+// Hosts that are not asked count as down. The rest are asked while too few could take a replica.
+Task<Result<>> Admitter::ConsultEnough(std::size_t choices) {
+  const std::vector<NodeName> hosts = InTurnByZone(cluster_);
+  for (const NodeName& host : hosts) map_.SetUp(host, false);
+  const auto usable = [](const control::FleetMap::Host& host) {
+    return host.up && host.open && !host.nearly_full;
+  };
+  for (std::size_t asked = 0; asked < hosts.size();) {
+    const std::size_t round = std::min(std::max(choices, asked), hosts.size() - asked);
+    NEAP_CO_TRY(co_await ForEach(round, kCallsAtOnce,
+                                 [&](std::size_t i) { return Consult(hosts[asked + i]); }));
+    asked += round;
+    const bool enough =
+        std::cmp_greater_equal(std::ranges::count_if(map_.hosts(), usable), choices / 2);
+    if (enough && sample_) break;
+  }
+  co_return {};
 }
 
 Task<Result<>> Admitter::Consult(NodeName host) {

@@ -1,5 +1,5 @@
 // admin/admitter.h: adds new databases to the catalog, each on the hosts that are best after those
-// before it. Its work grows with the hosts and the new names, not with the databases that exist.
+// before it. Its work grows with the new names, not with the hosts or databases that exist.
 #pragma once
 
 #include <map>
@@ -30,6 +30,7 @@ class Admitter {
 
  private:
   Task<Result<>> LookUp(const std::string& name);
+  Task<Result<>> ConsultEnough(std::size_t choices);
   Task<Result<>> Consult(NodeName host);
   Task<Result<bool>> CatalogLacks(DbId id);
   Task<Result<>> CheckCatalogNotLost();

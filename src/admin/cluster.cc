@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "control/lookout.h"
 
 namespace neap::admin {
 namespace {
 
 constexpr Duration kConnectLimit = 3s;
 constexpr Duration kLongestPause = 500ms;
+// A node that is there has answered by then, unless this machine is busy with other handshakes.
+constexpr Duration kSuspicion = 200ms;
 
 Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
   // The directory keeps its troubles to itself, and would stay ready after etcd had gone.
@@ -101,6 +104,27 @@ Task<> Cluster::Stuck(Uptime news, Duration least) {
     const Uptime deadline = std::max(earliest, std::max(news, reported_) + patience());
     if (runtime_.Now() >= deadline) co_return;
     co_await io::Sleep(runtime_, deadline - runtime_.Now());
+  }
+}
+
+Task<> Cluster::KnownSilent(rpc::Peer peer) {
+  co_await io::Sleep(runtime_, kSuspicion);
+  const Promise<bool> silent;
+  Scope asking;
+  if (!dialer_.IsOpen(peer) && runtime_.format() >= Format::kV2) {
+    for (const NodeName& lookout : control::Lookouts(nodes(), peer.name)) {
+      asking.Spawn(AskLookout({nodes().at(lookout).peer, lookout}, peer, silent));
+    }
+  }
+  co_await silent.Get();
+}
+
+// It may have yet to notice.
+Task<> Cluster::AskLookout(rpc::Peer lookout, rpc::Peer peer, Promise<bool> silent) {
+  for (; !dialer_.IsOpen(peer); co_await io::Sleep(runtime_, kSuspicion)) {
+    const Result<bool> said =
+        co_await dialer_.Call(lookout, control::IsSilent{peer.name}, kQuickCall);
+    if (said.value_or(false) && !dialer_.IsOpen(peer)) silent.Set(true);
   }
 }
 

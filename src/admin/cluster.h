@@ -69,7 +69,7 @@ class Cluster {
     co_return result;
   }
 
-  // An error names the node.
+  // An error names the node. One that its lookouts find silent too is not waited for.
   template <class Message>
   Task<Result<typename Message::Reply>> Call(NodeName node, Message message,
                                              Duration limit = kQuickCall) {
@@ -77,8 +77,12 @@ class Cluster {
     if (found == nodes().end()) {
       co_return Fail(ErrorKind::kUnavailable, "{} is not in the cluster", node);
     }
+    const rpc::Peer peer{found->second.peer, node};
+    auto call = dialer_.Call(peer, std::move(message), limit);
     auto reply =
-        co_await dialer_.Call(rpc::Peer{found->second.peer, node}, std::move(message), limit);
+        co_await (dialer_.IsOpen(peer)
+                      ? std::move(call)
+                      : WhenEither(std::move(call), FailIfSilent<typename Message::Reply>(peer)));
     if (!reply) reply.error().message = fmt::format("{}: {}", node, reply.error().message);
     co_return reply;
   }
@@ -146,6 +150,15 @@ class Cluster {
   Task<Result<T>> UnlessStuck(Task<Result<T>> task, Wait& wait, Duration least) {
     return WhenEither(std::move(task), FailOnceStuck<T>(wait, least));
   }
+  // Returns only if the peer has yet to answer, and its lookouts have lost it.
+  Task<> KnownSilent(rpc::Peer peer);
+  template <class T>
+  Task<Result<T>> FailIfSilent(rpc::Peer peer) {
+    co_await KnownSilent(peer);
+    co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: no answer, here or at other hosts",
+                   peer.address);
+  }
+  Task<> AskLookout(rpc::Peer lookout, rpc::Peer peer, Promise<bool> silent);
   // False if it is time to stop trying.
   Task<bool> PauseAfter(Error& error, Wait& wait);
 

@@ -51,6 +51,16 @@ void Controller::Serve(rpc::Handlers& handlers, std::function<Usage()> usage,
       [usage = std::move(usage)](rpc::Channel&, GetUsage) { return Ready(usage()); });
 }
 
+void Controller::Attend(rpc::Handlers& handlers) {
+  handlers.On<IsSilent>([this](rpc::Channel&, IsSilent asked) -> Task<Result<bool>> {
+    co_return lookout_.Silent(asked.node);
+  });
+  handlers.On<Tip>([this](rpc::Channel&, Tip tip) -> Task<Result<rpc::Done>> {
+    if (steward_) steward_->OnTip(tip.host);
+    co_return rpc::Done{};
+  });
+}
+
 Task<> Controller::Run() {
   while (true) {
     if (directory_.Find(self_) == nullptr) {

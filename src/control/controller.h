@@ -11,6 +11,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "control/lookout.h"
 #include "control/messages.h"
 #include "control/steward.h"
 #include "rpc/dialer.h"
@@ -27,6 +28,9 @@ class Controller {
   static void Serve(
       rpc::Handlers& handlers, std::function<Usage()> usage,
       std::function<Result<>()> fit = [] { return Result<>(); });
+
+  // Answers for its lookout, and takes others' tips. It must outlive the handlers' channels.
+  void Attend(rpc::Handlers& handlers);
 
   // The databases that no host can speak for, since none of their in-sync replicas answers. Zero
   // unless this one is in office.
@@ -45,6 +49,7 @@ class Controller {
   catalog::Directory& directory_;
   NodeName self_;
   rpc::Dialer dialer_;
+  Lookout lookout_{runtime_, dialer_, directory_, self_};
   std::optional<Steward> steward_;
   Scope scope_;
 };

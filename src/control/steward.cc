@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kBusyPause = 50ms;
 constexpr Duration kPausePerPing = 20ms;
+constexpr Duration kHastyPingLimit = 300ms;
 // A new controller has every host to shake hands with, and tenants of its own to serve.
 constexpr std::size_t kUsagesAtOnce = 16;
 // Usage is gathered as often as it can be at a negligible cost.
@@ -88,10 +89,20 @@ Task<> Steward::PingHosts() {
   }
 }
 
-Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay) {
+void Steward::OnTip(const NodeName& host) {
+  if (const catalog::Node* node = directory_.Find(host)) scope_.Spawn(Investigate(*node));
+}
+
+// The lookout has waited already. The second ping puts right a host that was only slow.
+Task<> Steward::Investigate(catalog::Node host) {
+  (void)co_await PingHost(host, 0s, kHastyPingLimit);
+  if (away_since_.contains(host.name)) (void)co_await PingHost(host, 0s);
+}
+
+Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration limit) {
   co_await io::Sleep(runtime_, delay);
   const Result<rpc::Done> pong =
-      co_await dialer_.Call(rpc::Peer{host.peer, host.name}, Ping{}, kPingLimit);
+      co_await dialer_.Call(rpc::Peer{host.peer, host.name}, Ping{}, limit);
   const bool up = pong.has_value();
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0

@@ -23,6 +23,9 @@ class Steward {
   Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
           catalog::Directory& directory);
 
+  // A lookout says that the host has gone, or come back.
+  void OnTip(const NodeName& host);
+
   [[nodiscard]] const FleetMap& map() const { return map_; }
 
  private:
@@ -37,7 +40,8 @@ class Steward {
   void OnDatabase(DbId id, const catalog::Database* record);
   Task<> FollowNodes();
   Task<> PingHosts();
-  Task<Result<>> PingHost(catalog::Node host, Duration delay);
+  Task<Result<>> PingHost(catalog::Node host, Duration delay, Duration limit = kPingLimit);
+  Task<> Investigate(catalog::Node host);
   Task<> GatherUsage();
   Task<> RecordLastPurges(NodeName host);
 

@@ -80,7 +80,8 @@ Task<Result<>> Host::Enlist() {
   replicas_.FollowCatalog();
   co_await listening_.Get();
   co_await enlistment_.Register();
-  controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name);
+  controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
+      .Attend(handlers_);
   co_return Failure(co_await enlistment_.Keep());
 }
 

@@ -42,6 +42,9 @@ class Dialer {
     return Call(Peer{std::move(address)}, std::move(message), limit);
   }
 
+  // Whether the peer has been heard over a channel that is still open.
+  [[nodiscard]] bool IsOpen(const Peer& peer) const;
+
  private:
   struct Line {
     std::shared_ptr<Channel> channel;
@@ -49,7 +52,6 @@ class Dialer {
     bool used = true;  // Since the last sweep.
   };
 
-  [[nodiscard]] bool IsOpen(const Peer& peer) const;
   Task<Result<std::shared_ptr<Channel>>> Reach(const Peer& peer, Duration limit);
   void Forget(const Peer& peer, const Channel& channel);
   void Sweep();

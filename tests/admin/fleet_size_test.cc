@@ -1,0 +1,119 @@
+// Costs that must not grow faster than the fleet. Set NEAP_FLEET_HOSTS to try another size.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "admin/survey.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+std::size_t FleetHosts() {
+  const char* const chosen = std::getenv("NEAP_FLEET_HOSTS");
+  return chosen == nullptr ? 150 : std::stoul(chosen);
+}
+
+class FleetSize : public testing::Test {
+ protected:
+  FleetSize() { world.RunFor(15s); }
+
+  // As a new command would.
+  template <class Command>
+  Duration Time(Command command) {
+    const Duration began = world.elapsed();
+    Cluster session(desk.runtime(), desk.network(), desk.consensus(), {});
+    EXPECT_TRUE(world.Run(session.Connect()));
+    command(session);
+    return world.elapsed() - began;
+  }
+
+  // One host in five, by turns frozen and without power. The database's are spared.
+  std::size_t LoseAFifth() {
+    std::size_t lost = 0;
+    for (std::size_t host = 4; host < hosts; host += 5, ++lost) {
+      lost % 2 == 0 ? fleet.machine(host).runtime().Pause() : fleet.machine(host).LosePower();
+    }
+    return lost;
+  }
+
+  host::Host& MakeController(std::size_t host) {
+    catalog::Directory directory(desk.runtime(), desk.consensus());
+    world.Run(directory.WaitReady());
+    EXPECT_TRUE(
+        world.Run(catalog.ReplaceController(directory.controller(), fleet.machine(host).name())));
+    return fleet.host(host);
+  }
+
+  const std::size_t hosts = FleetHosts();
+  host::Cluster fleet{hosts};
+  sim::World& world = fleet.world();
+  sim::Machine& desk = world.AddMachine("desk");
+  catalog::Catalog catalog{desk.runtime(), desk.consensus()};
+};
+
+TEST_F(FleetSize, ARestartListsTheNodesOnlyWhereTheyHaveChanged) {
+  const auto restart = [&] {
+    for (std::size_t host = 0; host < hosts; ++host) fleet.machine(host).LosePower();
+    const std::uint64_t before = world.consensus().keys_listed();
+    for (std::size_t host = 0; host < hosts; ++host) fleet.Start(host);
+    EXPECT_TRUE(fleet.Settle());
+    return world.consensus().keys_listed() - before;
+  };
+  const std::uint64_t keys = restart();
+  RecordProperty("keys_listed", std::to_string(keys));
+  EXPECT_LT(keys, 2 * hosts);
+
+  fleet.machine(1).LosePower();
+  ASSERT_TRUE(world.Run(catalog.SetDraining("host-7", true)));
+  world.RunFor(10s);
+  EXPECT_LT(restart(), 4 * hosts);
+  for (const std::size_t host : {0, 1}) {
+    EXPECT_TRUE(fleet.host(host).replicas().context().directory.Find("host-7")->draining);
+  }
+}
+
+TEST_F(FleetSize, TheControllerNoticesALossWithinTwoSeconds) {
+  host::Host& controller = MakeController(7);
+  world.RunFor(2s);
+  for (std::size_t host = 0; host < 3; ++host) fleet.machine(host).runtime().Pause();
+  const Duration lost = world.elapsed();
+  const auto noticed = [&] { return controller.Report().unreachable_databases == 1; };
+  while (!noticed() && world.elapsed() - lost < 1min) world.RunFor(50ms);
+  RecordProperty("seconds", std::to_string(ToSeconds(world.elapsed() - lost)));
+  EXPECT_LE(world.elapsed() - lost, 2s);
+}
+
+TEST_F(FleetSize, CommandsDoNotWaitForHostsThatAreKnownToBeSilent) {
+  const std::size_t lost = LoseAFifth();
+  fleet.worker().runtime().Pause();
+  world.RunFor(10s);
+
+  const Duration status = Time([&](Cluster& session) {
+    const Survey survey = world.Run(SurveyFleet(session));
+    const auto silent = [](const HostView& host) { return !host.report; };
+    EXPECT_EQ(std::ranges::count_if(survey.hosts, silent), lost);
+  });
+  const Duration create = Time([&](Cluster& session) {
+    std::vector<Created> created;
+    EXPECT_TRUE(world.Run(CreateDatabases(session, {.names = {"new"}}, created)));
+  });
+  RecordProperty("status_seconds", std::to_string(ToSeconds(status)));
+  RecordProperty("create_seconds", std::to_string(ToSeconds(create)));
+  EXPECT_LT(status, 1s);
+  EXPECT_LT(create, 1s);
+}
+
+TEST_F(FleetSize, AHostThatIsSlowOrIsLostOnlyToItsLookoutsStillAnswers) {
+  fleet.CutOff(9);
+  world.RunFor(10s);
+  fleet.machine(10).network().conditions().latency = {400ms, 450ms};
+  Time([&](Cluster& session) {
+    for (const char* host : {"host-9", "host-10"}) {
+      EXPECT_TRUE(world.Run(session.Call(host, host::DescribeHost{}))) << host;
+    }
+  });
+}
+
+}  // namespace
+}  // namespace neap::admin
