@@ -59,6 +59,8 @@ void Replica::FollowMembership() {
   using enum State;
   if (!store_.member()) {
     if (state_ == kSeeking) Enter(kDismissed);
+    // It has been listed again, as when its host rejoins, or it missed a whole spell as a member.
+    if (state_ == kGone && Holds(record(), context_.self)) Enter(kWithdrawing);
   } else if (state_ == kErasing) {
     Enter(kRecalled);
   } else if (state_ == kDismissed || state_ == kWithdrawing || state_ == kGone) {

@@ -34,7 +34,6 @@ enum class State : std::uint8_t {
       return to == kBacking || to == kLeading || to == kDismissed;
     case kBacking:
     case kLeading:
-    case kGone:
       return to == kSeeking;
     case kDismissed:
       return to == kErasing || to == kSeeking;
@@ -42,6 +41,8 @@ enum class State : std::uint8_t {
       return to == kWithdrawing || to == kRecalled;
     case kWithdrawing:
       return to == kGone || to == kSeeking;
+    case kGone:
+      return to == kWithdrawing || to == kSeeking;
   }
   return false;
 }

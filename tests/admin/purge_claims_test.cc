@@ -136,7 +136,15 @@ TEST_F(PurgeClaims, AHostThatWasRemovedWhileDownIsNamedUntilItHasErasedItsReplic
   EXPECT_THAT(rig.Search(kSecret), IsEmpty());
 }
 
-TEST_F(PurgeClaims, OrUntilAnOperatorSaysThatItWasWiped) {
+TEST_F(PurgeClaims, AHostThatIsListedAgainJustAfterItHasLeftLeavesAgain) {
+  rig.Change([](catalog::Database& record) { record.wanted.back() = "host-4"; });
+  ASSERT_TRUE(rig.world().RunUntil([&] { return rig.replica(2).gone(); }));
+  rig.Change([](catalog::Database& record) { record.holders.push_back({"host-2"}); });
+  rig.world().RunFor(5s);
+  EXPECT_FALSE(Holds(rig.Record(), "host-2"));
+}
+
+TEST_F(PurgeClaims, ARemovedHostIsNoLongerNamedOnceAnOperatorSaysThatItWasWiped) {
   const NodeName name = rig.machine(ABackup()).name();
   rig.machine(ABackup()).LosePower();
   rig.Must(RemoveNode(rig.admin(), name));
