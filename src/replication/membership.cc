@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/rare.h"
@@ -211,6 +212,11 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
     holder.purged_through = follower->purged_through().value_or(holder.purged_through);
   }
   store_.NoteHolders(next);
+  // One that could not store a file is back, and looks sound, before the catalog has answered.
+  std::set<NodeName> failed;
+  for (const Follower& follower : followers_) {
+    if (follower.failing()) failed.insert(follower.name());
+  }
   co_await Propose(std::move(next));
   if (before.in_sync.empty() || before == store_.record().config) co_return;
 
@@ -222,7 +228,8 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
     if (!was_in_sync && InSync(follower.name())) {
       Rare<"replication: a replica was admitted">();
       ++context_.counters.admissions;
-    } else if (was_in_sync && !InSync(follower.name()) && !follower.sound()) {
+    } else if (was_in_sync && !InSync(follower.name()) &&
+               (failed.contains(follower.name()) || !follower.sound())) {
       Rare<"replication: a backup was evicted">();
       ++context_.counters.evictions;
       Probation& probation = probation_[follower.name()];
