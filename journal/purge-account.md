@@ -44,7 +44,8 @@ and `host remove` is how an operator stops waiting for a host. An earlier databa
 Once in 22 runs that switched between 7 d and 4 s, deleted markers stayed past their deadline. A simulated test that switches at random moments
 reproduced that on its fourth seed. The bytes were in a merge's output, on both backups. They fetch it before the primary learns that a rewrite has
 overtaken the merge, and keep such a spare for a quarter of the interval, or 30 s at most. That time was fixed on arrival, under the old interval.
-A replica now drops its spares when the interval shortens, and 150 seeds of three switches each then passed. The first guess had been the log's timer,
+A replica now drops its spares when the interval shortens, and 150 seeds of three switches each then passed. Files lent to a backup
+whose command had died were held by a limit of the same kind, which now follows the interval too. The first guess had been the log's timer,
 which was sound. Whether this was the only cause in the original run can't be known, since its files were not kept.
 
 ## Do the reports tell the truth?

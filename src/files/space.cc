@@ -116,7 +116,7 @@ Task<> Space::Measure() {
   measure_after_bytes_ =
       written_bytes +
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
-  const bool low = spare == 0 || measured_.short_of_inodes();
+  const bool low = spare == 0 || measured_.short_of_inodes(low_);
   if (std::exchange(low_, low) != low) changed_();
 }
 

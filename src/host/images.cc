@@ -41,8 +41,10 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
   co_return copy;
 }
 
-void Loans::Lend(rpc::Channel& borrower, std::vector<files::FileRef> files, Duration idle_limit) {
-  loans_.push_back({borrower.weak_from_this(), std::move(files), idle_limit, runtime_.Now()});
+void Loans::Lend(rpc::Channel& borrower, std::vector<files::FileRef> files,
+                 std::function<Duration()> interval) {
+  loans_.push_back(
+      {borrower.weak_from_this(), std::move(files), std::move(interval), runtime_.Now()});
   Review();
 }
 
@@ -53,7 +55,8 @@ void Loans::Review() {
     if (!borrower || borrower->closed()) return true;
     const std::uint64_t received = borrower->received_bytes();
     if (std::exchange(loan.received_bytes, received) != received) loan.heard = now;
-    return now - loan.heard > loan.idle_limit;
+    // A borrower that has died must not put off a purge.
+    return now - loan.heard > std::clamp<Duration>(loan.interval() / 4, 2s, 1min);
   });
   if (!loans_.empty()) timer_.Set(kReviewPause, [this] { Review(); });
 }

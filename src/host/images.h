@@ -31,13 +31,15 @@ class Loans {
  public:
   explicit Loans(io::Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
 
-  void Lend(rpc::Channel& borrower, std::vector<files::FileRef> files, Duration idle_limit);
+  // `interval` gives the database's, which may change meanwhile.
+  void Lend(rpc::Channel& borrower, std::vector<files::FileRef> files,
+            std::function<Duration()> interval);
 
  private:
   struct Loan {
     std::weak_ptr<rpc::Channel> borrower;
     std::vector<files::FileRef> files;
-    Duration idle_limit;
+    std::function<Duration()> interval;
     Uptime heard;
     std::uint64_t received_bytes = 0;
   };

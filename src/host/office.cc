@@ -156,13 +156,14 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   Image image;
   Served served = Served::kMoved;
   if (Primary* const primary = replicas_.PrimaryOf(request.id)) {
-    // A borrower that has died must not put off a purge.
-    const Duration interval = replicas_.Find(request.id)->record().settings.interval;
-    const Duration idle_limit = std::clamp<Duration>(interval / 4, 2s, 1min);
+    const auto interval = [this, id = request.id] {
+      const Replica* const replica = replicas_.Find(id);
+      return replica != nullptr ? replica->record().settings.interval : Duration::zero();
+    };
     const auto take = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
       image = {std::move(snapshot.manifest), primary->logged_time()};
-      loans_.Lend(channel, std::move(snapshot.files), idle_limit);
+      loans_.Lend(channel, std::move(snapshot.files), interval);
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(take));

@@ -69,9 +69,10 @@ std::uint64_t RoomKeeper::LargestSliceBytes() {
 void RoomKeeper::OnChanged() {
   const files::Space& space = context_.files.errands().space();
   spdlog::log(space.low() ? spdlog::level::warn : spdlog::level::info,
-              "{}: {} of the disk is free, and {} is kept for making room",
+              "{}: the disk has {} and {} inodes free, and {} is kept for making room",
               space.low() ? "refusing writes that grow" : "taking all writes again",
-              FormatSize(space.measured().free_bytes), FormatSize(space.reserve_bytes()));
+              FormatSize(space.measured().free_bytes), space.measured().free_inodes,
+              FormatSize(space.reserve_bytes()));
   replication::Condition condition = context_.condition;
   condition.disk_low = space.low();
   replicas_.SetCondition(condition);

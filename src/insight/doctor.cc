@@ -181,8 +181,9 @@ void CheckRoom(const Survey& survey, Findings& findings) {
     if (!report) continue;
     const auto [free, total, free_inodes, inodes] = report->disk;
     const bool full = report->condition.disk_low;
-    const bool no_inodes = report->disk.short_of_inodes();
-    if (static_cast<double>(free_inodes) < kLowDiskShare * static_cast<double>(inodes)) {
+    const bool no_inodes = report->disk.short_of_inodes(full);
+    if (no_inodes ||
+        static_cast<double>(free_inodes) < kLowDiskShare * static_cast<double>(inodes)) {
       names.Add(node.name, -static_cast<double>(free_inodes),
                 no_inodes ? Severity::kProblem : Severity::kWarning,
                 fmt::format("{} has {} inodes free of {}{}.", node.name, free_inodes, inodes,

@@ -53,8 +53,10 @@ struct DiskSpace {
   static constexpr bool kAdvisory = true;
 
   // The last few are kept for the files that flushes and rewrites need in order to remove others.
-  [[nodiscard]] bool short_of_inodes() const {
-    return total_inodes > 0 && free_inodes <= std::min<std::uint64_t>(total_inodes / 16, 4096);
+  // Those come and go, so a disk that is refusing writes `already` needs twice as many to recover.
+  [[nodiscard]] bool short_of_inodes(bool already) const {
+    const auto kept = std::clamp<std::uint64_t>(total_inodes / 16, 16, 4096);
+    return total_inodes > 0 && free_inodes <= (already ? 2 * kept : kept);
   }
 
   std::uint64_t free_bytes = 0;

@@ -10,7 +10,10 @@ namespace neap::replication {
 void Scourer::Review() {
   if (!store_.member()) return;
   ReviewSpares();
-  if (scope_.empty() && LogIsBehind()) scope_.Spawn(Run());
+  if (scouring_.empty() && LogIsBehind()) scouring_.Spawn(ScourLog());
+  if (freeing_.empty() && carried_out_ < store_.record().settings.purge_before) {
+    freeing_.Spawn(FreeOldFiles());
+  }
 }
 
 Instant Scourer::Target() const {
@@ -47,7 +50,7 @@ void Scourer::ReviewSpares() {
   }
 }
 
-Task<> Scourer::Run() {
+Task<> Scourer::ScourLog() {
   io::Patience patience(context_.runtime, 100ms, 5s);
   while (store_.member() && LogIsBehind()) {
     // A log that found a torn write is ridding itself of that already, for all of its databases.
@@ -57,6 +60,17 @@ Task<> Scourer::Run() {
     }
     co_await patience.Pause();
   }
+}
+
+// Files that somebody waits for go to the front of the line, and not at the interval's pace.
+Task<> Scourer::FreeOldFiles() {
+  io::Patience patience(context_.runtime, 20ms, 500ms);
+  const Instant& requested = store_.record().settings.purge_before;
+  while (store_.member() && store_.PurgedThrough().value_or(requested) < requested) {
+    co_await context_.files.WaitRemoved(store_.id());
+    co_await patience.Pause();
+  }
+  if (store_.member()) carried_out_ = requested;
 }
 
 }  // namespace neap::replication

@@ -2,8 +2,9 @@
 // they would go by themselves.
 //
 // Rewrites purge the slices. But a deleted value also lies in the shared log, which is freed at its
-// own pace. That is too slow after an erasure request, a shortened interval, or a disk that went
-// back. Each replica sees those for itself, in its record, so no command has to stay and ask.
+// own pace, and in old files, which are freed slowly. That is too slow after an erasure request, a
+// shortened interval, or a disk that went back. Each replica sees those for itself, in its record,
+// so no command has to stay and ask.
 #pragma once
 
 #include "replication/store.h"
@@ -22,12 +23,15 @@ class Scourer {
   [[nodiscard]] Instant Target() const;
   [[nodiscard]] bool LogIsBehind() const;
   void ReviewSpares();
-  Task<> Run();
+  Task<> ScourLog();
+  Task<> FreeOldFiles();
 
   Context& context_;
   Store& store_;
-  Duration interval_{};  // At the last review.
-  Scope scope_;
+  Duration interval_{};    // At the last review.
+  Instant carried_out_{};  // The latest erasure request that this host has finished.
+  Scope scouring_;
+  Scope freeing_;
 };
 
 }  // namespace neap::replication

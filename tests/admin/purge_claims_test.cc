@@ -218,6 +218,32 @@ TEST_F(PurgeClaims, APrimaryWhoseDiskIsStalledIsNotCalledServing) {
   EXPECT_THAT(rig.Show("acme").WhyNotServing(), HasSubstr("disk is stalled"));
 }
 
+TEST_F(PurgeClaims, ARequestIsCarriedOutWhileTheTenantKeepsWriting) {
+  rig.Change([](catalog::Database& record) { record.settings.slice_bytes = kGiB; });
+  for (int key = 0; key < 100; ++key) {
+    ASSERT_EQ(rig.Do(0, {"SET", std::to_string(key), std::string(100 * kKiB, 'v')}), "OK");
+  }
+  PurgeAndWait();
+  Scope writer;
+  writer.Spawn([](Rig& busy) -> Task<> {
+    while (true) co_await busy.Send(0, {"INCR", "n"});
+  }(rig));
+  rig.world().RunFor(2s);
+  const Duration asked = rig.world().elapsed();
+  PurgeAndWait();
+  EXPECT_LT(ToSeconds(rig.world().elapsed() - asked), 15);
+}
+
+TEST_F(PurgeClaims, ABorrowerThatDiedUnderALongIntervalDoesNotHoldUpAShortOne) {
+  Plant();
+  rig.Must(rig.admin().Call("host-0", host::Export{Rig::kDb}));
+  rig.desk().LosePower();
+  Delete();
+  SetInterval(4s);
+  rig.world().RunFor(12s);
+  EXPECT_THAT(rig.Search(kSecret), IsEmpty());
+}
+
 // Whatever was set going under a long interval must keep to a short one that follows.
 TEST(ShortenedInterval, EveryDeletionMeetsTheNewDeadline) {
   constexpr Duration kShort = 4s;

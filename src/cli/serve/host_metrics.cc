@@ -20,7 +20,7 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
   metrics.Gauge("disk_size_bytes", "The size of its disk.", report.disk.total_bytes);
   metrics.Gauge("disk_free_inodes", "Files that its disk can still take.", report.disk.free_inodes);
   metrics.Gauge("disk_inodes", "Files that its disk can hold, or 0.", report.disk.total_inodes);
-  const bool no_inodes = report.disk.short_of_inodes();
+  const bool no_inodes = report.disk.short_of_inodes(report.condition.disk_low);
   for (const auto& [lacks, full] : {std::pair("space", report.condition.disk_low && !no_inodes),
                                     std::pair("inodes", no_inodes)}) {
     metrics.Gauge("disk_full", "1 if its databases refuse to grow.", full, {{"lacks", lacks}});
