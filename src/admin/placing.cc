@@ -167,7 +167,8 @@ Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {
 Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
   if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await CheckHeldAny(cluster, name));
   if (cluster.FindHost(name)) NEAP_CO_TRY(co_await Drain(cluster, name));
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Unregister(name); }));
+  NEAP_CO_TRY(co_await cluster.Persevere(
+      [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));
   if (wiped == Wiped::kNo) co_return {};
   co_return co_await cluster.Persevere([&] { return NoteWiped(cluster, name); });

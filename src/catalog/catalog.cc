@@ -213,8 +213,11 @@ Task<Result<>> Catalog::SetDraining(NodeName name, bool draining) {
       });
 }
 
-Task<Result<>> Catalog::Unregister(NodeName name) {
-  return Edit<std::optional<Node>>(layout::NodeKey(name), [](auto& stored) -> Result<> {
+Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {
+  return Edit<std::optional<Node>>(layout::NodeKey(name), [=](auto& stored) -> Result<> {
+    if (only_if_drained && stored && stored->role == Role::kHost && !stored->draining) {
+      return Fail(ErrorKind::kInvalid, "{} was undrained meanwhile, so it was not removed", name);
+    }
     stored.reset();
     return {};
   });

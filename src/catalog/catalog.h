@@ -78,7 +78,7 @@ class Catalog {
   Task<Result<>> BeginDrain(NodeName name, DrainCheck check);
   Task<Result<>> EndDrain(NodeName name);
   // Leaves a tombstone, because a node that is merely missing was lost with the catalog.
-  Task<Result<>> Unregister(NodeName name);
+  Task<Result<>> Unregister(NodeName name, bool only_if_drained = false);
 
   // Never lowers it. Fails with kTooNew if the cluster is past what this program can read.
   Task<Result<>> RaiseFormat(Format format);

@@ -157,7 +157,8 @@ Task<> FileFolder::RemoveDurably(std::string path, std::uint64_t size_bytes,
         co_await (shredder.Worthwhile(size_bytes)
                       ? shredder.Remove(path, size_bytes, file.free_within_, file.db_)
                       : RemoveSmall(path));
-    if (removed) co_return;
+    // If the folder itself has vanished, so has the file.
+    if (removed || removed.error().kind == ErrorKind::kNotFound) co_return;
     Rare<"files: removal retried">();
     spdlog::warn("cannot remove {} yet: {}", path, removed.error().message);
     co_await io::Sleep(runtime_, kDiskRetryDelay);

@@ -51,6 +51,7 @@ struct HostReport {
   // If it is the controller, the databases none of whose in-sync replicas answer it.
   std::uint64_t unreachable_databases = 0;
   std::vector<tenancy::Shortage> shortages;
+  std::string log_trouble;  // Why it can't free its log, if it can't.
 };
 
 struct DescribeHost {

@@ -267,6 +267,8 @@ HostReport Host::Report() {
                     .format = runtime_.format(),
                     .disk_trouble = checkup_.trouble(),
                     .deaths = probation_.deaths()};
+  if (const Result<> freeing = context.log.freeing(); !freeing)
+    report.log_trouble = freeing.error().message;
   report.verified_bytes = files_.verified_bytes();
   if (controller_) report.unreachable_databases = controller_->CountUnreachable();
   report.shortages = shares_.Shortages();

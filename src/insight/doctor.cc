@@ -152,6 +152,7 @@ void CheckSyncs(const Survey& survey, Findings& findings) {
 
 void CheckFitness(const Survey& survey, Findings& findings) {
   Suspects failing;
+  Suspects clogged;
   Suspects dying;
   for (const HostView& host : survey.hosts) {
     if (!host.report) continue;
@@ -159,6 +160,10 @@ void CheckFitness(const Survey& survey, Findings& findings) {
     if (const std::string& error = host.report->disk_trouble; !error.empty()) {
       failing.Add(name, 0, Severity::kProblem,
                   fmt::format("The disk of {} keeps failing: {}.", name, error));
+    } else if (const std::string& why = host.report->log_trouble; !why.empty()) {
+      clogged.Add(
+          name, 0, Severity::kProblem,
+          fmt::format("{} can't free its log, so deleted data stays there: {}.", name, why));
     }
     if (const std::uint64_t deaths = host.report->deaths; deaths >= host::Probation::kLeastDeaths) {
       dying.Add(
@@ -169,6 +174,7 @@ void CheckFitness(const Survey& survey, Findings& findings) {
   failing.Report(
       findings, "disk errors",
       "Others lead its databases, and spare hosts take over its copies. Mend or replace the disk.");
+  clogged.Report(findings, "log", "Make some room on its disk, or mend it.");
   dying.Report(findings, "deaths",
                "See its log, and the kernel's. If it can't be cured, run `neap host drain`.");
 }

@@ -143,6 +143,7 @@ Task<Result<Stocked>> Follower::Supply(Stock stock) const {
 }
 
 void Follower::OnSupplied(const Stocked& stocked) {
+  expelled_ = false;
   // It may yet be sent any of this replica's files.
   const Instant own = store_.PurgedThrough().value_or(store_.history().time());
   purged_through_ = std::min(stocked.purged_through.value_or(own), own);
@@ -152,6 +153,11 @@ void Follower::Expel() {
   Rare<"replication: a backup could not store a file">();
   Update(false, {});
   since_ = context_.runtime.Now() - kCatchUp;
+  expelled_ = true;
+}
+
+bool Follower::short_of_space() const {
+  return link_->condition().disk_low && (required || (expelled_ && link_->channel() != nullptr));
 }
 
 }  // namespace neap::replication

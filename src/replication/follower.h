@@ -52,6 +52,8 @@ class Follower final : Link::Watcher {
   void OnSupplied(const Stocked& stocked);
   // Its disk refuses files, so it counts as failing until it has caught up again.
   void Expel();
+  // Whether writes that grow should wait for room on its disk. It is sent them even once expelled.
+  [[nodiscard]] bool short_of_space() const;
 
   // Whether commits and leases need it. Membership decides.
   bool required = false;
@@ -76,6 +78,7 @@ class Follower final : Link::Watcher {
   Uptime since_;
   std::optional<Uptime> caught_up_;
   std::optional<Instant> purged_through_;
+  bool expelled_ = false;  // And has stored no file since.
 
   io::Timer resume_;
   Signal changed_;

@@ -258,7 +258,7 @@ bool Primary::Accompanied() const {
 std::optional<NodeName> Primary::ShortOfSpace() const {
   if (context_.condition.disk_low) return context_.self;
   for (const Follower& follower : followers_) {
-    if (follower.required && follower.link().condition().disk_low) return follower.name();
+    if (follower.short_of_space()) return follower.name();
   }
   return std::nullopt;
 }

@@ -154,6 +154,20 @@ TEST_F(PurgeClaims, ARemovedHostIsNoLongerNamedOnceAnOperatorSaysThatItWasWiped)
   EXPECT_THAT(rig.world().Run(SurveyFleet(rig.admin())).databases, IsEmpty());
 }
 
+TEST_F(PurgeClaims, AHostThatIsUndrainedDuringItsRemovalStays) {
+  EXPECT_FALSE(rig.world().Run(rig.admin().catalog().Unregister("host-4", true)));
+  rig.world().RunFor(1s);
+  EXPECT_TRUE(rig.admin().FindHost("host-4"));
+}
+
+TEST_F(PurgeClaims, ADropEndsThoughTheFolderOfFilesVanishesUnderIt) {
+  rig.Fill(0, 20, "value");
+  PurgeAndWait();
+  const std::size_t backup = ABackup();
+  rig.machine(backup).disk().RemoveAll("files");
+  EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), Rig::kDb)).record.holders, IsEmpty());
+}
+
 // As when `db create` chose its hosts before the removal, and stored them after it.
 TEST_F(PurgeClaims, AHostThatBecomesAHolderAfterItsRemovalIsStruckOffWithNoOperator) {
   rig.machine(4).Kill();

@@ -8,8 +8,8 @@
 namespace neap::torture {
 namespace {
 
-constexpr std::array kMachineTopics = {"down",  "network", "catalog", "clock",
-                                       "fsync", "disk",    "inodes",  "disk errors"};
+constexpr std::array kMachineTopics = {"down", "network", "catalog", "clock",      "fsync",
+                                       "disk", "inodes",  "log",     "disk errors"};
 
 }  // namespace
 
@@ -48,13 +48,14 @@ void Culprits::AddDisk(const Node& host) {
           std::max({now.read_error_chance, now.write_error_chance, now.sync_error_chance,
                     now.name_error_chance, now.late_error_chance});
       chance > 0) {
-    Add(host.name(), {"disk errors", "fsync", "deaths", "down"}, chance == 1);
+    Add(host.name(), {"disk errors", "fsync", "log", "deaths", "down"}, chance == 1);
   }
   if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
   if (now.capacity_bytes < sound.capacity_bytes) {
-    Add(host.name(), {"disk", "disk errors", "fsync", "deaths", "down"}, true);
+    Add(host.name(), {"disk", "disk errors", "fsync", "log", "deaths", "down"}, true);
   }
-  if (now.inodes < sound.inodes) Add(host.name(), {"inodes", "fsync", "deaths", "down"}, true);
+  if (now.inodes < sound.inodes)
+    Add(host.name(), {"inodes", "fsync", "log", "deaths", "down"}, true);
 }
 
 void Culprits::AddNetwork(Cluster& cluster, const Node& node) {

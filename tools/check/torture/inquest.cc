@@ -115,7 +115,12 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
   };
   const Culprits culprits(cluster_);
   const auto check_cause = [&](std::string_view command, const Findings& said) -> Result<> {
-    const auto names = [&](const Finding& finding) { return culprits.NamedBy(finding); };
+    const auto names = [&](const Finding& finding) {
+      // The cause of a catch-up is an outage that is over, whatever else is wrong by now.
+      return culprits.NamedBy(finding) ||
+             (symptom == Symptom::kNoPurge && finding.topic == "catching_up" &&
+              (finding.names.empty() || std::ranges::count(finding.names, tenant.name) > 0));
+    };
     if (!needs_cause || !culprits.evident() || std::ranges::any_of(said, names)) return {};
     return silent(command, "why", said);
   };
