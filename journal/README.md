@@ -35,6 +35,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The etcd client](etcd-client.md) | Batch swaps into shared transactions | 2,000 swaps in 0.19 s, from 0.67 |
 | [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
 | [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
+| [Costs of a fleet](costs-of-a-fleet.md) | Gather failed logins, keep the list of nodes on disk, and watch in a ring | A restart lists as many keys as there are hosts, not their square |
 | [Knowing who is who](identity.md) | Folders, starts and peers prove whose they are | A mixed-up folder, name or address loses nothing |
 
 ## Tenants

@@ -71,6 +71,7 @@ Task<> DirectoryCopy::Keep() {
     while (!unsaved_) co_await changed_.Wait();
     co_await io::Sleep(runtime_, kSavePause);
     std::vector<Item> items;
+    items.reserve(values_.size());
     for (const auto& [key, value] : values_) items.push_back({key, value});
     const Bytes encoded(Encode(items));
     unsaved_ = false;
