@@ -241,7 +241,7 @@ EngineReport Engine::Report() const {
   report.dead_bytes = parts_->dead_space.dead_bytes();
   parts_->agenda.Describe(report);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
-  if (const std::optional<NodeName> full = context.journal.ShortOfSpace()) {
+  if (const std::optional<NodeName> full = parts_->quota.FullDisk()) {
     report.why_slowed = fmt::format("{} is short of disk space", *full);
   }
   return report;

@@ -13,6 +13,7 @@ constexpr std::uint64_t kFlushesPerQuota = 16;
 
 // Giving keys a time to live is one way to get under the limit, so there is some room for it.
 constexpr std::uint64_t kSlackShare = 4;
+constexpr Duration kRefusalRemembered = 3s;
 
 }  // namespace
 
@@ -48,9 +49,17 @@ bool Quota::Reached() {
   return true;
 }
 
-Result<> Quota::CheckReplacement() const {
+std::optional<NodeName> Quota::FullDisk() const {
+  if (refused_ && context_.shared.runtime.Now() - refused_->second < kRefusalRemembered) {
+    return refused_->first;
+  }
+  return context_.journal.ShortOfSpace();
+}
+
+Result<> Quota::CheckReplacement() {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
     ++context_.shared.counters.writes_refused;
+    refused_ = {*full, context_.shared.runtime.Now()};
     return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
   }
   const std::uint64_t limit = context_.settings.max_bytes;

@@ -22,19 +22,24 @@ class Quota {
   // past it, it may only delete.
   Task<Result<>> Vet(Attempt& attempt);
 
+  // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
+  // fro, and a report must not miss that.
+  [[nodiscard]] std::optional<NodeName> FullDisk() const;
+
  private:
   [[nodiscard]] std::uint64_t held_bytes() const {
     return tree_.size_bytes() + memtables_.memory_bytes();
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();
-  [[nodiscard]] Result<> CheckReplacement() const;
+  [[nodiscard]] Result<> CheckReplacement();
   [[nodiscard]] Failure Refusal() const;
 
   const Context& context_;
   const Memtables& memtables_;
   const Tree& tree_;
   Flusher& flusher_;
+  std::optional<std::pair<NodeName, Uptime>> refused_;  // The last time, for a full disk.
 };
 
 }  // namespace neap::engine

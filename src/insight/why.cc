@@ -135,12 +135,14 @@ void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& fi
     findings.push_back({Severity::kNote, "waiting",
                         fmt::format("A rewrite is waiting: {}.", engine->why_waiting)});
   }
-  if (engine == nullptr || engine->catch_up_until <= view.asked) return;
+  if (engine == nullptr) return;
+  const Duration wait = engine->catch_up_until.value_or(view.asked) - view.asked;
+  if (wait <= 0s && PurgeOf(view) != Purge::kCatchingUp) return;
   findings.push_back({Severity::kWarning, "catching_up",
                       fmt::format("It is catching up after an outage. {} is overdue, and the last "
-                                  "of it has its turn in {}.",
+                                  "of it has its turn {}.",
                                   FormatSize(engine->catch_up_bytes),
-                                  FormatDuration(*engine->catch_up_until - view.asked)),
+                                  wait > 0s ? "in " + FormatDuration(wait) : "now"),
                       fmt::format("Nothing: the wait keeps the fleet from flooding the pool. If it "
                                   "can't wait, run `neap db purge {}`.",
                                   view.record.name)});

@@ -58,6 +58,14 @@ TEST_F(Insight, ACatchUpEndsWithItsLastTurnUnlessThePoolIsSlower) {
   EXPECT_EQ(Assess(survey).late.size(), 1);
 }
 
+TEST_F(Insight, WhyTellsOfACatchUpWhoseLastTurnHasCome) {
+  admin::DatabaseView& view = survey.databases[0];
+  MakeOverdue(view);
+  EngineOf(view).catch_up_bytes = kDatabaseBytes;
+  EngineOf(view).catch_up_until = kNow - 1s;
+  EXPECT_EQ(Explain(view, survey).findings.at(0).topic, "catching_up");
+}
+
 TEST_F(Insight, ANewWorkerIsTakenToBeLikeTheOthers) {
   survey.workers[0].stats->capacity_bytes_per_s.reset();
   EXPECT_DOUBLE_EQ(Assess(survey).fullness().value(), 0.5);
