@@ -26,6 +26,7 @@ Culprits::Culprits(Cluster& cluster) {
   const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
   if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
   AddCatalog(cluster);
+  AddMoves(cluster);
 }
 
 void Culprits::Add(const NodeName& name, std::initializer_list<const char*> topics, bool steady) {
@@ -75,6 +76,17 @@ void Culprits::AddCatalog(Cluster& cluster) {
   const bool fitful = cluster.outside().consensus().conditions().lost_reply_chance > 0;
   if (fitful || cluster.world().consensus().down() || cluster.catalog_lost) {
     Add("", {"catalog"}, !fitful);
+  }
+}
+
+// A host that has another's address is lost to whoever can't hear that from the catalog.
+void Culprits::AddMoves(Cluster& cluster) {
+  const auto in_catalog = [](const auto& fault) { return fault.first == "catalog"; };
+  if (std::ranges::none_of(faults_, in_catalog)) return;
+  for (const Node* moved : cluster.hosts()) {
+    if (moved->record.peer.starts_with(moved->name() + ":")) continue;
+    Add(moved->name(), {"down"}, true);
+    for (const Node* host : cluster.hosts()) Add(host->name(), {"network"}, true);
   }
 }
 

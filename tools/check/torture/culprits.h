@@ -26,6 +26,7 @@ class Culprits {
   void AddDisk(const Node& host);
   void AddNetwork(Cluster& cluster, const Node& node);
   void AddCatalog(Cluster& cluster);
+  void AddMoves(Cluster& cluster);
   void Add(const NodeName& name, std::initializer_list<const char*> topics, bool steady);
 
   // A topic and a node. With no node, the topic is about the cluster as a whole.
