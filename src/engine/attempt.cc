@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kPageBytes = 256 * kKiB;
 constexpr std::size_t kPageKeys = 1024;
 constexpr std::size_t kVisitsPerCall = 8192;
+// Fewer dead keys are quicker to pass again than to remember.
+constexpr std::size_t kLeastGapKeys = 16;
 
 // Beside the bytes that they move.
 constexpr std::size_t kGetCost = kOperationCost / 2;
@@ -33,11 +35,12 @@ Task<> PayForOrdering(Meter& meter) {
 }  // namespace
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
-                 Watchlist& watchlist, Changes::List& listings, Meter& meter)
+                 Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Meter& meter)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
       watchlist_(watchlist),
+      gaps_(gaps),
       listings_(listings),
       meter_(meter),
       now_(context.journal.Now()),
@@ -107,7 +110,15 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
     if (memtable) co_await memtable->Order(family, [this] { return PayForOrdering(meter_); });
   }
-  NEAP_CO_LET(const Place place, co_await tree_.Locate(family, range.start));
+  // A put may end the gap while the slice is being found.
+  Place place;
+  std::string start = SkipGap(family, range);
+  for (std::optional<std::string> located; located != start; start = SkipGap(family, range)) {
+    located = start;
+    NEAP_CO_LET(place, co_await tree_.Locate(family, start));
+  }
+  range.start = std::move(start);
+  looked_at_ = context_.journal.last().index;
   View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
             {.values = limit, .visits = kVisitsPerCall});
@@ -120,14 +131,57 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
                                                        View::Visitor visit) {
   Meter::Loan loan(meter_);
   NEAP_CO_TRY(loan.Resize(view.memory_bytes()));
+  bool all_dead = true;
   const auto visit_alive = [&](const table::Entry& entry) {
     if (!Alive(entry.expiry)) return true;
+    if (std::exchange(all_dead, false) && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
+      NoteGap(view, std::string(entry.key));
+    }
     return visit({entry.key, contents == Contents::kKeys ? "" : entry.value, entry.expiry});
   };
   Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);
   meter_.Spend((kVisitsPerCall - view.visits_left()) * kVisitCost);
   if (meter_.starved()) co_return Meter::Starved();
+  if (all_dead && next && (*next || kVisitsPerCall - view.visits_left() >= kLeastGapKeys)) {
+    NoteGap(view, next->value_or(view.position()));
+  }
   co_return next;
+}
+
+std::string Attempt::SkipGap(FamilyIndex family, const KeyRange& range) {
+  const Gap* gap = gaps_.Find(family, range.start);
+  if (gap == nullptr || gap->last_expired > ToExpiry(now_)) return range.start;
+  Rare<"engine: a scan stepped over dead keys">();
+  observed_index_ = std::max(observed_index_, gap->index);
+  last_expired_ = std::max(last_expired_, gap->last_expired);
+  return std::min({gap->end, range.end.value_or(gap->end),
+                   FirstOwnKey(family, range.start).value_or(gap->end)});
+}
+
+void Attempt::NoteGap(const View& view, std::string end) {
+  const FamilyIndex family = view.family();
+  end = std::min(end, FirstOwnKey(family, view.start()).value_or(end));
+  // The view is of a moment that may have passed.
+  if (memtables_.forgotten_index() > looked_at_ || meter_.starved()) return;
+  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+    FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
+    if (keys == nullptr || keys->newest_index() <= looked_at_) continue;
+    const Excerpt since = keys->Cut({view.start(), end}, {.visits = kVisitsPerCall});
+    const auto put = std::ranges::find_if(since.items, [this](const Excerpt::Item& item) {
+      return item.index > looked_at_ && !EntryOf(item.write).tombstone;
+    });
+    end =
+        put != since.items.end() ? std::string(EntryOf(put->write).key) : since.stop.value_or(end);
+  }
+  gaps_.Add(family, view.start(), {std::move(end), context_.journal.last().index, last_expired_});
+}
+
+std::optional<std::string> Attempt::FirstOwnKey(FamilyIndex family, const std::string& start) {
+  FamilyKeys* keys = has_writes() ? Own()->keys(family) : nullptr;
+  if (keys == nullptr) return std::nullopt;
+  const Excerpt first = keys->Cut({start}, {.visits = 1});
+  const std::optional<std::string> key = first.FirstKeyFrom(start);
+  return key && first.stop ? std::min(key, first.stop) : key ? key : first.stop;
 }
 
 Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit,

@@ -13,6 +13,7 @@
 
 #include "engine/changes.h"
 #include "engine/context.h"
+#include "engine/gaps.h"
 #include "engine/memtable.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
@@ -24,7 +25,7 @@ namespace neap::engine {
 class Attempt final : public Transaction {
  public:
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
-          Changes::List& listings, Meter& meter);
+          Gaps& gaps, Changes::List& listings, Meter& meter);
 
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
@@ -81,12 +82,19 @@ class Attempt final : public Transaction {
   Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
   // Visits the view's live keys, as View::Walk does.
   Task<Result<std::optional<std::string>>> Walk(View& view, Contents contents, View::Visitor visit);
+  // Where a scan of the range may begin, having stepped over a gap.
+  std::string SkipGap(FamilyIndex family, const KeyRange& range);
+  // The view showed no live key from where it began up to `end`.
+  void NoteGap(const View& view, std::string end);
+  // The first key from `start` on that it has written or deleted itself.
+  std::optional<std::string> FirstOwnKey(FamilyIndex family, const std::string& start);
   [[nodiscard]] bool OutdatedBy(const Memtable& memtable) const;
 
   const Context& context_;
   const Memtables& memtables_;
   Tree& tree_;
   Watchlist& watchlist_;
+  Gaps& gaps_;
   Changes::List& listings_;
   Meter& meter_;
   Instant now_;
@@ -102,6 +110,7 @@ class Attempt final : public Transaction {
   std::size_t scans_ = 0;
   std::size_t listed_scans_ = 0;  // The first so many are one listing, all of the moment `start_`.
   bool cut_short_ = false;  // Deletes left that listing with fewer keys than there are to give.
+  LogIndex looked_at_ = 0;  // The end of the log, when the last view was taken.
   LogIndex observed_index_ = 0;
   std::optional<Expiry> last_expired_;
   Expiry first_to_expire_ = Expiry::max();  // Among the keys that it found alive.

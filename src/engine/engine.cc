@@ -55,6 +55,7 @@ struct Engine::Parts {
   Context context;
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
   Watchlist watchlist{context.shared.runtime.random().Next()};
+  Gaps gaps;
   Tree tree{context};
   Editor editor{context, memtables, tree};
   Salvager salvager{context, tree, editor};
@@ -130,7 +131,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
   Turn turn(context);
   for (bool again = false;; again = true) {
-    Attempt attempt(context, memtables, tree, watchlist, listings, meter);
+    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, meter);
     if (again) context.exclusive_since = attempt.now();
     NEAP_CO_TRY(co_await body(attempt));
     if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await quota.Vet(attempt));
@@ -180,6 +181,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
     attempt.meter().Logged(writes.size());
     for (Changes& changes : listings) changes.OnWrites(writes);
     watchlist.OnWrites(writes.view(), index);
+    gaps.OnWrites(writes.view());
     memtables.active()->Add(index, journal.logged_time(), std::move(writes));
     flusher.OnMemory();
     dead_space.OnWrite();

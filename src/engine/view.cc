@@ -9,7 +9,7 @@ namespace neap::engine {
 
 View::View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
            std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
-    : rest_(std::move(range)), visits_left_(limits.visits) {
+    : family_(family), start_(range.start), rest_(std::move(range)), visits_left_(limits.visits) {
   StopAt(place.bounds.end);
   if (place.slice) runs_ = tree.Layers(*place.slice);
   for (const std::shared_ptr<Memtable>& memtable : memtables) {

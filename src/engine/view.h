@@ -27,6 +27,10 @@ class View {
   View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
        std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
 
+  [[nodiscard]] FamilyIndex family() const { return family_; }
+  [[nodiscard]] const std::string& start() const { return start_; }
+  // Just after the last key that it has visited.
+  [[nodiscard]] const std::string& position() const { return rest_.start; }
   [[nodiscard]] LogIndex newest_index() const;
   [[nodiscard]] std::size_t visits_left() const { return visits_left_; }
   // Of what it has copied from the memtables.
@@ -50,6 +54,8 @@ class View {
   // Moves the start of `rest_` along as it goes. Returns whether it reached the end.
   Task<Result<bool>> Advance(Contents contents, Meter& meter, Visitor visit);
 
+  FamilyIndex family_;
+  std::string start_;
   KeyRange rest_;
   bool cut_short_ = false;  // Whether `rest_` ends before the range that was asked for.
   std::size_t visits_left_;

@@ -365,7 +365,8 @@ TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
         "engine: cut runs again after a rewrite", "engine: job given up",
         "engine: a flush wrote to the top", "engine: a slice took in the top for its neighbour",
         "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined",
-        "engine: expired runs were dropped", "engine: idle tombstones were left out"}) {
+        "engine: a scan stepped over dead keys", "engine: expired runs were dropped",
+        "engine: idle tombstones were left out"}) {
     EXPECT_GT(RarePaths().at(path), 0) << path;
   }
 }

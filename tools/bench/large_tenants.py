@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 
+from ..local_cluster import wait_until
 from .cluster import Cluster, running_cluster
 from .growth import memory_mib, require
 from .harness import BenchmarkError, Case, Figures, Setting, progress
@@ -20,6 +21,8 @@ from .peers import built
 
 TENANT = "tenant-0"
 MIB = 1 << 20
+COMPRESSION = 2  # Of neap-load's values.
+SPLITTING_LIMIT_S = 300
 GIVE_UP_S = 60  # A figure of this much means that it never happened.
 
 Command = tuple[bytes, ...]
@@ -97,15 +100,13 @@ def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
 @contextlib.contextmanager
 def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, Load]]:
     """A loaded database of about that many slices; with 0, of default ones."""
-    with one_tenant(setting) as cluster, load_on(
+    flags = ["--slice-size", size // COMPRESSION // slices] if slices else []
+    with one_tenant(setting, *flags) as cluster, load_on(
             setting, cluster, "--tenants", 1, "--size", size, "--value-bytes", 1000,
             "--connections", 16, "--threads", 2) as load:
         progress(f"filling {slices or 'a few'} slices")
         load.take("fill")
-        if slices:
-            cluster.neap("db", "purge", TENANT, "--wait")
-            cluster.neap("db", "set", TENANT, "--slice-size", sum(file_sizes(cluster)) // slices)
-            seconds_until(lambda: slice_count(cluster) > 0.8 * slices)
+        wait_until(lambda: slice_count(cluster) > slices * 0.7, SPLITTING_LIMIT_S, every=0.5)
         yield cluster, load
 
 
@@ -127,7 +128,8 @@ def scattered(setting: Setting) -> Figures:
             files = [0]
             speed = flat_out(load, 20, lambda: files.append(len(file_sizes(cluster))))
             figures |= {f"{name}: {what}": figure for what, figure in speed.items()}
-            figures[f"{name}: most files for each slice"] = max(files) / slice_count(cluster)
+            figures[f"{name}: slices"] = count = slice_count(cluster)
+            figures[f"{name}: most files for each slice"] = max(files) / count
             load.take("read_back")
     figures["3,000 over a few"] = figures["3,000: MB/s"] / figures["a few: MB/s"]
     return figures
@@ -152,6 +154,7 @@ def many_slices(setting: Setting) -> Figures:
             row = {"hosts' CPU for a write (us)":
                    (cluster.cpu_seconds("host") - before) * 1e6 / outcome["writes"]["count"],
                    "write p99 (ms)": outcome["writes"]["p99_ms"],
+                   "slices in fact": slice_count(cluster),
                    "files": len(file_sizes(cluster)),
                    "the primary's memory (MiB)": memory_mib(cluster.node(primary)["pid"], "VmRSS")}
             load.take("read_back")
