@@ -16,10 +16,6 @@
 
 namespace neap::engine {
 
-// Removes from a slice's part of the memtable what it has already taken in. Writing that again
-// could bring back the names of purged keys.
-void ForgetTaken(Excerpt& excerpt, const Stack& slice);
-
 // Use it within one of the Editor's steps.
 class Intake {
  public:

@@ -97,6 +97,20 @@ TEST_F(DamageTest, AnUnreadableFileFailsOnlyItsSliceAndFlushesGoOn) {
   ExpectSalvageLoses(still_failing);
 }
 
+TEST_F(DamageTest, AFlushOntoAnUnreadableFileBringsBackNoPurgedName) {
+  // An erasure that begins just before the delete needs no flush, and its rewrites take it in.
+  db_.settings.purge_before = rig_.world.WallTime();
+  const std::string secret = Key(FirstKeyOf(2) + 5) + "-SECRET";
+  ASSERT_TRUE(rig_.Write(db_, [&](Transaction& transaction) { transaction.Delete(0, secret); }));
+  rig_.engine(db_).OnSettings();
+  rig_.world.RunFor(10s);
+  ASSERT_GT(family().slices[2].ahead_index, 0);
+
+  Damage(family().slices[2].runs.back(), Part::kEnd);
+  rig_.Flush(db_);
+  EXPECT_THAT(rig_.host().disk().Search("SECRET"), testing::IsEmpty());
+}
+
 TEST_F(DamageTest, GivingUpAnUnreadableFileUncoversNoOlderValue) {
   Put(FirstKeyOf(2), FirstKeyOf(3), 2);
   Damage(family().slices[2].runs[0], Part::kEnd);
