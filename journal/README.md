@@ -17,6 +17,8 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [The shared log](shared-log.md) | One log for a host, in files that are filled with zeros first | A commit's p99 of 178 µs, from 376 |
+| [The top](top-tier.md) | Scattered writes share one run, and one task edits the manifest | A flush writes about 128 files, however many slices it touches |
+| [Queues](queues.md) | Remember dead stretches, and flush no idle tombstones | A pop does not slow down with the jobs before it |
 | [The memtable](memtable.md) | A hash table, sorted only when that is needed | A `SET` pays nothing for order |
 | [Which runs to merge](merge-policy.md) | The merge policy, and when a flush begins a slice | A load in key order writes a third less |
 | [Unflushed writes in rewrites](unflushed-writes-in-rewrites.md) | Rewrite a slice without flushing its database | Files do not grow with the square of the slices |

@@ -86,3 +86,8 @@ required a full lane, which is not so for a moment after each batch of results. 
 gone the worst lateness was 4.7 s. Having the backups copy one group of files while the next is written
 then gave 3.4 s at 29 MB a second, though the machine was also quieter for that run. A rewrite can
 still be late by about two flushes.
+
+## Since then
+
+The run in memory and the lock are both gone: see [the top](top-tier.md). Backups now build a job's output from inputs that they hold, so the
+second option above became the right one.

@@ -13,7 +13,7 @@
 
 namespace neap::pool {
 
-// Its source is a StoredSource or a table::MemorySource.
+// An engine's is always a StoredSource, of a file that every replica has.
 using Input = table::Input;
 
 struct Job {

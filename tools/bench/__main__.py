@@ -59,7 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, help="of each case (default: 3; 9 for beside-...)")
     parser.add_argument("--first-seed", type=int, default=1, help="each run takes the next")
     parser.add_argument("--window", type=float, default=Setting.window_s, metavar="SECONDS",
-                        help="of beside-...; a shorter one has less data (default: 85)")
+                        help="of the large cases; a shorter one has less data (default: 85)")
     parser.add_argument("--cluster", type=Path, metavar="FOLDER",
                         help="for beside-...: has the cluster.json and credentials of a cluster"
                              " that is running, with no databases")

@@ -100,6 +100,7 @@ def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
 @contextlib.contextmanager
 def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, Load]]:
     """A loaded database of about that many slices; with 0, of default ones."""
+    size = int(size * setting.window_s / Setting.window_s)
     flags = ["--slice-size", size // COMPRESSION // slices] if slices else []
     with one_tenant(setting, *flags) as cluster, load_on(
             setting, cluster, "--tenants", 1, "--size", size, "--value-bytes", 1000,
@@ -126,7 +127,8 @@ def scattered(setting: Setting) -> Figures:
     for name, slices in [("a few", 0), ("3,000", 3000)]:
         with sliced(setting, 3_000_000_000, slices) as (cluster, load):
             files = [0]
-            speed = flat_out(load, 20, lambda: files.append(len(file_sizes(cluster))))
+            speed = flat_out(load, setting.window_s / 3,
+                             lambda: files.append(len(file_sizes(cluster))))
             figures |= {f"{name}: {what}": figure for what, figure in speed.items()}
             figures[f"{name}: slices"] = count = slice_count(cluster)
             figures[f"{name}: most files for each slice"] = max(files) / count
@@ -239,9 +241,10 @@ def churn(setting: Setting) -> Figures:
     with sliced(setting, 3_000_000_000, 0) as (cluster, load):
         live = sum(file_sizes(cluster))
         sizes = [live]
-        figures = flat_out(load, 60, lambda: sizes.append(sum(file_sizes(cluster))))
+        figures = flat_out(load, setting.window_s * 0.7,
+                           lambda: sizes.append(sum(file_sizes(cluster))))
         load.take("read_back")
-    return figures | {"files over live data, median": statistics.median(sizes[20:]) / live,
+    return figures | {"files over live data, median": statistics.median(sizes) / live,
                       "files over live data, most": max(sizes) / live}
 
 
