@@ -14,7 +14,7 @@ from .load import PASSWORD, load_on, tenant_names
 
 NEIGHBOURS = 20
 UNFLUSHED_BYTES = 45_000_000  # Each.
-WINDOW_S = 10
+WINDOW_S = 5
 
 
 def written_bytes(cluster: Cluster) -> int:
@@ -48,7 +48,8 @@ def beside_unflushed(setting: Setting, *command: str) -> Figures:
             neighbours.take("fill")
             subject.take("fill")
             windows = []
-            for busy in [False, True]:
+            for busy in [False, False, True]:  # The first is to warm up.
+                held_bytes = log_bytes(cluster)
                 before = written_bytes(cluster)
                 neighbours.begin("run", seconds=WINDOW_S, rate=2000)
                 time.sleep(1)
@@ -58,10 +59,11 @@ def beside_unflushed(setting: Setting, *command: str) -> Figures:
                 took_s = time.monotonic() - start
                 windows.append((neighbours.end("run")["writes"], written_bytes(cluster) - before))
             neighbours.take("read_back")
-    (calm, calm_bytes), (busy_writes, busy_bytes) = windows
+    _, (calm, calm_bytes), (busy_writes, busy_bytes) = windows
     return {"written, beyond a window with none (MB)": (busy_bytes - calm_bytes) / 1e6,
             "neighbours' slowest write (ms)": busy_writes["max_ms"],
-            "with none (ms)": calm["max_ms"], "it took (s)": took_s}
+            "with none (ms)": calm["max_ms"], "it took (s)": took_s,
+            "the log before it (MB)": held_bytes / 1e6}
 
 
 def small_drop(setting: Setting) -> Figures:
