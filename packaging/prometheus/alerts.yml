@@ -87,6 +87,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} keeps failing."}
 
+      - alert: NeapHostSlow
+        expr: neap_host_slow == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is much slower than its peers, and has stepped aside."}
+
       - alert: NeapInodesLow
         expr: neap_host_disk_free_inodes / neap_host_disk_inodes < 0.1
         for: 5m

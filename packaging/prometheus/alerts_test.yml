@@ -142,6 +142,7 @@ tests:
       - {series: 'neap_host_unreachable_databases{instance="a"}', values: '0x4 2x20'}
       - {series: 'neap_host_disk_full{instance="a",lacks="space"}', values: '0x4 1x20'}
       - {series: 'neap_host_disk_full{instance="b",lacks="inodes"}', values: '0x4 1x20'}
+      - {series: 'neap_host_slow{instance="c"}', values: '0x4 1x20'}
       - {series: 'neap_host_disk_failing{instance="c"}', values: '0x4 1x20'}
       - {series: 'neap_host_disk_free_inodes{instance="a"}', values: '0x24'}
       - {series: 'neap_host_disk_inodes{instance="a"}', values: '0x24'}
@@ -168,6 +169,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: c}
             exp_annotations: {summary: "The disk of c keeps failing."}
+      - eval_time: 7m
+        alertname: NeapHostSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c}
+            exp_annotations: {summary: "c is much slower than its peers, and has stepped aside."}
       - {eval_time: 4m, alertname: NeapInodesLow, exp_alerts: []}
       - eval_time: 12m
         alertname: NeapInodesLow

@@ -47,6 +47,7 @@ struct HostReport {
   Format format = Format::kV1;                  // That it writes.
   std::string disk_trouble;                     // The latest error, if its disk keeps failing.
   std::uint64_t deaths = 0;                     // In a row, each soon after it started.
+  std::string slowness;                         // What is slow, if it has stepped aside for that.
   std::optional<std::uint64_t> verified_bytes;  // Read by `db verify` and the scrub.
   // If it is the controller, the databases none of whose in-sync replicas answer it.
   std::uint64_t unreachable_databases = 0;

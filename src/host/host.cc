@@ -99,6 +99,7 @@ Task<Result<>> Host::Serve() {
   room_keeper_.Start();
   scope_.Spawn(Scrub());
   scope_.Spawn(checkup_.Run());
+  gait_.Start(handlers_);
   co_return Failure(co_await WhenEither(replicas_.Run(handlers_), folder_.Keep()));
 }
 
@@ -129,7 +130,9 @@ void Host::ServePeers() {
       [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
   control::Controller::Serve(
       handlers_, [this] { return room_keeper_.Usage(); },
-      [this] { return checkup_.CheckWorthKeeping(); });
+      [this] {
+        return checkup_.CheckWorthKeeping().and_then([this] { return gait_.CheckWorthKeeping(); });
+      });
 }
 
 // Returns whether the clock changed. Without one, rewrites are asked for at all hours.
@@ -266,7 +269,8 @@ HostReport Host::Report() {
                     .open_file_limit = options_.open_file_limit,
                     .format = runtime_.format(),
                     .disk_trouble = checkup_.trouble(),
-                    .deaths = probation_.deaths()};
+                    .deaths = probation_.deaths(),
+                    .slowness = gait_.trouble()};
   if (const Result<> freeing = context.log.freeing(); !freeing)
     report.log_trouble = freeing.error().message;
   report.verified_bytes = files_.verified_bytes();

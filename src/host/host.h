@@ -10,6 +10,7 @@
 #include "host/directory_copy.h"
 #include "host/enlistment.h"
 #include "host/folder.h"
+#include "host/gait.h"
 #include "host/office.h"
 #include "host/probation.h"
 #include "host/rewrite_log.h"
@@ -84,6 +85,7 @@ class Host {
   RoomKeeper room_keeper_;
   Checkup checkup_{disk_, folder_, rewrites_, replicas_};
   Probation probation_{disk_, replicas_};
+  Gait gait_{replicas_};
   Office office_;
   Router router_;
   std::optional<control::Controller> controller_;

@@ -154,6 +154,7 @@ void CheckFitness(const Survey& survey, Findings& findings) {
   Suspects failing;
   Suspects clogged;
   Suspects dying;
+  Suspects slow;
   for (const HostView& host : survey.hosts) {
     if (!host.report) continue;
     const NodeName& name = host.node.name;
@@ -165,6 +166,10 @@ void CheckFitness(const Survey& survey, Findings& findings) {
           name, 0, Severity::kProblem,
           fmt::format("{} can't free its log, so deleted data stays there: {}.", name, why));
     }
+    if (const std::string& cause = host.report->slowness; !cause.empty()) {
+      slow.Add(name, 0, Severity::kProblem,
+               fmt::format("{} is much slower than its peers: {}.", name, cause));
+    }
     if (const std::uint64_t deaths = host.report->deaths; deaths >= host::Probation::kLeastDeaths) {
       dying.Add(
           name, static_cast<double>(deaths), Severity::kWarning,
@@ -175,6 +180,9 @@ void CheckFitness(const Survey& survey, Findings& findings) {
       findings, "disk errors",
       "Others lead its databases, and spare hosts take over its copies. Mend or replace the disk.");
   clogged.Report(findings, "log", "Make some room on its disk, or mend it.");
+  slow.Report(findings, "slow host",
+              "Writes no longer wait for it, so its databases are a copy short. Mend it, or it "
+              "will be replaced.");
   dying.Report(findings, "deaths",
                "See its log, and the kernel's. If it can't be cured, run `neap host drain`.");
 }

@@ -22,6 +22,8 @@ constexpr Duration kForgiveness = 1min;
 constexpr Duration kHeirSettled = 1s;
 // A handover holds requests back for no longer, even if the catalog is slow to answer.
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kLongestSlowDrain = 2s;
+static_assert(kLongestSlowDrain + kLongestPause < kRequestLimit);
 constexpr Duration kCatalogPause = 500ms;
 
 }  // namespace
@@ -164,7 +166,8 @@ std::vector<NodeName> Membership::NextInSync() const {
 
 std::optional<NodeName> Membership::Heir() const {
   const Condition& own = context_.condition;
-  const bool must_go = own.leaving || own.failing || store_.stripped() || !Wanted(context_.self);
+  const bool must_go =
+      own.leaving || own.failing || own.slow || store_.stripped() || !Wanted(context_.self);
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
@@ -242,7 +245,12 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
 Task<> Membership::HandOver() {
   const std::optional<NodeName> asked = Heir();
   if (!asked || !co_await CatalogAnswers() || !co_await Sounded(*asked)) co_return;
-  const bool quiet = co_await leader_.Pause();
+  bool quiet = co_await leader_.Pause();
+  // A slow host's writes are slow to end too, and serving on is no better than waiting for them.
+  const Uptime given_up = context_.runtime.Now() + kLongestSlowDrain;
+  while (!quiet && context_.condition.slow && context_.runtime.Now() < given_up) {
+    quiet = co_await leader_.Pause();
+  }
   if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
     catalog::Database next = store_.record();
     ++next.config.epoch;

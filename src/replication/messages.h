@@ -21,6 +21,7 @@ struct Condition {
   bool disk_low = false;  // It should be given nothing more to store.
   bool failing = false;   // Its disk keeps failing. Peers are told that it is leaving, too.
   bool unproven = false;  // It keeps dying, so should lead only where no other host can.
+  bool slow = false;  // It is much slower than its peers. They are told that it is leaving, too.
 
   static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr bool kAdvisory = true;

@@ -9,7 +9,7 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   session->last_ping_ = runtime_.Now();
   session->heard_ = ping.heard;
   Condition told = condition_;
-  told.leaving |= told.failing;
+  told.leaving |= told.failing || told.slow;
   channel.Send(Pong{ping.sent, clock_.Read(), told, runtime_.Now()});
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
 }

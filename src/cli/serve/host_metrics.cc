@@ -25,6 +25,7 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
                                     std::pair("inodes", no_inodes)}) {
     metrics.Gauge("disk_full", "1 if its databases refuse to grow.", full, {{"lacks", lacks}});
   }
+  metrics.Gauge("slow", "1 if it has stepped aside for being slow.", !report.slowness.empty());
   metrics.Gauge("disk_failing", "1 if its disk keeps failing.", !report.disk_trouble.empty());
   metrics.Gauge("unreachable_databases",
                 "On the controller, those none of whose in-sync replicas answer.",

@@ -1,0 +1,33 @@
+// host/gauge.h: how long something takes at present, against how long it usually does.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+
+namespace neap::host {
+
+class Gauge {
+ public:
+  // `learn` says whether a rise may become the usual.
+  void Add(Uptime now, Duration sample, bool learn);
+
+  // By how much it has been slower than usual for most of the last few seconds. One hiccup, however
+  // long, adds nothing. Absent without enough recent samples.
+  [[nodiscard]] std::optional<Duration> Excess(Uptime now) const;
+  [[nodiscard]] Duration usual() const { return usual_.value_or(Duration::zero()); }
+
+ private:
+  struct Spell {
+    Uptime began;
+    Duration worst{};
+  };
+
+  [[nodiscard]] std::optional<Duration> Level(Uptime now) const;
+
+  std::deque<Spell> spells_;
+  std::optional<Duration> usual_;
+};
+
+}  // namespace neap::host
