@@ -31,12 +31,15 @@ Task<Result<>> Checkpoints::Write(std::function<bool(const Database&)> chosen, D
   const Uptime due = context_.runtime.Now() + within;
   const Semaphore::Permit permit = co_await context_.files.Acquire();
   std::vector<Database*> owed;
+  std::size_t heavy = 0;
   files::Terms terms{.purpose = files::Purpose::kLog,
                      .within = std::max(due - context_.runtime.Now(), Duration::zero())};
   for (auto& [id, database] : context_.databases) {
     if (!database.owed() || !chosen(database)) continue;
     owed.push_back(&database);
-    if (!database.erased) terms.write_bytes += context_.owner.UnflushedBytes(id);
+    if (database.erased) continue;
+    terms.write_bytes += context_.owner.UnflushedBytes(id);
+    heavy += context_.owner.UnflushedBytes(id) > kLightBytes ? 1 : 0;
   }
   if (owed.empty()) co_return {};
   // Large copies must leave the log's margin to its commits.
@@ -50,8 +53,10 @@ Task<Result<>> Checkpoints::Write(std::function<bool(const Database&)> chosen, D
     renamed.push_back(owed[i]);
     co_return {};
   };
+  // A heavy one grows while it waits, and the errand spaces out their pieces in any case.
   const std::size_t needed =
-      1 + (owed.size() * kCheckpointTime / (std::min(within, kLongestInSingleFile) + 1us));
+      std::max<std::size_t>(heavy, 1) +
+      (owed.size() * kCheckpointTime / (std::min(within, kLongestInSingleFile) + 1us));
   const Result<> written =
       co_await ForEach(owed.size(), std::min(needed, kMostAtOnce), write, AfterFailure::kGoOn);
   NEAP_CO_TRY(co_await context_.disk.SyncFolder(kCheckpointFolder));

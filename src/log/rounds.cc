@@ -33,6 +33,8 @@ constexpr Duration kReviewEvery = 1s;
 // second. Each comes sooner if the log fills.
 constexpr Duration kAskingTime = 10s;
 constexpr double kPressureToCopy = 2;
+// Of the limit: what may be left after a flush, and be copied rather than flushed in turn.
+constexpr std::uint64_t kCopiedShare = 128;
 constexpr Duration kFlushPoll = 20ms;
 
 }  // namespace
@@ -186,8 +188,10 @@ Task<Result<>> Rounds::AwaitFlushes() {
       const bool owed = database != nullptr && database->owed() && !database->erased;
       const std::uint64_t bytes = owed ? context_.owner.UnflushedBytes(id) : 0;
       const bool flushed = bytes < std::exchange(seen.unflushed_bytes, bytes);
-      if (flushed || bytes <= std::min(Checkpoints::kLightBytes, LimitBytes() / 64))
-        ready.insert(id);
+      const std::uint64_t small = LimitBytes() / kCopiedShare;
+      if (bytes <= (flushed ? small : std::min(Checkpoints::kLightBytes, small))) ready.insert(id);
+      // Much may have come during a long flush. Less will during the next, which is shorter.
+      if (flushed) seen.asked = false;
     }
     for (const DbId id : ready) awaited.erase(id);
     AskForFlushes(awaited, of_all);
@@ -228,11 +232,16 @@ double Rounds::Pressure() const {
 }
 
 Duration Rounds::TimeLeft() const {
-  if (context_.segments.weight() >= LimitBytes()) return Duration::zero();
   const Uptime now = context_.runtime.Now();
+  // At this rate, the next round is needed so long after this one began.
+  const double filled = static_cast<double>(context_.segments.WeightAfter(round_->boundary) + 1) /
+                        static_cast<double>(1 + (LimitBytes() / 2));
+  const Duration until_full =
+      Scale(1s, std::min(ToSeconds(now - round_->began + 1ms) * (1 - filled) / filled,
+                         ToSeconds(kUnhurried)));
   const Uptime due =
       std::min(round_->due.value_or(now + kUnhurried), wanted_by_.value_or(Uptime::max()));
-  return std::max(due - now, Duration::zero());
+  return std::max(std::min(due - now, until_full), Duration::zero());
 }
 
 Task<Result<>> Rounds::FreeSegments() {
