@@ -1,8 +1,9 @@
 """What an operator does when the cluster cannot safely go on alone."""
 
 import shutil
+from pathlib import Path
 
-from harness import PASSWORD, refusal
+from harness import PASSWORD, neap, refusal
 from resp import Connection, is_error
 from tenants import fill, holds, live_writes, serves
 from tools.local_cluster import wait_until
@@ -132,3 +133,21 @@ def test_the_last_copy_leads_only_when_an_operator_accepts_loss(cluster):
 
     assert cluster.json("db", "accept-loss", "acme", "--yes")["primary"] == "host-0"
     assert holds(cluster.redis("acme"), data)
+
+
+def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):
+    client = cluster.create("acme")
+    data = fill(client, 100)
+    cluster.run("db", "purge", "acme", "--wait")
+    client.set("logged", "only")
+    for host in cluster.nodes("host"):
+        folder = Path(host["dir"])
+        for entry in list(folder.iterdir()):
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+        wait_until(lambda: any(folder.glob("checkpoints/*")) and any(folder.glob("files/*")))
+        wait_until(lambda: neap("db", "verify", "acme", "--cluster", cluster.file,
+                                check=False).returncode == 0)
+    cluster.kill("host")
+    cluster.up()
+    wait_until(lambda: serves(cluster.redis("acme")))
+    assert holds(cluster.redis("acme"), data) and cluster.redis("acme").exists("logged")
