@@ -160,6 +160,7 @@ Task<> FileFolder::RemoveDurably(std::string path, std::uint64_t size_bytes,
     // If the folder itself has vanished, so has the file.
     if (removed || removed.error().kind == ErrorKind::kNotFound) co_return;
     Rare<"files: removal retried">();
+    ++mishaps_;
     spdlog::warn("cannot remove {} yet: {}", path, removed.error().message);
     co_await io::Sleep(runtime_, kDiskRetryDelay);
   }

@@ -51,7 +51,7 @@ class FileFolder {
   void Hasten(DbId db, Duration within);
   Task<> WaitRemoved(DbId db);
 
-  // How many files have been found damaged, or given up half written.
+  // How many files have been found damaged, given up half written, or not removed.
   [[nodiscard]] std::uint64_t mishaps() const { return mishaps_; }
   void ReportDamage(DbId db, FileId id);
   void OnDamage(std::function<void(DbId, FileId)> callback) { on_damage_ = std::move(callback); }
