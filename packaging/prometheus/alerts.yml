@@ -3,11 +3,39 @@
 groups:
   - name: neap
     rules:
+      # These work out what `neap status` does: see src/insight/pool.cc.
+      - record: neap:pool_load:bytes_per_second
+        # Periodic rewrites count for no less than they are about to need.
+        expr: >
+          sum by (kind) (neap_host_pool_load_bytes_per_second{kind!="periodic"})
+          or (sum by (kind) (neap_host_pool_load_bytes_per_second{kind="periodic"}) >
+              scalar(sum(neap_host_rewrite_load_bytes_per_second) - sum(neap_host_spared_load_bytes_per_second)))
+          or label_replace(
+              sum(neap_host_rewrite_load_bytes_per_second) - (sum(neap_host_spared_load_bytes_per_second) or vector(0)),
+              "kind", "periodic", "", "")
+
       - record: neap:pool_fullness:ratio
         # A worker that has yet to measure itself is taken to be like the others.
         expr: >
-          sum(neap_host_rewrite_load_bytes_per_second)
+          sum(neap:pool_load:bytes_per_second)
           / (avg(neap_worker_capacity_bytes_per_second) * count(neap_worker_slots))
+
+      - record: neap:pool_workers:steady
+        expr: ceil(1.2 * sum(neap:pool_load:bytes_per_second) / avg(neap_worker_capacity_bytes_per_second))
+
+      - record: neap:pool_workers:catch_up
+        expr: >
+          ceil(
+            (1.8 * max(sum(neap_host_rewrite_load_bytes_per_second) or neap:pool_load:bytes_per_second{kind="periodic"})
+             + (sum(neap:pool_load:bytes_per_second{kind!="periodic"}) or vector(0)))
+            / avg(neap_worker_capacity_bytes_per_second))
+          > neap:pool_workers:steady or neap:pool_workers:steady
+
+      # For an autoscaler. It is negative when there are workers to spare.
+      - record: neap:pool_workers:to_add
+        expr: >
+          ((neap:pool_workers:catch_up and on () sum(neap_host_catch_up_bytes + neap_host_late_databases) > 0)
+           or neap:pool_workers:steady) - count(neap_worker_slots)
 
       - alert: NeapNodesDown
         expr: count(up{job="neap"} == 0) > 0
@@ -58,10 +86,10 @@ groups:
         annotations: {summary: "No worker answers."}
 
       - alert: NeapPoolTooSmall
-        expr: neap:pool_fullness:ratio > 1 / 1.8
+        expr: neap:pool_fullness:ratio and neap:pool_workers:catch_up > count(neap_worker_slots)
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "Rewrites need {{ $value | humanizePercentage }} of the pool."}
+        annotations: {summary: "Jobs need {{ $value | humanizePercentage }} of the pool."}
 
       - alert: NeapCatalogUnreachable
         expr: avg(neap_host_catalog_reachable) < 0.5

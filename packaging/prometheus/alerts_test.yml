@@ -66,7 +66,7 @@ tests:
         alertname: NeapPoolTooSmall
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Rewrites need 100% of the pool."}
+            exp_annotations: {summary: "Jobs need 100% of the pool."}
       - {eval_time: 79m, alertname: NeapPurgeLate, exp_alerts: []}
       - eval_time: 90m
         alertname: NeapPurgeLate
@@ -193,3 +193,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "2 versions are running."}
+
+  - name: The pool is sized by all of its work
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_rewrite_load_bytes_per_second{instance="a"}', values: '1000x20'}
+      - {series: 'neap_host_spared_load_bytes_per_second{instance="a"}', values: '200x20'}
+      - {series: 'neap_host_pool_load_bytes_per_second{instance="a",kind="periodic"}', values: '0x9 900x10'}
+      - {series: 'neap_host_pool_load_bytes_per_second{instance="a",kind="merges"}', values: '200x20'}
+      - {series: 'neap_host_catch_up_bytes{instance="a"}', values: '0x9 5x10'}
+      - {series: 'neap_host_late_databases{instance="a"}', values: '0x20'}
+      - {series: 'neap_worker_capacity_bytes_per_second{instance="c"}', values: '100x20'}
+      - {series: 'neap_worker_slots{instance="c"}', values: '4x20'}
+    promql_expr_test:
+      - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 5m, exp_samples: [{value: 1000}]}
+      - {expr: 'sum(neap:pool_workers:to_add)', eval_time: 5m, exp_samples: [{value: 11}]}
+      - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 15m, exp_samples: [{value: 1100}]}
+      - {expr: 'sum(neap:pool_workers:to_add)', eval_time: 15m, exp_samples: [{value: 19}]}

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kShortestInterval = 1s;
 constexpr Duration kLongestInterval = std::chrono::days(3650);
-constexpr std::uint64_t kSmallestSlice = 4 * kKiB;
 constexpr std::uint64_t kLargestSlice = 64 * kGiB;
 constexpr std::size_t kLongestPassword = 512;
 

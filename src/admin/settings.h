@@ -8,6 +8,8 @@
 
 namespace neap::admin {
 
+inline constexpr std::uint64_t kSmallestSlice = 4 * kKiB;
+
 // What is absent stays as it is.
 struct SettingsChange {
   std::optional<Duration> interval;

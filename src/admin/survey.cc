@@ -17,7 +17,10 @@ constexpr std::size_t kHostsAtOnce = 32;
 template <class Message, class NodeView, class Reply>
 Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views,
                        Reply NodeView::* reply) {
-  for (const NodeName& name : cluster.Names(role)) views.push_back({cluster.nodes().at(name)});
+  for (const NodeName& name : cluster.Names(role)) {
+    const catalog::Node& node = cluster.nodes().at(name);
+    if (role == Role::kHost || !node.draining) views.push_back({node});
+  }
   return ForEach(views.size(), kCallsAtOnce, [&, reply](std::size_t i) -> Task<Result<>> {
     NodeView& view = views[i];
     view.exchange.asked = cluster.runtime().WallTime();

@@ -198,7 +198,8 @@ Task<Result<>> Catalog::Register(Node node) {
   if (runtime_.format() > Format::kV1) NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
   co_return co_await Edit<std::optional<Node>>(layout::NodeKey(node.name),
                                                [&](auto& stored) -> Result<> {
-                                                 if (stored) node.draining = stored->draining;
+                                                 if (stored && node.role == Role::kHost)
+                                                   node.draining = stored->draining;
                                                  stored = node;
                                                  return {};
                                                });

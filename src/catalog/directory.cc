@@ -50,7 +50,7 @@ const std::vector<Address>& Directory::workers() const {
   if (!workers_) {
     workers_.emplace();
     for (const auto& [name, node] : nodes_) {
-      if (node.role == Role::kWorker) workers_->push_back(node.peer);
+      if (node.role == Role::kWorker && !node.draining) workers_->push_back(node.peer);
     }
   }
   return *workers_;

@@ -4,21 +4,34 @@
 
 namespace neap::catalog {
 
-Task<> Registration::Keep(io::Runtime& runtime, Catalog& catalog, Directory& directory, Node self) {
+Task<> Registration::Keep(Directory& directory) {
+  // The last process's withdrawal may land after this one has registered.
+  const auto withdrawn = [&] {
+    const Node* const listed = directory.Find(self_.name);
+    return listed != nullptr && listed->draining;
+  };
   co_await directory.WaitReady();
   while (true) {
     const std::uint64_t listings = directory.listings();
     for (bool warned = false;; warned = true) {
-      const Result<> registered = co_await catalog.Register(self);
+      const Result<> registered = co_await catalog_.Register(self_);
       if (registered) break;
       if (!warned) spdlog::warn("cannot register yet: {}", registered.error().message);
-      co_await io::Sleep(runtime, runtime.random().Between(200ms, 1s));
+      co_await io::Sleep(runtime_, runtime_.random().Between(200ms, 1s));
     }
     done_ = true;
-    while (directory.listings() == listings || directory.Removed(self.name)) {
+    if (withdrawn()) co_await io::WaitAtMost(runtime_, 1s, directory.changed());
+    while (!withdrawn() && (directory.listings() == listings || directory.Removed(self_.name))) {
       co_await directory.changed().Wait();
     }
   }
+}
+
+Task<> Registration::Withdraw() {
+  scope_.Cancel();
+  // A worker that went back to the last release would not clear the mark.
+  if (runtime_.format() < Format::kV2) co_return;
+  std::ignore = co_await io::WithTimeout(runtime_, 1s, catalog_.SetDraining(self_.name, true));
 }
 
 }  // namespace neap::catalog

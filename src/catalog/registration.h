@@ -2,6 +2,8 @@
 //
 // A lost catalog is rebuilt from what the hosts remember, and one that has restarted since knows of
 // no workers. So a worker registers again whenever its watch is lost, unless it has been removed.
+//
+// One that stops marks itself as draining, so that no host asks it, and no command misses it.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -11,16 +13,22 @@ namespace neap::catalog {
 
 class Registration {
  public:
-  Registration(io::Runtime& runtime, Catalog& catalog, Directory& directory, Node self) {
-    scope_.Spawn(Keep(runtime, catalog, directory, std::move(self)));
+  Registration(io::Runtime& runtime, Catalog& catalog, Directory& directory, Node self)
+      : runtime_(runtime), catalog_(catalog), self_(std::move(self)) {
+    scope_.Spawn(Keep(directory));
   }
 
   // Whether it has succeeded once.
   [[nodiscard]] bool done() const { return done_; }
+  // Gives up after a moment: hosts soon learn by themselves that a worker has gone.
+  Task<> Withdraw();
 
  private:
-  Task<> Keep(io::Runtime& runtime, Catalog& catalog, Directory& directory, Node self);
+  Task<> Keep(Directory& directory);
 
+  io::Runtime& runtime_;
+  Catalog& catalog_;
+  Node self_;
   bool done_ = false;
   Scope scope_;
 };

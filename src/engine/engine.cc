@@ -203,6 +203,8 @@ Task<Result<Salvaged>> Engine::Salvage(std::vector<FileId> files) {
 
 std::size_t Engine::memory_bytes() const { return parts_->memtables.memory_bytes(); }
 
+bool Engine::throttled() const { return parts_->throttle.engaged(); }
+
 EngineReport Engine::Report() const {
   const Context& context = parts_->context;
   const Instant now = context.journal.Now();
@@ -215,6 +217,7 @@ EngineReport Engine::Report() const {
       const Instant next = parts_->agenda.NextRewrite(*slice);
       const Instant purged = slice->state.purged_through;
       family.bytes += SizeBytes(slice->runs);
+      report.largest_slice_bytes = std::max(report.largest_slice_bytes, SizeBytes(slice->runs));
       family.runs += slice->runs.size();
       ++family.slices;
       family.purged_through = std::min(family.purged_through.value_or(purged), purged);

@@ -81,6 +81,8 @@ class Engine {
 
   // Of unflushed writes.
   [[nodiscard]] std::size_t memory_bytes() const;
+  // Whether it is slowing writers.
+  [[nodiscard]] bool throttled() const;
   // These two visit every slice.
   [[nodiscard]] EngineReport Report() const;
   // Supposes that the pool refuses nothing, and that no more is written.

@@ -28,6 +28,12 @@ std::vector<pool::Input> Inputs(const Runs& runs) {
   return inputs;
 }
 
+pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
+  if (cause == schedule::Cause::kPeriodic) return pool::Purpose::kPeriodic;
+  if (cause == schedule::Cause::kErasure) return pool::Purpose::kErasure;
+  return slice.wasteful ? pool::Purpose::kDeadSpace : pool::Purpose::kSplit;
+}
+
 }  // namespace
 
 Jobs::Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
@@ -77,6 +83,7 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   job.slices = {Inputs(inputs)};
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
+  done.tab->Keep();
 
   Counters& counters = context_.shared.counters;
   ++counters.merges;
@@ -104,6 +111,8 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
     due = std::min(due, SteeringOf(context_, family).Due(held.state));
   }
 
+  job.purpose = PurposeOf(cause, *slices.front());
+
   // No merge can touch reserved runs, so with a pile of them this rewrite is the urgent merge.
   const bool urgent = cause == schedule::Cause::kWrites ||
                       std::any_of(slices.begin(), slices.end(), [](const SliceRef& slice) {
@@ -120,6 +129,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
       SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
   NEAP_CO_TRY(co_await editor_.Install(
       Rewritten{slices, inputs, done.outputs, state, reservation->moment.index}));
+  done.tab->Keep(reservation->moment.time - states.front().purged_through);
 
   Counters& counters = context_.shared.counters;
   const bool by_writes = cause == schedule::Cause::kWrites;
@@ -189,7 +199,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, std::optional<Expiry>
     co_return Fail(ErrorKind::kUnavailable, "the pool is full");
   }
 
-  Done done{.load = outcome->load};
+  Done done{.load = outcome->load, .tab = outcome->tab};
   std::vector<FileInfo> files;
   for (const pool::Output& output : outcome->outputs) {
     done.outputs.push_back(

@@ -38,6 +38,7 @@ class Jobs {
   struct Done {
     Runs outputs;
     schedule::Load load;
+    std::shared_ptr<pool::Ledger::Tab> tab;
   };
 
   Task<Result<>> MergeInPool(SliceRef slice, Runs inputs, Ask ask);

@@ -41,6 +41,7 @@ struct EngineReport {
   // The longest that any slice is past both its deadline and its turn in a catch-up.
   Duration held_up{};
   std::uint64_t dead_bytes = 0;  // Of its files, from a sample.
+  std::uint64_t largest_slice_bytes = 0;
 
   static constexpr std::size_t kFieldsInV1 = 12;
   static constexpr bool kAdvisory = true;

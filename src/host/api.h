@@ -53,6 +53,8 @@ struct HostReport {
   std::uint64_t unreachable_databases = 0;
   std::vector<tenancy::Shortage> shortages;
   std::string log_trouble;  // Why it can't free its log, if it can't.
+  pool::Spending spending;
+  double nominal_bytes_per_s = 0;  // The bytes of each database that it leads, over its interval.
 };
 
 struct DescribeHost {

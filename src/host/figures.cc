@@ -37,7 +37,6 @@ void Count(Census& census, const Replica& replica, Instant now) {
   census.catch_up_bytes += report.catch_up_bytes;
   for (const engine::FamilyReport& family : report.families) {
     census.bytes += family.bytes;
-    census.load_bytes_per_s += static_cast<double>(family.bytes) / ToSeconds(interval);
     const Duration age = now - family.purged_through.value_or(now);
     census.oldest_purge = std::max(census.oldest_purge, ToSeconds(age) / ToSeconds(interval));
   }

@@ -15,7 +15,6 @@ struct Census {
   std::uint64_t slowed = 0;
   std::uint64_t late = 0;
   std::uint64_t bytes = 0;
-  double load_bytes_per_s = 0;
   std::uint64_t due_bytes = 0;
   std::uint64_t catch_up_bytes = 0;
   double oldest_purge = 0;  // The age of the least purged slice, in intervals.

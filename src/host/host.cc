@@ -278,8 +278,12 @@ HostReport Host::Report() {
   report.shortages = shares_.Shortages();
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
-    if (replica->primary() != nullptr) ++report.primaries;
+    if (replica->primary() == nullptr) continue;
+    ++report.primaries;
+    report.nominal_bytes_per_s +=
+        static_cast<double>(FileBytes(*replica)) / ToSeconds(replica->record().settings.interval);
   }
+  report.spending = pool_.spending();
   return report;
 }
 

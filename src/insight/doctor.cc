@@ -25,9 +25,6 @@ using Findings = std::vector<Finding>;
 
 constexpr Duration kSlowSync = 50ms;
 constexpr double kLowDiskShare = 0.1;
-// A catch-up after a long outage is spread for a pool of this many times the average load.
-constexpr double kLeastHeadroom = 1.8;
-constexpr double kWantedHeadroom = 2;
 constexpr std::size_t kLeastHerd = 5;
 
 // Those that failed one check. The finding tells of the worst, and names them all.
@@ -236,17 +233,6 @@ void CheckPool(const Health& health, Findings& findings) {
     findings.push_back({Severity::kWarning, "paused", "The pool is paused, so nothing is purged.",
                         "Run `neap pool resume`."});
   }
-  const double fullness = health.fullness().value_or(0);
-  if (fullness * kLeastHeadroom <= 1) return;
-  findings.push_back(
-      {fullness >= 1 ? Severity::kProblem : Severity::kWarning, "pool",
-       fmt::format(
-           "Rewrites need {}/s on average, and the pool can do {}/s: {}.", FormatSize(health.load),
-           FormatSize(*pool.capacity),
-           fullness >= 1 ? "it can't keep deadlines" : "too little to catch up after an outage"),
-       fmt::format("Run {} workers like these instead of {}, raise `--worker-rate`, or lengthen "
-                   "the interval.",
-                   std::ceil(kWantedHeadroom * fullness * static_cast<double>(pool.up)), pool.up)});
 }
 
 // `place` names something that fails as one, or is empty if a host's is not known.
@@ -383,6 +369,7 @@ std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
 std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   Findings findings = FindFaults(survey, health);
   std::ranges::copy(Ailments(health), std::back_inserter(findings));
+  std::ranges::copy(CheckPoolSize(survey, health.pool), std::back_inserter(findings));
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);

@@ -20,7 +20,10 @@ void AddPurge(Health& health, const DatabaseView& view) {
   const purge::Account account = view.Account();
   health.most_overdue = std::max(health.most_overdue, account.Overdue());
   if (account.InDoubt()) health.in_doubt.push_back({view.record.name, view.WhyOverdue()});
-  if (purge == Purge::kLate) health.late.push_back({view.record.name, view.WhyOverdue()});
+  if (purge == Purge::kLate) {
+    if (health.late.empty()) health.hindrance = HindranceTo(view, health.pool);
+    health.late.push_back({view.record.name, view.WhyOverdue()});
+  }
   if (purge == Purge::kCatchingUp)
     health.catching_up.push_back({view.record.name, view.WhyOverdue()});
 
@@ -36,7 +39,6 @@ void AddService(Health& health, const DatabaseView& view) {
   ++health.databases;
   if (!view.Measured()) ++health.unmeasured;
   health.bytes += view.Bytes();
-  health.load += static_cast<double>(view.Bytes()) / ToSeconds(record.settings.interval);
   if (!view.serving()) {
     health.unavailable.push_back({record.name, view.WhyNotServing()});
   } else if (view.LiveCopies() < record.wanted.size()) {
@@ -67,7 +69,8 @@ void PredictEnd(Health& health) {
     // The slices that are not in the backlog go on coming due meanwhile.
     const auto bytes = static_cast<double>(backlog.bytes);
     const double others = std::max(0.0, 1 - (bytes / static_cast<double>(health.bytes)));
-    cleared += Scale(1s, bytes / (*capacity - (health.load * others)));
+    const Load& load = health.pool.load;
+    cleared += Scale(1s, bytes / (*capacity - load.Total() + (load.work.periodic * (1 - others))));
   }
   backlog.ends = std::max(backlog.ends.value_or(cleared), cleared);
 }
@@ -125,34 +128,6 @@ Trouble Silence(const NodeName& name, std::string_view error) {
 
 }  // namespace
 
-std::string PoolHealth::WhyStopped() const {
-  if (up == 0) return "no worker is up";
-  return paused ? "the pool is paused" : "";
-}
-
-PoolHealth AssessPool(const admin::Survey& survey) {
-  PoolHealth pool{.workers = survey.workers.size(), .paused = survey.settings.pool_paused};
-  double measured_capacity = 0;
-  std::uint64_t measured_slots = 0;
-  for (const admin::WorkerView& worker : survey.workers) {
-    if (!worker.stats || worker.stats->draining) continue;
-    ++pool.up;
-    pool.slots += worker.stats->slots;
-    pool.running += worker.stats->running;
-    pool.queued += worker.stats->queued;
-    if (!worker.stats->capacity_bytes_per_s) continue;
-    measured_capacity += *worker.stats->capacity_bytes_per_s;
-    measured_slots += worker.stats->slots;
-  }
-  if (pool.up == 0) pool.capacity = 0;
-  // A worker that has just started is taken to be like the others.
-  if (measured_slots > 0) {
-    pool.capacity =
-        measured_capacity * static_cast<double>(pool.slots) / static_cast<double>(measured_slots);
-  }
-  return pool;
-}
-
 Purge PurgeOf(const DatabaseView& view) {
   if (const purge::Account account = view.Account(); account.Overdue() == Duration::zero()) {
     const bool able = view.away.empty() && (view.serving() || view.record.dropped);
@@ -165,7 +140,7 @@ Purge PurgeOf(const DatabaseView& view) {
 
 std::optional<double> Health::fullness() const {
   if (!measured() || pool.capacity.value_or(0) <= 0) return std::nullopt;
-  return load / *pool.capacity;
+  return pool.load.Total() / *pool.capacity;
 }
 
 std::vector<Finding> Ailments(const Health& health) {
@@ -184,6 +159,7 @@ std::vector<Finding> Ailments(const Health& health) {
     findings.push_back({severity, topic, fmt::format("{} {}: {}.", name, predicate, why),
                         fmt::format("Run `neap why {}`.", name)});
     for (const Trouble& trouble : *troubles) findings.back().names.push_back(trouble.name);
+    if (troubles == &health.late && health.hindrance) health.hindrance->Explain(findings.back());
   }
   return findings;
 }

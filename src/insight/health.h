@@ -8,6 +8,7 @@
 
 #include "admin/survey.h"
 #include "insight/finding.h"
+#include "insight/pool.h"
 
 namespace neap::insight {
 
@@ -15,23 +16,6 @@ struct Trouble {
   std::string name;
   std::string why;
 };
-
-// Of the workers that answered.
-struct PoolHealth {
-  std::size_t workers = 0;
-  std::size_t up = 0;
-  std::uint64_t slots = 0;
-  std::uint64_t running = 0;
-  std::uint64_t queued = 0;
-  bool paused = false;
-  // Input bytes a second. Absent while no worker has a cap or has done enough to tell.
-  std::optional<double> capacity;
-
-  // Why no rewrite can run, as a clause. Empty if they can.
-  [[nodiscard]] std::string WhyStopped() const;
-};
-
-[[nodiscard]] PoolHealth AssessPool(const admin::Survey& survey);
 
 enum class Purge : std::uint8_t {
   kKept,
@@ -68,14 +52,13 @@ struct Health {
   Purge purge = Purge::kKept;  // The worst.
   std::string why_at_risk;
   std::vector<Trouble> late;
-  std::vector<Trouble> in_doubt;  // Neither known to be late, nor to be on time.
+  std::optional<Hindrance> hindrance;  // To the first of those, if it is waiting for the pool.
+  std::vector<Trouble> in_doubt;       // Neither known to be late, nor to be on time.
   std::vector<Trouble> catching_up;
   Duration most_overdue{};
   std::uint64_t due_bytes = 0;
   Backlog backlog;
 
-  // Each database's bytes over its interval, summed: bytes a second.
-  double load = 0;
   // The one that most of the fleet's bytes have.
   Duration interval{};
   PoolHealth pool;

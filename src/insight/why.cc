@@ -18,10 +18,7 @@ std::string BringBack(const DatabaseView& view) {
   return fmt::format("Bring back {}", fmt::join(view.away, " and "));
 }
 
-std::string PoolRemedy(const PoolHealth& pool) {
-  if (pool.up == 0) return "No worker is up. Start them.";
-  return "Add workers or raise `--worker-rate`; `neap doctor` says how many are needed.";
-}
+constexpr const char* kNoWorkers = "No worker is up. Start them.";
 
 void ExplainService(const DatabaseView& view, Findings& findings) {
   const catalog::Database& record = view.record;
@@ -64,7 +61,7 @@ std::string QuotaRemedy(const DatabaseView& view, const PoolHealth& pool) {
         "Delete a twentieth of its data or more, or run `neap db set {} --max-bytes`.",
         view.record.name);
   }
-  if (pool.up == 0) return PoolRemedy(pool);
+  if (pool.up == 0) return kNoWorkers;
   return fmt::format("Wait: about {} of it is dead, and the pool reclaims that unasked.",
                      FormatSize(engine.dead_bytes));
 }
@@ -72,10 +69,9 @@ std::string QuotaRemedy(const DatabaseView& view, const PoolHealth& pool) {
 void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& findings) {
   if (view.engine() == nullptr) return;
   if (const std::string& why = view.engine()->why_slowed; !why.empty()) {
-    findings.push_back({Severity::kProblem, "stalled",
-                        fmt::format("Its writes are held back: {}.", why),
-                        pool.up == 0 ? PoolRemedy(pool)
-                                     : "Run `neap doctor`, which checks the pool and the disks."});
+    findings.push_back(
+        {Severity::kProblem, "stalled", fmt::format("Its writes are held back: {}.", why),
+         pool.up == 0 ? kNoWorkers : "Run `neap doctor`, which checks the pool and the disks."});
   }
   const std::uint64_t quota = view.record.settings.max_bytes;
   if (quota > 0 && view.Bytes() + view.engine()->unflushed_bytes >= quota) {
@@ -100,10 +96,10 @@ std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
   const engine::EngineReport* engine = view.engine();
   const bool due = engine != nullptr && engine->due_slices > 0;
   if (due && pool.paused) return "Run `neap pool resume`.";
-  if (due && pool.up == 0) return PoolRemedy(pool);
+  if (due && pool.up == 0) return kNoWorkers;
   // Before blaming a pool that runs: some slice is often due, and no rewrite reaches such a host.
   if (!view.away.empty()) return BringBack(view) + ", or run `neap host remove` and wipe the disk.";
-  if (due) return PoolRemedy(pool);
+  if (const std::optional<Hindrance> hindrance = HindranceTo(view, pool)) return hindrance->cure;
   return view.serving() ? "Old files go within moments. If this lasts, run `neap doctor`."
                         : "It catches up once it serves.";
 }
@@ -116,6 +112,7 @@ void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& fi
                         fmt::format("Its purge is {} late: {}.", FormatDuration(view.Overdue()),
                                     view.WhyOverdue()),
                         LateRemedy(view, pool)});
+    if (const auto hindrance = HindranceTo(view, pool)) hindrance->Explain(findings.back());
   } else if (account.InDoubt()) {
     findings.push_back({Severity::kWarning, "unknown",
                         fmt::format("How far it is purged is unknown: {}.", view.WhyOverdue()),

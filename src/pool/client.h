@@ -22,6 +22,10 @@ class Client {
   // After a failure, a refusal or cancellation, no output is left.
   Task<Result<Outcome>> Run(Job job);
 
+  // Whether the database has no job that has started. While it has, each call holds back its new
+  // jobs for a moment, so repeat it until it says yes.
+  [[nodiscard]] bool WindDown(DbId db);
+
   [[nodiscard]] Spending spending() const { return commons_.ledger.Report(); }
 
  private:
@@ -29,6 +33,7 @@ class Client {
   // However many jobs are due, these bound the connections and the offers in memory. There is one
   // for each share, for erasures and for each order of size, so that none waits behind another.
   std::map<std::tuple<schedule::Share, bool, int>, Semaphore> gates_;
+  std::map<DbId, Uptime> held_until_;
 };
 
 }  // namespace neap::pool

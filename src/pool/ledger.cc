@@ -1,6 +1,7 @@
 #include "pool/ledger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace neap::pool {
 namespace {
@@ -62,6 +63,7 @@ Spending Ledger::Report() const {
 }
 
 Ledger::Tab::~Tab() {
+  if (started_) ledger_.started_.erase(ledger_.started_.find(db_));
   if (kept_ || bytes_ == 0) return;
   const Uptime now = ledger_.runtime_.Now();
   const Duration window = WindowOf(kThrownAway, interval_);
@@ -73,6 +75,7 @@ Ledger::Tab::~Tab() {
 }
 
 void Ledger::Tab::Reach(std::uint64_t bytes) {
+  if (!std::exchange(started_, true)) ledger_.started_.insert(db_);
   if (bytes <= bytes_) return;
   const auto more = static_cast<double>(bytes - bytes_);
   bytes_ = bytes;

@@ -7,8 +7,10 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string_view>
 
+#include "base/ids.h"
 #include "io/runtime.h"
 
 namespace neap::pool {
@@ -67,23 +69,25 @@ class Ledger {
   // One attempt's account. Its work was thrown away, unless Keep is called before it is destroyed.
   class Tab {
    public:
-    Tab(Ledger& ledger, Purpose purpose, Duration interval)
-        : ledger_(ledger), purpose_(purpose), interval_(interval) {}
+    Tab(Ledger& ledger, DbId db, Purpose purpose, Duration interval)
+        : ledger_(ledger), db_(db), purpose_(purpose), interval_(interval) {}
     Tab(const Tab&) = delete;
     Tab& operator=(const Tab&) = delete;
     ~Tab();
 
-    // The worker has taken in this much in all.
+    // The job has started, and the worker has taken in this much in all.
     void Reach(std::uint64_t bytes);
     // `age` is that of the slices, if the job rewrote them.
     void Keep(Duration age = {});
 
    private:
     Ledger& ledger_;
+    DbId db_;
     Purpose purpose_;
     Duration interval_;
     std::uint64_t bytes_ = 0;
     std::map<Column::Key, double> booked_;
+    bool started_ = false;
     bool kept_ = false;
   };
 
@@ -91,6 +95,8 @@ class Ledger {
   explicit Ledger(const io::Runtime& runtime) : runtime_(runtime), opened_(runtime.Now()) {}
 
   [[nodiscard]] Spending Report() const;
+  // Whether work would be thrown away if the database's jobs were cancelled now.
+  [[nodiscard]] bool AtStake(DbId db) const { return started_.contains(db); }
 
  private:
   [[nodiscard]] Column::Key KeyFor(Duration window) const;
@@ -100,6 +106,7 @@ class Ledger {
   Work bytes_;
   std::array<Column, kKindsOfWork.size()> columns_;
   Column spared_;
+  std::multiset<DbId> started_;  // One for each open tab.
 };
 
 }  // namespace neap::pool

@@ -41,8 +41,8 @@ class Placement::Try {
       : line(std::move(given)),
         attempt(std::in_place, placement.commons_.runtime, placement.commons_.store, *line,
                 placement.job_),
-        tab(std::make_shared<Ledger::Tab>(placement.commons_.ledger, placement.job_.purpose,
-                                          placement.job_.claim.interval)),
+        tab(std::make_shared<Ledger::Tab>(placement.commons_.ledger, placement.job_.claim.tenant,
+                                          placement.job_.purpose, placement.job_.claim.interval)),
         runtime_(placement.commons_.runtime) {
     scope_.Spawn(Drive(std::move(offer), placement.ended_));
     scope_.Spawn(Count());
@@ -82,7 +82,7 @@ class Placement::Try {
   Task<> Count() {
     while (!outcome) {
       const std::uint64_t bytes = std::max(marks_.back().bytes, progress().taken_bytes.value_or(0));
-      tab->Reach(bytes);
+      if (progress().started) tab->Reach(bytes);
       if (Spent() - marks_.back().spent >= kPulse / 2) marks_.push_back({Spent(), bytes});
       if (marks_.size() > kMarks) marks_.pop_front();
       co_await progress().changed.Wait();

@@ -76,7 +76,7 @@ Task<> Membership::Step() {
     co_await Enlist();
   } else if (record.accept_loss_on && !Blocked()) {
     co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
-  } else if (Heir() && leader_.Lighten()) {
+  } else if (Heir() && leader_.FinishJobs() && leader_.Lighten()) {
     co_await (turn ? HandOver() : AwaitTurn());
   } else {
     turn.reset();

@@ -21,6 +21,8 @@ class Membership {
     virtual void OnRequiredChanged() = 0;
     // Holds new requests back until Resume, and waits for those in flight. False if they take long.
     virtual Task<bool> Pause() = 0;
+    // False while jobs in the pool are worth waiting for. A handover would throw them away.
+    virtual bool FinishJobs() = 0;
     virtual void Resume() = 0;
 
    protected:

@@ -21,6 +21,8 @@ constexpr Duration kDrainLimit = 150ms;
 constexpr std::size_t kLightShare = 16;
 constexpr Duration kLightenLimit = 1s;
 constexpr Duration kLightenAgain = 10s;
+// Longer than a paced job takes, and less than a command waits for a move.
+constexpr Duration kFinishLimit = 100s;
 
 }  // namespace
 
@@ -212,6 +214,21 @@ bool Primary::Lighten() {
   }
   context_.files.errands().Hurry(store_.id(), files::Purpose::kFlush);
   return scope_.empty() || now - *lightened_ >= kLightenLimit;
+}
+
+bool Primary::FinishJobs() {
+  const Condition& own = context_.condition;
+  const bool suffering = own.leaving || own.failing || own.unproven || store_.stripped() ||
+                         !serving() || engine_.throttled();
+  const Uptime now = context_.runtime.Now();
+  if (suffering || now - finishing_.value_or(now) >= kFinishLimit) return true;
+  if (context_.engines.pool.WindDown(store_.id())) {
+    finishing_.reset();
+    return true;
+  }
+  Rare<"replication: a handover waited for a job">();
+  finishing_ = finishing_.value_or(now);
+  return false;
 }
 
 Task<bool> Primary::Pause() {

@@ -69,6 +69,7 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnRecordHeard(catalog::Database record) override { heard_(std::move(record)); }
   void OnRequiredChanged() override;
   bool Lighten() override;
+  bool FinishJobs() override;
   Task<bool> Pause() override;
   void Resume() override;
 
@@ -92,6 +93,7 @@ class Primary final : engine::Journal, Membership::Leader {
   bool paused_ = false;
   Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
   std::optional<Uptime> lightened_;  // When Lighten last began a flush.
+  std::optional<Uptime> finishing_;  // Since when a handover has waited for jobs.
 
   Signal committed_;
   Signal readiness_;

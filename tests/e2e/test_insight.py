@@ -78,7 +78,9 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     store(cluster, "acme", 1000)
     status = cluster.json("status")
     assert status["pool"]["capacity_bytes_per_s"] == 2 << 20
-    load = status["databases"]["bytes"] / 20
+    kinds = status["pool"]["load_by_kind"]
+    assert kinds["periodic"] == pytest.approx(status["databases"]["bytes"] / 20, rel=0.1)
+    load = sum(kinds.values())
     assert status["pool"]["fullness"] == pytest.approx(load / (2 << 20))
     assert status["purge"]["catch_up_ends"] is None
 

@@ -89,11 +89,12 @@ void Cluster::Start(std::size_t host, Options options) {
   on.Spawn(RunToExit(on, *hosts_[host], exits_[host]));
 }
 
-void Cluster::StartWorker(std::uint64_t rate_bytes_per_s) {
+pool::Worker& Cluster::StartWorker(std::uint64_t rate) {
   const pool::Worker::Options options{.address = NodeOf(worker(), catalog::Role::kWorker).peer,
-                                      .rate_bytes_per_s = rate_bytes_per_s};
-  worker().Spawn(
-      Ignore(worker().Start<pool::Worker>(worker().runtime(), worker().network(), options).Run()));
+                                      .rate_bytes_per_s = rate};
+  auto& started = worker().Start<pool::Worker>(worker().runtime(), worker().network(), options);
+  worker().Spawn(Ignore(started.Run()));
+  return started;
 }
 
 void Cluster::Change(const std::function<void(catalog::Database&)>& change) {

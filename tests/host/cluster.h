@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "host/host.h"
+#include "pool/worker.h"
 #include "sim/world.h"
 
 namespace neap::host {
@@ -40,7 +41,7 @@ class Cluster {
   [[nodiscard]] Options OptionsOf(std::size_t host);
   // Why the machine's host stopped by itself. Empty if it has not, since it was last started.
   [[nodiscard]] const std::string& exit(std::size_t host) const { return exits_[host]; }
-  void StartWorker(std::uint64_t rate_bytes_per_s = 0);
+  pool::Worker& StartWorker(std::uint64_t rate = 0);
   void Change(const std::function<void(catalog::Database&)>& change);
   // Cuts a host off from the other hosts and the catalog, but not from clients.
   void CutOff(std::size_t host);

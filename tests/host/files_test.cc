@@ -238,7 +238,7 @@ TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
     world.RunFor(world.random().Between(0ms, 5ms));
     const std::size_t victim = round % 4;
     (victim == 3 ? cluster.worker() : cluster.machine(victim)).Kill();
-    victim == 3 ? cluster.StartWorker() : cluster.Start(victim);
+    victim == 3 ? void(cluster.StartWorker()) : cluster.Start(victim);
     ASSERT_TRUE(cluster.Settle());
   }
   ExpectOnlyLiveFiles(cluster);

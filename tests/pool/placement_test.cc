@@ -225,7 +225,7 @@ TEST_F(PlacementTest, TheLedgerShowsEachKindOverItsWindow) {
   Ledger ledger(hosts_[0].runtime);
   world_.RunFor(3h);
   const auto book = [&](Purpose purpose, bool kept) {
-    Ledger::Tab tab(ledger, purpose, 10h);
+    Ledger::Tab tab(ledger, DbId{1}, purpose, 10h);
     tab.Reach(36'000);
     if (kept) tab.Keep(5h);
   };

@@ -3,6 +3,7 @@
 #include "admin/recovery.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
+#include "cli/operate/pool_load.h"
 
 namespace neap::cli {
 namespace {
@@ -35,6 +36,7 @@ struct SetOptions : OperatingOptions {
   std::optional<Duration> replace_after;
   std::optional<std::uint32_t> replicas;
   admin::SettingsChange defaults;
+  bool yes = false;
 };
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
@@ -45,7 +47,12 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
     return admin::CheckInterval(settings.office_hours, settings.defaults.interval,
                                 "a new database");
   };
-  co_return (co_await ChangeSettings(cluster, change)).map(Describe);
+  NEAP_CO_LET(const std::string cost,
+              co_await WeighChange(cluster, std::nullopt, options.defaults, options.yes));
+  NEAP_CO_LET(Outcome outcome, (co_await ChangeSettings(cluster, change)).map(Describe));
+  if (!cost.empty())
+    outcome.text += "\nExisting databases keep their own settings. If all had these:\n" + cost;
+  co_return outcome;
 }
 
 struct RebuildOptions : OperatingOptions {
@@ -101,6 +108,7 @@ void AddClusterCommands(CLI::App& neap) {
   set.command.add_option("--replicas", set.options.replicas, "Copies of each new database")
       ->check(CLI::Range(2U, kMostReplicas));
   AddSettingsFlags(set.command, set.options.defaults);
+  AddYesFlag(set.command, set.options.yes);
   AddTimeoutFlag(set.command, set.options);
 
   CLI::App& catalog = AddGroup(neap, "catalog", "Recover from the loss of etcd's data");

@@ -9,6 +9,7 @@
 #include "admin/verify.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
+#include "cli/operate/pool_load.h"
 
 namespace neap::cli {
 namespace {
@@ -82,6 +83,7 @@ struct SetOptions : NamedOptions {
   admin::DatabaseChange change;
   std::optional<std::string> password;
   bool generate_password = false;
+  bool yes = false;
 };
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
@@ -96,9 +98,12 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
     co_return Fail(ErrorKind::kInvalid,
                    "name something to set. `neap db set --help` lists the flags");
   }
+  NEAP_CO_LET(const std::string cost,
+              co_await WeighChange(cluster, options.name, change.settings, options.yes));
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
   NEAP_CO_LET(Outcome outcome,
               co_await Done(cluster, std::move(record), fmt::format("Changed {}.", options.name)));
+  outcome.text += cost;
   if (options.generate_password) {
     outcome.json["password"] = password.generated;
     outcome.text += fmt::format("Its password is now {}\n", password.generated);
@@ -117,6 +122,7 @@ void AddSet(CLI::App& db) {
               "How long the old password keeps working")
       ->default_str("0s");
   command.add_flag("--unpin", options.change.unpin, "Let balancing undo an earlier `db move`");
+  AddYesFlag(command, options.yes);
 }
 
 struct MoveOptions : NamedOptions {

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
+#include "cli/operate/pool_load.h"
 
 namespace neap::cli {
 namespace {
@@ -21,9 +22,15 @@ double Total(const Forecast& forecast) {
   return std::reduce(forecast.outlook.demand.begin(), forecast.outlook.demand.end());
 }
 
+// What the work that writes cause leaves for periodic rewrites.
+double Room(const Health& health) {
+  const insight::Load& load = health.pool.load;
+  return std::max(health.pool.capacity.value_or(0) - (load.Total() - load.work.periodic), 0.0);
+}
+
 std::optional<Duration> LongestWait(const Forecast& forecast, const Health& health) {
-  if (!health.fullness()) return std::nullopt;
-  return forecast.LongestWait(*health.pool.capacity);
+  if (!health.fullness() || Room(health) <= 0) return std::nullopt;
+  return forecast.LongestWait(Room(health));
 }
 
 std::string Chart(const Forecast& forecast, double capacity) {
@@ -70,13 +77,20 @@ std::string AsText(const Forecast& forecast, const Health& health) {
     table.Add({"Pool", "none of it will run: " + stopped});
   } else if (const std::optional<Duration> wait = LongestWait(forecast, health)) {
     table.Add(
-        {"Pool", fmt::format("{}/s; {}", FormatSize(*health.pool.capacity),
+        {"Pool", fmt::format("{}/s, of which other work leaves {}/s; {}",
+                             FormatSize(*health.pool.capacity), FormatSize(Room(health)),
                              *wait == 0s ? "demand stays below that"
                                          : "rewrites would wait up to " + FormatDuration(*wait))});
   } else {
-    table.Add({"Pool", "its speed is not yet measured"});
+    table.Add({"Pool",
+               health.fullness() ? "other work takes all of it" : "its speed is not yet measured"});
   }
-  return Chart(forecast, health.pool.capacity.value_or(0)) + "\n" + table.Text();
+  if (const insight::Load& load = health.pool.load; load.Total() > 0) {
+    table.Add(
+        {"Load", fmt::format("{}/s lately: {}", FormatSize(load.Total()), KindsClause(load))});
+    table.Add({"Size", SizesClause(health.pool)});
+  }
+  return Chart(forecast, Room(health)) + "\n" + table.Text();
 }
 
 Task<Result<Outcome>> Predict(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -105,6 +119,7 @@ Json ForecastJson(const Forecast& forecast, const Health& health) {
           {"bytes", Total(forecast)},
           {"peak_over_average", schedule::PeakOverAverage(forecast.outlook.demand)},
           {"capacity_bytes_per_s", OrNull(health.pool.capacity)},
+          {"load_by_kind", WorkJson(health.pool.load.work)},
           {"longest_wait_s", wait ? Json(ToSeconds(*wait)) : Json()},
           {"missing_databases", health.unavailable.size()},
           {"missing_hosts", forecast.missing_hosts},

@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
+#include "cli/operate/pool_load.h"
 #include "insight/doctor.h"
 
 namespace neap::cli {
@@ -55,9 +57,10 @@ std::string BacklogClause(const Health& health) {
 
 std::string PoolClause(const Health& health) {
   const insight::PoolHealth& pool = health.pool;
-  const std::string need = health.measured() ? fmt::format("rewrites need {}/s",
-                                                           AtLeast(health, FormatSize(health.load)))
-                                             : "its load is unknown";
+  const std::string need =
+      health.measured()
+          ? fmt::format("its jobs need {}/s", AtLeast(health, FormatSize(pool.load.Total())))
+          : "its load is unknown";
   if (pool.up == 0) return "no worker is up; " + need;
   const std::string paused = pool.paused ? "paused; " : "";
   if (!health.measured()) return paused + need;
@@ -150,10 +153,14 @@ std::vector<Table::Row> Headlines(const Health& health) {
                                   {"Purge", PurgeClause(health)}};
   if (health.backlog.bytes > 0) rows.push_back({"Catch-up", BacklogClause(health)});
   rows.push_back({"Pool", PoolClause(health)});
+  if (health.measured() && pool.load.Total() > 0) {
+    rows.back().back() += fmt::format(" ({})", KindsClause(pool.load));
+    rows.push_back({"Size", SizesClause(pool)});
+  }
   rows.push_back(
       {"Workers",
        fmt::format("{} of {} up; {} of {} slots busy, {} queued{}", pool.up, pool.workers,
-                   pool.running, pool.slots, pool.queued,
+                   std::ceil(pool.slots_in_use), pool.slots, pool.queued,
                    health.measured() ? "; " + FormatSize(health.due_bytes) + " due" : "")});
   rows.push_back(
       {"Hosts", fmt::format("{} of {} up", health.hosts - health.hosts_down.size(), health.hosts)});
@@ -165,41 +172,45 @@ Json HealthJson(const Health& health) {
   constexpr std::array kPurgeStates = {"kept", "at risk", "catching up", "late"};
   const insight::PoolHealth& pool = health.pool;
   const auto if_measured = [&](auto figure) { return health.measured() ? Json(figure) : Json(); };
-  return {{"time", TimeJson(health.time)},
-          {"databases",
-           {{"total", health.databases},
-            {"complete", health.complete},
-            {"serving", health.serving()},
-            {"degraded", health.degraded},
-            {"unmeasured", health.unmeasured},
-            {"bytes", if_measured(health.bytes)},
-            {"unavailable", TroublesJson(health.unavailable)},
-            {"slowed", TroublesJson(health.slowed)},
-            {"unflushed", TroublesJson(health.unflushed)}}},
-          {"purge",
-           {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
-            {"late", TroublesJson(health.late)},
-            {"unknown", TroublesJson(health.in_doubt)},
-            {"catching_up", health.catching_up.size()},
-            {"most_late_s", ToSeconds(health.most_overdue)},
-            {"due_bytes", if_measured(health.due_bytes)},
-            {"overdue_bytes", if_measured(health.backlog.bytes)},
-            {"catch_up_ends", TimeJson(health.backlog.ends)}}},
-          {"pool",
-           {{"workers", pool.workers},
-            {"up", pool.up},
-            {"slots", pool.slots},
-            {"running", pool.running},
-            {"queued", pool.queued},
-            {"paused", pool.paused},
-            {"load_bytes_per_s", if_measured(health.load)},
-            {"capacity_bytes_per_s", OrNull(pool.capacity)},
-            {"fullness", OrNull(health.fullness())}}},
-          {"hosts",
-           {{"total", health.hosts},
-            {"up", health.hosts - health.hosts_down.size()},
-            {"down", TroublesJson(health.hosts_down)}}},
-          {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
+  return {
+      {"time", TimeJson(health.time)},
+      {"databases",
+       {{"total", health.databases},
+        {"complete", health.complete},
+        {"serving", health.serving()},
+        {"degraded", health.degraded},
+        {"unmeasured", health.unmeasured},
+        {"bytes", if_measured(health.bytes)},
+        {"unavailable", TroublesJson(health.unavailable)},
+        {"slowed", TroublesJson(health.slowed)},
+        {"unflushed", TroublesJson(health.unflushed)}}},
+      {"purge",
+       {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
+        {"late", TroublesJson(health.late)},
+        {"unknown", TroublesJson(health.in_doubt)},
+        {"catching_up", health.catching_up.size()},
+        {"most_late_s", ToSeconds(health.most_overdue)},
+        {"due_bytes", if_measured(health.due_bytes)},
+        {"overdue_bytes", if_measured(health.backlog.bytes)},
+        {"catch_up_ends", TimeJson(health.backlog.ends)}}},
+      {"pool",
+       {{"workers", pool.workers},
+        {"up", pool.up},
+        {"slots", pool.slots},
+        {"running", pool.running},
+        {"queued", pool.queued},
+        {"paused", pool.paused},
+        {"load_bytes_per_s", if_measured(pool.load.Total())},
+        {"load_by_kind", if_measured(WorkJson(pool.load.work))},
+        {"workers_for_steady_running", if_measured(OrNull(pool.WorkersFor(pool.load.Steady())))},
+        {"workers_for_a_catch_up", if_measured(OrNull(pool.WorkersFor(pool.load.CatchUp())))},
+        {"capacity_bytes_per_s", OrNull(pool.capacity)},
+        {"fullness", OrNull(health.fullness())}}},
+      {"hosts",
+       {{"total", health.hosts},
+        {"up", health.hosts - health.hosts_down.size()},
+        {"down", TroublesJson(health.hosts_down)}}},
+      {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
 }
 
 Result<Outcome> StatusOf(const admin::Survey& survey) {

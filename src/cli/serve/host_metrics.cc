@@ -43,13 +43,26 @@ void AddCensus(Metrics& metrics, const host::Census& census) {
   metrics.Gauge("slowed_databases", "Those whose writes are held back.", census.slowed);
   metrics.Gauge("late_databases", "Those with a rewrite that is later than promised.", census.late);
   metrics.Gauge("led_bytes", "One copy of the databases that it leads.", census.bytes);
-  metrics.Gauge("rewrite_load_bytes_per_second", "Each one's bytes over its interval.",
-                census.load_bytes_per_s);
   metrics.Gauge("due_bytes", "Slices whose rewrite is due and not finished.", census.due_bytes);
   metrics.Gauge("catch_up_bytes", "Slices that are overdue since an outage.",
                 census.catch_up_bytes);
   metrics.Gauge("purge_age_ratio", "The age of its least purged slice, in intervals.",
                 census.oldest_purge);
+}
+
+void AddPool(Metrics& metrics, const host::HostReport& report) {
+  const pool::Spending& spending = report.spending;
+  metrics.Gauge("rewrite_load_bytes_per_second",
+                "The bytes of each database that it leads, over its interval.",
+                report.nominal_bytes_per_s);
+  metrics.Gauge("spared_load_bytes_per_second", "The part of that which other jobs have done.",
+                spending.spared_bytes_per_s);
+  for (const auto& [name, amount] : pool::kKindsOfWork) {
+    const prometheus::Labels kind = {{"kind", std::string(name)}};
+    metrics.Gauge("pool_load_bytes_per_second", "The input that workers have lately taken from it.",
+                  spending.bytes_per_s.*amount, kind);
+    metrics.Count("pool_input_bytes", "The same, since it started.", spending.bytes.*amount, kind);
+  }
 }
 
 void AddTenants(Metrics& metrics, const redis::Counters& counters) {
@@ -113,6 +126,7 @@ std::string HostMetrics(const host::HostReport& report, const host::Census& cens
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
   AddCensus(metrics, census);
+  AddPool(metrics, report);
   AddTenants(metrics, report.tenants);
   AddEngines(metrics, report.engines);
   AddReplication(metrics, report.replication);

@@ -33,6 +33,8 @@ std::string FormatMetrics(const pool::WorkerStats& stats) {
   metrics.Times("job_duration", "From taking a slot to finishing.", stats.job_times);
   metrics.Gauge("slots", "Jobs that can run at once.", stats.slots);
   metrics.Gauge("running_jobs", "Jobs that are running.", stats.running);
+  metrics.Gauge("slots_in_use", "Fewer than those, if hosts are pacing them.",
+                stats.slots_in_use.value_or(0));
   metrics.Gauge("queued_jobs", "Jobs admitted and waiting for a slot.", stats.queued);
   metrics.Gauge("rate_limit_bytes", "The cap on input in a second, or 0.", stats.rate_bytes_per_s);
   for (const auto& [kind, jobs, bytes] :
@@ -67,7 +69,10 @@ class WorkerService final : public Service {
     return worker_.Run();
   }
 
-  Task<> HandOver() override { return worker_.Drain(kDrainLimit); }
+  Task<> HandOver() override {
+    if (registration_) co_await registration_->Withdraw();
+    co_await worker_.Drain(kDrainLimit);
+  }
 
   [[nodiscard]] bool ready() override { return registration_ && registration_->done(); }
   Task<std::string> ReportMetrics() override { co_return FormatMetrics(worker_.stats()); }

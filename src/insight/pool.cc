@@ -1,0 +1,251 @@
+#include "insight/pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/units.h"
+
+namespace neap::insight {
+namespace {
+
+using admin::DatabaseView;
+
+// docs/pool.md#sizing has the runs behind these two.
+constexpr double kSteadyHeadroom = 1.2;
+constexpr double kCatchUpHeadroom = 1.8;
+// A slice is split at twice the slice size, and its job may have to share a worker.
+constexpr double kSlicesInUsualLateness = 4;
+
+double Nominal(const DatabaseView& view, Duration interval) {
+  return static_cast<double>(view.Bytes()) / ToSeconds(interval);
+}
+
+Load LoadOf(const admin::Survey& survey) {
+  Load load;
+  double led = 0;
+  double spared = 0;
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report) continue;
+    load.work.Add(host.report->spending.bytes_per_s);
+    spared += host.report->spending.spared_bytes_per_s;
+    led += host.report->nominal_bytes_per_s;
+  }
+  for (const DatabaseView& view : survey.databases) {
+    if (!view.record.dropped) load.nominal += Nominal(view, view.record.settings.interval);
+  }
+  // The survey may have only one database, and the hosts leave out those that nobody leads.
+  load.nominal = std::max(load.nominal, led);
+  load.work.periodic = std::max(load.work.periodic, load.nominal - spared);
+  return load;
+}
+
+std::uint64_t LargestSlice(const DatabaseView& view) {
+  if (view.engine() == nullptr) return 0;
+  std::uint64_t largest = view.engine()->largest_slice_bytes;
+  // A host of format 1 does not say.
+  for (const engine::FamilyReport& family : view.engine()->families) {
+    if (family.slices > 0) largest = std::max(largest, family.bytes / family.slices);
+  }
+  return largest;
+}
+
+// How long a job takes, if that is more than a rewrite may be late.
+std::optional<Duration> TooLong(std::uint64_t bytes, Duration interval, const PoolHealth& pool) {
+  if (pool.job_speed.value_or(0) <= 0) return std::nullopt;
+  const Duration takes = Scale(1s, static_cast<double>(bytes) / *pool.job_speed);
+  if (takes <= std::max<Duration>(Scale(interval, schedule::kUsualLateness), 1s))
+    return std::nullopt;
+  return takes;
+}
+
+std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& pool) {
+  const Duration interval = view.record.settings.interval;
+  const std::optional<Duration> takes = TooLong(LargestSlice(view), interval, pool);
+  if (!takes) return std::nullopt;
+  const double fits =
+      *pool.job_speed * ToSeconds(interval) * schedule::kUsualLateness / kSlicesInUsualLateness;
+  const std::uint64_t slice_bytes =
+      std::bit_floor(std::max(static_cast<std::uint64_t>(fits), admin::kSmallestSlice));
+  const std::string smaller = slice_bytes < view.record.settings.slice_bytes
+                                  ? fmt::format("Run `neap db set {} --slice-size {}`",
+                                                view.record.name, FormatSize(slice_bytes))
+                                  : "Wait for its slices to be split";
+  return Hindrance{
+      fmt::format("A slice of {} has {} and takes a worker {}, which is {:.2f} of its interval.",
+                  view.record.name, FormatSize(LargestSlice(view)), FormatDuration(*takes),
+                  ToSeconds(*takes) / ToSeconds(interval)),
+      fmt::format("{}, or {}. More workers would not help.", smaller,
+                  pool.capped ? "raise `--worker-rate`" : "lengthen the interval")};
+}
+
+std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::string_view cannot) {
+  const std::optional<std::uint64_t> workers = pool.WorkersFor(needed);
+  if (!workers || *pool.capacity >= needed) return std::nullopt;
+  const std::uint64_t catch_up = *pool.WorkersFor(pool.load.CatchUp());
+  return Hindrance{
+      fmt::format("The pool has {}/s of work on average, and can do {}/s: too little to {}.",
+                  FormatSize(pool.load.Total()), FormatSize(*pool.capacity), cannot),
+      fmt::format(
+          "Run {} workers like these instead of {}{}, {}or lengthen the interval.", *workers,
+          pool.up,
+          catch_up > *workers ? fmt::format(" ({} to catch up after an outage)", catch_up) : "",
+          pool.capped ? "raise `--worker-rate`, " : "")};
+}
+
+std::optional<Hindrance> TooSmallForDeadlines(const PoolHealth& pool) {
+  return TooSmall(pool, pool.load.Steady(), "keep deadlines");
+}
+
+}  // namespace
+
+double Load::Steady() const { return kSteadyHeadroom * Total(); }
+
+double Load::CatchUp() const {
+  const double by_writes = Total() - work.periodic;
+  return std::max(Steady(), (kCatchUpHeadroom * std::max(nominal, work.periodic)) + by_writes);
+}
+
+std::string PoolHealth::WhyStopped() const {
+  if (up == 0) return "no worker is up";
+  return paused ? "the pool is paused" : "";
+}
+
+std::optional<std::uint64_t> PoolHealth::WorkersFor(double bytes_per_s) const {
+  if (capacity.value_or(0) <= 0) return std::nullopt;
+  const double needed = std::ceil(bytes_per_s / *capacity * static_cast<double>(up));
+  return static_cast<std::uint64_t>(std::max(needed, 1.0));
+}
+
+PoolHealth AssessPool(const admin::Survey& survey) {
+  PoolHealth pool{.workers = survey.workers.size(),
+                  .paused = survey.settings.pool_paused,
+                  .load = LoadOf(survey)};
+  double measured_capacity = 0;
+  std::uint64_t measured_slots = 0;
+  std::vector<double> speeds;
+  for (const admin::WorkerView& worker : survey.workers) {
+    if (!worker.stats || worker.stats->draining) continue;
+    const pool::WorkerStats& stats = *worker.stats;
+    ++pool.up;
+    pool.slots += stats.slots;
+    pool.running += stats.running;
+    pool.slots_in_use += stats.slots_in_use.value_or(stats.running);
+    pool.queued += stats.queued;
+    if (stats.job_bytes_per_s) speeds.push_back(*stats.job_bytes_per_s);
+    if (!stats.capacity_bytes_per_s) continue;
+    measured_capacity += *stats.capacity_bytes_per_s;
+    measured_slots += stats.slots;
+    pool.capped |= *stats.capacity_bytes_per_s == static_cast<double>(stats.rate_bytes_per_s);
+  }
+  if (pool.up == 0) pool.capacity = 0;
+  // A worker that has just started is taken to be like the others.
+  if (measured_slots > 0) {
+    pool.capacity =
+        measured_capacity * static_cast<double>(pool.slots) / static_cast<double>(measured_slots);
+  }
+  std::ranges::sort(speeds);
+  if (!speeds.empty()) pool.job_speed = speeds[speeds.size() / 2];
+  return pool;
+}
+
+std::vector<Finding> CheckPoolSize(const admin::Survey& survey, const PoolHealth& pool) {
+  std::vector<Finding> findings;
+  if (const auto small = TooSmallForDeadlines(pool)) {
+    findings.push_back({Severity::kProblem, "pool", small->cause, small->cure});
+  } else if (const auto tight = TooSmall(pool, pool.load.CatchUp(), "catch up after an outage")) {
+    findings.push_back({Severity::kWarning, "pool", tight->cause, tight->cure});
+  }
+
+  std::vector<const DatabaseView*> slow;
+  for (const DatabaseView& view : survey.databases) {
+    if (TooLong(LargestSlice(view), view.record.settings.interval, pool)) slow.push_back(&view);
+  }
+  if (slow.empty()) return findings;
+  std::ranges::sort(slow, std::greater(), [](const DatabaseView* view) {
+    return static_cast<double>(LargestSlice(*view)) / ToSeconds(view->record.settings.interval);
+  });
+  const Hindrance worst = *LongJobs(*slow.front(), pool);
+  findings.push_back({Severity::kWarning, "jobs", worst.cause, worst.cure});
+  for (const DatabaseView* view : slow) findings.back().names.push_back(view->record.name);
+  return findings;
+}
+
+std::optional<Hindrance> HindranceTo(const DatabaseView& view, const PoolHealth& pool) {
+  const bool due = view.engine() != nullptr && view.engine()->due_slices > 0;
+  if (!due || !view.away.empty() || !pool.WhyStopped().empty()) return std::nullopt;
+  const std::optional<Hindrance> small = TooSmallForDeadlines(pool);
+  const std::optional<Hindrance> slow = LongJobs(view, pool);
+  if (small && slow)
+    return Hindrance{small->cause + " " + slow->cause, small->cure + " Then: " + slow->cure};
+  if (small || slow) return small ? *small : *slow;
+  if (pool.queued > 0) {
+    return Hindrance{
+        "The pool is large enough on average, but many slices have come due together.",
+        "Nothing: they spread out again by themselves. More workers would clear them sooner."};
+  }
+  return Hindrance{
+      "The pool has room for it.",
+      fmt::format("Look at the disks and the network of {}, its primary, and of its backups.",
+                  view.record.config.primary)};
+}
+
+Cost CostOf(const admin::SettingsChange& change, const admin::Survey& survey) {
+  const PoolHealth pool = AssessPool(survey);
+  double more_per_s = 0;
+  double at_once = 0;
+  Duration soonest = Duration::max();
+  std::optional<Duration> long_job;
+  for (const DatabaseView& view : survey.databases) {
+    const engine::Settings& now = view.record.settings;
+    if (view.record.dropped) continue;
+    const Duration interval = change.interval.value_or(now.interval);
+    const std::uint64_t slice_bytes = change.slice_bytes.value_or(now.slice_bytes);
+    more_per_s += Nominal(view, interval) - Nominal(view, now.interval);
+    const bool splits = slice_bytes < now.slice_bytes && LargestSlice(view) / 2 >= slice_bytes;
+    const double overdue = std::max(1 - (ToSeconds(interval) / ToSeconds(now.interval)), 0.0);
+    at_once += static_cast<double>(view.Bytes()) * (splits ? 1 : overdue);
+    if (splits || overdue > 0) soonest = std::min(soonest, interval);
+    const auto job = [&](std::uint64_t slice, Duration every) {
+      return TooLong(std::min(view.Bytes(), slice), every, pool);
+    };
+    if (!job(now.slice_bytes, now.interval))
+      long_job = std::max(long_job, job(slice_bytes, interval));
+  }
+
+  const double before = pool.load.Total();
+  const double after = std::max(before + more_per_s, 0.0);
+  Cost cost{
+      fmt::format("The pool's load goes from {}/s to {}/s", FormatSize(before), FormatSize(after))};
+  const double capacity = pool.capacity.value_or(0);
+  if (capacity > 0) {
+    cost.text += fmt::format(": from {:.0f}% full to {:.0f}%", 100 * before / capacity,
+                             100 * after / capacity);
+    cost.affordable = more_per_s <= 0 || kSteadyHeadroom * after <= capacity;
+  }
+  cost.text += ".";
+  if (!cost.affordable)
+    cost.text += fmt::format(" That needs {} workers, and {} are up.",
+                             *pool.WorkersFor(kSteadyHeadroom * after), pool.up);
+  if (at_once >= 1) {
+    cost.text += fmt::format(" About {} must be rewritten at once", FormatSize(at_once));
+    if (capacity > after) {
+      const Duration takes = Scale(1s, at_once / (capacity - after));
+      cost.text += fmt::format(", which takes the rest of the pool {}", FormatDuration(takes));
+      cost.affordable &= takes <= soonest;
+    } else if (capacity > 0) {
+      cost.affordable = false;
+    }
+    cost.text += ".";
+  }
+  if (long_job) {
+    cost.text += fmt::format(" A rewrite will take {}, which is over {} of the interval.",
+                             FormatDuration(*long_job), schedule::kUsualLateness);
+    cost.affordable = false;
+  }
+  return cost;
+}
+
+}  // namespace neap::insight

@@ -1,0 +1,76 @@
+// insight/pool.h: what the pool can do, all that it has to do, and how large it should be.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "admin/settings.h"
+#include "admin/survey.h"
+#include "insight/finding.h"
+
+namespace neap::insight {
+
+// In input bytes a second. packaging/prometheus/alerts.yml works out the same.
+struct Load {
+  [[nodiscard]] double Total() const { return work.Total(); }
+  // The capacity that keeps the usual bound on lateness.
+  [[nodiscard]] double Steady() const;
+  // The capacity that keeps the bound after an outage that leaves every slice overdue.
+  [[nodiscard]] double CatchUp() const;
+
+  // As the hosts measured it. Periodic rewrites count for no less than they are about to need.
+  pool::Work work;
+  double nominal = 0;  // Each database's bytes over its interval.
+};
+
+// Of the workers that answered.
+struct PoolHealth {
+  std::size_t workers = 0;
+  std::size_t up = 0;
+  std::uint64_t slots = 0;
+  std::uint64_t running = 0;
+  double slots_in_use = 0;
+  std::uint64_t queued = 0;
+  bool paused = false;
+  // Input bytes a second, of all workers and of one job. Absent while no worker has a cap or has
+  // done enough to tell.
+  std::optional<double> capacity;
+  std::optional<double> job_speed;
+  bool capped = false;  // `--worker-rate` is what limits a job.
+  Load load;
+
+  // Why no rewrite can run, as a clause. Empty if they can.
+  [[nodiscard]] std::string WhyStopped() const;
+  // How many workers like these have that capacity, if their own is known.
+  [[nodiscard]] std::optional<std::uint64_t> WorkersFor(double bytes_per_s) const;
+};
+
+[[nodiscard]] PoolHealth AssessPool(const admin::Survey& survey);
+
+// Of a pool that runs: that it is too small, and that some database's jobs take too long.
+[[nodiscard]] std::vector<Finding> CheckPoolSize(const admin::Survey& survey,
+                                                 const PoolHealth& pool);
+
+// What keeps a database's due rewrites from a pool that runs. `why` and `doctor` both say this.
+struct Hindrance {
+  void Explain(Finding& finding) const {
+    finding.what += " " + cause;
+    finding.remedy = cure;
+  }
+
+  std::string cause;  // A sentence.
+  std::string cure;
+};
+// Absent if none is due, or if a host that is away comes first.
+[[nodiscard]] std::optional<Hindrance> HindranceTo(const admin::DatabaseView& view,
+                                                   const PoolHealth& pool);
+
+// What a new interval or slice size for all of the survey's databases would ask of the pool.
+struct Cost {
+  std::string text;        // Sentences.
+  bool affordable = true;  // Or at least no worse than now.
+};
+[[nodiscard]] Cost CostOf(const admin::SettingsChange& change, const admin::Survey& survey);
+
+}  // namespace neap::insight
