@@ -111,7 +111,7 @@ Task<Result<Outcome>> Attempt::Run(Offer offer) {
   }
   NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
   co_return Outcome{reply->refused, reply->load,      std::move(outputs),
-                    nullptr,        reply->occupancy, reply->too_slow};
+                    nullptr,        reply->occupancy, reply->bytes_per_s};
 }
 
 void Attempt::On(Started /*message*/) {

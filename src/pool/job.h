@@ -46,9 +46,9 @@ struct Outcome {
   schedule::Load load;  // Of the worker that did the job, or the least of those that refused.
   std::vector<Output> outputs;       // In key order.
   std::shared_ptr<Ledger::Tab> tab;  // Unless it was refused. Keep it once the output is in use.
-  // From a worker that refused: see Offer::Reply.
+  // See Offer::Reply.
   double occupancy = 0;
-  bool too_slow = false;
+  std::optional<double> bytes_per_s;
 };
 
 }  // namespace neap::pool

@@ -24,10 +24,10 @@ constexpr int kShareOfAllowance = 8;
 constexpr Duration kLongestPatience = 30s;
 // And only to one that would do all of it this many times sooner. Sharing a worker costs less.
 constexpr int kLeastGain = 2;
-// Once this many workers have said that they could not, it runs this many times as long before it
-// asks again.
-constexpr int kDeclines = 2;
-constexpr int kQuietStretch = 4;
+// A worker this many times slower than is usual gets a long job only as a last resort.
+constexpr double kCrawl = 4;
+constexpr int kChoosyRescues = 3;  // Offers that ask for full speed, before any slot will do.
+constexpr Duration kRecently = 20s;
 constexpr std::size_t kMarks =
     4;  // Of progress, about a pulse apart, by which its speed is judged.
 constexpr double kSlowestStretch = 1e4;
@@ -56,7 +56,8 @@ class Placement::Try {
   // How much longer it would need, at the speed of its last few seconds.
   [[nodiscard]] Duration Needs(std::uint64_t input_bytes) {
     const Mark& last = marks_.back();
-    const Duration taken = std::max(last.spent, Spent() - kPulse) - marks_.front().spent;
+    if (Spent() - last.spent >= 2 * kPulse) return Scale(kPulse, kSlowestStretch);
+    const Duration taken = last.spent - marks_.front().spent;
     const double times = static_cast<double>(input_bytes - std::min(input_bytes, last.bytes)) /
                          static_cast<double>(last.bytes - marks_.front().bytes + 1);
     // One that has all of its input may still be far from done.
@@ -147,7 +148,13 @@ Task<std::unique_ptr<Placement::Try>> Placement::Ask(std::unique_ptr<Line> line,
   Offer offer = offer_;
   offer.claim.due_in -= commons_.runtime.Now() - claimed_;
   offer.claim.may_wait = may_wait;
-  offer.within = within;
+  offer.may_share = within && ++rescues_ > kChoosyRescues;
+  if (within) {
+    offer.least_bytes_per_s = Speed(*within);
+  } else if (!may_wait) {
+    offer.least_bytes_per_s =
+        std::min(Speed(Patience()), commons_.speeds.Usual().value_or(0) / kCrawl);
+  }
   auto asked = std::make_unique<Try>(*this, std::move(line), std::move(offer));
   while (!asked->progress().admitted && !asked->outcome) co_await asked->progress().changed.Wait();
   co_return asked;
@@ -163,6 +170,7 @@ Task<> Placement::LookAround() {
       pause = kPulse / 2;
     } else if ((within ? commons_.rescues : commons_.looks).Spend(runtime.Now())) {
       co_await TryElsewhere(within);
+      if (within && rescues_ <= kChoosyRescues) pause = kFirstLook / 2;
     }
   }
 }
@@ -173,15 +181,13 @@ Task<> Placement::TryElsewhere(std::optional<Duration> within) {
   if (!line || (current_->progress().started && !within)) co_return;
   std::unique_ptr<Try> rival = co_await Ask(std::move(*line), false, within);
   if (!rival->progress().started) {
-    const bool too_slow = rival->outcome && Conclude(std::move(rival)).value_or(Outcome{}).too_slow;
-    if (too_slow && within) declined_ = {current_->Spent(), *within, declined_.workers + 1};
+    if (rival->outcome) std::ignore = Conclude(std::move(rival));
     co_return;
   }
   (within ? commons_.rescues : commons_.looks).Refund();
   if (within) {
     Rare<"pool: a job left a slow worker">();
     ++moves_;
-    declined_ = {};
     commons_.lines.OnSlow(current_->line->worker);
   } else if (current_->progress().started) {
     co_return;
@@ -199,18 +205,25 @@ std::optional<Duration> Placement::TimeToBeat() const {
   const Duration spent = current_->Spent();
   if (spent < 2 * kPulse * (1 << moves_)) return std::nullopt;
   const Duration needed = current_->Needs(job_.InputBytes());
-  const Duration patience =
-      std::min(schedule::Allowance(job_.claim.interval) / kShareOfAllowance, kLongestPatience);
-  if (spent + needed < patience) return std::nullopt;
+  if (spent + needed < Patience()) return std::nullopt;
   const Duration within = needed / kLeastGain;
-  const bool unchanged = spent < kQuietStretch * declined_.spent && within < 2 * declined_.within;
-  if (declined_.workers >= kDeclines && unchanged) return std::nullopt;
-  return within;
+  const std::optional<double> usual = commons_.speeds.Usual(commons_.runtime.Now() - kRecently);
+  return usual && *usual < Speed(within) ? std::nullopt : std::optional(within);
+}
+
+Duration Placement::Patience() const {
+  return std::min(schedule::Allowance(job_.claim.interval) / kShareOfAllowance, kLongestPatience);
+}
+
+double Placement::Speed(Duration time) const {
+  return static_cast<double>(job_.InputBytes()) / ToSeconds(time);
 }
 
 Result<Outcome> Placement::Conclude(std::unique_ptr<Try> ended) {
   Result<Outcome> outcome = *std::move(ended->outcome);
   ended->attempt.reset();
+  if (outcome && outcome->bytes_per_s)
+    commons_.speeds.Add(*outcome->bytes_per_s, commons_.runtime.Now());
   if (outcome && outcome->refused) commons_.crowded_until = commons_.runtime.Now() + kCrowdedFor;
   if (outcome && std::isfinite(outcome->occupancy)) {
     commons_.lines.Keep(std::move(ended->line));

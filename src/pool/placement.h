@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "pool/lines.h"
+#include "pool/speed.h"
 
 namespace neap::pool {
 
@@ -14,6 +15,7 @@ struct Commons {
   files::FileStore& store;
   Lines lines;
   Ledger ledger{runtime};
+  Hearsay speeds;
   schedule::Budget looks{schedule::kSpareLooks};
   schedule::Budget rescues{schedule::kSpareLooks};  // Looks on behalf of jobs that are running.
   // After a refusal, the next offers may well be refused too, so they go without their input.
@@ -38,6 +40,8 @@ class Placement {
   Task<> LookAround();
   Task<> TryElsewhere(std::optional<Duration> within);
   [[nodiscard]] std::optional<Duration> TimeToBeat() const;
+  [[nodiscard]] Duration Patience() const;
+  [[nodiscard]] double Speed(Duration time) const;
   Result<Outcome> Conclude(std::unique_ptr<Try> ended);
 
   Commons& commons_;
@@ -45,11 +49,7 @@ class Placement {
   Uptime claimed_;
   Offer offer_;
   int moves_ = 0;  // Each doubles the time that the next worker is given, in case all are slow.
-  struct {
-    Duration spent{};
-    Duration within{};
-    int workers = 0;
-  } declined_;  // When another worker last said that it would be no faster.
+  int rescues_ = 0;
   Signal ended_;
   std::unique_ptr<Try> current_;
   Scope scope_;

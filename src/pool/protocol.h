@@ -31,15 +31,15 @@ struct Offer {
 
     bool refused = false;
     schedule::Load load;
-    double occupancy = 0;   // With a refusal: see Admission::Occupancy. Infinite if it is stopping.
-    bool too_slow = false;  // For `within`.
+    double occupancy = 0;  // With a refusal: see Admission::Occupancy. Infinite if it is stopping.
+    std::optional<double> bytes_per_s;  // What one job can expect there.
   };
 
   schedule::Claim claim;
   table::Plan plan;
   std::vector<std::vector<File>> slices;
-  std::optional<Duration>
-      within;  // It is running elsewhere. Refuse it unless it can be done so soon.
+  double least_bytes_per_s = 0;  // A worker that is slower refuses it.
+  bool may_share = false;  // It is running elsewhere, and any slot that is fast enough will do.
 };
 
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -37,6 +39,32 @@ class Speed {
 
   double bytes_ = 0;
   double seconds_ = 0;
+};
+
+// What a job can expect of the pool, by the latest that a host has heard from its workers.
+class Hearsay {
+ public:
+  void Add(double bytes_per_s, Uptime now) {
+    heard_.emplace_back(now, bytes_per_s);
+    if (heard_.size() > kMost) heard_.pop_front();
+  }
+
+  // The median, if enough have spoken since then that a slow one can't decide it.
+  [[nodiscard]] std::optional<double> Usual(Uptime since = Uptime::min()) const {
+    std::vector<double> speeds;
+    for (const auto& [when, speed] : heard_) {
+      if (when >= since) speeds.push_back(speed);
+    }
+    if (speeds.size() < kFewest) return std::nullopt;
+    std::ranges::sort(speeds);
+    return speeds[speeds.size() / 2];
+  }
+
+ private:
+  static constexpr std::size_t kFewest = 3;
+  static constexpr std::size_t kMost = 15;
+
+  std::deque<std::pair<Uptime, double>> heard_;
 };
 
 }  // namespace neap::pool

@@ -15,6 +15,8 @@
 namespace neap::pool {
 namespace {
 
+constexpr Duration kSpeedMemory = 1min;
+
 // Less than any core merges. It says how many slots a rate cap leaves work for.
 constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
 
@@ -42,6 +44,7 @@ class Worker::Job final : public Meter {
     if (state_ == State::kRunning) ++stats.jobs_failed;
     if (state_ == State::kRunning || state_ == State::kFinished) {
       worker_.speed_.Add(input_bytes_, Effort());
+      worker_.measured_ = worker_.runtime_.Now();
     }
     worker_.jobs_.erase(ticket_);
     worker_.admission_.Remove(ticket_);
@@ -156,20 +159,25 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   for (const auto& files : offer.slices) {
     for (const Offer::File& file : files) bytes += file.size_bytes;
   }
-  const bool too_slow = TooSlow(bytes, offer.within);
+  const double occupancy = admission_.Occupancy(offer.claim, bytes);
+  const double speed = KnownSpeed().value_or(std::numeric_limits<double>::max());
+  const bool too_slow = speed < offer.least_bytes_per_s;
+  const bool shares = offer.may_share && occupancy < 1 &&
+                      speed / (1 + admission_.slots_in_use()) >= offer.least_bytes_per_s;
+  schedule::Claim claim = offer.claim;
+  claim.may_wait |= shares;
   const std::optional<schedule::Ticket> refused =
-      stats_.draining || too_slow
-          ? job.ticket()
-          : admission_.Offer(job.ticket(), offer.claim, bytes, runtime_.Now());
+      stats_.draining || too_slow ? job.ticket()
+                                  : admission_.Offer(job.ticket(), claim, bytes, runtime_.Now());
   if (refused) jobs_.at(*refused)->set_state(Job::State::kRefused);
   StartJobs();
   co_await job.WaitInQueue();
   if (job.state() == Job::State::kRefused) {
     if (offer.claim.may_wait) ++stats_.jobs_refused;
-    co_return Offer::Reply{true, admission_.load(runtime_.Now()),
-                           stats_.draining ? std::numeric_limits<double>::infinity()
-                                           : admission_.Occupancy(offer.claim, bytes),
-                           too_slow};
+    co_return Offer::Reply{
+        true, admission_.load(runtime_.Now()),
+        stats_.draining ? std::numeric_limits<double>::infinity() : occupancy + (too_slow ? 2 : 0),
+        KnownSpeed()};
   }
 
   channel.Send(Started{});
@@ -187,13 +195,13 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
     load.advice = adviser_.Advise({*drift, bytes, offer.claim.interval},
                                   {load.busy, admission_.queued()}, runtime_.Now());
   }
-  co_return Offer::Reply{false, load};
+  co_return Offer::Reply{false, load, 0, KnownSpeed()};
 }
 
-// One that has yet to measure itself is worth a try.
-bool Worker::TooSlow(std::uint64_t bytes, std::optional<Duration> within) const {
-  const std::optional<double> speed = speed_.Capacity(1, pacer_.rate());
-  return within && speed && static_cast<double>(bytes) > *speed * ToSeconds(*within);
+// One that was found slow gets few jobs, so after a while it is given the benefit of the doubt.
+std::optional<double> Worker::KnownSpeed() const {
+  const bool stale = runtime_.Now() - measured_ > kSpeedMemory;
+  return (stale ? Speed() : speed_).Capacity(1, pacer_.rate());
 }
 
 void Worker::StartJobs() {

@@ -43,7 +43,7 @@ class Worker {
   class Job;
 
   Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer);
-  [[nodiscard]] bool TooSlow(std::uint64_t bytes, std::optional<Duration> within) const;
+  [[nodiscard]] std::optional<double> KnownSpeed() const;
   void StartJobs();
 
   io::Runtime& runtime_;
@@ -53,6 +53,7 @@ class Worker {
   schedule::Adviser adviser_;
   Pacer pacer_;
   Speed speed_;
+  Uptime measured_{};
   WorkerStats stats_;
 
   schedule::Ticket last_ticket_ = 0;

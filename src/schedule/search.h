@@ -70,7 +70,7 @@ class Search {
  private:
   // With half of the workers full, this many all are for one job in 256.
   static constexpr int kMostTries = 8;
-  static constexpr int kTriesForSpeed = 3;
+  static constexpr int kTriesForSpeed = 6;
 
   Budget& looks_;
   int refusals_ = 0;
