@@ -52,7 +52,7 @@ class Attempt final : public Transaction {
   [[nodiscard]] Result<> CheckAlive() const;
 
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
-  [[nodiscard]] std::size_t written_bytes() const { return writes_.size(); }
+  [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
   // The newest log entry that it read.
   [[nodiscard]] LogIndex observed_index() const { return observed_index_; }

@@ -12,6 +12,7 @@
 #include "engine/jobs.h"
 #include "engine/memtable.h"
 #include "engine/quota.h"
+#include "engine/range_load.h"
 #include "engine/salvager.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
@@ -66,6 +67,7 @@ struct Engine::Parts {
   DeadSpace dead_space{context, memtables,
                        tree,    editor,
                        flusher, [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
+  RangeLoad range_load;
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
@@ -95,7 +97,11 @@ void Engine::Start() {
 
 void Engine::OnEdit(const Edit& edit) {
   Parts& parts = *parts_;
-  if (!parts.tree.Apply(edit, [&](const SliceRef& slice) { parts.agenda.OnSlice(slice); })) return;
+  const auto changed = [&parts](const SliceRef& slice) {
+    parts.range_load.OnSlice(slice);
+    parts.agenda.OnSlice(slice);
+  };
+  if (!parts.tree.Apply(edit, changed)) return;
   parts.dead_space.OnChange();
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
@@ -138,7 +144,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     // Any number of others may have been let in with it, and have logged while it waited.
-    if (attempt.written_bytes() >= kLargeWriteBytes && (again || attempt.overtaken())) {
+    if (attempt.writes().size() >= kLargeWriteBytes && (again || attempt.overtaken())) {
       if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
       if (intent.grows) NEAP_CO_TRY(quota.CheckGrowth());
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
@@ -173,6 +179,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   NEAP_TRY(attempt.CheckAlive());
   if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
+    NEAP_TRY(range_load.Check(attempt.writes()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     Bytes writes = attempt.TakeWrites();
     context.shared.counters.logged_bytes += writes.size();

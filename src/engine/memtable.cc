@@ -12,6 +12,8 @@ namespace {
 // Bookkeeping, here and in the log, besides the bytes themselves.
 constexpr std::size_t kEntryOverheadBytes = 128;
 constexpr std::size_t kKeyOverheadBytes = 56;
+// That a flush makes, all at once.
+constexpr std::size_t kCopiesOfRange = 3;
 
 // About a tenth of a millisecond of work.
 constexpr std::size_t kKeysOrderedAtOnce = 512;
@@ -29,7 +31,7 @@ void Memtable::Add(LogIndex index, Instant time, Bytes writes) {
     if (write.deletes_range) {
       family->Delete(write.entry.key, write.end, index);
       clears_family_ |= write.entry.key.empty() && !write.end;
-      memory_bytes_ += kKeyOverheadBytes;
+      memory_bytes_ += kCopiesOfRange * (sizeof(table::KeyRange) + (rest.data() - start));
     } else {
       const std::size_t before = family->keys();
       family->Add(hasher_(write.entry.key), {start, rest.data()}, index);

@@ -41,6 +41,7 @@ Task<Result<>> RunFile::Read() {
   NEAP_CO_LET(auto opened, co_await table::Run::Open(AsInput().source, context_.shared.cache));
   // Another task may have opened it meanwhile, and be pointing into its summary.
   if (!reader_) reader_ = std::move(opened);
+  range_bytes_ = summary().deleted.memory_bytes();
   unreadable_ = false;
   co_return {};
 }

@@ -37,6 +37,9 @@ class RunFile {
   [[nodiscard]] table::Run& reader() const { return *reader_; }
   [[nodiscard]] const table::Summary& summary() const { return reader_->summary(); }
 
+  // The memory that its range deletes take. Zero until it is open.
+  [[nodiscard]] std::size_t range_bytes() const { return range_bytes_; }
+
   // Missing, or known to be damaged.
   [[nodiscard]] bool damaged() const;
   // Waits a little if it is.
@@ -55,6 +58,7 @@ class RunFile {
   Task<Result<>> Read();
 
   bool unreadable_ = false;
+  std::size_t range_bytes_ = 0;
   const Context& context_;
   Run record_;
   files::FileRef file_;

@@ -40,9 +40,7 @@ std::size_t View::memory_bytes() const {
   std::size_t bytes = 0;
   for (const Unflushed& each : unflushed_) {
     bytes += each.excerpt.items.size() * sizeof(Excerpt::Item);
-    for (const auto& [range, index] : each.excerpt.deleted) {
-      bytes += 2 * (sizeof(range) + range.start.size() + (range.end ? range.end->size() : 0));
-    }
+    bytes += 2 * each.deleted.memory_bytes();
   }
   return bytes;
 }

@@ -10,8 +10,8 @@
 namespace neap::host {
 
 struct Descriptors {
-  std::size_t tenants = 32'768;  // Their connections.
-  std::size_t runs = 512;        // Files that are kept open for reading.
+  std::size_t tenants = SIZE_MAX;  // Their connections.
+  std::size_t runs = 512;          // Files that are kept open for reading.
 };
 
 // For runs, the log, files on their way in or out, peers, workers, etcd and /metrics.
@@ -21,8 +21,7 @@ inline constexpr std::uint64_t kDescriptorsOfItsOwn = 4096;
   constexpr Descriptors kAmple;
   if (!limit) return kAmple;
   const std::uint64_t own = std::min(kDescriptorsOfItsOwn, *limit / 2);
-  return {.tenants = std::min(kAmple.tenants, *limit - own),
-          .runs = std::min(kAmple.runs, own / 4)};
+  return {.tenants = *limit - own, .runs = std::min(kAmple.runs, own / 4)};
 }
 
 }  // namespace neap::host

@@ -228,6 +228,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     };
     const Result<replication::Served> served =
         co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);
+    rations_.Settle(id, batch.operations, tab.estimate());
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
     NEAP_CO_TRY(served);

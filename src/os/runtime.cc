@@ -90,6 +90,7 @@ void Runtime::Turn() {
     return;
   }
 
+  const Uptime began = Now();
   for (unhandled_ = std::span(events_).first(count); !unhandled_.empty();) {
     const epoll_event event = unhandled_.front();
     unhandled_ = unhandled_.subspan(1);
@@ -105,6 +106,7 @@ void Runtime::Turn() {
   if (alarm_at_ <= now) alarm_at_ = Uptime::max();
   timers_.RunDue(now);
   timers_.RunImmediate();
+  turn_times_.Add(Now() - began);
 }
 
 // The alarm only ever moves earlier. Waking once for a timer that was cancelled costs less than a

@@ -13,6 +13,7 @@
 #include <span>
 #include <vector>
 
+#include "base/histogram.h"
 #include "io/runtime.h"
 #include "os/descriptor.h"
 #include "os/thread_pool.h"
@@ -50,6 +51,9 @@ class Runtime final : public io::Runtime {
   ThreadPool& AddPool(std::string name, std::size_t max_threads,
                       Urgency urgency = Urgency::kPrompt);
 
+  // From each wake-up until the loop next asks for events.
+  [[nodiscard]] const Histogram& turn_times() const { return turn_times_; }
+
   // Has the loop call `callback`. The only method that other threads may use.
   void Post(Callback callback);
 
@@ -69,6 +73,7 @@ class Runtime final : public io::Runtime {
   std::span<epoll_event> unhandled_;
   std::list<ThreadPool> pools_;
   Timers timers_;
+  Histogram turn_times_;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;

@@ -13,6 +13,9 @@ constexpr std::size_t kGulpBytes = 256 * kKiB;
 // While a batch runs, this much of the next is taken in.
 constexpr std::size_t kReadAheadBytes = 64 * kKiB;
 
+// A client that takes longer to send a large request lets the tenant's others go first.
+constexpr Duration kSendingTime = 500ms;
+
 constexpr std::size_t kParseCost = kOperationCost / 4;
 
 }  // namespace
@@ -25,6 +28,7 @@ Connection::Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::St
       finished_(std::move(finished)),
       session_(commons, id, *this),
       stream_(std::move(stream)),
+      sending_deadline_(commons.runtime),
       login_deadline_(commons.runtime) {
   stream_->Start(*this);
   scope_.Spawn(Serve());
@@ -36,7 +40,7 @@ Connection::~Connection() {
 }
 
 std::size_t Connection::request_bytes() const {
-  return parser_.wanted_bytes() + session_.held_bytes();
+  return (making_room_ ? parser_.wanted_bytes() : parser_.held_bytes()) + session_.held_bytes();
 }
 
 bool Connection::roomy() const { return session_.seat.requests.Fits(request_bytes() + kGulpBytes); }
@@ -75,6 +79,7 @@ Task<> Connection::Serve() {
     const Status status = parser_.Next(session_.tenant != nullptr);
     pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
     if (status == Status::kRequest) ++commons_.counters.commands;
+    if (status != Status::kIncomplete) EndSending(status == Status::kRequest);
     const bool batched = status == Status::kRequest && session_.TryBatch(parser_.args());
     if (batched && !batch_is_full()) continue;
 
@@ -84,6 +89,7 @@ Task<> Connection::Serve() {
       if (session_.has_batch() || batched) co_await EndTurn();
     }
     if (!batched && !abandoned_) co_await Answer(status);
+    if (!sending_deadline_.pending()) session_.intake.reset();
     if (session_.out.text().size() > std::min(kTurnBytes, max_unsent_bytes())) co_await EndTurn();
   }
   if (!abandoned_) co_await AwaitReader(0);
@@ -133,17 +139,37 @@ Task<> Connection::AwaitInput() {
 // The rest of a large request stays with the client until there is memory for it.
 Task<bool> Connection::MakeRoomForRequest() {
   Buffer& requests = session_.seat.requests;
+  if (parser_.wanted_bytes() >= kGulpBytes && !session_.block &&
+      !std::exchange(awaited_intake_, true)) {
+    Flush();
+    if (!session_.seat.presence().share->intake.open()) SetPaused(true);
+    co_await session_.AwaitIntake(parser_.wanted_bytes());
+  }
+  making_room_ = true;
   if (!requests.TryHold(request_bytes())) {
+    // Those who hold the memory may be waiting for the intake.
+    session_.intake.reset();
     Flush();
     SetPaused(true);
     if (const Result<> room = co_await requests.AwaitHold(request_bytes()); !room) {
       session_.quitting = !parser_.Abandon();
+      EndSending(false);
       session_.Reject(session_.OutOfMemory(room.error()));
       co_return false;
     }
   }
+  if (session_.intake && !sending_deadline_.pending()) {
+    sending_deadline_.Set(kSendingTime, [this] { session_.intake.reset(); });
+  }
   parser_.Reserve();
   co_return true;
+}
+
+void Connection::EndSending(bool whole) {
+  making_room_ = false;
+  if (!std::exchange(awaited_intake_, false)) return;
+  sending_deadline_.Clear();
+  if (!whole) session_.intake.reset();
 }
 
 bool Connection::batch_is_full() {

@@ -36,6 +36,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   Task<> Answer(RequestParser::Status status);
   Task<> AwaitInput();
   Task<bool> MakeRoomForRequest();
+  void EndSending(bool whole);
   Task<> EndTurn();
   void Flush();
   void SetPaused(bool paused);
@@ -60,6 +61,10 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   // The sizes of the writes that are not all sent. Each stays in memory whole until it is.
   std::list<std::size_t> writes_;
   std::size_t written_bytes_ = 0;
+  // For the request that is arriving.
+  bool awaited_intake_ = false;
+  bool making_room_ = false;  // Its claim covers bytes that have yet to come.
+  io::Timer sending_deadline_;
   io::Timer login_deadline_;
   Scope scope_;
 };

@@ -1,5 +1,6 @@
 #include "redis/server.h"
 
+#include <algorithm>
 #include <map>
 
 #include "redis/connection.h"
@@ -20,7 +21,8 @@ class Lobby {
       : commons{runtime, backend, shares, options}, sweep_(runtime) {}
 
   void Admit(std::unique_ptr<io::Stream> stream) {
-    if (connections_.size() >= commons.options.max_connections) {
+    if (connections_.size() >=
+        std::min(commons.options.max_connections, commons.options.descriptors)) {
       ++commons.counters.limit_refusals;
       if (commons.guests.empty()) {
         return stream->Write(Bytes(nullptr, "-ERR max number of clients reached\r\n"));

@@ -37,6 +37,8 @@ class Server {
   struct Options {
     // One tenant may take up to half of those that the other tenants leave.
     std::size_t max_connections = 32768;
+    // Those that the process can spare. They may be few, so here it is three quarters.
+    std::size_t descriptors = SIZE_MAX;
   };
 
   Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options);

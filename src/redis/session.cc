@@ -165,10 +165,20 @@ Task<Result<Footer>> Session::Submit(Header header) {
   header.protocol = profile.protocol;
   found_no_room = false;
   const bool writes = batch.access() >= Access::kShrink;
+  const std::size_t bytes = batch.size_bytes();
+  const bool bulk = writes && bytes >= tenancy::Intake::kBulkBytes;
+  if (bulk) co_await AwaitIntake(bytes);
   const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header);
+  const Duration took = commons.runtime.Now() - began;
+  if (bulk) {
+    tenancy::Intake& shared = seat.presence().share->intake;
+    footer || found_no_room ? shared.OnAnswered(bytes, began, began + took)
+                            : shared.OnRefused(began);
+  }
+  intake.reset();
   Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
-  times.Add(commons.runtime.Now() - began);
+  times.Add(took);
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark));
@@ -185,6 +195,16 @@ Task<Result<Footer>> Session::Submit(Header header) {
   if (found_no_room) co_return footer;
   ++commons.counters.refused_batches;
   co_return Fail(error.kind, "{}", NotDone(error));
+}
+
+Task<> Session::AwaitIntake(std::size_t bytes) {
+  tenancy::Intake& shared = seat.presence().share->intake;
+  Semaphore::Permit first;
+  if (!intake && !shared.open()) {
+    Rare<"redis: a bulk writer is slowed">();
+    first = co_await shared.AwaitOpen();
+  }
+  intake.emplace(shared.window(), bytes);
 }
 
 Task<> Session::Handle(Args args) {
@@ -247,6 +267,7 @@ void Session::LogOut() {
   UnsubscribeFromAll(*this);
   profile.family = 0;
   tenant.reset();
+  intake.reset();
   seat.Leave();
 }
 

@@ -86,6 +86,8 @@ struct Session {
 
   // Runs the batch and appends its replies to `out`. The error is a reply for the client.
   Task<Result<Footer>> Submit(Header header);
+  // Takes a place in the tenant's intake, or changes its size. Submit gives it up.
+  Task<> AwaitIntake(std::size_t bytes);
   // Ends a MULTI block without running it, and forgets the watched keys.
   void Discard();
   void LogOut();
@@ -116,6 +118,7 @@ struct Session {
   std::unique_ptr<Tenant> tenant;  // Null until it logs in.
   Profile profile;
   PendingBatch batch;
+  std::optional<tenancy::Window::Place> intake;
   Watches watches;
   std::optional<Block> block;
   std::optional<std::string> queued_reply;

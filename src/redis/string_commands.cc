@@ -69,8 +69,10 @@ Task<Result<>> GetRange(Call& call) {
 // Writes `part` over the value from `offset`, padding with zeros to get there.
 Result<> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
   if (offset + part.size() > engine::kMaxValueBytes) return call.Refuse(kTooLong);
-  std::string text(TextOf(old));
-  text.resize(std::max(text.size(), offset + part.size()));
+  const std::size_t size = std::max(TextOf(old).size(), offset + part.size());
+  std::string text;
+  text.reserve(size);
+  text.append(TextOf(old)).resize(size);
   text.replace(offset, part.size(), part);
   PutKeepingExpiry(call, old, text);
   return call.Answer(text.size());

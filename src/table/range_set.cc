@@ -35,6 +35,12 @@ const KeyRange* RangeSet::From(std::string_view key) const {
   return found == ranges_.end() ? nullptr : &*found;
 }
 
+std::size_t RangeSet::memory_bytes() const {
+  std::size_t bytes = ranges_.size() * sizeof(KeyRange);
+  for (const auto& [start, end] : ranges_) bytes += start.size() + (end ? end->size() : 0);
+  return bytes;
+}
+
 bool RangeSet::Covers(std::string_view first, std::string_view last) const {
   const KeyRange* range = From(last);
   return range != nullptr && range->start <= first;

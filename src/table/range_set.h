@@ -34,6 +34,8 @@ class RangeSet {
   [[nodiscard]] const std::vector<KeyRange>& ranges() const { return ranges_; }
   [[nodiscard]] bool empty() const { return ranges_.empty(); }
 
+  [[nodiscard]] std::size_t memory_bytes() const;
+
   bool operator==(const RangeSet&) const = default;
 
  private:

@@ -78,9 +78,11 @@ Task<Result<>> Claim::AwaitResize(std::size_t bytes) {
   Account::Kind& kind = account.kind(use_);
   io::Runtime& runtime = account.runtime_;
   account.NoteWait(Lack(bytes));
-  const Uptime deadline = runtime.Now() + kMemoryPatience;
+  const Uptime began = runtime.Now();
   const Semaphore::Permit first = co_await kind.line.Acquire();
   const Uptime first_since = runtime.Now();
+  // A request that has yet to be read may wait for as long as the line moves.
+  const Uptime deadline = (use_ == Use::kRequests ? first_since : began) + kMemoryPatience;
   while (bytes > most_bytes()) {
     const Uptime now = runtime.Now();
     // Clients that hoard would otherwise have each new request wait in vain in its turn.

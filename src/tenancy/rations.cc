@@ -12,6 +12,7 @@ constexpr Duration kSweepEvery = 1min;
 
 Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
                                 Uptime now) {
+  if (per_s == 0) spent_.erase(db);
   if (per_s == 0 || operations == 0) return Duration::zero();
   if (now >= next_sweep_) Sweep(now);
   auto& [limit, until] = spent_[db];
@@ -24,6 +25,15 @@ Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t oper
   }
   until += Scale(1s, static_cast<double>(operations) / static_cast<double>(per_s));
   return wait;
+}
+
+void Rations::Settle(DbId db, std::uint32_t operations, std::size_t cost) {
+  const std::size_t worth = cost / kCostPerOperation;
+  if (worth <= operations) return;
+  const auto found = spent_.find(db);
+  if (found == spent_.end()) return;
+  auto& [per_s, until] = found->second;
+  until += Scale(1s, static_cast<double>(worth - operations) / static_cast<double>(per_s));
 }
 
 // Forgets those that have earned a whole burst again, as one that was dropped or moved soon has.

@@ -14,10 +14,16 @@ class Rations {
  public:
   // A tenant may burst by this much of its rate, and then waits up to as long.
   static constexpr Duration kWindow = 500ms;
+  // That of reading 16 KiB, writing 4 KiB, or going through some 300 keys. A small SET takes a host
+  // about as long, all told.
+  static constexpr std::size_t kCostPerOperation = 16 * kKiB;
 
   // How long the operations must wait. Fails if that is too long. A `per_s` of 0 is no limit.
   [[nodiscard]] Result<Duration> Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
                                        Uptime now);
+
+  // Once the operations have run: spends whatever more their cost, as a Meter counts it, is worth.
+  void Settle(DbId db, std::uint32_t operations, std::size_t cost);
 
   [[nodiscard]] std::size_t size() const { return spent_.size(); }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tenancy/account.h"
+#include "tenancy/intake.h"
 #include "tenancy/turns.h"
 #include "tenancy/window.h"
 
@@ -20,6 +21,7 @@ struct Share {
 
   std::shared_ptr<Account> account;
   Turns::Line line;
+  Intake intake;
   // Its neighbours' requests, and heartbeats, wait behind these on the disk and on the links.
   Window uncommitted;  // Writes that it has logged.
   Window forwarded;    // Large batches on their way to its primary, and room for their replies.

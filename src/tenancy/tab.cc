@@ -52,7 +52,6 @@ Claim Tab::Keep(std::size_t bytes) {
 
 void Tab::Begin() {
   used_bytes_ = 0;
-  estimate_ = 0;
   spent_before_ = pace_.spent();
   pace_.StartClock();
 }
@@ -87,7 +86,8 @@ std::size_t Tab::most_uncommitted_bytes() const {
 bool Tab::backlogged() const { return !share_->uncommitted.open(most_uncommitted_bytes()); }
 
 Task<> Tab::AwaitCommits() {
-  const Semaphore::Permit first = co_await share_->uncommitted.AwaitOpen(most_uncommitted_bytes());
+  const std::size_t most_bytes = most_uncommitted_bytes();
+  const Semaphore::Permit first = co_await share_->uncommitted.AwaitOpen(most_bytes);
   if (MustRest()) co_await Rest();
 }
 

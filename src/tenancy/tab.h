@@ -32,7 +32,7 @@ class Tab final : public Meter {
   Task<> AwaitCommits() override;
 
   [[nodiscard]] Account& account() const { return *share_->account; }
-  // What its last try was estimated to cost. Unlike spent(), a busy machine does not raise it.
+  // What all its tries were estimated to cost. Unlike spent(), a busy machine does not raise it.
   [[nodiscard]] std::size_t estimate() const { return estimate_; }
   // Its claim, cut down to the bytes of a reply that has yet to be sent.
   [[nodiscard]] Claim Keep(std::size_t bytes);

@@ -32,7 +32,8 @@ class Window {
     return bytes_ < limit_bytes && line_.idle();
   }
   // Nobody else gets past until the caller lets go of the permit.
-  Task<Semaphore::Permit> AwaitOpen(std::size_t limit_bytes) {
+  // `limit_bytes` may change meanwhile, and is looked at whenever a place is given up.
+  Task<Semaphore::Permit> AwaitOpen(const std::size_t& limit_bytes) {
     Semaphore::Permit first = co_await line_.Acquire();
     while (bytes_ >= limit_bytes) co_await left_.Wait();
     co_return first;

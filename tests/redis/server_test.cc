@@ -128,6 +128,45 @@ TEST(Pipeline, AFloodTakesTurnsWithAQuietTenant) {
   EXPECT_LE(flood_batches_before, 2);
 }
 
+class FastWriters : public testing::Test {
+ protected:
+  static constexpr std::size_t kWriters = 100;
+
+  FastWriters() {
+    rig_.acme().fault = [this](const Batch&) -> Result<> {
+      if (stalled_) return Fail(ErrorKind::kUnavailable, "planted");
+      return {};
+    };
+    for (std::size_t i = 0; i < kWriters; ++i) wires_.emplace_back(rig_, "acme");
+  }
+
+  Rig rig_;
+  std::deque<Wire> wires_;
+  bool stalled_ = false;
+};
+
+TEST_F(FastWriters, AreLetInOnlyAsFastAsTheyAreAnswered) {
+  rig_.acme().delay = 500ms;
+  for (Wire& wire : wires_) wire.Send(Request({"SET", "k", std::string(kMiB, 'v')}));
+  rig_.world.RunFor(5s);
+  const std::size_t before = rig_.acme().batches;
+  rig_.world.RunFor(5s);
+  EXPECT_EQ(rig_.acme().batches - before, 10);
+  EXPECT_LT(rig_.server.counters().buffered_bytes, 40 * kMiB);
+  for (Wire& wire : wires_) {
+    rig_.acme().delay = 1ms;
+    EXPECT_EQ(wire.Take(), "+OK\r\n");
+  }
+}
+
+TEST_F(FastWriters, AreAllToldSoonWhenTheDatabaseTakesNothing) {
+  rig_.acme().delay = 1500ms;
+  stalled_ = true;
+  for (Wire& wire : wires_) wire.Send(Request({"SET", "k", std::string(kMiB, 'v')}));
+  rig_.world.RunFor(2500ms);
+  EXPECT_EQ(wires_.back().Take(), "-TRYAGAIN planted\r\n");
+}
+
 TEST(Limits, KeysAndValuesMayBeAsLargeAsStatedAndNoLarger) {
   Rig rig;
   Wire wire(rig, "acme");

@@ -16,6 +16,15 @@ TEST(Rations, ABurstGoesAtOnceAndTheNextWaitsAndTheRestIsRefused) {
   EXPECT_LE(rations.Spend(kDb, 200, 1, kStart).value(), 0s);
 }
 
+TEST(Rations, LargeValuesCountAsManyOperations) {
+  Rations rations;
+  ASSERT_TRUE(rations.Spend(kDb, 100, 50, kStart));
+  rations.Settle(kDb, 50, 50 * kKiB);
+  EXPECT_EQ(rations.Spend(kDb, 100, 1, kStart).value(), 0s);
+  rations.Settle(kDb, 1, 25 * Rations::kCostPerOperation);
+  EXPECT_EQ(rations.Spend(kDb, 100, 1, kStart).value(), 250ms);
+}
+
 TEST(Rations, IdleDatabasesAreForgottenButDebtsAreNot) {
   Rations rations;
   ASSERT_TRUE(rations.Spend(kDb, 1, 1000, kStart));

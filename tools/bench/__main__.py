@@ -17,6 +17,7 @@ from .idle import idle
 from .large_tenants import LARGE_TENANT_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
+from .neighbours import NEIGHBOUR_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .shared_log import LOG_CASES
@@ -41,6 +42,7 @@ CASES: dict[str, Case] = {
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **TENANT_CASES,
+    **NEIGHBOUR_CASES,
     **OPERATOR_CASES,
 }
 

@@ -60,11 +60,12 @@ std::shared_ptr<os::LogSink> StartLogging(const NodeConfig& config) {
 }
 
 Task<os::HttpResponse> Answer(std::string_view role, Service& service, const os::LogSink& log,
-                              os::HttpRequest request) {
+                              const os::Runtime& runtime, os::HttpRequest request) {
   if (request.path == "/metrics") {
     Metrics common(fmt::format("neap_{}_", role));
     common.Count("dropped_log_lines", "Lines of its log that nobody read in time.",
                  log.dropped_lines());
+    common.Times("loop_turn_duration", "Turns of its event loop.", runtime.turn_times());
     co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
                .body = co_await service.ReportMetrics() + common.Text()};
   }
@@ -108,7 +109,7 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
   NEAP_LET(const std::unique_ptr<Service> service,
            (role == kHost ? MakeHost : MakeWorker)(*environment, config));
   os::HttpServer http(runtime, [&](os::HttpRequest request) {
-    return Answer(role, *service, *log, std::move(request));
+    return Answer(role, *service, *log, runtime, std::move(request));
   });
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);

@@ -244,7 +244,7 @@ Bytes Network::Socket::TakeArrived() {
     bytes = Bytes(std::move(joined));
   }
   Random& random = timeline().random();
-  std::size_t size = std::min(bytes.size(), kWindowBytes);
+  std::size_t size = std::min({bytes.size(), kWindowBytes, receiver_->appetite_bytes()});
   if (sender_ != nullptr && random.Chance(sender_->conditions_.split_chance)) {
     size = 1 + random.Below(size);
   }
