@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <utility>
 
 namespace neap::pool {
@@ -10,17 +11,23 @@ namespace {
 // A host that answers pings, but not a read or a write, has a stuck disk.
 constexpr Duration kHostLimit = 60s;
 
+// A sweep holds three windows, and decodes one.
+constexpr std::size_t kCopiesOfWindow = 4;
+// A file's end has its range deletes. They are decoded, joined with the others, and encoded again.
+constexpr std::size_t kCopiesOfOutline = 6;
+
 // One input, which is on the host unless it came with the offer.
 class HostFile final : public table::Source {
  public:
-  HostFile(rpc::Channel& channel, std::uint32_t number, Offer::File file)
-      : channel_(channel), number_(number), file_(std::move(file)) {}
+  HostFile(rpc::Channel& channel, std::uint32_t number, Offer::File file, Memory::Holding& memory)
+      : channel_(channel), memory_(memory), number_(number), file_(std::move(file)) {}
 
   [[nodiscard]] std::uint64_t size_bytes() const override {
     return file_.bytes ? file_.bytes->size() : file_.size_bytes;
   }
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane /*lane*/) override {
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
     if (std::optional<Bytes> bytes = ReadCached(offset, size)) co_return *std::move(bytes);
+    co_await Expect(size * (lane == io::Lane::kBulk ? kCopiesOfWindow : kCopiesOfOutline));
     if (size <= kMaxReadBytes) co_return co_await ReadPart(offset, size);
     std::string joined;
     for (std::size_t at = 0; at < size; at += kMaxReadBytes) {
@@ -36,31 +43,44 @@ class HostFile final : public table::Source {
   }
   void ReportDamage() override { channel_.Send(InputDamaged{number_}); }
 
+  Task<Result<Bytes>> Skim(table::Stride stride) {
+    co_await Expect(stride.depth == table::Depth::kAll ? stride.size_bytes * kCopiesOfWindow
+                                                       : stride.size_bytes);
+    co_return co_await channel_.Call(SkimInput{number_, std::move(stride)}, kHostLimit);
+  }
+
  private:
+  // The file is counted at the most that any of its reads has needed. Reads keep their order.
+  Task<> Expect(std::size_t bytes) {
+    const Semaphore::Permit first = co_await expecting_.Acquire();
+    if (bytes <= held_bytes_) co_return;
+    co_await memory_.Grow(bytes - held_bytes_);
+    held_bytes_ = bytes;
+  }
+
   Task<Result<Bytes>> ReadPart(std::uint64_t offset, std::size_t size) {
     return channel_.Call(ReadInput{number_, offset, size}, kHostLimit);
   }
 
   rpc::Channel& channel_;
+  Memory::Holding& memory_;
   std::uint32_t number_;
   Offer::File file_;
+  std::size_t held_bytes_ = 0;
+  Semaphore expecting_{1};
 };
 
-table::Skim SkimOf(rpc::Channel& channel, std::uint32_t input) {
-  return [&channel, input](table::Stride stride) {
-    return channel.Call(SkimInput{input, std::move(stride)}, kHostLimit);
-  };
-}
-
-std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer) {
+std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer,
+                                                Memory::Holding& memory) {
   const bool skims = offer.plan.format >= Format::kV2;
   std::vector<std::vector<table::Input>> slices;
   std::uint32_t number = 0;
   for (const auto& files : offer.slices) {
     auto& inputs = slices.emplace_back();
     for (const Offer::File& file : files) {
-      inputs.push_back({std::make_shared<HostFile>(channel, number, file), file.checksum});
-      if (skims && !file.bytes) inputs.back().skim = SkimOf(channel, number);
+      const auto source = std::make_shared<HostFile>(channel, number, file, memory);
+      inputs.push_back({source, file.checksum});
+      if (skims && !file.bytes) inputs.back().skim = std::bind_front(&HostFile::Skim, source);
       ++number;
     }
   }
@@ -117,9 +137,11 @@ class HostOutlet final : public table::Outlet {
 
 }  // namespace
 
-Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter) {
+Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter,
+                       Memory& memory) {
+  Memory::Holding holding(memory);
   HostOutlet outlet(host, offer.plan.format, meter);
-  co_return co_await table::Compact(runtime, offer.plan, InputsOf(host, offer), outlet);
+  co_return co_await table::Compact(runtime, offer.plan, InputsOf(host, offer, holding), outlet);
 }
 
 }  // namespace neap::pool

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/runtime.h"
+#include "pool/memory.h"
 #include "pool/protocol.h"
 
 namespace neap::pool {
@@ -19,6 +20,7 @@ class Meter {
 };
 
 // It does not wait for its last writes, so the slot is free while the host syncs them.
-Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter);
+Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter,
+                       Memory& memory);
 
 }  // namespace neap::pool

@@ -182,7 +182,7 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
 
   channel.Send(Started{});
   const Uptime began = runtime_.Now();
-  const Result<> done = co_await Execute(runtime_, channel, offer, job);
+  const Result<> done = co_await Execute(runtime_, channel, offer, job, memory_);
   if (!done) {
     spdlog::warn("a job for database {:016x} failed: {}",
                  static_cast<std::uint64_t>(offer.claim.tenant), done.error().message);

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "io/network.h"
 #include "io/runtime.h"
+#include "pool/memory.h"
 #include "pool/pacer.h"
 #include "pool/protocol.h"
 #include "pool/speed.h"
@@ -25,6 +26,7 @@ class Worker {
     // threads.
     schedule::Admission::Limits limits;
     std::uint64_t rate_bytes_per_s = 0;
+    std::size_t memory_bytes = kGiB;
   };
 
   Worker(io::Runtime& runtime, io::Network& network, Options options);
@@ -49,6 +51,7 @@ class Worker {
   io::Runtime& runtime_;
   io::Network& network_;
   Options options_;
+  Memory memory_{options_.memory_bytes};
   schedule::Admission admission_;
   schedule::Adviser adviser_;
   Pacer pacer_;

@@ -158,6 +158,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   if (role == kHost) {
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
   } else {
+    AddParsed(command, "--memory", config.memory_bytes, ParseMemory,
+              "Its memory for jobs (default: half of what it has)")
+        ->type_name("SIZE");
     AddCount(command, "--slots", config.slots, 1, 1024,
              "Jobs to run at once (default: one for each core)");
   }

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/serve/allocator.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
 #include "os/http_server.h"
@@ -116,6 +117,8 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
 
   Scope starting;
   starting.Spawn(AnnounceStart(*service));
+  Scope trimming;
+  trimming.Spawn(GiveBackFreedMemory(runtime));
   return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
 }
 

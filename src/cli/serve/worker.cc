@@ -6,6 +6,7 @@
 #include "catalog/registration.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
+#include "os/limits.h"
 #include "pool/worker.h"
 
 namespace neap::cli {
@@ -16,7 +17,8 @@ constexpr Duration kDrainLimit = 10s;
 pool::Worker::Options OptionsFor(const NodeConfig& config) {
   // Merges and rewrites each have a slot of their own only if there are two.
   const std::size_t slots = config.slots.value_or(std::max<std::size_t>(os::CoreCount(), 2));
-  pool::Worker::Options options{.address = config.peer};
+  pool::Worker::Options options{
+      .address = config.peer, .memory_bytes = config.memory_bytes.value_or(os::MemoryBytes() / 2)};
   options.limits.slots = slots;
   options.limits.queue = std::max(options.limits.queue, slots);
   return options;
