@@ -11,6 +11,7 @@ namespace {
 
 // After this, a client that is still sending, or in a transaction, or not reading, is cut off.
 constexpr Duration kDrainTime = 2s;
+constexpr std::size_t kChecksPerTurn = 256;
 
 }  // namespace
 
@@ -51,8 +52,13 @@ class Lobby {
   Task<> CheckLogins() {
     while (!connections_.empty()) {
       co_await io::Sleep(commons.runtime, kLoginCheckPause);
-      for (const auto& [id, connection] : connections_) {
-        if (connection.revoked()) Finish(id);
+      std::size_t checked = 0;
+      for (auto next = connections_.begin(); next != connections_.end();) {
+        const ConnectionId id = next->first;
+        if (next++->second.revoked()) Finish(id);
+        if (++checked % kChecksPerTurn != 0) continue;
+        co_await io::Yield(commons.runtime);
+        next = connections_.upper_bound(id);
       }
     }
   }
