@@ -39,7 +39,9 @@ struct StoredValue {
     return {decoder.TakeBytes(coding.stored_bytes), coding.symbols};
   }
 
-  // Whether it filled `raw` exactly.
+  static constexpr std::size_t kSpareBytes = Symbols::kMaxSymbolBytes;
+
+  // Whether it filled `raw` exactly. It may overwrite kSpareBytes after that.
   [[nodiscard]] bool Decode(const Style& style, std::span<char> raw) const;
 
   std::string_view bytes;

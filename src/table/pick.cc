@@ -59,8 +59,9 @@ std::optional<Found> PickLoose(const Bytes& stored, const Style& style, std::str
   const std::optional<Match> match = Seek(decoder, Layout::kLoose, key);
   if (!match) return Found{};
   if (match->coded.kind == EntryKind::kTombstone) return Found{Found::Kind::kDeleted};
-  std::string value(match->coded.value_bytes, '\0');
-  if (!match->value.Decode(style, value)) return std::nullopt;
+  std::string value(match->coded.value_bytes + StoredValue::kSpareBytes, '\0');
+  if (!match->value.Decode(style, {value.data(), match->coded.value_bytes})) return std::nullopt;
+  value.resize(match->coded.value_bytes);
   return FoundValue(match->coded, Bytes(std::move(value)));
 }
 

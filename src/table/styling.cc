@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "table/block_builder.h"
+#include "base/rare.h"
 
 namespace neap::table {
 namespace {
@@ -82,7 +83,9 @@ Style ChooseStyle(Sample sample, Compression compression, const Style& present,
   const double table_share =
       static_cast<double>(SizeBytes(loose.symbols->Texts(loose.symbols->all()))) /
       static_cast<double>(file_bytes);
-  return SizeIn(loose, sample) * (1 + table_share) <= limit ? loose : packed;
+  if (SizeIn(loose, sample) * (1 + table_share) > limit) return packed;
+  Rare<"table: a file was given new symbols">();
+  return loose;
 }
 
 }  // namespace neap::table

@@ -120,20 +120,16 @@ std::vector<std::string_view> Symbols::Texts(const SymbolSet& kept) const {
 bool Symbols::Decode(std::string_view codes, std::span<char> raw) const {
   char* out = raw.data();
   char* const end = out + raw.size();
-  for (std::size_t at = 0; at < codes.size(); ++at) {
-    const auto code = static_cast<std::uint8_t>(codes[at]);
-    const std::size_t size = sizes_[code];
-    const std::size_t room = end - out;
-    if (size == 0) {
-      if (code != kEscape || ++at == codes.size() || room == 0) return false;
-      *out++ = codes[at];
-    } else if (room >= kMaxSymbolBytes) {
+  for (const char* in = codes.begin(); in != codes.end();) {
+    if (out >= end) return false;
+    const auto code = static_cast<std::uint8_t>(*in++);
+    if (sizes_[code] > 0) [[likely]] {
       std::memcpy(out, texts_[code].data(), kMaxSymbolBytes);
+      out += sizes_[code];
     } else {
-      if (size > room) return false;
-      std::memcpy(out, texts_[code].data(), size);
+      if (code != kEscape || in == codes.end()) return false;
+      *out++ = *in++;
     }
-    out += size;
   }
   return out == end;
 }

@@ -38,7 +38,8 @@ class Symbols {
   // For Of, with gaps for all that are not `kept`.
   [[nodiscard]] std::vector<std::string_view> Texts(const SymbolSet& kept) const;
 
-  // Whether `codes`, which may be any bytes, filled `raw` exactly.
+  // Whether `codes`, which may be any bytes, filled `raw` exactly. It may overwrite
+  // kMaxSymbolBytes after that.
   [[nodiscard]] bool Decode(std::string_view codes, std::span<char> raw) const;
 
   bool operator==(const Symbols&) const = default;

@@ -30,13 +30,12 @@ TEST(Symbols, AnyTableSpellsAnyValue) {
     for (int i = 0; i < 200; ++i) {
       const std::string raw = value();
       const std::string_view codes = coder.Code(raw, scratch);
-      std::string back(raw.size(), '?');
-      ASSERT_TRUE(symbols.Decode(codes, back));
-      ASSERT_EQ(back, raw);
-      back.push_back('?');
-      ASSERT_FALSE(symbols.Decode(codes, back));
+      std::string back(raw.size() + 1 + Symbols::kMaxSymbolBytes, '?');
+      ASSERT_FALSE(symbols.Decode(codes, {back.data(), raw.size() + 1}));
+      ASSERT_TRUE(symbols.Decode(codes, {back.data(), raw.size()}));
+      ASSERT_EQ(back.substr(0, raw.size()), raw);
       // Any bytes are refused or decoded, within bounds.
-      std::ignore = symbols.Decode(Noise(random, random.Below(40)), back);
+      std::ignore = symbols.Decode(Noise(random, random.Below(40)), {back.data(), raw.size()});
     }
   }
 }
