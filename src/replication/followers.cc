@@ -73,10 +73,11 @@ Reading Followers::Time() {
   for (const Follower& follower : followers_) {
     if (follower.link().channel() != nullptr) clocks.push_back(follower.link().Clock(now));
   }
-  // Any other host can be the third witness.
+  // Any other host can be the third witness. A host may have a link to itself, too.
   for (const auto& [host, link] : context_.links.all()) {
     if (clocks.size() != 1) break;
-    if (link->channel() != nullptr && Find(host) == nullptr) clocks.push_back(link->Clock(now));
+    if (host == context_.self || Find(host) != nullptr) continue;
+    if (link->channel() != nullptr) clocks.push_back(link->Clock(now));
   }
   return timekeeper_.Hear(now, context_.links.clock().Read(), {clocks.data(), clocks.size()});
 }

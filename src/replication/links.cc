@@ -14,6 +14,10 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   lease_until_ = pong.sent + kLease;
   clock_ = {pong.clock.earliest, pong.clock.latest + (now - pong.sent)};
   last_pong_ = now;
+  // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
+  // late.
+  const bool late = now - pong.sent > kClockTolerance;
+  if (!std::exchange(late_, late) && late) channel_->Send(Ping{now, pong.answered});
   answered_ = pong.answered;
   if (up_ && condition_ == pong.condition) return;
   up_ = true;
@@ -106,6 +110,7 @@ void Links::Dial(const NodeName& peer, Link& link) {
   link.channel_ = rpc::Channel::Dial(runtime_, network_, {node->peer, peer}, &handlers_);
   by_channel_[link.channel_.get()] = &link;
   link.answered_.reset();
+  link.late_ = false;
   link.received_bytes_ = 0;
   link.silent_ticks_ = 0;
   link.channel_->OnClose([this, &link](const Error&) { link.Drop(runtime_.Now()); });

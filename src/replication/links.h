@@ -51,6 +51,7 @@ class Link {
   void Announce();
 
   std::shared_ptr<rpc::Channel> channel_;
+  bool late_ = false;  // The last Pong was.
   bool up_ = false;
   Uptime down_since_;
   Uptime lease_until_{};

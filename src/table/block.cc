@@ -125,7 +125,8 @@ bool Block::Allocate(std::size_t entries, const Totals& totals, std::size_t code
     return false;
   }
   const std::size_t value_bytes = form_ == Form::kSkeleton ? 0 : totals.value_bytes;
-  const std::size_t bytes = totals.whole_key_bytes + coded_bytes + value_bytes + (2 * kMarginBytes) + StoredValue::kSpareBytes;
+  const std::size_t bytes = totals.whole_key_bytes + coded_bytes + value_bytes +
+                            (2 * kMarginBytes) + StoredValue::kSpareBytes;
   size_ = entries;
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "table/block_builder.h"
 #include "base/rare.h"
+#include "table/block_builder.h"
 
 namespace neap::table {
 namespace {

@@ -59,6 +59,18 @@ TEST_P(TwoClocks, OneThatIsFarSlowShortensNoLife) {
   ExpectWholeLife(100ms);
 }
 
+// A host has such a link once it has asked every host for a database.
+TEST_P(TwoClocks, OneThatIsAYearFastDoesNotSecondItselfOverALinkToItself) {
+  ASSERT_EQ(Do({"SET", "k", "v", "EX", "100000"}), "OK");
+  const auto link = cluster_.replicas(wrong_).context().links.To(fmt::format("host-{}", wrong_));
+  Upset(24h * 365);
+  world_.RunFor(10s);
+  cluster_.machine(wrong_).runtime().SetClockError({});
+  cluster_.Start(away_);
+  world_.RunFor(10s);
+  EXPECT_EQ(Do({"GET", "k"}), "v");
+}
+
 INSTANTIATE_TEST_SUITE_P(Any, TwoClocks,
                          ::testing::Values(std::pair(2, 0), std::pair(2, 1), std::pair(0, 1),
                                            std::pair(0, 2)));
