@@ -1,7 +1,5 @@
 #include "pool/output_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "base/rare.h"
@@ -79,8 +77,7 @@ Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
   if (made.error().kind == ErrorKind::kDamaged) co_await inputs_.Inspect(patch);
   if (inputs_.error()) co_return Failure(*inputs_.error());
   Rare<"pool: a wrong patch was refused">();
-  spdlog::error("refused a worker's patch that makes the wrong bytes");
-  co_return Fail(ErrorKind::kUnavailable, "a worker sent a patch that makes the wrong bytes");
+  co_return Fail(ErrorKind::kUnavailable, "it sent a patch that makes the wrong bytes");
 }
 
 Task<Result<>> OutputWriter::EndFile(table::Piece::End end) {

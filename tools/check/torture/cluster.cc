@@ -7,6 +7,7 @@
 #include "catalog/layout.h"
 #include "catalog/password.h"
 #include "catalog/registration.h"
+#include "torture/garbler.h"
 
 namespace neap::torture {
 namespace {
@@ -116,7 +117,8 @@ Task<> Cluster::RunHost(Node& node) {
 Task<> Cluster::RunWorker(Node& node) {
   sim::Machine& machine = node.machine;
   co_await io::Yield(machine.runtime());
-  node.worker = &machine.Start<pool::Worker>(machine.runtime(), machine.network(),
+  auto& network = machine.Start<Garbler>(machine.network(), world_.random(), node.garbling);
+  node.worker = &machine.Start<pool::Worker>(machine.runtime(), network,
                                              pool::Worker::Options{node.record.peer, {2, 2}});
   auto& catalog = machine.Start<catalog::Catalog>(machine.runtime(), machine.consensus());
   auto& directory =

@@ -46,7 +46,8 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FailDisk,       &Nemesis::FillDisk,
                             &Nemesis::EmptyDisk,      &Nemesis::RollBackDisk,
                             &Nemesis::FlipBit,        &Nemesis::StepClock,
-                            &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder}) {
+                            &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder,
+                            &Nemesis::GarblePatches}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -144,6 +145,13 @@ void Nemesis::StopGracefully(Node& host) {
 void Nemesis::Pause(Node& host) {
   host.machine.runtime().Pause();
   Inflict(host.name() + " is paused", [&host] { host.machine.runtime().Resume(); });
+}
+
+// It is a fault of jobs, so an inquest would find no machine to blame.
+void Nemesis::GarblePatches(Node&) {
+  Node& worker = AnyWorker();
+  if (persistent_ || std::exchange(worker.garbling, true)) return;
+  Inflict(worker.name() + " sends wrong patches", [&worker] { worker.garbling = false; });
 }
 
 void Nemesis::HarmWorker(Node&) {

@@ -45,6 +45,7 @@ class Nemesis {
   void StopGracefully(Node& host);
   void Pause(Node& host);
   void HarmWorker(Node& host);
+  void GarblePatches(Node& host);
 
   void CutOneWay(Node& host);
   void CutFromHosts(Node& host);
