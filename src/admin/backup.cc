@@ -5,6 +5,7 @@
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
 #include "admin/exporting.h"
+#include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/checksum.h"
 #include "base/units.h"
@@ -58,7 +59,10 @@ class Download {
                              [&](const FileInfo& file) { return sound_.contains(file.id); })) {
       co_return NotYet("replacing damaged files of the last backup");
     }
-    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image)};
+    // An upgrade may have been finished since the command began.
+    if (cluster_.runtime().format() < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
+    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image),
+                          cluster_.runtime().format()};
   }
 
   Task<Result<>> Copy(rpc::Channel& channel, FileInfo file) {
@@ -216,6 +220,9 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   if (!index)
     co_return Fail(ErrorKind::kNotFound,
                    "that folder is not a whole backup: its file index is missing");
+  if (index->format > cluster.runtime().format()) {
+    NEAP_CO_TRY(RequireNewestFormat(cluster, "restoring a backup from an upgraded cluster"));
+  }
   Database draft{.name = std::move(name),
                  .settings = index->settings,
                  .passwords = index->passwords,

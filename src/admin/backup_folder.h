@@ -12,10 +12,13 @@
 namespace neap::admin {
 
 struct BackupIndex {
+  static constexpr std::size_t kFieldsInV1 = 4;
+
   std::string name;
   engine::Settings settings;
   std::vector<catalog::PasswordHash> passwords;
   host::Image image;
+  Format format = Format::kV1;  // Its cluster's, so the newest that its files may be in.
 };
 
 // Files are added first and the index is replaced last, so the folder always holds one whole

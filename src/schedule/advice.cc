@@ -14,7 +14,7 @@ namespace {
 // point, and with full savings has a displaced slice close this share of its gap.
 constexpr double kBudget = 0.015;
 constexpr double kMostSavings = 0.02;
-constexpr double kFromSavings = 0.35;
+constexpr double kFromSavings = 0.3;
 constexpr double kLeastFraction = 0.002;
 
 // Rewrites beyond this multiple of the usual rate are a crowd. It needs room in proportion to its

@@ -123,6 +123,26 @@ TEST_F(CreatingTest, ARestoreThatWasCutOffTakesThePasswordOfItsRepeat) {
   EXPECT_TRUE(rig.world().Run(checker.Accepts(copy.record.passwords, "second")));
 }
 
+TEST_F(CreatingTest, ABackupOfANewerFormatIsRefused) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.desk().runtime().set_format(Format::kV1);
+  const Result<Created> copy = rig.world().Run(RestoreAs("back"));
+  ASSERT_FALSE(copy);
+  EXPECT_THAT(copy.error().message, testing::HasSubstr("neap upgrade --finish"));
+}
+
+TEST_F(CreatingTest, ClonesHaveABandOnlyWhileThereAreEnoughOfThemToCrowdThePool) {
+  std::vector<catalog::Database> clones;
+  for (int i = 0; i < 8; ++i) {
+    clones.push_back(
+        rig.Must(CloneDatabase(rig.admin(), "acme", fmt::format("copy-{}", i))).record);
+    EXPECT_EQ(clones.back().settings.identity.band > 0, i == 7) << i;
+  }
+  for (const int i : {0, 1}) rig.Must(DropDatabase(rig.admin(), clones[i].id));
+  EXPECT_EQ(rig.Must(CloneDatabase(rig.admin(), "copy-7", "later")).record.settings.identity.band,
+            0);
+}
+
 TEST_F(CreatingTest, ACloneIsRefusedTheNameOfAnyOtherDatabase) {
   Create({"unrelated"});
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));

@@ -1,10 +1,13 @@
-"""Loads a skewed fleet, caps the pool at twice its average load, kills every process, restarts
-them past all deadlines, and compares the next intervals with the simulation of the same fleet."""
+"""Loads a skewed fleet, caps the pool at a multiple of its average load, kills every process,
+restarts them past all deadlines, and compares the next intervals with the simulation of the same
+fleet."""
 
 import argparse
 import json
+import random
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tools.bench.cluster import Cluster, running_cluster
@@ -13,7 +16,10 @@ from tools.bench.load import running_load, tenant_names
 from tools.drill.comparison import print_comparison, scenario_of
 
 PASSWORD = "drill"
-HEADROOM = 2
+FAMILIES = ("a", "b", "c")
+WAVE_SHARE = 0.3
+OFFICE_HOURS = "08:00-18:00"
+DAYS_PER_INTERVAL = 2
 
 
 def fleet_bytes(cluster: Cluster) -> int:
@@ -33,6 +39,20 @@ def first_ask(cluster: Cluster, since: float) -> float:
     return float(json.loads(cluster.neap("rewrites", "--since", since, "--json"))["first_ask"])
 
 
+def sleep_until(moment: float) -> None:
+    time.sleep(max(moment - time.time(), 0))
+
+
+def send_wave(cluster: Cluster, tenants: list[str]) -> list[tuple[float, str]]:
+    """An erasure displaces slices as a burst of writes does. Returns when each was asked for."""
+    def purge(tenant: str) -> tuple[float, str]:
+        cluster.neap("db", "purge", tenant)
+        return time.time(), tenant
+
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(purge, tenants))
+
+
 def drill(arguments: argparse.Namespace) -> None:
     out: Path = arguments.out
     out.mkdir(parents=True, exist_ok=True)
@@ -40,21 +60,30 @@ def drill(arguments: argparse.Namespace) -> None:
     interval_s = arguments.interval
     with running_cluster(setting, "--workers", arguments.workers, "--interval", f"{interval_s}s",
                          "--slice-size", arguments.slice_size) as cluster:
-        cluster.neap("db", "create", *tenant_names(arguments.databases), "--families", "a,b,c",
-                     "--password", PASSWORD)
+        cluster.neap("db", "create", *tenant_names(arguments.databases), "--password", PASSWORD,
+                     "--families", ",".join(FAMILIES))
         with running_load(setting, cluster.addresses(), "--password", PASSWORD, "--families", 3,
                           "--tenants", arguments.databases, "--size", arguments.size) as load:
             progress("filling")
             load.take("fill")
             progress("waiting for flushes and splits")
             time.sleep(1.5 * interval_s)
-            rate = HEADROOM * fleet_bytes(cluster) // (arguments.workers * interval_s)
+            rate = int(arguments.headroom * fleet_bytes(cluster) / (arguments.workers * interval_s))
             cluster.neap("pool", "set", "--worker-rate", rate)
+            day_s = interval_s // DAYS_PER_INTERVAL
+            if arguments.office_hours:
+                cluster.neap("pool", "set", "--office-hours", OFFICE_HOURS,
+                             "--office-day", f"{day_s}s")
 
             progress("killing every process, for longer than an interval")
             restarted = lose_power(cluster, 1.1 * interval_s)
             progress(f"running for {arguments.intervals} intervals")
-            time.sleep(max(restarted + (arguments.intervals + 0.5) * interval_s - time.time(), 0))
+            bursts = []
+            for at in arguments.waves:
+                sleep_until(restarted + at * interval_s)
+                bursts += send_wave(cluster, random.Random(at).sample(
+                    tenant_names(arguments.databases), int(WAVE_SHARE * arguments.databases)))
+            sleep_until(restarted + (arguments.intervals + 0.5) * interval_s)
             # The simulated fleet is back at once, so time counts from the real one's first ask.
             restarted = first_ask(cluster, restarted)
             real = json.loads(cluster.neap("rewrites", "--since", restarted, "--json",
@@ -64,6 +93,13 @@ def drill(arguments: argparse.Namespace) -> None:
 
         scenario = scenario_of(out / "rewrites.csv", restarted, rate, arguments.workers,
                                interval_s, arguments.intervals)
+        known = {(family["db"], family["cf"]) for family in scenario["families"]}
+        scenario["charge_bursts"] = True
+        scenario["events"] = [
+            {"at": (at - restarted) / interval_s, "kind": "burst", "db": db, "cf": cf, "share": 1}
+            for at, db in bursts for cf in FAMILIES if (db, cf) in known]
+        if arguments.office_hours:
+            scenario["pool"]["office_hours"] = {"hours": OFFICE_HOURS, "day_s": day_s}
         (out / "scenario.json").write_text(json.dumps(scenario))
         simulated = json.loads(cluster.neap("simulate", out / "scenario.json", "--json"))
     (out / "measures.json").write_text(json.dumps({"real": real, "simulated": simulated}))
@@ -79,6 +115,11 @@ def main() -> None:
     parser.add_argument("--size", default="1GiB", help="of all the values")
     parser.add_argument("--slice-size", default="64KiB", help="as for neap up")
     parser.add_argument("--workers", type=int, default=8, help="in the pool")
+    parser.add_argument("--headroom", type=float, default=2, help="the pool, over the load")
+    parser.add_argument("--waves", type=float, nargs="+", default=[], metavar="AT",
+                        help="rewrite 30%% of the tenants, so many intervals after the restart")
+    parser.add_argument("--office-hours", action="store_true",
+                        help="declare the pool closed for 10 hours of each of an interval's 2 days")
     parser.add_argument("--interval", type=int, default=40, help="in seconds")
     parser.add_argument("--intervals", type=int, default=10, choices=range(1, 13), metavar="N",
                         help="to run after the restart, up to 12")
