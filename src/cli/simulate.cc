@@ -56,6 +56,12 @@ void PrintSummary(const model::Scenario& scenario, const model::Outcome& outcome
              schedule::PeakOverAverage(std::span(outcome.demand).last(last * kBins)),
              Count(outcome.rewrites, "rewrite"), Count(outcome.refusals, "refusal"),
              Count(outcome.still_late, "slice"));
+  if (outcome.merge_bytes == 0) return;
+  const double ideal = scenario.IdealBytes() * scenario.intervals;
+  fmt::print(
+      "Steady writes added {:.2f}x the ideal load in merges, and {:.2f}x in rewrites for dead "
+      "space\n",
+      outcome.merge_bytes / ideal, outcome.burst_bytes / ideal);
 }
 
 Result<model::Outcome> RunAndExport(const SimulateOptions& options,
@@ -121,6 +127,8 @@ Result<> RunScenario(const SimulateOptions& options) {
                {"refusals", outcome.refusals},
                {"still_late", outcome.still_late},
                {"burst_bytes", outcome.burst_bytes},
+               {"merge_bytes", outcome.merge_bytes},
+               {"burst_wait", outcome.burst_wait},
                {"waste", outcome.waste},
                {"lateness", outcome.lateness},
                {"demand", outcome.demand}});

@@ -5,6 +5,7 @@
 
 #include "base/rare.h"
 #include "engine/lapsed.h"
+#include "engine/merge_policy.h"
 
 namespace neap::engine {
 namespace {
@@ -17,7 +18,7 @@ struct Policy {
 };
 
 // Files stay under twice the live data, and a rewrite writes 1.5 bytes for each that it frees.
-constexpr Policy kUsual{0.30, 0.40, 128, 10s};
+constexpr Policy kUsual{0.30, kDeadShareToReclaim, 128, 10s};
 // When writes are being refused, a little space is worth a lot of work.
 constexpr Policy kPressed{0.02, 0.05, 256, 1s};
 

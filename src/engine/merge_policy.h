@@ -13,6 +13,9 @@ namespace neap::engine {
 // Past this many runs a slice is merged even if that gains little.
 inline constexpr std::size_t kMostRuns = 12;
 
+// A slice is rewritten once this much of it is dead.
+inline constexpr double kDeadShareToReclaim = 0.40;
+
 // How many runs the next flush should fold into its own. They total a few MB at most.
 [[nodiscard]] std::size_t RunsToFold(std::span<const std::uint64_t> sizes,
                                      std::uint64_t slice_bytes);

@@ -22,6 +22,7 @@ class Agenda {
     kHours,
     kWorker,
     kWritten,
+    kMerge,
     kReturn,
     kSlice
   };

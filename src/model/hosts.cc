@@ -6,6 +6,9 @@
 
 namespace neap::model {
 
+// A host that is further behind than this has no room for more.
+constexpr Duration kShortBacklog = 30s;
+
 std::vector<std::uint32_t> PlaceOnHosts(const Scenario& scenario) {
   std::vector<std::uint32_t> hosts(scenario.databases.size());
   std::vector<std::pair<double, std::uint32_t>> sizes(hosts.size());
@@ -49,6 +52,6 @@ Instant Host::Pace(Instant started, Instant latest, double bytes) {
   return std::min(written_, latest);
 }
 
-bool Host::HasRoom(Instant now) const { return written_ - now < schedule::kShortBacklog; }
+bool Host::HasRoom(Instant now) const { return written_ - now < kShortBacklog; }
 
 }  // namespace neap::model

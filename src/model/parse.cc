@@ -18,11 +18,19 @@ constexpr double kMostIntervals = 10000;
 constexpr double kMostBytes = 1e18;
 constexpr double kMostSlices = 5e7;
 constexpr double kMostFamilies = 1e7;
+constexpr double kMostTurnover = 500;
 constexpr double kMostBursts = 1e8;
 constexpr double kHostJobs = 32;  // As in pool::Client.
 constexpr Fields::Range kTime{0, kMostIntervals};
 constexpr Fields::Range kShare{0, 1};
 constexpr Fields::Range kIntervalFactor{0.01, 100};
+
+Writes ReadWrites(Fields& fields) {
+  Writes writes{static_cast<double>(fields.Size("write_bytes_per_s", {0, kMostBytes}, 0))};
+  if (fields.Has("ttl_s"))
+    writes.ttl = Scale(1s, fields.Number("ttl_s", {0.001, 100 * kLongestInterval}));
+  return writes;
+}
 
 class Parser {
  public:
@@ -111,10 +119,14 @@ class Parser {
         std::ranges::max(shape.intervals) > 1) {
       fields.Reject("intervals", "must list numbers from 0.01 to 1");
     }
+    const Writes writes = ReadWrites(fields);
     NEAP_TRY(fields.Finish());
     AddFleet(scenario_, shape, random_);
     for (std::uint32_t i = 0; i < scenario_.families.size(); ++i) {
-      const Family& family = scenario_.families[i];
+      Family& family = scenario_.families[i];
+      family.writes = {
+          writes.bytes_per_s * static_cast<double>(family.bytes) / static_cast<double>(shape.bytes),
+          writes.ttl};
       databases_.emplace(scenario_.databases[family.db].name, family.db);
       families_.emplace(std::pair(family.db, family.name), i);
     }
@@ -127,7 +139,8 @@ class Parser {
     Family family{.db = entry->second,
                   .name = fields.Text("cf"),
                   .bytes = fields.Size("bytes", {0, kMostBytes}),
-                  .age = fields.Number("age", kTime)};
+                  .age = fields.Number("age", kTime),
+                  .writes = ReadWrites(fields)};
     if (!families_.emplace(std::pair(family.db, family.name), scenario_.families.size()).second) {
       fields.Reject("cf", fmt::format("'{}' of '{}' is listed twice", family.name, entry->first));
     }
@@ -165,6 +178,14 @@ class Parser {
 
   Result<> CheckSize() const {
     if (scenario_.FleetBytes() == 0) return Fail(ErrorKind::kInvalid, "families hold no bytes");
+    for (const Family& family : scenario_.families) {
+      if (family.bytes == 0) continue;
+      if (LifeOf(family.writes, family.bytes, 1, scenario_.interval).writes <= kMostTurnover)
+        continue;
+      return Fail(ErrorKind::kInvalid,
+                  "write_bytes_per_s or ttl_s replaces '{}' over {} times in an interval",
+                  family.name, kMostTurnover);
+    }
     const double slices = scenario_.FleetBytes() / static_cast<double>(scenario_.slice_bytes);
     if (slices <= kMostSlices) return {};
     return Fail(ErrorKind::kInvalid, "slice_bytes gives {:.3g} slices, and the limit is {:.3g}",

@@ -85,6 +85,9 @@ class Director {
         case Agenda::Kind::kWritten:
           fleet_.OnWritten(alarm->target);
           break;
+        case Agenda::Kind::kMerge:
+          fleet_.Merge();
+          break;
         case Agenda::Kind::kLook:
           if (options_.give_up(fleet_.lateness())) return false;
           agenda_.Set(alarm->at + Span(kLookEvery), Agenda::Kind::kLook, 0);

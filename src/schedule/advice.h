@@ -31,9 +31,8 @@ struct Advice {
 };
 
 // An idle worker's reply starts this many of its host's waiting slices, those with the latest
-// turns, unless the host has more than a short backlog of its own.
+// turns, if the host has room.
 inline constexpr int kCalledForward = 2;
-inline constexpr Duration kShortBacklog = 30s;
 
 // One in each worker. It spends a budget for waste where that does most good, and may be forgotten.
 class Adviser {
