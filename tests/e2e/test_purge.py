@@ -229,6 +229,13 @@ def test_what_a_purge_does_not_reach_is_named(start_cluster):
     assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
 
 
+def test_a_purge_that_cannot_finish_gives_up_and_names_the_hosts(cluster):
+    fill(cluster.create("acme"), 10)
+    cluster.kill("host-1", "host-2")
+    done = cluster.run("db", "purge", "acme", "--wait", "--timeout", "3s", check=False, timeout=60)
+    assert done.returncode == 1 and "host-1 is away" in done.stderr
+
+
 def test_with_every_host_dead_what_is_unknown_reads_as_unknown(cluster):
     fill(cluster.create("acme"), 10)
     cluster.kill(*cluster.names("host"))
