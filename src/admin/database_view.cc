@@ -62,7 +62,7 @@ std::uint64_t DatabaseView::Bytes() const {
 // A flush is due within a quarter of the interval.
 Duration DatabaseView::Unflushed() const {
   const host::ReplicaReport* leader = primary();
-  if (leader == nullptr || !leader->oldest_unflushed) return {};
+  if (!serving() || !leader->oldest_unflushed) return {};
   const Duration age = Account().now() - *leader->oldest_unflushed;
   const Duration interval = record.settings.interval;
   return age > interval / 4 + schedule::Allowance(interval) ? age : Duration::zero();

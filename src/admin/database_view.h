@@ -30,7 +30,8 @@ struct DatabaseView {
   // The in-sync replicas that answered, and have caught up since they last started. One that
   // returns with an old or empty disk before it is evicted is in the set, but is no copy yet.
   [[nodiscard]] std::size_t LiveCopies() const;
-  // How long its oldest write has waited for a flush. Zero unless that is far too long.
+  // How long its oldest write has waited for a flush. Zero unless it serves, and that is far too
+  // long.
   [[nodiscard]] Duration Unflushed() const;
   // Whether it is short of anything: service, a copy, a flush or a purge.
   [[nodiscard]] bool Ailing() const;

@@ -267,6 +267,23 @@ TEST_F(Failover, AWriteInFlightWhenItsPrimaryIsDeposedIsNotCalledUndone) {
   EXPECT_EQ(cluster_.Do(0, {"GET", "n"}), "1");
 }
 
+TEST_F(Failover, AWriteInFlightWhenItsPrimaryStepsDownIsNotSentOnToTheNext) {
+  const LogIndex before = Held(1);
+  const auto has_it = [&](std::size_t host) {
+    return cluster_.replica(host).store().history().last().index > before;
+  };
+  for (const std::size_t backup : {1, 2}) cluster_.machine(backup).disk().Stall(100ms);
+  Begin(0, {"INCR", "n"});
+  ASSERT_TRUE(world_.RunUntil([&] { return has_it(1) && has_it(2); }));
+  for (const std::size_t backup : {1, 2})
+    sim::World::Cut(cluster_.machine(0), cluster_.machine(backup));
+  ASSERT_TRUE(world_.RunUntil([&] { return cluster_.replica(0).primary() == nullptr; }, 3s));
+  world_.Heal();
+  world_.RunFor(10s);
+  EXPECT_EQ(reply_, "(unknown)");
+  EXPECT_EQ(cluster_.Do(0, {"GET", "n"}), "1");
+}
+
 TEST_F(Failover, APrimaryThatSleptThroughAMoveFindsNoBackups) {
   cluster_.machine(0).runtime().Pause();
   cluster_.machine(0).consensus().conditions().reachable = false;

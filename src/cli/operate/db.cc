@@ -229,10 +229,10 @@ Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& option
   outcome.text = table.Text();
   for (const std::string& problem : problems) outcome.text += problem + "\n";
   if (!problems.empty()) {
-    outcome.result =
-        Fail(ErrorKind::kDamaged,
-             "'{}' has {}. What is damaged is now being replaced, so verify again soon",
-             options.name, Count(problems.size(), "problem"));
+    outcome.result = Fail(
+        ErrorKind::kDamaged,
+        "'{}' has {}. Anything damaged is being replaced, so verify again once every host answers",
+        options.name, Count(problems.size(), "problem"));
   }
   co_return outcome;
 }
