@@ -17,6 +17,7 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [The shared log](shared-log.md) | One log for a host, in files that are filled with zeros first | A commit's p99 of 178 µs, from 376 |
+| [Wiping](wiping.md) | A purge or a drop overwrites one database's records in the shared log | A small drop writes 30 MB, from 2,500 |
 | [The top](top-tier.md) | Scattered writes share one run, and one task edits the manifest | A flush writes about 128 files, however many slices it touches |
 | [Queues](queues.md) | Remember dead stretches, and flush no idle tombstones | A pop does not slow down with the jobs before it |
 | [The memtable](memtable.md) | A hash table, sorted only when that is needed | A `SET` pays nothing for order |
@@ -33,6 +34,7 @@ The [manual](../README.md#manual) has the current ones.
 | --- | --- | --- |
 | [Replication](replication.md) | Commit on every in-sync replica, with etcd as the only consensus | Two of three replicas are enough after a power loss |
 | [Restarting a host](restart.md) | Which waits a restarted primary can skip | It no longer waits out a lease that nobody holds |
+| [Failing hosts](failing-hosts.md) | A host judges its own disk and speed, and steps aside | Write p99 returns to its usual value beside a host that runs a tenth of the time |
 | [Placement](placement.md) | One cost for both count and bytes, and few peers for each host | Even hosts on a fleet of very uneven tenants |
 | [The etcd client](etcd-client.md) | Batch swaps into shared transactions | 2,000 swaps in 0.19 s, from 0.67 |
 | [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
