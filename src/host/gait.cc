@@ -76,6 +76,7 @@ void Gait::SampleDisk() {
 // A few of those that it shares databases with, and the same ones for as long as it does.
 Task<> Gait::AskPeers() {
   std::vector<NodeName> names;
+  names.reserve(context_.load.peers.size());
   for (const catalog::Load::Peer& peer : context_.load.peers) names.push_back(peer.host);
   std::ranges::sort(names, {}, [seed = Checksum(context_.self)](const NodeName& name) {
     return Checksum(name, seed);

@@ -224,18 +224,21 @@ void Rounds::AskForFlushes(std::map<DbId, Awaited>& awaited, std::size_t of_all)
   }
 }
 
+// How far what has been logged since the round began goes towards needing the next. Never zero.
+double Rounds::Filled() const {
+  return 2 * static_cast<double>(context_.segments.WeightAfter(round_->boundary) + 1) /
+         static_cast<double>(LimitBytes() + 1);
+}
+
 // From 0 as the round begins, to kPressureToCopy when the log is at its limit or time is up.
 double Rounds::Pressure() const {
-  const auto grown = static_cast<double>(context_.segments.WeightAfter(round_->boundary));
-  return std::max(kPressureToCopy * grown / static_cast<double>(1 + (LimitBytes() / 2)),
+  return std::max(kPressureToCopy * Filled(),
                   ToSeconds(context_.runtime.Now() - round_->began) / ToSeconds(kAskingTime));
 }
 
 Duration Rounds::TimeLeft() const {
   const Uptime now = context_.runtime.Now();
-  // At this rate, the next round is needed so long after this one began.
-  const double filled = static_cast<double>(context_.segments.WeightAfter(round_->boundary) + 1) /
-                        static_cast<double>(1 + (LimitBytes() / 2));
+  const double filled = Filled();
   const Duration until_full =
       Scale(1s, std::min(ToSeconds(now - round_->began + 1ms) * (1 - filled) / filled,
                          ToSeconds(kUnhurried)));

@@ -58,6 +58,7 @@ class Rounds {
   Task<Result<>> Begin();
   Task<Result<>> AwaitFlushes();
   void AskForFlushes(std::map<DbId, Awaited>& awaited, std::size_t of_all);
+  [[nodiscard]] double Filled() const;
   [[nodiscard]] double Pressure() const;
   [[nodiscard]] Duration TimeLeft() const;
   Task<Result<>> FreeSegments();
