@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "io/patience.h"
+#include "replication/followers.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -168,7 +169,9 @@ Task<> Holdings::Mend() {
 bool Holdings::Awaited() const {
   const catalog::Config& config = record_.config;
   const bool in_sync = std::ranges::count(config.in_sync, context_.self) > 0;
-  return config.primary == context_.self || (in_sync && !complete()) || config.in_sync.size() < 2;
+  // A clone has no in-sync set until it has two copies, and no tenants either.
+  const bool blocked = !config.in_sync.empty() && config.in_sync.size() < Quorum(record_);
+  return config.primary == context_.self || (in_sync && !complete()) || blocked;
 }
 
 Task<Result<>> Holdings::HurryOnceAwaited(files::ErrandRef errand) {
