@@ -122,7 +122,7 @@ Duration Errands::backlog() const {
   return backlog;
 }
 
-bool Errands::has_room() const { return backlog() < kComfortableBacklog; }
+bool Errands::has_room() const { return !pace_.overdrawn() && backlog() < kComfortableBacklog; }
 
 std::uint64_t Errands::BytesToGo(DbId db) const {
   std::uint64_t bytes = shredder_.BytesToGo(db);

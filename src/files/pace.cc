@@ -20,6 +20,8 @@ constexpr Duration kWritesRemembered = 250ms;
 
 // Peers and workers take a long silence for a failure.
 constexpr Duration kLongestWait = 250ms;
+constexpr Duration kOverdraft = 100ms;
+constexpr Duration kLongestOverdraft = 2s;
 
 }  // namespace
 
@@ -68,8 +70,13 @@ Task<> Pace::Turn(Duration easy_time, Uptime latest) {
   const auto owed_bytes = static_cast<std::uint64_t>(kWritesPerTenantByte * RecentBytes(now));
   const double speed =
       1 + (ToSeconds(EasyTime(Work::kWrite, owed_bytes)) / ToSeconds(kWritesRemembered));
-  next_turn_ =
-      std::min(std::max(next_turn_, now) + Scale(easy_time, 1 / speed), now + kLongestWait);
+  const Duration time = Scale(easy_time, 1 / speed);
+  next_turn_ = std::min(std::max(next_turn_, now) + time, now + kLongestWait);
+  earned_at_ = std::min(std::max(earned_at_, now) + time, now + kLongestOverdraft);
+}
+
+bool Pace::overdrawn() const {
+  return tenants_active() && earned_at_ - runtime_.Now() > kOverdraft;
 }
 
 }  // namespace neap::files

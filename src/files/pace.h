@@ -31,6 +31,10 @@ class Pace {
   void OnTenant(std::uint64_t written_bytes = 0);
   [[nodiscard]] bool tenants_active() const { return runtime_.Now() < active_until_; }
 
+  // Whether due times have lately driven the work past the easy pace. Small jobs can do that with
+  // no backlog to show for it.
+  [[nodiscard]] bool overdrawn() const;
+
   // Waits for the turn of a piece that takes `easy_time`, but not past `latest`.
   Task<> Turn(Duration easy_time, Uptime latest);
 
@@ -43,6 +47,7 @@ class Pace {
   std::size_t piece_bytes_;
   Uptime active_until_;
   Uptime next_turn_;
+  Uptime earned_at_;         // When the turns so far would have ended at the easy pace.
   double recent_bytes_ = 0;  // Of tenants' writes, fading with age, as of the last.
   Uptime last_write_;
   internal::LinkedList<internal::Linked> waiters_;

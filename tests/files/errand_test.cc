@@ -109,6 +109,7 @@ TEST_F(ErrandTest, HasteningADatabaseBringsItsErrandsForward) {
   errands_->Hasten(DbId{8}, 1ms);
   errands_->Hasten(kDb, 1s);
   EXPECT_NEAR(world_.Run(Do(errand)), 0.98, 0.02);
+  EXPECT_FALSE(errands_->has_room());
 }
 
 TEST_F(ErrandTest, RoomIsKeptForTheWorkThatFreesIt) {

@@ -68,15 +68,17 @@ TEST_F(Pacing, AnIdleHostRewritesFlatOut) {
 TEST_F(Pacing, ABusyOneTakesItsTimeAndItsFlushesGoOn) {
   StartTenant();
   AskForPurge();
-  cluster_.world().RunFor(10s);  // Its own flush comes first.
-  const engine::Manifest& manifest = cluster_.replica(0).store().history().manifest();
-  for (int flushes = 0; flushes < 10; ++flushes) {
-    cluster_.world().RunFor(3s);
-    const LogIndex last = cluster_.replica(0).store().history().last().index;
+  const replication::Store& store = cluster_.replica(0).store();
+  int flushes = 0;
+  for (; store.PurgedThrough() < asked_; ++flushes) {
+    cluster_.world().RunFor(2s);
+    const LogIndex last = store.history().last().index;
     cluster_.replica(0).primary()->FlushSoon();
-    ASSERT_TRUE(cluster_.world().RunUntil([&] { return manifest.flushed_index >= last; }, 1s));
+    // That is the time that it has to be written and shipped.
+    ASSERT_TRUE(cluster_.world().RunUntil(
+        [&] { return store.history().manifest().flushed_index >= last; }, 7s));
   }
-  EXPECT_LT(cluster_.replica(0).store().PurgedThrough(), asked_);
+  EXPECT_GE(flushes, 5);
   EXPECT_LT(AwaitPurge(), 150s);
 }
 
