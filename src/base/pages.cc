@@ -12,7 +12,7 @@
 namespace neap {
 namespace {
 
-constexpr std::size_t kMostSpares = 16;
+constexpr std::size_t kMostSpares = 32;
 
 char* Allocate(std::size_t alignment, std::size_t size_bytes) {
   void* const memory = std::aligned_alloc(alignment, (size_bytes / alignment + 1) * alignment);

@@ -14,6 +14,7 @@ struct Kitchen {
   DbId db;
   AskRecipe ask;
   Errand& errand;
+  std::uint64_t made_bytes = 0;
 };
 
 Task<Result<Bytes>> Read(Kitchen& kitchen, FileId input, Excerpt excerpt) {
@@ -35,8 +36,9 @@ Task<Result<Bytes>> MakeStep(Kitchen& kitchen, std::uint64_t number) {
   const std::size_t size_bytes = step.patch.size_bytes;
   co_return co_await io::Crunch(
       kitchen.runtime, size_bytes,
-      [step = std::move(step), excerpts = std::move(excerpts)]() -> Result<Bytes> {
-        NEAP_LET(Bytes bytes, Apply(step.patch, excerpts));
+      [offset = std::exchange(kitchen.made_bytes, kitchen.made_bytes + size_bytes),
+       step = std::move(step), excerpts = std::move(excerpts)]() -> Result<Bytes> {
+        NEAP_LET(Bytes bytes, Apply(step.patch, excerpts, offset));
         if (Checksum(bytes.view()) == step.checksum) return bytes;
         Rare<"files: a recipe made other bytes here">();
         return Fail(ErrorKind::kDamaged, "an input differs here");

@@ -74,15 +74,17 @@ Result<> CheckLimits(const Patch& patch) {
   return {};
 }
 
-Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts) {
+Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts,
+                    std::uint64_t file_offset) {
   if (patch.steps.empty() && patch.size_bytes == patch.fresh.size()) return patch.fresh;
-  std::shared_ptr<char> made = AllocatePages(patch.size_bytes);
+  std::shared_ptr<char> pages = AllocatePages(kPageBytes + patch.size_bytes);
+  char* const made = pages.get() + (file_offset % kPageBytes);
   std::size_t size = 0;
   const auto take = [&](std::string_view& from, std::size_t skipped, std::size_t taken) {
     if (skipped > from.size() || taken > std::min(from.size() - skipped, patch.size_bytes - size)) {
       return false;
     }
-    size += from.copy(made.get() + size, taken, skipped);
+    size += from.copy(made + size, taken, skipped);
     from.remove_prefix(skipped + taken);
     return true;
   };
@@ -101,8 +103,8 @@ Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts) {
     }
   }
   if (!take(fresh, 0, fresh.size()) || size != patch.size_bytes) return Malformed();
-  const std::string_view bytes(made.get(), size);
-  return Bytes(std::move(made), bytes);
+  const std::string_view bytes(made, size);
+  return Bytes(std::move(pages), bytes);
 }
 
 }  // namespace neap::files

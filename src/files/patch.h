@@ -85,6 +85,8 @@ class PatchBuilder {
 // Whether it asks for no more than any patch may. Check that before reading its excerpts.
 [[nodiscard]] Result<> CheckLimits(const Patch& patch);
 // `excerpts` are the bytes of the patch's. It is safe on any input that is within the limits.
-[[nodiscard]] Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts);
+// The result lies in its pages as it will at `file_offset`, so a disk can take it with no copy.
+[[nodiscard]] Result<Bytes> Apply(const Patch& patch, std::span<const Bytes> excerpts,
+                                  std::uint64_t file_offset = 0);
 
 }  // namespace neap::files

@@ -148,10 +148,13 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
       return WriteAt(descriptor_, offset, bytes, path_);
     }
     // Filling the page cache, and emptying it later, costs several times what this copy does.
-    const std::shared_ptr<char> aligned = AllocatePages(bytes.size());
-    bytes.copy(aligned.get(), bytes.size());
+    std::shared_ptr<char> aligned;
+    if (reinterpret_cast<std::uintptr_t>(bytes.data()) % kPageBytes != 0) {
+      aligned = AllocatePages(bytes.size());
+      bytes = {aligned.get(), bytes.copy(aligned.get(), bytes.size())};
+    }
     fcntl(descriptor_.get(), F_SETFL, O_DIRECT);  // Only a saving, if the file system has it.
-    Result<> written = WriteAt(descriptor_, offset, {aligned.get(), bytes.size()}, path_);
+    Result<> written = WriteAt(descriptor_, offset, bytes, path_);
     fcntl(descriptor_.get(), F_SETFL, 0);
     return written;
   }

@@ -94,7 +94,7 @@ Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, cons
       errand_(store.errands().Begin(TermsOf(job))),
       format_(runtime.format()),
       inputs_(runtime, job, errand_),
-      output_(runtime, store, inputs_, job, format_, errand_) {
+      output_(runtime, store, inputs_, job, format_, errand_, line.worker) {
   line_.attempt = this;
 }
 
@@ -102,18 +102,14 @@ Task<Result<Outcome>> Attempt::Run(Offer offer) {
   NEAP_CO_TRY(co_await errand_->Reserve());
   const Result<Offer::Reply> reply = co_await Call(std::move(offer));
   if (inputs_.error()) co_return Failure(*inputs_.error());
-  const auto blame = [this](Error error) {
-    if (error.kind != ErrorKind::kUnavailable) return error;  // This host's own disk failed.
-    return Fail(error.kind, "worker {}: {}", line_.worker, error.message).value();
-  };
   if (!reply) {
     Rare<"pool: a worker failed a job">();
-    NEAP_CO_TRY(output_.health().map_error(blame));
+    NEAP_CO_TRY(output_.health());
     const bool wrong = reply.error().kind == ErrorKind::kInvalid;
     co_return Fail(wrong ? ErrorKind::kInvalid : ErrorKind::kUnavailable, "worker {}: {}",
                    line_.worker, reply.error().message);
   }
-  NEAP_CO_LET(std::vector<Output> outputs, (co_await output_.Finish()).map_error(blame));
+  NEAP_CO_LET(std::vector<Output> outputs, co_await output_.Finish());
   co_return Outcome{reply->refused, reply->load,      std::move(outputs),
                     nullptr,        reply->occupancy, reply->bytes_per_s};
 }

@@ -9,14 +9,15 @@
 namespace neap::pool {
 
 OutputWriter::OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs,
-                           const Job& job, Format format, files::ErrandRef errand)
+                           const Job& job, Format format, files::ErrandRef errand, Address worker)
     : runtime_(runtime),
       store_(store),
       inputs_(inputs),
       db_(job.claim.tenant),
       floor_(job.floor),
       format_(format),
-      errand_(std::move(errand)) {}
+      errand_(std::move(errand)),
+      worker_(std::move(worker)) {}
 
 Task<Result<table::SymbolSet>> OutputWriter::Write(table::Piece piece) {
   const Promise<Result<table::SymbolSet>> written;
@@ -67,9 +68,9 @@ Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
   const files::Patch patch = piece.patch;
   NEAP_CO_LET(std::vector<Bytes> excerpts, co_await inputs_.Recall(patch));
   Result<table::Assembled> made = co_await io::Crunch(
-      runtime_, patch.size_bytes, [piece = std::move(piece), excerpts = std::move(excerpts)] {
-        return table::Assemble(piece, excerpts);
-      });
+      runtime_, patch.size_bytes,
+      [offset = file_->info().size_bytes, piece = std::move(piece),
+       excerpts = std::move(excerpts)] { return table::Assemble(piece, excerpts, offset); });
   if (made) {
     if (recipe_ && !made->bytes.empty()) recipe_->Add(patch, made->checksum);
     co_return made;
@@ -77,7 +78,8 @@ Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
   if (made.error().kind == ErrorKind::kDamaged) co_await inputs_.Inspect(patch);
   if (inputs_.error()) co_return Failure(*inputs_.error());
   Rare<"pool: a wrong patch was refused">();
-  co_return Fail(ErrorKind::kUnavailable, "it sent a patch that makes the wrong bytes");
+  co_return Fail(ErrorKind::kUnavailable, "worker {} sent a patch that makes the wrong bytes",
+                 worker_);
 }
 
 Task<Result<>> OutputWriter::EndFile(table::Piece::End end) {

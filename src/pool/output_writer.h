@@ -18,7 +18,7 @@ class OutputWriter {
  public:
   // `format` is the job's.
   OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs, const Job& job,
-               Format format, files::ErrandRef errand);
+               Format format, files::ErrandRef errand, Address worker);
 
   // Queues the piece at once. The task only waits for it, and may outlive the writer. It returns
   // those of the symbols sought that the piece uses.
@@ -42,6 +42,7 @@ class OutputWriter {
   Instant floor_;
   Format format_;
   files::ErrandRef errand_;
+  Address worker_;
 
   Result<> health_;
   std::size_t queued_ = 0;

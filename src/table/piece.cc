@@ -4,8 +4,9 @@
 
 namespace neap::table {
 
-Result<Assembled> Assemble(const Piece& piece, std::span<const Bytes> excerpts) {
-  NEAP_LET(Bytes bytes, files::Apply(piece.patch, excerpts));
+Result<Assembled> Assemble(const Piece& piece, std::span<const Bytes> excerpts,
+                           std::uint64_t file_offset) {
+  NEAP_LET(Bytes bytes, files::Apply(piece.patch, excerpts, file_offset));
   SymbolTally tally;
   Extent extent;
   for (const Piece::Part& part : piece.parts) {

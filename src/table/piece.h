@@ -39,6 +39,7 @@ struct Assembled {
 
 // Applies the patch to the bytes of its excerpts, and checks every byte of the result. Fails with
 // kDamaged if the patch copied the wrong bytes, or an input is damaged.
-[[nodiscard]] Result<Assembled> Assemble(const Piece& piece, std::span<const Bytes> excerpts);
+[[nodiscard]] Result<Assembled> Assemble(const Piece& piece, std::span<const Bytes> excerpts,
+                                         std::uint64_t file_offset);
 
 }  // namespace neap::table

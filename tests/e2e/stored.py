@@ -49,6 +49,14 @@ def expected(stages, family):
     return {key.encode(): value.encode() for key, value in data.items()}
 
 
+def records():
+    """From format 2, the database "text" has these: a rewritten run with symbols, and a flush."""
+    digests = (sha256(bytes([i % 256, i // 256])).hexdigest() for i in range(4000))
+    return {f"key-{i:04}".encode(): (digest * 2 if i % 20 == 0 else json.dumps(
+        {"id": digest[:10], "state": "active", "region": "eu-west-1", "seen": i})).encode()
+        for i, digest in enumerate(digests)}
+
+
 def etcd(cluster, call, **fields):
     """A call to etcd's JSON gateway, with fields that are bytes."""
     context = ssl.create_default_context(cafile=cluster.authority)
@@ -68,6 +76,8 @@ def install(sample, cluster):
     cluster.kill("host-0")
     shutil.rmtree(cluster.dir / "host-0")
     shutil.copytree(sample / "host", cluster.dir / "host-0")
+    if (sample / "secret").exists():  # A labelled folder belongs to the cluster that has this.
+        shutil.copyfile(sample / "secret", cluster.dir / "credentials" / "secret")
     for key, value in json.loads((sample / "catalog.json").read_text()).items():
         etcd(cluster, "put", key=key.encode(), value=bytes.fromhex(value))
     cluster.up()
@@ -86,6 +96,9 @@ def write_stages(cluster, backup):
     wait_until(lambda: cluster.json("rewrites")["rewrites"] >= 4)
     cluster.run("db", "set", "acme", "--interval", "3000d", "--max-ops", 1_000_000)
     cluster.run("db", "purge", "acme", "--wait")
+    text = cluster.create("text", "--slice-size", "128KiB", "--interval", "3000d")
+    text.mset({key: value for key, value in records().items() if value.startswith(b"{")})
+    cluster.run("db", "purge", "text", "--wait")
     # With no worker, nothing merges the flushes that follow.
     cluster.kill("worker-0")
     cluster.run("host", "remove", "worker-0", "--yes")
@@ -93,6 +106,8 @@ def write_stages(cluster, backup):
         cluster.run("db", "set", "acme", "--compression", compression)
         write(stage)
         cluster.run("db", "backup", "acme", "--to", backup)  # It flushes.
+    text.mset({key: value for key, value in records().items() if not value.startswith(b"{")})
+    cluster.run("db", "backup", "text", "--to", backup.with_name("text-backup"))
     write(3)
     cluster.create("dropped").set("key", "value")
     cluster.run("db", "drop", "dropped", "--yes")  # It has every database checkpointed.
@@ -106,6 +121,7 @@ def make(sample):
         write_stages(cluster, sample / "backup")
         cluster.kill("host-0")
         shutil.copytree(cluster.dir / "host-0", sample / "host")
+        shutil.copyfile(cluster.dir / "credentials" / "secret", sample / "secret")
         catalog = {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex()
                    for item in etcd(cluster, "range", key=b"neap/", range_end=b"neap0")["kvs"]}
         (sample / "catalog.json").write_text(json.dumps(catalog, indent=2) + "\n")

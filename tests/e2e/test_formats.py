@@ -22,6 +22,11 @@ def check_values(cluster, database, stages):
             assert client.execute_command("EXPIRETIME", f"expiring-{stage}") == stored.YEAR_2200
 
 
+def check_text(cluster, database):
+    flat = cluster.redis(database).execute_command("RANGE", "", "z")
+    assert dict(zip(flat[::2], flat[1::2])) == stored.records()
+
+
 @each_sample
 def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     cluster = start_cluster(*stored.ONE_HOST, "--workers", 0)
@@ -29,7 +34,9 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
     assert [(one["name"], one["interval_s"]) for one in cluster.json("db", "list")] == [
-        ("acme", 3000 * 86400)]
+        (name, 3000 * 86400) for name in (["acme"] if sample.name == "1" else ["acme", "text"])]
+    if sample.name != "1":
+        check_text(cluster, "text")
     assert cluster.json("db", "show", "acme")["max_ops"] == 1_000_000
 
     cluster.run("rewrites", "--events", tmp_path / "rewrites.csv")
@@ -46,3 +53,6 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
 def test_a_backup_restores(shared_cluster, sample):
     shared_cluster.run("db", "restore", f"from-{sample.name}", "--from", sample / "backup")
     check_values(shared_cluster, f"from-{sample.name}", 3)
+    if sample.name != "1":
+        shared_cluster.run("db", "restore", f"text-{sample.name}", "--from", sample / "text-backup")
+        check_text(shared_cluster, f"text-{sample.name}")

@@ -219,7 +219,7 @@ class Bench final : Outlet {
       auto& source = dynamic_cast<MemorySource&>(*inputs_.at(input).source);
       excerpts.push_back(source.MemorySource::ReadCached(offset, size).value());
     }
-    NEAP_CO_LET(const Assembled made, Assemble(piece, excerpts));
+    NEAP_CO_LET(const Assembled made, Assemble(piece, excerpts, file_.size()));
     found_ += made.found;
     sent_bytes += piece.patch.sent_bytes();
     largest_piece_bytes = std::max(largest_piece_bytes, made.bytes.size());
