@@ -146,7 +146,10 @@ Task<Result<>> Rivals::PurgeNamesakes() {
     for (const catalog::Holder& holder : namesake.holders) {
       const Node& host = cluster_.Host(holder.host);
       const replication::Replica* replica = host.Find(namesake.id);
-      if (host.removed || replica == nullptr || !replica->store().PurgedThrough()) continue;
+      // A copy of a host that has started in its place answers for it.
+      if (host.removed || host.rolled_back || replica == nullptr ||
+          !replica->store().PurgedThrough())
+        continue;
       verdict_ =
           Fail(ErrorKind::kDamaged, "db purge --wait overlooked a namesake\non {}", holder.host);
     }
