@@ -11,6 +11,8 @@ The [manual](../README.md#manual) has the current ones.
 | [Steering rules](steering-rules.md) | How much of the gap to close, and what to do after an outage | A new fleet's waste is under 2% by its fourth interval |
 | [Mass bursts](mass-bursts.md) | Spread out slices that a burst rewrote together | A pool of 3.75 times the average for that case, from 6.31 |
 | [Slow returns](slow-returns.md) | How a fleet that comes back slowly catches up | The drill's peak fell from 2.56 to 1.83 |
+| [Choosing a worker](choosing-workers.md) | Look further while it pays, and leave a worker that crawls | With half of the pool idle, no job in the test waits a second, where 15% did |
+| [The pool's load](pool-load.md) | Count all of its work, on the hosts | The stated load is within 1% at the median, from 13% |
 
 ## Storage
 
@@ -58,6 +60,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Operators' commands](operations.md) | A command stores its wish, and then only watches | Any command can be killed and run again |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
+| [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
 
 ## Checking
 

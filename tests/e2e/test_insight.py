@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import subprocess
+import signal
 import time
 from pathlib import Path
 
@@ -230,3 +231,21 @@ def test_doctor_finds_a_small_pool_unsafe_placement_and_a_herd(start_cluster):
     herd = findings(cluster, "doctor")["herd"]
     assert herd["names"] == [f"clone-{number}" for number in range(5)] + ["template"]
     assert "--from" in herd["remedy"]
+
+
+def test_a_change_that_the_pool_cannot_take_is_asked_about(start_cluster):
+    cluster = start_cluster("--interval", "1h", "--worker-rate", "100KiB")
+    store(cluster, "acme", 1000)
+    assert "% full to" in cluster.neap("db", "set", "acme", "--interval", "50m")
+    for command in ("db", "set", "acme"), ("cluster", "set"):
+        refused = cluster.run(*command, "--interval", "2s", check=False)
+        assert refused.returncode != 0 and "--yes" in refused.stderr
+    assert "That needs" in cluster.neap("db", "set", "acme", "--interval", "2s", "--yes")
+
+
+def test_a_worker_that_was_stopped_leaves_the_pool_until_it_starts(start_cluster):
+    cluster = start_cluster()
+    cluster.kill("worker-1", number=signal.SIGTERM)
+    assert cluster.json("status")["pool"]["workers"] == 1
+    cluster.up()
+    wait_until(lambda: cluster.json("status")["pool"]["up"] == 2)

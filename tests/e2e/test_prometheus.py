@@ -96,6 +96,11 @@ def test_prometheus_scrapes_the_fleet_and_its_alerts_fire(start_cluster, tmp_pat
         for latency in "host_request_duration", "host_fsync_duration", "worker_job_duration":
             wait_until(lambda: query(
                 f"histogram_quantile(0.99, sum by (le) (neap_{latency}_seconds_bucket)) > 0"))
+        for panel in json.loads((SHIPPED / "grafana.json").read_text())["panels"]:
+            for target in panel["targets"]:
+                wait_until(lambda: query(re.sub(r"\$__\w+", "1m", target["expr"])))
+        assert query("neap:pool_workers:steady") == [
+            cluster.json("status")["pool"]["workers_for_steady_running"]]
         wait_until(lambda: query('absent(ALERTS{severity="critical"})'))
 
         cluster.kill(*cluster.names("worker"))

@@ -22,6 +22,7 @@ from .metrics_load import PASSWORD, MetricsTenant
 LARGE = "large"
 SMALL = [f"small-{number}" for number in range(30)]
 WORKERS = 2
+POOL_TOPICS = ("pool", "jobs", "late")
 LOOKS = 20  # In each interval.
 
 
@@ -129,7 +130,7 @@ def doctors_findings(cluster: Cluster) -> list[dict[str, Any]]:
     """Those about the pool. `doctor` fails if it has found a problem."""
     done = subprocess.run([cluster.program, "doctor", "--json"], env=cluster.environment,
                           capture_output=True, text=True)
-    return [one for one in json.loads(done.stdout)["findings"] if one["topic"] != "placement"]
+    return [one for one in json.loads(done.stdout)["findings"] if one["topic"] in POOL_TOPICS]
 
 
 def metrics_fleet(shape: Shape, setting: Setting) -> Figures:

@@ -123,7 +123,8 @@ Task<> Cluster::RunWorker(Node& node) {
   auto& catalog = machine.Start<catalog::Catalog>(machine.runtime(), machine.consensus());
   auto& directory =
       machine.Start<catalog::Directory>(machine.runtime(), machine.consensus(), node.name());
-  machine.Start<catalog::Registration>(machine.runtime(), catalog, directory, node.record);
+  node.registration =
+      &machine.Start<catalog::Registration>(machine.runtime(), catalog, directory, node.record);
   NEAP_CHECK(co_await node.worker->Run());
 }
 
@@ -142,7 +143,10 @@ void Cluster::Terminate(Node& node) {
 Task<> Cluster::Wind(Node& node) {
   co_await io::Yield(node.machine.runtime());
   if (node.host != nullptr) co_await node.host->HandOver();
-  if (node.worker != nullptr) co_await node.worker->Drain(kWorkerDrain);
+  if (node.worker != nullptr) {
+    co_await node.registration->Withdraw();
+    co_await node.worker->Drain(kWorkerDrain);
+  }
   Exit(node);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "audit/plan.h"
+#include "catalog/registration.h"
 #include "host/host.h"
 #include "pool/worker.h"
 #include "sim/world.h"
@@ -28,7 +29,8 @@ struct Node {
   // One of them is set while its process runs.
   host::Host* host = nullptr;
   pool::Worker* worker = nullptr;
-  bool enabled = false;  // If its process exits, it is started again.
+  catalog::Registration* registration = nullptr;  // Of `worker`.
+  bool enabled = false;                           // If its process exits, it is started again.
   bool destroyed = false;
   bool garbling = false;     // A worker's patches may copy the wrong bytes.
   bool removed = false;      // An operator has set about removing it, at some time.

@@ -154,9 +154,19 @@ void Nemesis::GarblePatches(Node&) {
   Inflict(worker.name() + " sends wrong patches", [&worker] { worker.garbling = false; });
 }
 
+// It still answers its pings.
+void Nemesis::Crawl(Node& worker) {
+  if (persistent_) return;
+  if (worker.worker != nullptr) worker.worker->SetRate(1 + random_.Below(2 * kKiB));
+  Inflict(worker.name() + " crawls", [&worker] {
+    if (worker.worker != nullptr) worker.worker->SetRate(0);
+  });
+}
+
 void Nemesis::HarmWorker(Node&) {
   constexpr std::array kHarms = {&Nemesis::Kill,    &Nemesis::CutPower, &Nemesis::Pause,
-                                 &Nemesis::Isolate, &Nemesis::Delay,    &Nemesis::StopGracefully};
+                                 &Nemesis::Isolate, &Nemesis::Delay,    &Nemesis::StopGracefully,
+                                 &Nemesis::Crawl};
   Node& worker = AnyWorker();
   (void)world_.RunUntil(
       [&] { return worker.worker != nullptr && worker.worker->stats().running > 0; }, 2s);

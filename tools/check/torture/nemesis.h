@@ -46,6 +46,7 @@ class Nemesis {
   void Pause(Node& host);
   void HarmWorker(Node& host);
   void GarblePatches(Node& host);
+  void Crawl(Node& worker);
 
   void CutOneWay(Node& host);
   void CutFromHosts(Node& host);

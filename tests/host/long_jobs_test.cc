@@ -1,4 +1,4 @@
-// The primary's role is handed on while a job runs.
+// Jobs that take a good part of the interval.
 #include <gmock/gmock.h>
 
 #include "tests/host/cluster.h"
@@ -27,6 +27,20 @@ TEST(Handover, RewritesFinishThoughTheRoleMovesMoreOftenThanOneTakes) {
   EXPECT_THAT(cluster.Search("a-doomed-value"), testing::IsEmpty());
   EXPECT_GT(cluster.Record().config.epoch, 8);
   EXPECT_EQ(worker.stats().jobs_failed, 0);
+}
+
+TEST(LongJobs, StartEarlyEnoughToKeepTheBound) {
+  Cluster cluster;
+  cluster.Change([](catalog::Database& record) { record.settings.slice_bytes = kMiB; });
+  cluster.Fill(0, 300, "kept");
+  cluster.worker().Kill();
+  cluster.StartWorker(/*rate=*/8 * kKiB);
+  cluster.world().RunFor(5 * Cluster::kInterval);
+  for (int look = 0; look < 600; ++look) {
+    cluster.world().RunFor(100ms);
+    ASSERT_LT(cluster.replica(0).primary()->engine()->Report().lateness,
+              schedule::Allowance(Cluster::kInterval));
+  }
 }
 
 }  // namespace
