@@ -22,10 +22,6 @@ constexpr int kTicksPerInterval = 100;
 // A refused primary shows that it is there twice in the shortest time that counts as an outage.
 constexpr int kSignsOfLifePerInterval = 400;
 
-// A job may have to share its worker for part of the way. An interval has this many head starts.
-constexpr double kJobMargin = 1.75;
-constexpr int kMostHeadStart = 3;
-
 constexpr Duration kResumeRetry = 1s;
 
 }  // namespace
@@ -191,7 +187,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
   if (lane == kPeriodic) {
     if (entry.called) return slice.state.purged_through;
     const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
-    return Trigger(slice) - stood_still;
+    return SteeringOf(context_, slice.family).Trigger(slice.state) - stood_still;
   }
   if (lane == kErasure) {
     // The oldest go first, so a later request never sets an earlier one back.
@@ -212,20 +208,8 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
   return SizeBytes(slice.runs) / 2 >= limit;
 }
 
-// A job that would outlast the lateness that is allowed gets a head start.
-Instant Agenda::Trigger(const LiveSlice& slice) const {
-  const schedule::Steering steering = SteeringOf(context_, slice.family);
-  const Instant trigger = steering.Trigger(slice.state);
-  const Duration interval = context_.settings.interval;
-  const Duration takes = context_.shared.pool.TimeFor(SizeBytes(slice.runs)).value_or(0s);
-  const Duration head_start = Scale(takes, kJobMargin) - schedule::Allowance(interval);
-  if (head_start <= 0s || steering.Missed(slice.state)) return trigger;
-  return std::min(trigger,
-                  steering.Deadline(slice.state) - std::min(head_start, interval / kMostHeadStart));
-}
-
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {
-  const Instant trigger = Trigger(slice);
+  const Instant trigger = SteeringOf(context_, slice.family).Trigger(slice.state);
   const Instant erasure = context_.settings.purge_before;
   return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
 }

@@ -77,7 +77,6 @@ class Agenda {
   void Review(Entry& entry);
   void Enlist(Entry& entry);
   [[nodiscard]] std::optional<Instant> Due(const Entry& entry, Lane lane) const;
-  [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);

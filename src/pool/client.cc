@@ -35,12 +35,6 @@ Task<Result<Outcome>> Client::Run(Job job) {
   co_return co_await placement.Run();
 }
 
-std::optional<Duration> Client::TimeFor(std::uint64_t input_bytes) const {
-  const std::optional<double> speed = commons_.speeds.Usual();
-  if (!speed) return std::nullopt;
-  return Scale(1s, static_cast<double>(input_bytes) / std::max(*speed, 1.0));
-}
-
 bool Client::WindDown(DbId db) {
   const Uptime now = commons_.runtime.Now();
   std::erase_if(held_until_, [now](const auto& held) { return held.second <= now; });

@@ -22,8 +22,6 @@ class Client {
   // After a failure, a refusal or cancellation, no output is left.
   Task<Result<Outcome>> Run(Job job);
 
-  // How long such a job takes once it has started, as far as this host has heard.
-  [[nodiscard]] std::optional<Duration> TimeFor(std::uint64_t input_bytes) const;
   // Whether the database has no job that has started. While it has, each call holds back its new
   // jobs for a moment, so repeat it until it says yes.
   [[nodiscard]] bool WindDown(DbId db);

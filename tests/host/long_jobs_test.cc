@@ -29,19 +29,5 @@ TEST(Handover, RewritesFinishThoughTheRoleMovesMoreOftenThanOneTakes) {
   EXPECT_EQ(worker.stats().jobs_failed, 0);
 }
 
-TEST(LongJobs, StartEarlyEnoughToKeepTheBound) {
-  Cluster cluster;
-  cluster.Change([](catalog::Database& record) { record.settings.slice_bytes = kMiB; });
-  cluster.Fill(0, 300, "kept");
-  cluster.worker().Kill();
-  cluster.StartWorker(/*rate=*/8 * kKiB);
-  cluster.world().RunFor(5 * Cluster::kInterval);
-  for (int look = 0; look < 600; ++look) {
-    cluster.world().RunFor(100ms);
-    ASSERT_LT(cluster.replica(0).primary()->engine()->Report().lateness,
-              schedule::Allowance(Cluster::kInterval));
-  }
-}
-
 }  // namespace
 }  // namespace neap::host
