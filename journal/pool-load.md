@@ -22,6 +22,16 @@ One large tenant and 30 small ones, an interval of 40 s, 64 MiB slices, and two 
 The worst errors were not traced. The kill takes a host's books in each run, and a tenant of one or two slices is lumpy. The bound on lateness is 7 s, and none of these keeps it: one job takes 0.15
 to 0.33 of the interval. The small tenants are never over 0.6 s late.
 
+At half of the full size (3.2 GB, 512 MiB slices, an interval of four minutes), one run each on like machines, of five intervals as released and four now:
+
+| | as released | now |
+| --- | --- | --- |
+| how full the pool is: stated, measured | 50%, 64% | 51%, 52% |
+| error of the stated load: median, worst | 20%, 33% | 0.4%, 12% |
+| lateness against a bound of 17 s: the large tenant, the small ones | 76 s, 9.5 s | 43 s, 0.8 s |
+| the longest that a small job took | 27 s | 1.0 s |
+| `doctor`, of the pool | nothing | names the large tenant's 26 s jobs, and a slice size |
+
 ## A head start for long jobs: not kept
 
 The commit "Give a long job a head start, and ship a Grafana dashboard" asks early by 1.75 times a job's expected time, less the lateness that is allowed. In a simulated cluster with no faults it kept the bound.
