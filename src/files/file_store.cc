@@ -13,6 +13,10 @@ constexpr Duration kRecheckWithin = 20s;
 // A large file that really is damaged must not keep the disk busy.
 constexpr int kRestPerReading = 4;
 
+// A larger file is no flush's, so it is not in the page cache. Reading it through that would have
+// the kernel read ahead in lumps, whatever the pace.
+constexpr std::uint64_t kLargestWarmBytes = 64 * kMiB;
+
 // Others are doubted again by the next fetch that meets them.
 constexpr std::size_t kMostRechecks = 64;
 
@@ -58,6 +62,9 @@ Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
   }
   const FileRef file = Find(request.db, request.file);
   if (!file) co_return Fail(ErrorKind::kNotFound, "it has no sound copy");
+  if (file->size_bytes() > kLargestWarmBytes) {
+    co_return co_await file->Read(request.offset, size_bytes, io::Lane::kCold);
+  }
   // Backups fetch a file just after it is written, and a copy costs less than waking a thread.
   if (file->size_bytes() - std::min(request.offset, file->size_bytes()) >= size_bytes) {
     if (std::optional<Bytes> chunk = file->ReadCached(request.offset, size_bytes)) co_return *chunk;
@@ -147,7 +154,7 @@ Task<Result<>> FileStore::Check(FileRef file, FileInfo info, ErrandRef errand) {
     co_await errand->TurnToRead(size_bytes);
     // Holding on to it would put off a purge.
     if (file->retired()) co_return Fail(ErrorKind::kUnavailable, "it is no longer needed");
-    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, size_bytes, io::Lane::kBulk));
+    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, size_bytes, io::Lane::kCold));
     offset += size_bytes;
     checksum.Add(chunk.view());
     verified_bytes_ += chunk.size();

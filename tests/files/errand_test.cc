@@ -40,6 +40,7 @@ class ErrandTest : public testing::Test {
   }
   std::vector<double> DoAll(const std::vector<ErrandRef>& errands) {
     std::vector<Task<double>> tasks;
+    tasks.reserve(errands.size());
     for (const ErrandRef& errand : errands) tasks.push_back(Do(errand));
     return world_.Run(WhenAll(std::move(tasks)));
   }

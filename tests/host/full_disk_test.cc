@@ -94,8 +94,10 @@ TEST_F(FullDisk, AFullHostStartsAndPurges) {
 }
 
 TEST_F(FullDisk, ABulkLoadMakesNoHostExit) {
+  constexpr std::size_t kLoaders = 16;
   std::vector<Task<bool>> loaders;
-  for (std::size_t loader = 0; loader < 16; ++loader) {
+  loaders.reserve(kLoaders);
+  for (std::size_t loader = 0; loader < kLoaders; ++loader) {
     loaders.push_back([](Cluster& cluster, std::size_t first) -> Task<bool> {
       for (std::size_t key = first; key < first + 200; ++key) {
         const std::string reply = co_await cluster.Send(0, {"SET", Key(key), Value(key)});

@@ -58,6 +58,6 @@ def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iter
 def load_on(setting: Setting, cluster: Cluster,
             *flags: object) -> contextlib.AbstractContextManager[Load]:
     """Each connection goes to its tenant's primary."""
-    tls = ["--tls", "--credentials", cluster.dir / "credentials"] if cluster.tls else []
+    tls = ["--credentials", cluster.dir / "credentials", *(["--tls"] if cluster.tls else [])]
     return running_load(setting, cluster.addresses(), "--password", PASSWORD, "--sentinel", *tls,
                         *flags)
