@@ -34,6 +34,6 @@ At half of the full size (3.2 GB, 512 MiB slices, an interval of four minutes), 
 
 ## A head start for long jobs: not kept
 
-The commit "Give a long job a head start, and ship a Grafana dashboard" asks early by 1.75 times a job's expected time, less the lateness that is allowed. In a simulated cluster with no faults it kept the bound.
+The commit "Give a long job a head start, and ship a Grafana dashboard" (a35180f) asks early by 1.75 times a job's expected time, less the lateness that is allowed. In a simulated cluster with no faults it kept the bound.
 On the benchmark the worst lateness was 11.6 and 13.9 s against 8.5 with a retention of 4, and 18 s against 22 with 1. The load rose by 4 to 7%, and by 35%. A likely cause is that a host
 that has just restarted knows no worker's speed. It paid for certain and gained nothing that could be shown, so `doctor` names such a database instead, with a slice size that fits.
