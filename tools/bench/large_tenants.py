@@ -90,6 +90,12 @@ def slice_count(cluster: Cluster) -> int:
     return int(cluster.json("db", "show", TENANT)["families"][0]["slices"])
 
 
+def at_rest(cluster: Cluster) -> bool:
+    before = sum(file_sizes(cluster))
+    time.sleep(1)
+    return sum(file_sizes(cluster)) == before
+
+
 def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
     start = time.monotonic()
     while not condition() and time.monotonic() - start < GIVE_UP_S:
@@ -107,7 +113,8 @@ def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, 
             "--connections", 16, "--threads", 2) as load:
         progress(f"filling {slices or 'a few'} slices")
         load.take("fill")
-        wait_until(lambda: slice_count(cluster) > slices * 0.7, SPLITTING_LIMIT_S, every=0.5)
+        wait_until(lambda: slice_count(cluster) > slices * 0.7 and at_rest(cluster),
+                   SPLITTING_LIMIT_S)
         yield cluster, load
 
 
