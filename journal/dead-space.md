@@ -20,6 +20,9 @@ Summaries still spare the reads: a slice of one run with no tombstone and no exp
 A first idea counted any unflushed overwrite as dead. A hot set of 20 MB, which a memtable absorbs, would then have been
 rewritten every ten seconds for no gain, so only an overwrite by a much smaller value counts.
 
+`make bench BENCH=dead-space`, once on a busy machine: after 95% of 1 GiB died, the files were under twice the live data plus 32 MiB in 7 to 18 s,
+by the way of dying, and a database at its quota took writes again after 5 s.
+
 ## At the quota
 
 Refusing `EXPIRE` at the limit would take away one way of getting under it, and allowing it let a loop log without bound. It

@@ -16,3 +16,6 @@ the walk ends, so the memtable is checked for puts since. A transaction's own de
 
 Asking the older runs' filters about each tombstone was the first idea for the flush. That is a lookup in every run for each of 400,000 keys. One
 cursor that skips forward proves a whole stretch empty with one block, and gives up after eight blocks that gain nothing.
+
+`make bench BENCH=queue`, once each on a busy machine: the median pop after 4 million jobs took 0.16 ms, against 250 ms at 27fa33d and 0.15 ms with no
+history. The first pop after 3 million jobs that nobody scanned past took 122 ms, against 562.

@@ -25,6 +25,8 @@ purged. Lowering the neighbour's mark would then take in an old value whose dele
   retried split or erasure now reuses its first moment, and a periodic retry folds the last attempt's run into its own.
 - **Rounds were too slow for 1,400 slices at a 5 s interval:** lateness reached 6.5 s, against the test's 3. Each result made three slices take in the
   top, and results were planned one after another. Now only a bound that really moves costs that, and files are written 64 at a time.
+- **The first flush after a purge or a wave of splits wrote 2,192 files, and stalled writes for five seconds.** Slices that had just been rewritten were kept
+  out of the top, lest it bring back a purged name. Leaving out the deletes from before the rewrite does that as well.
 - **A merge was ended as soon as a rewrite reserved its runs.** A rewrite that the pool then refuses would have cost a merge each time. A job now
   ends only when its inputs have left the manifest.
 - **A flush onto an unreadable run kept every tombstone,** since the run might hold any key, and so brought back a name that had just been purged. The
@@ -38,3 +40,9 @@ unreadable, and those cases fail the slice instead.
 
 Salvage first meant to cover a lost block with a range delete. A block of a small new run spans most of its slice, so one flipped bit would have
 cost nearly a gigabyte. It now asks the lost block's filter about each older key, and so deletes exactly the keys that reads fail on.
+
+## What it gained
+
+`make bench BENCH=scattered`, with 0.7 GB, once each on a busy machine and before the fix for rewritten slices above: 26 MB/s into 2,800 slices, which is
+0.51 of the speed with one, and no write refused. 27fa33d had 23 MB/s, 0.46 and 256 refused. The aim was 0.75. The loop was a third busy; a flush and the
+step that drains the top took about a second each, one after the other. Overlapping them is the next thing to try.

@@ -181,6 +181,7 @@ Task<Result<std::size_t>> Flusher::Distribute(FamilyIndex family,
   std::vector<std::pair<SliceRef, Excerpt>> small;
   std::size_t parts = 0;
   for (std::optional<std::string> key = all->FirstKeyFrom(""); key;) {
+    if (++parts % 64 == 0) co_await io::Yield(runtime);
     NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *key));
     key = place.bounds.end ? all->FirstKeyFrom(*place.bounds.end) : std::nullopt;
     const auto cut = [all, bounds = place.bounds] { return all->Within(bounds); };
@@ -193,15 +194,13 @@ Task<Result<std::size_t>> Flusher::Distribute(FamilyIndex family,
     const LiveSlice& slice = *place.slice;
     const SliceRef next = tree_.After(slice);
     use_top = use_top && !IsBlind(slice) && !(next && IsBlind(*next));
-    // What a rewrite has purged must not come back by way of the top.
-    const bool ahead = slice.ahead_index > 0 ||
-                       (slice.readied && slice.readied->index > context_.manifest.flushed_index);
-    if (part.deleted.empty() && !part.Holds(small_bytes) && !ahead) {
+    ForgetTaken(part, slice, ToExpiry(context_.Horizon()));
+    if (part.empty()) continue;
+    if (part.deleted.empty() && !part.Holds(small_bytes)) {
       small.emplace_back(place.slice, std::move(part));
     } else {
       NEAP_CO_TRY(co_await intake.Add(place.slice, std::move(part)));
     }
-    if (++parts % 64 == 0) co_await io::Yield(runtime);
   }
 
   if (!use_top || small.size() * small_bytes < flush_bytes / 2) {

@@ -16,23 +16,22 @@ namespace {
 // A flush smaller than this share of a slice is no sign of a load, and begins no slice.
 constexpr std::uint64_t kFlushesToFillSlice = 64;
 
-// Removes from a slice's part of the memtable what it has already taken in, since writing that
-// again could bring back the names of purged keys. Outside the keys that it has, a write may have
-// come to it from a neighbour since. If that is a delete, it hides nothing.
+}  // namespace
+
+// Outside the keys that it has, a write may have come to it from a neighbour since. If that is a
+// delete, it hides nothing.
 void ForgetTaken(Excerpt& excerpt, const LiveSlice& slice, Expiry now) {
-  if (slice.ahead_index == 0) return;
-  excerpt.ForgetRanges(slice.ahead_index);
-  if (const std::optional<std::string_view> first = LeastKey(slice.runs)) {
-    excerpt.ForgetItems(slice.ahead_index, *first, GreatestKey(slice.runs));
+  const std::optional<std::string_view> first = LeastKey(slice.runs);
+  if (slice.ahead_index > 0) {
+    excerpt.ForgetRanges(slice.ahead_index);
+    if (first) excerpt.ForgetItems(slice.ahead_index, *first, GreatestKey(slice.runs));
   }
-  // Reach keeps such deletes out, unless it has to assume the worst of an unreadable run.
-  if (!IsBlind(slice)) return;
+  const LogIndex taken = std::max(slice.ahead_index, slice.readied.value_or(Moment{}).index);
+  if (taken == 0) return;
   std::erase_if(excerpt.items, [&](const Excerpt::Item& item) {
-    return item.index <= slice.ahead_index && EntryOf(item.write).GoneAt(now);
+    return item.index <= taken && EntryOf(item.write).GoneAt(now);
   });
 }
-
-}  // namespace
 
 Task<Result<>> Intake::Add(SliceRef slice, Excerpt excerpt, LogIndex ahead_index) {
   if (!added_.insert(slice.get()).second) {

@@ -16,6 +16,10 @@
 
 namespace neap::engine {
 
+// Removes from a slice's part of the memtable what it has already taken in. Writing that again
+// could bring back the names of purged keys.
+void ForgetTaken(Excerpt& excerpt, const LiveSlice& slice, Expiry now);
+
 // Use it within one of the Editor's steps.
 class Intake {
  public:
