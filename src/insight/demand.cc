@@ -1,6 +1,9 @@
 #include "insight/demand.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "insight/schedule.h"
 
 namespace neap::insight {
 namespace {
@@ -41,8 +44,13 @@ Task<std::vector<NodeName>> Gather(admin::Cluster& cluster, const admin::Survey&
 Duration Forecast::LongestWait(double capacity) const {
   double queued = 0;
   double most = 0;
+  Instant start = window.start;
   for (const double bytes : outlook.demand) {
-    queued = std::max(0.0, queued + bytes - (capacity * ToSeconds(bin())));
+    const Instant from = std::exchange(start, start + bin());
+    const double open_s =
+        clock ? ToSeconds(clock->Read(start) - clock->Read(from)) / clock->full_speed()
+              : ToSeconds(bin());
+    queued = std::max(0.0, queued + bytes - (capacity * open_s));
     most = std::max(most, queued);
   }
   return Scale(1s, most / capacity);
@@ -52,7 +60,8 @@ Task<Forecast> LookAhead(admin::Cluster& cluster, const admin::Survey& survey, D
   const std::vector<double> bins(kBinsPerInterval);
   Forecast forecast{.window = {RoundDown(survey.taken, interval / kBinsPerInterval), interval,
                                survey.settings.worker_bytes_per_s},
-                    .outlook = {bins, bins, bins}};
+                    .outlook = {bins, bins, bins},
+                    .clock = ClockOf(survey.settings)};
   forecast.missing_hosts = co_await Gather(cluster, survey, host::Forecast{forecast.window},
                                            [&](const host::Outlook& part) {
                                              AddBins(forecast.outlook.demand, part.demand);

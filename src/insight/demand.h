@@ -13,6 +13,7 @@ struct Forecast {
   host::Window window;
   host::Outlook outlook;
   std::vector<NodeName> missing_hosts;
+  std::optional<schedule::PoolClock> clock;  // With office hours.
 
   [[nodiscard]] Duration bin() const { return window.interval / schedule::kBinsPerInterval; }
   // The longest that a rewrite would wait for a pool of this many bytes a second, which is not 0.

@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "host/descriptors.h"
 #include "host/probation.h"
+#include "insight/schedule.h"
 #include "insight/shortages.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
@@ -320,7 +321,7 @@ void CheckHerds(const Survey& survey, const Health& health, Findings& findings) 
   std::map<std::pair<std::uint64_t, Duration>, std::vector<const DatabaseView*>> kin;
   for (const DatabaseView& view : survey.databases) {
     const engine::Settings& settings = view.record.settings;
-    if (view.engine() != nullptr)
+    if (view.engine() != nullptr && settings.identity.band == 0)
       kin[{settings.identity.phase_seed, settings.interval}].push_back(&view);
   }
   const double ideal_bin = static_cast<double>(health.bytes) / schedule::kBinsPerInterval;
@@ -374,6 +375,8 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);
   CheckHerds(survey, health, findings);
+  std::ranges::move(CheckSchedule(survey, health.fullness().value_or(0)),
+                    std::back_inserter(findings));
   std::ranges::sort(findings, Precedes);
   return findings;
 }

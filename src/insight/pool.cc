@@ -122,6 +122,7 @@ std::optional<std::uint64_t> PoolHealth::WorkersFor(double bytes_per_s) const {
 PoolHealth AssessPool(const admin::Survey& survey) {
   PoolHealth pool{.workers = survey.workers.size(),
                   .paused = survey.settings.pool_paused,
+                  .office_hours = survey.settings.office_hours.has_value(),
                   .load = LoadOf(survey)};
   double measured_capacity = 0;
   std::uint64_t measured_slots = 0;

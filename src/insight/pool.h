@@ -33,6 +33,7 @@ struct PoolHealth {
   double slots_in_use = 0;
   std::uint64_t queued = 0;
   bool paused = false;
+  bool office_hours = false;
   // Input bytes a second, of all workers and of one job. Absent while no worker has a cap or has
   // done enough to tell.
   std::optional<double> capacity;

@@ -145,13 +145,15 @@ void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& fi
                                   view.record.name)});
 }
 
-std::string WhyThen(const engine::FamilyReport& family, const engine::Settings& settings) {
+std::string WhyThen(const engine::FamilyReport& family, const engine::Settings& settings,
+                    const PoolHealth& pool) {
   if (!family.next_rewrite || !family.next_deadline) return "it has no files yet";
   if (*family.next_rewrite == settings.purge_before) return "an operator asked for a purge";
   const Duration early = *family.next_deadline - *family.next_rewrite;
   if (early < 0s) return "its turn in the catch-up";
   if (early < settings.interval / schedule::kBinsPerInterval) return "its deadline";
-  return fmt::format("{} before its deadline, to move toward its phase", FormatDuration(early));
+  return fmt::format("{} before its deadline, to move toward its phase{}", FormatDuration(early),
+                     pool.office_hours ? " and allow for office hours" : "");
 }
 
 }  // namespace
@@ -171,7 +173,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
   std::ranges::sort(findings, Precedes);
   if (view.engine() == nullptr) return explanation;
   for (const engine::FamilyReport& family : view.engine()->families) {
-    explanation.rewrites.push_back({family, WhyThen(family, view.record.settings)});
+    explanation.rewrites.push_back({family, WhyThen(family, view.record.settings, pool)});
   }
   return explanation;
 }

@@ -47,6 +47,7 @@ class Stack {
     if (life_.ttl == 0 || life_.ttl >= 1)
       return Join(0, engine::RunsToMerge(Sizes(), slice_bytes_));
     std::vector<Duration> lives;
+    lives.reserve(runs_.size());
     for (const Run& run : runs_) lives.push_back(Scale(1h, run.until + life_.ttl - now_));
     return Join(0, engine::MortalRunsToMerge(Sizes(), lives, slice_bytes_));
   }
@@ -85,6 +86,7 @@ class Stack {
   }
   [[nodiscard]] std::vector<std::uint64_t> Sizes() const {
     std::vector<std::uint64_t> sizes;
+    sizes.reserve(runs_.size());
     for (const Run& run : runs_) sizes.push_back(static_cast<std::uint64_t>(run.bytes) + 1);
     return sizes;
   }

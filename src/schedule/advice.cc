@@ -16,6 +16,9 @@ constexpr double kBudget = 0.015;
 constexpr double kMostSavings = 0.02;
 constexpr double kFromSavings = 0.3;
 constexpr double kLeastFraction = 0.002;
+// Waves that keep coming keep it in debt. It then earns less, so that the few intervals after the
+// first of them stay under 2% too.
+constexpr double kEarnedInDebt = 0.8;
 
 // Rewrites beyond this multiple of the usual rate are a crowd. It needs room in proportion to its
 // size, savings or none.
@@ -56,7 +59,7 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
   displaced = displaced * kept + (job.drift.displaced ? share : 0);
   crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
   largest_crowd = std::max(largest_crowd, crowd);
-  savings += kBudget * elapsed;
+  savings += kBudget * elapsed * (savings < 0 ? kEarnedInDebt : 1);
   owed = std::max(0.0, owed - std::max(0.0, savings - kMostSavings));
   savings = std::min(savings, kMostSavings);
 }

@@ -85,6 +85,8 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
     assert status["pool"]["fullness"] == pytest.approx(load / (2 << 20))
     assert status["purge"]["catch_up_ends"] is None
 
+    # Twice the load, since an idle pool would call the last turns forward.
+    cluster.run("pool", "set", "--worker-rate", status["databases"]["bytes"] // 20)
     cluster.kill(*cluster.names())
     time.sleep(27)  # Past every deadline, and the lateness that is allowed.
     cluster.up()
@@ -99,8 +101,7 @@ def test_a_catch_up_is_explained_and_its_end_foretold(start_cluster):
 
     wait_until(lambda: cluster.json("status")["purge"]["overdue_bytes"] == 0)
     last_ask = max(ask for ask, before in rewrites(cluster) if before < status["time"] - 27)
-    # This pool is nearly idle, so it calls the last turns forward.
-    assert status["time"] < last_ask < status["purge"]["catch_up_ends"] + 2
+    assert last_ask == pytest.approx(status["purge"]["catch_up_ends"], abs=2)
 
 
 def rewrites(cluster):

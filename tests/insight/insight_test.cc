@@ -106,6 +106,21 @@ TEST_F(Insight, ClonesAreAHerdOnlyIfTheirSlicesCannotFanOut) {
   EXPECT_THAT(OnlyFinding(survey).what, HasSubstr("5 clones of it rewrite 480GiB"));
 }
 
+TEST_F(Insight, AFewLargeSlicesAreTooLumpyForAPoolThatFitsTheirAverage) {
+  for (admin::DatabaseView& view : survey.databases) {
+    view.record.settings.slice_bytes = 64 * kGiB;
+    EngineOf(view).families[0].slices = 2;
+  }
+  EXPECT_THAT(OnlyFinding(survey).remedy, HasSubstr("--slice-size 128MiB"));
+}
+
+TEST_F(Insight, OfficeHoursCanLeaveAPoolTooSmall) {
+  const auto minute = static_cast<std::uint32_t>(survey.taken.time_since_epoch() % 24h / 1min);
+  survey.settings.office_hours = {.from_minute = (minute + 60) % 1440,
+                                  .until_minute = (minute + 1380) % 1440};
+  EXPECT_EQ(OnlyFinding(survey).topic, "office_hours");
+}
+
 TEST_F(Insight, AStallNamesItsCause) {
   EngineOf(survey.databases[0]).why_slowed = "runs are waiting";
   const Finding stall = Explain(survey.databases[0], PoolHealth{.workers = 4}).findings.at(0);

@@ -125,12 +125,18 @@ TEST(Simulation, BurstsWasteLittleWhetherScatteredOrInWaves) {
     Scenario scattered = SmallFleet(10);
     scattered.charge_bursts = charged;
     Scenario waves = scattered;
-    waves.intervals = 12;
     AddScatteredBursts(scattered, 0, 1.5, 1, random);
-    for (int wave = 0; wave < 5; ++wave) AddWave(waves, 4.5 + 1.5 * wave, 0.3, 1, random);
+    for (int wave = 0; wave < 5; ++wave) AddWave(waves, 3 + 1.5 * wave, 0.3, 1, random);
     EXPECT_LT(MeanWasteFrom(Simulate(scattered, {}), 5), 0.02);
-    EXPECT_LT(MeanWasteFrom(Simulate(waves, {}), 6), 0.02);  // Four whole periods.
+    EXPECT_LT(MeanWasteFrom(Simulate(waves, {}), 5), 0.02);
   }
+}
+
+TEST(Simulation, SoDoFiveWavesOnAConvergedFleet) {
+  Scenario scenario = SmallFleet(12);
+  Random random(2);
+  for (int wave = 0; wave < 5; ++wave) AddWave(scenario, 4.5 + 1.5 * wave, 0.3, 1, random);
+  EXPECT_LT(MeanWasteFrom(Simulate(scenario, {}), 6), 0.02);
 }
 
 TEST(Simulation, BurstsWasteLittleEvenAsTheyBeginOnAConvergedFleet) {

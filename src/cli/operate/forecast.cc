@@ -73,6 +73,12 @@ std::string AsText(const Forecast& forecast, const Health& health) {
                    FormatSize(*peak / ToSeconds(forecast.bin())), schedule::PeakOverAverage(demand),
                    TimeText(forecast.window.start + (peak - demand.begin()) * forecast.bin(),
                             health.time))});
+  if (const auto& clock = forecast.clock) {
+    const auto [from, until] = clock->Next(health.time);
+    table.Add({"Hours", fmt::format("{}; {} {}", Describe(clock->hours()),
+                                    from <= health.time ? "until" : "next at",
+                                    TimeText(from <= health.time ? until : from, health.time))});
+  }
   if (const std::string stopped = health.pool.WhyStopped(); !stopped.empty()) {
     table.Add({"Pool", "none of it will run: " + stopped});
   } else if (const std::optional<Duration> wait = LongestWait(forecast, health)) {
