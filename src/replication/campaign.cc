@@ -51,7 +51,7 @@ bool Replica::NeedsSeed() const { return record().origin && record().config.in_s
 
 // A log may end in an edit whose files never came, and which only the old primary had. A replica
 // that stayed up knows that it never acknowledged that edit, and drops it. Another must get the
-// files.
+// files, or hear that a second witness lacks them too.
 bool Replica::CanCommitItsLog() const {
   return store_.standing() == Standing::kCurrent || record().config.in_sync.empty() ||
          store_.furnished() == store_.history().last().index;
@@ -59,11 +59,14 @@ bool Replica::CanCommitItsLog() const {
 
 Vote Replica::OwnVote() const {
   const bool has_data = !NeedsSeed() || seed_ || record().origin->source;
+  const bool able = !primary_ && has_data && !context_.condition.leaving;
   return {.record = record(),
           .standing = store_.standing(),
           .last = store_.history().last(),
           .led = primary_ ? primary_->Accompanied() : backup_ || Named(),
-          .willing = !primary_ && has_data && CanCommitItsLog() && !context_.condition.leaving};
+          .willing = able && CanCommitItsLog(),
+          .furnished = store_.furnished(),
+          .willing_with_less = able};
 }
 
 Result<Vote> Replica::OnPoll(Poll poll) {
@@ -229,7 +232,10 @@ void Replica::SpendEpoch(const Votes& votes) {
   const catalog::Config& config = record().config;
   spent_epoch_ = config.epoch;
   if (NeedsSeed() && !seed_) return;
-  if (!CanCommitItsLog() && excused_epoch_ != config.epoch) return;
+  if (!CanCommitItsLog() && excused_epoch_ != config.epoch) {
+    if (!MayDropUnfurnished(config, votes, context_.self)) return;
+    Rare<"replication: restarted replicas dropped an edit that had no files">();
+  }
   if (Excused()) {
     Rare<"replication: an operator accepted loss">();
     spdlog::warn("{}: leading by an operator's override; writes may have been lost", record().name);

@@ -36,7 +36,10 @@ std::vector<NodeName> Candidates(const catalog::Database& record, const Votes& v
     return std::ranges::find(record.wanted, host) - record.wanted.begin();
   });
   std::erase_if(candidates, [&](const NodeName& host) {
-    return !HasEverything(record.config, votes, host) || !votes.at(host).willing;
+    if (!HasEverything(record.config, votes, host)) return true;
+    const Vote& vote = votes.at(host);
+    return !vote.willing &&
+           !(vote.willing_with_less && MayDropUnfurnished(record.config, votes, host));
   });
   return candidates;
 }
@@ -70,6 +73,17 @@ bool HasEverything(const catalog::Config& config, const Votes& votes, const Node
   return std::ranges::all_of(witnesses, [&](const NodeName& witness) {
     return votes.at(witness).last <= own->second.last;
   });
+}
+
+// Every in-sync replica held each committed entry, with its files. One may have lost some since,
+// but not two.
+bool MayDropUnfurnished(const catalog::Config& config, const Votes& votes,
+                        const NodeName& candidate) {
+  const std::optional<LogIndex> own = votes.at(candidate).furnished;
+  return own && std::ranges::any_of(Witnesses(config, votes), [&](const NodeName& witness) {
+           const std::optional<LogIndex> theirs = votes.at(witness).furnished;
+           return witness != candidate && theirs && *theirs <= *own;
+         });
 }
 
 // A former primary stays a holder until it has stopped serving and erased its replica. An unsound

@@ -20,6 +20,11 @@ using Votes = std::map<NodeName, Vote>;
 [[nodiscard]] bool HasEverything(const catalog::Config& config, const Votes& votes,
                                  const NodeName& candidate);
 
+// Whether the candidate's entries are surely uncommitted from the first whose files it lacks. The
+// votes must have been cast after a fence.
+[[nodiscard]] bool MayDropUnfurnished(const catalog::Config& config, const Votes& votes,
+                                      const NodeName& candidate);
+
 // Whether the votes, cast after a fence, show that no earlier primary is still serving reads.
 [[nodiscard]] bool AllFenced(const catalog::Database& record, const Votes& votes);
 

@@ -131,6 +131,12 @@ struct Vote {
   Position last;
   bool led = false;      // It backs a live primary, or is one.
   bool willing = false;  // To lead.
+
+  static constexpr std::size_t kFieldsInV1 = 5;
+  static constexpr bool kAdvisory = true;
+
+  std::optional<LogIndex> furnished;  // It has its entries up to here, and the files that they add.
+  bool willing_with_less = false;     // If it may drop the entries after that.
 };
 
 // Also a fence: the receiver stops backing any primary older than the one in `record`.

@@ -191,6 +191,14 @@ TEST(Files, AnInheritedLostEditIsDroppedByWhicheverBackupStayedUp) {
   }
 }
 
+TEST(Files, AnEditWhoseFilesNobodyHasIsDroppedThoughAllHaveRestarted) {
+  Cluster cluster;
+  ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster, 2));
+  cluster.machine(0).disk().RemoveAll("files/");
+  for (const std::size_t host : {0, 1, 2}) Restart(cluster, host);
+  ExpectRecovery(cluster);
+}
+
 TEST(Files, AMissingFileThatNoUncommittedEditAddsDeposesNobody) {
   Cluster cluster;
   const catalog::Config before = cluster.Record().config;

@@ -34,6 +34,20 @@ TEST(Election, TheMostWantedSurvivorStandsFirst) {
   EXPECT_THAT(Elected(kRecord, votes, "b").config.in_sync, ElementsAre("b", "c"));
 }
 
+TEST(Election, AnEditWithoutItsFilesIsDroppedOnlyIfASecondWitnessNeverHeldIt) {
+  const auto furnished = [](Vote vote, LogIndex index) {
+    vote.furnished = index;
+    vote.willing_with_less = true;
+    vote.willing = index == vote.last.index;
+    return vote;
+  };
+  const Vote lacking = furnished(Restarted(9), 8);
+  EXPECT_EQ(Standers({{"a", lacking}, {"b", lacking}}, 5s), "ab");
+  EXPECT_EQ(Standers({{"a", lacking}, {"b", furnished(Restarted(9), 9)}}, 5s), "b");
+  EXPECT_EQ(Standers({{"a", lacking}, {"b", Restarted(9)}, {"c", furnished(Unsound(), 0)}}, 5s),
+            "b");
+}
+
 TEST(Election, ALeaseIsKnownToBeOverOnlyIfEveryHolderHasAnsweredSoundly) {
   catalog::Database record = kRecord;
   record.holders = {{"a"}, {"b"}, {"c"}};
