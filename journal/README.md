@@ -28,6 +28,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Dead space](dead-space.md) | Find dead data by sampling stored bytes | Space comes back without waiting for the weekly rewrite |
 | [Cheap rewrites](rewrite-speed.md) | Workers send back only what is new | Three times RocksDB's bytes for each CPU-second, with small values |
 | [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
+| [Errands](errands.md) | All background work on a disk takes turns, in small pieces, by due time | A rewrite of a full-size slice that neighbours hardly feel |
 | [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |
 
 ## Replication and the fleet

@@ -139,7 +139,7 @@ void Follower::Update(bool attached, const Ack& ack) {
 
 Task<Result<Stocked>> Follower::Supply(Stock stock) const {
   const Duration limit = stock.within + kStockLimit;
-  return channel()->Call(std::move(stock), limit);
+  return channel()->Call(stock, limit);
 }
 
 void Follower::OnSupplied(const Stocked& stocked) {
