@@ -103,6 +103,7 @@ Task<Result<>> Editor::InstallAll(const std::vector<Installing>& batch) {
     co_return {};
   };
   std::vector<Task<Result<>>> planning;
+  planning.reserve(batch.size());
   for (const Installing& each : batch) planning.push_back(plan(each));
   NEAP_CO_TRY(co_await RunSideBySide(planning));
   co_return co_await tree_.Commit(std::move(draft));

@@ -52,7 +52,8 @@ Runs Jobs::MergeInputs(const LiveSlice& slice) const {
   // Those that outlive an interval are joined by the periodic rewrite anyway.
   if (GoneBy(slice.runs).value_or(Expiry::max()) < ToExpiry(now + settings.interval)) {
     std::vector<Duration> lives;
-    for (const RunRef& run : slice.runs) lives.push_back(run->record().gone_by.value_or(now) - now);
+    for (const RunRef& run : slice.runs)
+      lives.emplace_back(run->record().gone_by.value_or(now) - now);
     inputs.resize(MortalRunsToMerge(sizes, lives, settings.slice_bytes));
   } else {
     inputs.resize(RunsToMerge(sizes, settings.slice_bytes));

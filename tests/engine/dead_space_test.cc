@@ -155,7 +155,7 @@ TEST_F(DeadSpaceTest, ALittleDeadDataStartsNoJobAndLeavesNoTimer) {
     ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) { t.Delete(0, Key(key)); }));
   }
   rig_.world.RunFor(1min);
-  EXPECT_NEAR(rig_.engine(db_).Report().dead_bytes, kLoadedBytes / 10, kLoadedBytes / 10);
+  EXPECT_NEAR(rig_.engine(db_).Report().dead_bytes, kLoadedBytes * 0.1, kLoadedBytes * 0.1);
   rig_.StopPool();
   rig_.world.RunFor(1min);
   const std::uint64_t events = rig_.world.timeline().events_run();
