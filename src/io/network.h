@@ -49,6 +49,8 @@ class Stream {
   [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
   // Those, and the ones that the kernel has yet to deliver. It costs a system call.
   [[nodiscard]] virtual std::size_t untaken_bytes() const { return unsent_bytes(); }
+  // The connection has failed, so whatever is written is dropped.
+  [[nodiscard]] virtual bool broken() const { return false; }
   // Drops the unsent bytes and the connection, rather than going on with them once destroyed.
   virtual void Abort() {}
 };

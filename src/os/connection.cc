@@ -88,6 +88,7 @@ class Connection::Handle final : public io::Stream {
     ioctl(connection.socket_.get(), SIOCOUTQ, &queued);
     return connection.unsent_bytes_ + queued;
   }
+  [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
 
   std::list<Connection> owner;  // Of one, so that it can be spliced.

@@ -223,6 +223,8 @@ void Connection::Flush() {
     const std::size_t size = out.size();
     stream_->Write(session_.out.Share());
     session_.out.Reset();
+    // A client that has gone may have left thousands of large reads. Small commands are finished.
+    if (size >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;
     if (stream_->unsent_bytes() > 0) written_bytes_ += writes_.emplace_back(size);
   }
   while (!writes_.empty() && written_bytes_ - writes_.front() >= stream_->unsent_bytes()) {

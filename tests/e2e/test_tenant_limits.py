@@ -99,6 +99,17 @@ def test_a_client_that_only_stops_sending_gets_all_its_replies(shared_cluster):
     assert all(client.read() == ("$", b"v" * MIB) for _ in range(100))
 
 
+def test_the_large_reads_of_a_client_that_has_gone_are_dropped(cluster):
+    cluster.create("gone").set("k", b"v" * 4 * MIB)
+    client = log_in(cluster, "gone")
+    client.socket.sendall(encode("GET", "k") * 3000)
+    client.read()
+    client.close()
+    wait_until(lambda: "\nneap_host_connections 0\n" in cluster.get("host-0"))
+    batches = re.search(r'request_duration_seconds_count{kind="read"} (\d+)', cluster.get("host-0"))
+    assert int(batches[1]) < 300
+
+
 def test_a_client_that_reads_slowly_and_steadily_loses_no_reply(shared_cluster):
     shared_cluster.create("slow").set("k", b"v" * MIB)
     client = log_in(shared_cluster, "slow")
