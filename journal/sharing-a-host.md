@@ -59,11 +59,13 @@ and range of three alternated runs on 32 cores.
 The aim was 1.5, and only one design was tried. Turns can't cut a single large value: it is copied, summed, sent and synced whole, in
 turns of up to 250 ms. That needs entries that go through the log and the links in pieces.
 
-`DELRANGE`s got worse, with turns of 100 to 250 ms. The likely cause, which was not profiled, is that ranges now count for the memory
-that their flush takes. So the window has flushes and rewrites in it, where at 27fa33d it ended before the first, and a run's ranges are
-decoded on the loop. Floods run one after another on one cluster, so the later ones also meet what the earlier ones left.
+`DELRANGE`s got worse, with turns of 100 to 250 ms. Ranges now count for the memory that their flush takes, so there is a flush about
+every second, and a flush copies and joins its ranges on the loop. At 27fa33d the window probably ended before the first flush. Floods run one after another on one cluster, so the later ones also meet what the earlier ones left.
 
-The same runs compared serving, though with every other change since 27fa33d in them:
+In one run of `fast-writer`, on a busy machine with its data in memory, loads of 1 KB and 1 MiB values met no error, and one of 16 MiB
+values met 15. On a disk that others were saturating, an earlier build met hundreds: one such write can outwait 1.5 s by itself.
+
+The same runs as the floods' compared serving, though with every other change since 27fa33d in them:
 
 | | 27fa33d | then |
 | --- | --- | --- |
