@@ -30,6 +30,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
 | [Errands](errands.md) | All background work on a disk takes turns, in small pieces, by due time | A rewrite of a full-size slice that neighbours hardly feel |
 | [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |
+| [Errands](errands.md) | Background work reserves its space, and shares one pace that deadlines raise | Beside a full-size purge, write p99 fell from 6.4 times its usual value to 1.15 |
 
 ## Replication and the fleet
 

@@ -1,7 +1,7 @@
 # Errands: a full-size rewrite that tenants do not feel
 
 The benchmarks rewrote slices of a few MiB, and reported the median second's p99. Both hid what a slice of 660 MB does: at 27fa33d a
-`db purge` raised neighbours' write p99 5 to 26 times, and a periodic rewrite raised p99.9 to over 100 ms. The aim was 1.15 times for p99
+`db purge` raised neighbours' write p99 6 to 26 times in this benchmark, and a periodic rewrite raised p99.9 to over 100 ms. The aim was 1.15 times for p99
 and 2 for p99.9. Figures below are p99 / p99.9, over those of a window with no rewrite. [Performance](../docs/performance.md) has today's.
 
 ## The bottlenecks, in turn
@@ -21,8 +21,19 @@ paced rewrites at fixed rates" (6c3513a), and applies to 27fa33d. Its rounds ran
 
 The seventh showed only once the rewritten tenant had unflushed writes. A purge begins with a flush, which was due at once. With 30 MB
 unflushed, the first second's p99 was 6 to 28 ms, and a profile had the primary in one turn of 7 ms after another, encrypting and
-sending that file. Eight pairs of 40 s gave 1.09 to 2.61 / 1.28 to 2.91, with a median of 1.42 / 1.95. So a flush is now paced too, until
+sending that file. Eight pairs of 40 s gave 1.09 to 2.61 / 1.28 to 2.91, with a median of 1.42 / 1.95, on a build that also still fetched
+whole outputs. So a flush is now paced too, until
 a writer has to wait for it. That second's p99 is now 4 to 6.5 ms, with twice the data.
+
+The eighth was the kernel's reading ahead. Copies and checks read in paced pieces, but through the page cache, and a job's output is not in
+that. Write p99 stood at 7 to 11 ms for just as long as a verify ran. They now read past the cache. Medians of three pairs:
+
+| beside | through the page cache | past it |
+| --- | --- | --- |
+| the scrub | 3.39 / 3.86 | 1.01 / 1.01 |
+| a clone | 1.76 / 3.70 | 1.14 / 1.41 |
+| a move | 1.42 / 2.53 | 1.12 / 1.80 |
+| a repair | 1.23 / 2.37 | 1.07 / 1.21 |
 
 ## Why the prototype was not kept
 
@@ -62,6 +73,10 @@ of the keys were deleted, writes resumed in 0.4 s, and 120 MB more were in after
 In a profile of the hosts' loops during a purge, the longest turns were TLS handshakes with the operator's command, 3 to 7 ms each, and the
 allocator giving memory back, 3 to 6 ms. There are a few of each in a window. A purge is felt more than a periodic rewrite. It also
 flushes, and wipes the tenant's records from the log; which of those matters has not been found.
+
+On one quiet machine of 32 cores, single pairs of 40 s gave 1.03 / 1.08 for a periodic rewrite and 1.23 / 1.41 for a purge. There `steady`
+gave 1.57, and `catch-up` 4.9 while an idle pool could still call small slices forward without limit. It no longer can, but small slices are
+still felt: their deadlines leave no time for pacing, and what to do about their many small files is open.
 
 The measurement is itself a limit. On the shared machines a second's p99 drifted between 1 and 7 ms with no rewrite running, so single pairs
 say little, and the control's vary by a tenth either way.
