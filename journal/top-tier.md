@@ -46,3 +46,6 @@ cost nearly a gigabyte. It now asks the lost block's filter about each older key
 `make bench BENCH=scattered`, with 0.7 GB, once each on a busy machine and before the fix for rewritten slices above: 26 MB/s into 2,800 slices, which is
 0.51 of the speed with one, and no write refused. 27fa33d had 23 MB/s, 0.46 and 256 refused. The aim was 0.75. The loop was a third busy; a flush and the
 step that drains the top took about a second each, one after the other. Overlapping them is the next thing to try.
+
+After that fix, one run with 1 GB on a quieter machine gave 65 MB/s into 3,157 slices, which is 0.77 of the speed with one, at 1.2 files for each slice.
+All of these ran in memory-backed folders, and none was repeated.
