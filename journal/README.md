@@ -10,6 +10,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Why steering](phase-steering.md) | Move each rewrite toward a fixed phase, not by a random amount | No waste once converged, where jitter wastes 12.5% for ever |
 | [Steering rules](steering-rules.md) | How much of the gap to close, and what to do after an outage | A new fleet's waste is under 2% by its fourth interval |
 | [Mass bursts](mass-bursts.md) | Spread out slices that a burst rewrote together | A pool of 3.75 times the average for that case, from 6.31 |
+| [Advice](advice.md) | Let a worker's reply set the fraction, and call a catch-up forward | Under half the pool for waves of writes, and a quarter of the time to catch up on a large one |
 | [Slow returns](slow-returns.md) | How a fleet that comes back slowly catches up | The drill's peak fell from 2.56 to 1.83 |
 | [Choosing a worker](choosing-workers.md) | Look further while it pays, and leave a worker that crawls | With half of the pool idle, no job in the test waits a second, where 15% did |
 | [The pool's load](pool-load.md) | Count all of its work, on the hosts | The stated load is within 1% at the median, from 13% |
