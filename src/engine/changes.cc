@@ -12,7 +12,8 @@ constexpr std::size_t kEntryCost = 32;
 }  // namespace
 
 Task<Result<>> Changes::Absorb(std::optional<std::string> reached) {
-  const table::KeyRange listed{query_.range.start, reached ? std::move(reached) : query_.range.end};
+  if (!reached) reached = query_.range.end;
+  const table::KeyRange listed{query_.range.start, std::move(reached)};
   const std::vector<Bytes> logged = std::exchange(logged_, {});
   for (const Bytes& writes : logged) {
     for (std::string_view rest = writes.view(); !rest.empty();) {
