@@ -108,6 +108,7 @@ void Search::Enter(Choice choice, State state) {
   const std::vector<Choice> spares = Spares(position.state, due_[ready.front()].move->deadline);
   auto& untried = position.untried;
   boost::container::small_vector<std::size_t, 8> kinds_tried;
+  std::ptrdiff_t reads = 0;
   for (const std::size_t index : ready) {
     const Move& move = *due_[index].move;
     State after = position.state;
@@ -119,7 +120,10 @@ void Search::Enter(Choice choice, State state) {
       if (model_.OnlyReads(move)) return untried.assign(1, {false, index});
       kinds_tried.push_back(move.kind);
     }
-    untried.push_back({false, index});
+    // Reads go first. A slow one that a write passed would be missed only at its deadline, too far
+    // on to back up from.
+    const auto place = model_.OnlyReads(move) ? untried.begin() + reads++ : untried.end();
+    untried.insert(place, {false, index});
   }
   if (untried.empty()) NoteDeadEnd();
   for (const Choice spare : spares) {
