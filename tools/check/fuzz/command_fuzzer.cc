@@ -1,4 +1,6 @@
 // Whatever a tenant sends, the server survives and keeps nothing afterwards but SCAN's cursors.
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "redis/cursors.h"
 #include "tests/redis/rig.h"
 #include "tools/check/fuzz/fuzzer.h"
@@ -16,7 +18,9 @@ void Fuzz(std::string_view input) {
   redis::Wire(rig, "acme").Exchange(std::string(input));
   rig.world.RunFor(5min);
   NEAP_CHECK(rig.server.counters().connections == 0);
-  NEAP_CHECK(rig.server.counters().buffered_bytes <= redis::Cursors::kMaxTenantBytes);
+  const bool may_scan = boost::algorithm::icontains(input, "scan");
+  NEAP_CHECK(rig.server.counters().buffered_bytes <=
+             (may_scan ? redis::Cursors::kMaxTenantBytes : 0));
 }
 
 std::vector<std::string> Seeds() {
