@@ -301,3 +301,101 @@ and with skipped removals planted at two rates, both checks failed the same 5 an
 | `ABurstOn30Percent…` hits 30% of every family, after a draft failed | It no longer hit whole tenants. Of 14 waves on 30% of the tenants, the three that hit 36 to 39% of the bytes were 0.051 to 0.057 late with a pool of 4; the rest passed. So the pool needed goes by bytes | a second test has eight such waves, and a pool of 4 for each 30% of the bytes |
 | `HostsAreNotAskedJustAfterTheCatalogReturns` waits a second before its first login | The wait is fair, but the test passed with its rule taken out | ten lengths of outage. It fails without the rule |
 | The drill's traffic is one continuous run | stricter: one stuck tenant used to stop everyone's load at the end of a window. Every answer is still checked, and every key read back | |
+
+## The fourth audit
+
+Made after the work on format 2, by a model that had written none of it. **The last check covered 7afd889.** There no write was
+lost, no read was wrong and no purge was late or falsely claimed. Two of 2,000 simulations failed, and neither is fixed.
+
+### What the fault run did not reach
+
+It has no `WATCH`, quota or full disk. It never finishes an upgrade or takes a node back, and its values never make a symbol table.
+So an "aimed" run added these to it. That was a script of its own, and is not in the repository.
+
+| promise | what the aimed run adds |
+| --- | --- |
+| a rewrite by patches loses nothing | four tenants of 10,000 to 60,000 rows, JSON or random, in LZ4 slices of 64 KiB to 32 MiB. They are loaded, changed all over and emptied in turn, and every read is checked |
+| a deleted secret leaves symbol tables too | a secret is in a quarter of the rows. Once they are deleted, each 6 bytes of it are searched for on every disk |
+| a job, a purge or a drop may be cut off | the primary, a backup, all replicas or the workers are killed 20 to 600 ms into `db purge` or `db drop` |
+| damage is not served, or copied | a bit is flipped in one of a replica's host's two largest files, and a purge is asked for at once |
+| `EXEC` never commits after a watched key was written | the key is set and then deleted, expired or left as it was, across flushes and failovers. Two clients also compare and swap |
+| a refused write never applies; a full disk loses nothing | a tenant at its quota; disks of 600 MiB that another file fills |
+| old and new nodes work together | `neap upgrade --finish` amid the faults; or each start picks a build, so that nodes go back |
+
+### Runs
+
+Each seed ran once, several side by side, at a load average of 55 to 100. None needed an override. An upgrade starts from 27fa33d.
+The first round had twelve runs, at 4b15b4b, e17de29 and 2428b05, with 332 faults and 3,579,275 operations. Eleven passed.
+**Seed 9414 failed:** `EXEC` committed after a watched key had been set and deleted. Every host still ran 27fa33d, whose bug that is.
+Later upgrades checked this only once every host had the new build.
+
+At 7afd889 all passed, with an interval of 10 s. Data was in memory unless the row says "disk".
+
+| seed | kind | faults for | faults | operations ok | serves | in sync |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9421 | | 100 s | 30 | 249,914 | 0.6 s | 6.7 s |
+| 9422 | large | 100 s | 30 | 366,677 | 0.6 s | 24.9 s |
+| 9423 | large, upgrade | 120 s | 50 | 286,907 | 0.9 s | 4.2 s |
+| 9424 | aimed: kills and flips, disk | 80 s | 26 | 208,793 | 0.7 s | 40.2 s |
+| 9425 | aimed: flips | 70 s | 20 | 279,777 | 2.2 s | 10.8 s |
+| 9426 | aimed: full disks | 80 s | 31 | 435,320 | 0.9 s | 36.7 s |
+| 9427 | aimed: nodes go back | 70 s | 26 | 198,974 | 1.1 s | 7.0 s |
+| 9428 | aimed: the upgrade is finished | 100 s | 32 | 451,875 | 1.2 s | 30.5 s |
+
+"In sync" includes the wait for the operator's last commands. In the one long case that was read, a `db move` waited for a host that
+had died often, and so could not yet lead. The command said only that the primary was "handing over". That message is not fixed.
+
+| promise | result at 7afd889 |
+| --- | --- |
+| writes are saved, apply once, and are read back; a refusal is final | held: 2,478,237 operations linearizable, with 769 refused and 2,997 unknown; 1,284,640 reads of bulk rows right |
+| a job that is cut off loses, duplicates and leaves nothing; damage is not served | held, with 23 bits flipped in large inputs |
+| every database serves within 20 s, with no operator | held: 2.2 s |
+| purge deadlines; no false claim | held: 13,056 markers and 529 claims. Of 30 shared secrets, 9 were first seen in a symbol table |
+| `WATCH` | held: all 429 touched keys aborted their `EXEC`, and no two of 2,785 swaps began from one value |
+| copies, phases, no passwords in logs, the upgrade | held |
+| conflicting commands do no harm | **broken by simulated seed 211197** |
+
+Not checked on real processes: peak, waste, failover within 2 s, slow hosts, office hours, tenants' shares, credentials, wrong clocks,
+a lost catalog, a missing `fsync`, and slices of full size. Both the fault run and the simulation excuse a rolled-back disk from
+claims of purging even after its host has started, though the promise no longer does.
+
+### Simulation
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 4b15b4b | 200000 to 201299 | 200488, 200995 |
+| e17de29 | 202000 to 203499 | none |
+| 2428b05 | 204000 to 205499 | none |
+| 98bc936 | 206000 to 208999 | 208473 |
+| **7afd889** | 210000 to 211999, with 39,626 faults and 6.4 million operations | **210033, 211197** |
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 200488 | A primary's folder was emptied, and then every replica restarted. Each log ended in an edit whose file nobody had, so the database waited for an operator | fixed in e4b0c66: two in-sync replicas that lack the file show that the edit never committed |
+| 200995 | A key expired late after a failover, so `purged_through` claimed too much | not seen in 8,000 seeds since 68f3984, which repeats a late heartbeat |
+| 208473, 210033 | etcd was emptied during or just after a drop, and the name was used again. The catalog never got the old database back, and the simulated operator waits for that | open. It looks like a replica that is set aside, as documented, which that operator never drops. No tenant's data is involved |
+| 211197 | `host drain` went ahead while another host's `undrain` was under way, which left two hosts open of the three needed | open. No data was lost |
+
+Three other seeds ended with the checker giving up. In the one that was run again, it had tried a write before a slow read, and found
+out too late to back up. It now tries reads first, and that history is linearizable.
+
+### Changed tests
+
+| change | as strict? | now |
+| --- | --- | --- |
+| `BurstsWasteLittleWhetherScatteredOrInWaves` had its waves and its window moved later | **no**: the old test failed, with 2.30% waste | the old test is back, and the rule is fixed |
+| The end of a catch-up was checked from above only | no | both bounds |
+| The `command` fuzzer allowed 1 MiB to be kept, for cursors | no: that was all of its memory | nothing may be kept, unless the input scans |
+| `DamageTest` rewrites packed inputs only at format 1 | no: damage to a packed input under patching was no longer tried | that case passes, but at 7afd889 was not yet in the test |
+| The pool's test of damage no longer reads the error's text; two tests of old releases are renamed | yes: the kind of error, the blamed input and the lack of leftovers are still checked | |
+| `CompactionTest` has both layouts, and smaller limits on bytes sent | stricter | |
+| `MissedDropTest` waits until no host remembers the drop | yes: that is the case that it names, and the wait is asserted | |
+| `RandomTest` no longer requires an overtaken merge | for that path, yes: a purge test forces it. But it is no longer sure to meet the model | |
+| `MergesDoNotWaitBehindASlowRewrite…` has a longer interval and a faster worker | yes: it still asserts that merges end while the rewrite has not | |
+| The simulation excuses a removed host from claims of purging | yes: no live host used to be removed. At format 2 the record must name it | |
+| `TakingTurns` is rewritten | the order and the rests, yes. It no longer shows that large values use up a turn, and a lone tenant now yields too | |
+| The test of one slow clock among two is now `TwoClocks` and `Clocks` | stricter | |
+
+Against 27fa33d, [the promises](../docs/promises.md) on the pool are weaker in three places. The converged peak is not promised for eight
+intervals after a wave of bursts. A catch-up may pass twice the average in a larger pool, or just after a pause. And repeated
+outages may restart a catch-up's bound more than twice.
