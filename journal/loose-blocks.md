@@ -1,0 +1,81 @@
+# Rewriting without moving values
+
+## The problem
+
+At full size and over TLS, the first release's rewrite was no bargain. With 1 KB values its worker was about as fast as RocksDB, all
+nodes together used more CPU than three RocksDBs, and 3.2 to 4.1 bytes crossed the network for each byte stored. A profile of 27fa33d
+showed why: TLS, TCP, the page cache and waking threads were three quarters of the hosts' CPU, and LZ4 a tenth of the worker's. The cost was
+in moving bytes. Every value went to the worker, and the whole output then went to each backup.
+
+The aims, with a tenth of the keys changed at random: a worker 4 times RocksDB's speed at 100 B, 7 times at 1 KB and 3.5 on JSON; all
+nodes at 0.33 of three RocksDBs (0.5 at 1 KB); 0.5 and 0.3 bytes sent for each stored (JSON: 1.3 and 0.5); files within 1.1 of RocksDB's size.
+
+## Layouts, in a model
+
+The model is commit c65b3f5, "Try file layouts in a model of a whole rewrite": real files and TLS, about 240 MB, on a busy machine.
+A cell is the worker's speed, all nodes' CPU, bytes sent and size, each against RocksDB's cheapest round.
+
+| layout | plain 100 B | plain 1 KB | JSON 100 B | JSON 1 KB |
+| --- | --- | --- | --- | --- |
+| today's blocks, with the patch sent to all three | 2.4, 0.29, 1.42, 0.96 | 1.6, 0.62, 1.27, 1.00 | 1.1, 0.43, 4.24, 1.01 | 0.8, 0.72, 3.62, 1.02 |
+| the same, fetching only touched blocks | 2.2, 0.29, 1.42, 0.96 | 2.0, 0.47, 1.08, 1.00 | 1.1, 0.46, 4.24, 1.01 | 0.8, 0.73, 3.43, 1.02 |
+| values compressed in groups of four | 2.3, 0.25, 0.84, 1.01 | 3.3, 0.36, 0.57, 0.99 | 1.4, 0.42, 1.77, 1.68 | 1.4, 0.44, 1.53, 1.12 |
+| LZ4 on each value | 6.1, 0.15, 0.35, 1.08 | 16, 0.21, 0.14, 1.00 | 4.5, 0.20, 0.37, 2.35 | 21, 0.17, 0.18, 1.36 |
+| a live value as the dictionary | 2.8, 0.24, 0.93, 1.08 | 2.7, 0.40, 0.75, 1.00 | 2.5, 0.27, 1.20, 1.55 | 2.1, 0.29, 0.84, 1.09 |
+| a symbol table alone | 5.9, 0.19, 0.27, 1.71 | 15, 0.38, 0.13, 1.94 | 4.9, 0.16, 1.16, 0.65 | 7.6, 0.16, 0.38, 0.61 |
+| **symbols or LZ4, for each value** | 5.0, 0.18, 0.35, 1.08 | 10, 0.22, 0.18, 1.01 | 5.2, 0.15, 1.15, 0.64 | 8.1, 0.16, 0.43, 0.62 |
+
+A random tenth touches nearly every block, so patching today's blocks can't help text. LZ4 on each value can't see what values share.
+A trained dictionary was never built: it is used in parts, so nothing shows that its bytes belong to a live value. A symbol is used whole.
+
+## Where the product departs from the model
+
+**The guard.** A worker that sees no values can't give the output's checksum, and the model had nothing in its place: its replicas could
+only agree with each other. Three ways were weighed:
+
+- A checksum stored with each value adds 4 bytes to an entry of 66, and the size was already at 1.08.
+- A host that assembles blocks from "entries i to j" can't pair a key with the wrong value. But it can still take the wrong run's
+  version, and it would need the whole block builder.
+- A digest of each value, made by the host as it reads and never stored. This is what is built. A block's checksum is *defined* as that
+  of its skeleton, so the worker computes real checksums, and the guard is the check that every read makes anyway. It also made the
+  model's 4 KiB frames needless: index pages, the root and the trailer did not change.
+
+The price is that checking a block means parsing it. See below.
+
+**Entries end to end, not in columns.** With columns the keys must come back in the patch, three times: about 0.51 bytes sent at 100 B
+by arithmetic. End to end, a stretch of untouched entries is one copy and one respelt key: 0.33 measured.
+
+**No witnesses.** The model stored where each symbol is first used, and read on when that value died. Here the primary, which parses the
+output to check it, says which symbols it saw. The worker stops asking about those that were found, which is nearly all of them in the
+first piece. A dead symbol costs the host one scan of the codes, and the worker nothing.
+
+**Flushes use no symbols.** A flush may span slices, and would have needed their tables. Its text stays packed, and the worker codes those
+values, a thirteenth of the whole. That is most of the worker's time and of the network's bytes for JSON.
+
+**Backups pull the patch afterwards.** The plan was to stream it to all three in step. Keeping it in the primary's memory made it a few
+lines in the fetcher, with the old fetch as the fallback from any byte on, and no change to the engine or to replication. It costs memory,
+about a twentieth of the file for 100 B values and a fifth for JSON, and a rewrite has two phases rather than one.
+
+## The next bottleneck: the page cache
+
+With the network gone, the hosts' time was in the kernel. Reading a cold input through the page cache was a fifth of all samples, and
+the rest was page faults on fresh buffers and writes of 256 KiB. Inputs are now read with `O_DIRECT` into huge pages that are used again,
+a patch is applied where the disk can take it with no copy, and an idle host writes 2 MiB at a time. On a loaded machine the hosts' CPU
+for 150 MB fell from 1.8 s to 0.8 s. The primary's output skips the cache only if its input was not in it, so a rewrite leaves reads as
+warm as it found them.
+
+## What it costs
+
+One block of 16 KiB, hot in the CPU's cache, in microseconds: the best of nine alternated runs on a loaded machine.
+
+| packed, then loose | encode | one get | decode it all |
+| --- | --- | --- | --- |
+| plain 100 B | 11, 14 | 1.1, 2.0 | 2.0, 4.7 |
+| plain 1 KB | 5.2, 5.9 | 0.5, 0.6 | 0.6, 1.5 |
+| JSON 100 B | 18, 53 | 2.1, 2.1 | 3.8, 6.8 |
+| JSON 1 KB | 18, 60 | 2.3, 0.8 | 3.8, 4.2 |
+
+So a long scan decodes about half as fast, and a get that misses the cache costs up to a microsecond more. Decoding JSON took 12 µs until the
+buffers were given 16 spare bytes, which removed a slow path for each value's last symbols.
+
+The LZ4 splicer is gone. Files that stay packed are decoded and compressed afresh, as are all files until an upgrade is finished.
