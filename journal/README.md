@@ -28,8 +28,8 @@ The [manual](../README.md#manual) has the current ones.
 | [Unflushed writes in rewrites](unflushed-writes-in-rewrites.md) | Rewrite a slice without flushing its database | Files do not grow with the square of the slices |
 | [Dead space](dead-space.md) | Find dead data by sampling stored bytes | Space comes back without waiting for the weekly rewrite |
 | [Cheap rewrites](rewrite-speed.md) | Workers send back only what is new | Three times RocksDB's bytes for each CPU-second, with small values |
+| [Loose blocks](loose-blocks.md) | The worker sees keys, and the replicas copy the values themselves | A tenth of the bytes on the network, and a worker 2 to 5 times as fast |
 | [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
-| [Errands](errands.md) | All background work on a disk takes turns, in small pieces, by due time | A rewrite of a full-size slice that neighbours hardly feel |
 | [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |
 | [Errands](errands.md) | Background work reserves its space, and shares one pace that deadlines raise | Beside a full-size purge, write p99 fell from 6.4 times its usual value to 1.15 |
 
@@ -61,6 +61,7 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [Operators' commands](operations.md) | A command stores its wish, and then only watches | Any command can be killed and run again |
+| [Formats](formats.md) | One number for the cluster's formats, raised by the operator | Nodes upgrade one at a time, and can go back until then |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |

@@ -64,6 +64,24 @@ a patch is applied where the disk can take it with no copy, and an idle host wri
 for 150 MB fell from 1.8 s to 0.8 s. The primary's output skips the cache only if its input was not in it, so a rewrite leaves reads as
 warm as it found them.
 
+## The result
+
+On a quiet VM of 32 cores, at full size and over TLS, old (2ea9431) and new (6f4b09c) alternately, three times each. A cell is old, then new.
+
+| values | the worker's speed, over RocksDB's | all nodes' CPU, over three RocksDBs' | bytes sent | size |
+| --- | --- | --- | --- | --- |
+| plain 100 B | 1.77, 4.44 | 0.63, 0.25 | 3.34, 0.32 | 0.99, 1.09 |
+| plain 1 KB | 1.12, 5.67 | 1.36, 0.38 | 3.18, 0.09 | 1.01, 1.02 |
+| JSON 100 B | 1.33, 3.33 | 0.58, 0.22 | 4.11, 2.08 | 1.04, 0.81 |
+| JSON 1 KB | 0.72, 3.37 | 1.19, 0.27 | 4.08, 1.83 | 1.02, 0.77 |
+| 8 B | 3.37, 2.58 | 0.20, 0.24 | 4.13 | 0.82 |
+| JSON under zstd | 1.38, 1.38 | 0.34, 0.33 | 4.11 | 0.97 |
+| jobs of 100 KB | 1.74, 2.74 | 1.26, 0.87 | 3.48, 1.25 | 1.08 |
+
+The aims for the worker were missed at 1 KB (7) and on JSON (3.5), and the worst run at 100 B was 3.93. The model had promised 10 at 1 KB. JSON's
+bytes include the first rewrite, which codes every value; later ones sent 0.89 and 0.49 on a busy machine. With 8 B values the worker's own
+CPU did not change (1.77 s), so that row's fall is RocksDB's rounds varying.
+
 ## What it costs
 
 One block of 16 KiB, hot in the CPU's cache, in microseconds: the best of nine alternated runs on a loaded machine.
