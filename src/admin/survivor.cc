@@ -62,7 +62,7 @@ Result<NodeName> ChooseSurvivor(const DatabaseView& view, const std::optional<No
   }
   if (chosen) return *chosen;
 
-  const NodeName latest = std::ranges::max(candidates, {}, [&](const NodeName& host) {
+  NodeName latest = std::ranges::max(candidates, {}, [&](const NodeName& host) {
     const ReplicaReport& replica = view.replicas.at(host);
     return std::pair(replica.last, -static_cast<std::int64_t>(replica.missing_files));
   });

@@ -78,7 +78,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
-      NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(step.args[0])));
+      NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
     NEAP_CO_TRY(co_await command->run(call));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 

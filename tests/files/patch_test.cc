@@ -34,6 +34,7 @@ TEST(Patch, MakesWhatWasAppendedAndBorrowed) {
     }
     const Patch patch = builder.Take();
     std::vector<Bytes> excerpts;
+    excerpts.reserve(patch.excerpts.size());
     for (const auto& [input, offset, size] : patch.excerpts) {
       excerpts.push_back(inputs[input].Share(inputs[input].view().substr(offset, size)));
     }

@@ -64,6 +64,7 @@ class FolderTest : public testing::Test {
 
 TEST_F(FolderTest, SwappedFoldersAreRefusedAndLeftAlone) {
   std::vector<Image> images;
+  images.reserve(6);
   for (std::size_t host = 0; host < 6; ++host) images.push_back(Stop(host));
   for (std::size_t host = 0; host < 6; ++host) StartOn(host, images[(host + 3) % 6]);
   world.RunFor(30s);

@@ -192,7 +192,7 @@ TEST_F(Schedule, NothingIsAskedOfAPoolThatIsClosedAndNothingIsLate) {
   world_.RunFor(3 * kN);
   const schedule::PoolClock clock = schedule::PoolClock::For(hours).value();
   const std::vector<Rewrite> rewrites = Rewrites();
-  EXPECT_NEAR(rewrites.size(), 3 * Slices(), Slices() / 2);
+  EXPECT_NEAR(rewrites.size(), 3 * Slices(), Slices() / 2.0);
   for (const Rewrite& rewrite : rewrites) {
     EXPECT_GT(clock.Next(rewrite.asked).first, rewrite.asked);
     EXPECT_LT(Lateness(rewrite), kN / 20);

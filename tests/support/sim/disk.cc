@@ -141,7 +141,7 @@ Task<Result<std::shared_ptr<io::File>>> Disk::Create(std::string path) {
     if (!files_.HasFolder(FileSystem::FolderOf(path))) return Missing(path);
     if (Fails(conditions_.write_error_chance, path)) return Broken(path);
     if (FreeInodes() == 0) return Fail(ErrorKind::kSystem, "{}: No space left on device", path);
-    const auto file = std::make_shared<File>(*this, path, files_.Create(path), true);
+    std::shared_ptr<io::File> file = std::make_shared<File>(*this, path, files_.Create(path), true);
     NEAP_TRY(Report(path));
     return file;
   });

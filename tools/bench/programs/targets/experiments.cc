@@ -128,13 +128,7 @@ Json RepeatedOutages() {
 // slices.
 Json Coarse(Json changes) { return With(std::move(changes), {{"slice_bytes", 8 * kGiB}}); }
 
-// Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
-// share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
-// k. With a share s of the fleet back from an outage, it is s / 2.
-std::vector<Experiment> OnTwiceTheLoad() {
-  const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
-  const Json pause = {{"at", 6}, {"kind", "pool_pause"}, {"for", 0.3}};
-  const auto part = [](double hosts) { return With(PowerLoss(6, 1), {{"hosts", hosts}}); };
+std::vector<Experiment> UnderWrites() {
   const Json clones = {{"slice_bytes", 28e9}, {"fleet", {{"clones", 8000}, {"templates", 6}}}};
   return {
       {"quiet",
@@ -198,6 +192,17 @@ std::vector<Experiment> OnTwiceTheLoad() {
        10,
        Coarse(Aged(0.99)),
        {{"intervals to converge, all due at once", 6, IntervalsToConverge}}},
+  };
+}
+
+// Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
+// share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
+// k. With a share s of the fleet back from an outage, it is s / 2.
+std::vector<Experiment> ThroughOutages() {
+  const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
+  const Json pause = {{"at", 6}, {"kind", "pool_pause"}, {"for", 0.3}};
+  const auto part = [](double hosts) { return With(PowerLoss(6, 1), {{"hosts", hosts}}); };
+  return {
       {.name = "power-loss",
        .intervals = 10,
        .changes = Events({PowerLoss(5, 1)}),
@@ -312,7 +317,8 @@ std::vector<Experiment> OnOtherPools() {
 }  // namespace
 
 std::vector<Experiment> Experiments() {
-  std::vector<Experiment> all = OnTwiceTheLoad();
+  std::vector<Experiment> all = UnderWrites();
+  std::ranges::move(ThroughOutages(), std::back_inserter(all));
   std::ranges::move(OnOtherPools(), std::back_inserter(all));
   return all;
 }

@@ -92,6 +92,7 @@ class Report {
 
   [[nodiscard]] std::string Chart() const {
     std::vector<model::Panel> panels;
+    panels.reserve(options_.rules.size());
     for (const model::Rule rule : options_.rules)
       panels.push_back(panels_[static_cast<std::size_t>(rule)]);
     return model::DrawChart("Demand on the pool through a power loss, as a multiple of the ideal",
