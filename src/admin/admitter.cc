@@ -31,6 +31,7 @@ std::vector<NodeName> InTurnByZone(Cluster& cluster) {
   }
   std::ranges::sort(turns);
   std::vector<NodeName> hosts;
+  hosts.reserve(turns.size());
   for (auto& [turn, host] : turns) hosts.push_back(std::move(host));
   return hosts;
 }

@@ -14,6 +14,7 @@ class GathererTest : public testing::Test {
   std::uint64_t Guess(int names) {
     const std::uint64_t before = machine.consensus().calls();
     std::vector<Task<Result<Gatherer::Value>>> reads;
+    reads.reserve(names);
     for (int i = 0; i < names; ++i) {
       reads.push_back(gatherer.Get(layout::NameKey(std::to_string(world.random().Next()))));
     }

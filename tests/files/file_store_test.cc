@@ -97,6 +97,7 @@ TEST_F(FileStoreTest, AFinishedFileSurvivesAPowerLoss) {
 // As a restore does whose command is suspended.
 TEST_F(FileStoreTest, ASourceThatStallsHoldsUpNoOthersFiles) {
   std::vector<WrittenFile> stalled;
+  stalled.reserve(8);
   for (int i = 0; i < 8; ++i) stalled.push_back(a.Put(Noise(5 * kMiB, i)));
   const WrittenFile flushed = b.Put(Noise(5 * kMiB));
   Scope fetches;

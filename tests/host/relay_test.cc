@@ -17,6 +17,7 @@ class LoginLoad : public testing::Test {
   // The reads of the catalog that each host has made.
   std::vector<std::uint64_t> Calls() {
     std::vector<std::uint64_t> calls;
+    calls.reserve(kHosts);
     for (std::size_t host = 0; host < kHosts; ++host) {
       calls.push_back(cluster.machine(host).consensus().calls());
     }

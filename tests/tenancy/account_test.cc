@@ -36,6 +36,7 @@ TEST_F(Accounts, EachUseLeavesRoomForTheNextAndEachTenantForTheOthers) {
 
 TEST_F(Accounts, ARefusalSaysWhoseDoingItIs) {
   std::vector<Claim> hoards;
+  hoards.reserve(30);
   for (int i = 0; i < 30; ++i) hoards.push_back(Take(std::to_string(i), Use::kWork, SIZE_MAX));
   Claim more(Use::kReplies, shares_.Of("0")->account);
   EXPECT_THAT(world_.Run(more.AwaitResize(kMiB)).error().message, HasSubstr("this database has"));
