@@ -27,6 +27,11 @@ constexpr int kTimesItsPeers = 4;
 // Peers that slow down at the same moment have said so by then.
 constexpr Duration kConfirmation = 1s;
 
+// A loop is hard at work if it ran for a third of a span, and until a gauge has forgotten that
+// span.
+constexpr Duration kWorkSpan = 1s;
+constexpr Duration kHardAtWorkFor = 4s;
+
 // It must walk well for this long to come back, and twice as long after each relapse.
 constexpr Duration kFirstProbation = 5s;
 constexpr Duration kLongestProbation = 30s;
@@ -35,9 +40,9 @@ constexpr Duration kForgiveness = 10min;
 }  // namespace
 
 void Gait::Start(rpc::Handlers& handlers) {
-  handlers.On<AskDrag>([this](rpc::Channel&, AskDrag ask) -> Task<Result<Duration>> {
+  handlers.On<AskDrag>([this](rpc::Channel&, AskDrag ask) -> Task<Result<AskDrag::Reply>> {
     if (ask.busy) wanted_until_ = context_.runtime.Now() + kWantedFor;
-    co_return OwnDrag().total();
+    co_return AskDrag::Reply{OwnDrag().total(), HardAtWork()};
   });
   scope_.Spawn(Run());
 }
@@ -60,6 +65,7 @@ Task<> Gait::Run() {
     co_await io::Sleep(runtime, pause);
     lateness_.Add(runtime.Now(), runtime.Now() - due, !context_.condition.slow);
     SampleDisk();
+    SampleWork();
     if (asking_.empty()) asking_.Spawn(AskPeers());
     Judge();
   }
@@ -71,6 +77,16 @@ void Gait::SampleDisk() {
   const auto syncs = static_cast<std::int64_t>(total - std::exchange(syncs_, total));
   const Duration taken = all.sum - std::exchange(syncing_, all.sum);
   if (syncs > 0) disk_.Add(context_.runtime.Now(), taken / syncs, !context_.condition.slow);
+}
+
+void Gait::SampleWork() {
+  const Uptime now = context_.runtime.Now();
+  if (now - work_sampled_ < kWorkSpan) return;
+  const Duration span = now - std::exchange(work_sampled_, now);
+  const Duration worked = context_.runtime.Worked();
+  if (3 * (worked - std::exchange(worked_, worked)) > span) {
+    hard_at_work_until_ = now + kHardAtWorkFor;
+  }
 }
 
 // A few of those that it shares databases with, and the same ones for as long as it does.
@@ -98,10 +114,11 @@ Task<Result<>> Gait::Ask(NodeName name) {
   }
   const Uptime asked = context_.runtime.Now();
   const AskDrag ask{context_.files.errands().pace().tenants_active()};
-  const Result<Duration> drag = co_await context_.links.Call(name, ask, kAskLimit);
+  const Result<AskDrag::Reply> reply = co_await context_.links.Call(name, ask, kAskLimit);
   const Uptime now = context_.runtime.Now();
-  peer.drag = drag ? std::optional(*drag) : std::nullopt;
-  if (drag) peer.round_trip.Add(now, now - asked, !context_.condition.slow);
+  peer.drag = reply ? std::optional(reply->drag) : std::nullopt;
+  if (reply && !reply->hard_at_work)
+    peer.round_trip.Add(now, now - asked, !context_.condition.slow);
   co_return {};
 }
 
@@ -131,7 +148,8 @@ bool Gait::MostPeersAreUnder(Duration drag) const {
 
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
-  const Drag drag = OwnDrag();
+  Drag drag = OwnDrag();
+  if (HardAtWork()) drag.processor = drag.network = {};
   replication::Condition condition = context_.condition;
   if (drag.total() < std::max(kLeastDrag, drag.usual) ||
       !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {

@@ -2,7 +2,8 @@
 //
 // Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
 // and its network add to that, beyond what they usually do. It counts as slow only while most of
-// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody.
+// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody. Nor
+// does a loop that is late because it is hard at work: the work would follow its databases.
 #pragma once
 
 #include <map>
@@ -16,7 +17,10 @@ namespace neap::host {
 
 struct AskDrag {
   static constexpr rpc::Type kType = 82;
-  using Reply = Duration;
+  struct Reply {
+    Duration drag{};
+    bool hard_at_work = false;  // So this round trip says nothing of the caller's network.
+  };
   bool busy = false;  // The caller has tenants, so the callee should keep measuring.
 };
 
@@ -48,11 +52,13 @@ class Gait {
   };
 
   [[nodiscard]] bool Measuring() const;
+  [[nodiscard]] bool HardAtWork() const { return context_.runtime.Now() < hard_at_work_until_; }
   [[nodiscard]] Drag OwnDrag() const;
   [[nodiscard]] bool MostPeersAreUnder(Duration drag) const;
 
   Task<> Run();
   void SampleDisk();
+  void SampleWork();
   Task<> AskPeers();
   Task<Result<>> Ask(NodeName name);
   void Judge();
@@ -66,6 +72,9 @@ class Gait {
   std::uint64_t syncs_ = 0;  // As last sampled.
   Duration syncing_{};
   Uptime wanted_until_{};
+  Uptime work_sampled_{};
+  Duration worked_{};  // By then.
+  Uptime hard_at_work_until_{};
 
   std::optional<Uptime> limping_since_;
   Uptime limped_last_{};

@@ -58,6 +58,8 @@ Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
 
 Instant Runtime::WallTime() const { return Instant(ReadClock(CLOCK_REALTIME)); }
 
+Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
+
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
   const Uptime now = Now();

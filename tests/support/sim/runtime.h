@@ -15,6 +15,7 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Duration Worked() const override { return {}; }  // Simulated work takes no time.
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId ScheduleLast(Callback callback) override { return Schedule({}, std::move(callback)); }
