@@ -148,12 +148,13 @@ class SegmentReader {
   Task<Result<>> VisitHeld() {
     std::size_t records = 0;
     for (const Batch& batch : held_.batches) {
+      // Going back would leave records that lie after the log's end, and are never durable.
+      passed_over_ = batch.first_lsn < found_.next_lsn;
       if (batch.first_lsn != found_.next_lsn) {
         Rare<"log: damaged batch">();
         Lose(fmt::format("record {} comes where {} should", batch.first_lsn, found_.next_lsn));
-        // Going back would leave records that lie after the log's end, and are never durable.
-        if (batch.first_lsn < found_.next_lsn) continue;
       }
+      if (passed_over_) continue;
       NEAP_CO_TRY(visitor_.Replay(batch, held_number_));
       found_.next_lsn = batch.first_lsn + batch.records.size();
       found_.records += batch.records.size();
@@ -167,10 +168,8 @@ class SegmentReader {
   }
 
   void KeepLastBatch() {
-    if (held_.batches.empty()) return;
-    const Batch& last = held_.batches.back();
-    if (last.first_lsn + last.records.size() != found_.next_lsn) return;
-    found_.last_batch = last;
+    if (held_.batches.empty() || passed_over_) return;
+    found_.last_batch = held_.batches.back();
     found_.last_segment = held_.bytes;
   }
 
@@ -187,6 +186,7 @@ class SegmentReader {
   std::vector<std::string> leftovers_;
   SegmentContents held_;  // The latest with any batches. They have yet to be visited.
   std::uint64_t held_number_ = 0;
+  bool passed_over_ = false;  // Whether the latest batch was.
 };
 
 }  // namespace
