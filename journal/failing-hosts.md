@@ -37,6 +37,11 @@ is answered while it runs. So it also times its own timers, at random intervals.
 The first seconds are no better, and include the handovers. Slow disks and networks were tried only in the simulation. A drag of under
 40 ms is left alone, since a busy machine does that much by itself.
 
+**A flood looked like a limp.** In the tenants' flood test a host stepped aside, its database took the flood to the next host, and that one
+stepped aside too. The simulation could not show this, since work takes no time there. A host whose loop has run for a third of a recent second
+now does not judge itself, and its peers don't time their networks by it. Excusing only the processor and the network was tried first, and
+failed the same test: commits are timed on the loop too. The price is that a host which is both busy and faulty stays.
+
 ## Why the simulation missed these
 
 Its read errors struck one host, at a rate of 30% at most, so twenty tries always got through. No rename failed, and a disk was emptied only while its

@@ -148,8 +148,8 @@ bool Gait::MostPeersAreUnder(Duration drag) const {
 
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
-  Drag drag = OwnDrag();
-  if (HardAtWork()) drag.processor = drag.network = {};
+  // All three parts are timed on the loop, so a busy one lengthens each of them.
+  const Drag drag = HardAtWork() ? Drag{} : OwnDrag();
   replication::Condition condition = context_.condition;
   if (drag.total() < std::max(kLeastDrag, drag.usual) ||
       !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
