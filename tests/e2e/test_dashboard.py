@@ -83,13 +83,12 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         wait_until(lambda: "20 / 20" in text(browser, "tiles"))
         wait_until(lambda: plotted(browser, "demand")["Past"] > 0)
 
-        # A catch-up long enough to be seen, on a pool that can end it: the jobs need 190 KiB/s.
-        cluster.run("pool", "set", "--worker-rate", "112KiB")
+        cluster.run("pool", "set", "--worker-rate", "96KiB")  # A catch-up long enough to be seen.
         cluster.kill(*cluster.names())
         wait_until(lambda: "no host answers" in text(browser, "error"))
         time.sleep(18)  # Past every deadline, and the lateness that is allowed.
         cluster.up()
-        wait_until(lambda: "ends about" in text(browser, "tiles"))
+        wait_until(lambda: "ends by about" in text(browser, "tiles"))
         assert "Catch-up ends" in text(browser, "tiles")
         browser.get_log("browser")  # Forget the requests that failed meanwhile.
         wait_until(lambda: plotted(browser, "lateness")["lateness"] > 1)
