@@ -399,3 +399,8 @@ out too late to back up. It now tries reads first, and that history is lineariza
 Against 27fa33d, [the promises](../docs/promises.md) on the pool are weaker in three places. The converged peak is not promised for eight
 intervals after a wave of bursts. A catch-up may pass twice the average in a larger pool, or just after a pause. And repeated
 outages may restart a catch-up's bound more than twice.
+
+## After the change to slow hosts
+
+Another checker ran 4c1d465 with 90 s of faults for each of seeds 9701, 9702 and, with `--large`, 9703: 868,000 operations and 68 faults.
+Every history was linearizable, and all 4,360 markers were purged in time. Simulated seeds 220000 to 220599 pass at 9476460.

@@ -40,7 +40,9 @@ The first seconds are no better, and include the handovers. Slow disks and netwo
 **A flood looked like a limp.** In the tenants' flood test a host stepped aside, its database took the flood to the next host, and that one
 stepped aside too. The simulation could not show this, since work takes no time there. A host whose loop has run for a third of a recent second
 now does not judge itself, and its peers don't time their networks by it. Excusing only the processor and the network was tried first, and
-failed the same test: commits are timed on the loop too. The price is that a host which is both busy and faulty stays.
+failed the same test: commits are timed on the loop too. The price is that a host which is both busy and faulty stays. With a primary
+at half load stopped for 150 ms in every 450, write p99 stayed at 183 ms, where stepping aside had brought it to 44 (one run each).
+Discounting only the lateness that the loop's own work explains would be better, and has not been tried.
 
 ## Why the simulation missed these
 
