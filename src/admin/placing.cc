@@ -154,7 +154,7 @@ Task<Result<>> Drain(Cluster& cluster, NodeName host) {
 
 Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
   NEAP_CO_TRY(cluster.FindHost(host));
-  co_return co_await cluster.Persevere([&] { return cluster.catalog().EndDrain(host); });
+  co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
 }
 
 Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {

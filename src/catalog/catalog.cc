@@ -20,6 +20,15 @@ Failure NoSuchName(const std::string& name) {
   return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
 }
 
+Failure NoSuchNode(const NodeName& name) {
+  return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
+}
+
+// The last of a swap's writes, so that a watcher who has the edition has the change.
+Item NewEdition(io::Runtime& runtime) {
+  return {layout::kEdition, layout::ToValue(runtime.random().Next())};
+}
+
 void AddMissingHolders(Database& database) {
   // All that a new member will ever be sent is as clean as the least clean of the old ones.
   Instant least = Instant::max();
@@ -70,9 +79,8 @@ Task<Result<>> Catalog::Edit(std::string key, Change<Record> change) {
     NEAP_CO_TRY(change(record));
     std::vector<Item> writes{{key, layout::ToValue(record)}};
     if (writes.front().value == value) co_return {};
-    // Last, so that a watcher who has the edition has the change.
     if (key.starts_with(layout::kDirectory) && key != layout::kController) {
-      writes.push_back({layout::kEdition, layout::ToValue(runtime_.random().Next())});
+      writes.push_back(NewEdition(runtime_));
     }
     NEAP_CO_LET(auto swapped, co_await consensus_.Swap({key, value}, std::move(writes)));
     if (swapped.applied) co_return {};
@@ -206,12 +214,35 @@ Task<Result<>> Catalog::Register(Node node) {
 }
 
 Task<Result<>> Catalog::SetDraining(NodeName name, bool draining) {
-  co_return co_await Edit<std::optional<Node>>(
-      layout::NodeKey(name), [&](auto& stored) -> Result<> {
-        if (!stored) return Fail(ErrorKind::kNotFound, "there is no node named '{}'", name);
-        stored->draining = draining;
-        return {};
-      });
+  co_return co_await Edit<std::optional<Node>>(layout::NodeKey(name),
+                                               [&](auto& stored) -> Result<> {
+                                                 if (!stored) return NoSuchNode(name);
+                                                 stored->draining = draining;
+                                                 return {};
+                                               });
+}
+
+// The edition guards it, so it applies only to the very list that was checked, however late it is.
+Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
+  while (true) {
+    Item edition{layout::kEdition, {}};
+    NEAP_CO_LET(edition.value, co_await consensus_.Get(edition.key));
+    NEAP_CO_LET(const auto listing, co_await consensus_.List(layout::kNodes));
+    std::vector<Node> hosts;
+    for (const auto& [key, value] : listing.items) {
+      NEAP_CO_LET(auto node, layout::FromValue<std::optional<Node>>(key, value.value_or("")));
+      if (node && node->role == Role::kHost) hosts.push_back(std::move(*node));
+    }
+    const auto host = std::ranges::find(hosts, name, &Node::name);
+    if (host == hosts.end()) co_return NoSuchNode(name);
+    NEAP_CO_TRY(co_await check(hosts));
+    if (std::exchange(host->draining, true)) co_return {};
+    std::vector<Item> writes{{layout::NodeKey(name), layout::ToValue(std::optional(*host))},
+                             NewEdition(runtime_)};
+    NEAP_CO_LET(const auto swapped,
+                co_await consensus_.Swap(std::move(edition), std::move(writes)));
+    if (swapped.applied) co_return {};
+  }
 }
 
 Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {

@@ -72,11 +72,10 @@ class Catalog {
   // the cluster's format to this process's, which is how a new catalog gets one.
   Task<Result<>> Register(Node node);
   Task<Result<>> SetDraining(NodeName name, bool draining);
-  // Marks a host as draining, unless `check` fails. That is shown every host, with all the drains
-  // that come before this one, even those that are under way. It may be run more than once.
+  // Marks a host as draining, unless `check` fails. That is shown every host, as they all still are
+  // when the mark is made. It may be run more than once.
   using DrainCheck = std::function<Task<Result<>>(std::vector<Node> hosts)>;
   Task<Result<>> BeginDrain(NodeName name, DrainCheck check);
-  Task<Result<>> EndDrain(NodeName name);
   // Leaves a tombstone, because a node that is merely missing was lost with the catalog.
   Task<Result<>> Unregister(NodeName name, bool only_if_drained = false);
 

@@ -124,6 +124,28 @@ TEST_F(CatalogTest, SwapsARecordThatAnEarlierVersionWrote) {
   EXPECT_EQ(Update(DbId{7}, [](Database& record) { record.pinned = true; }).version, 5);
 }
 
+TEST_F(CatalogTest, NoUndrainLetsTwoDrainsOverlookEachOther) {
+  for (const char* name : {"a", "b"}) ASSERT_TRUE(world.Run(catalog.Register({.name = name})));
+  const auto only_one = [](std::vector<Node> hosts) -> Task<Result<>> {
+    if (std::ranges::none_of(hosts, &Node::draining)) co_return {};
+    co_return Fail(ErrorKind::kInvalid, "one is leaving already");
+  };
+  Directory directory(machine.runtime(), machine.consensus());
+  int left = 0;
+  for (int round = 0; round < 100; ++round) {
+    machine.consensus().conditions().late_swap_chance = 0.5;
+    std::ignore = world.Run(catalog.BeginDrain("a", only_one));
+    machine.consensus().conditions().late_swap_chance = 0;
+    ASSERT_TRUE(world.Run(catalog.SetDraining("a", false)));
+    std::ignore = world.Run(catalog.BeginDrain("b", only_one));
+    world.RunFor(11s);
+    ASSERT_FALSE(directory.Find("a")->draining && directory.Find("b")->draining);
+    left += directory.Find("b")->draining ? 1 : 0;
+    for (const char* name : {"a", "b"}) ASSERT_TRUE(world.Run(catalog.SetDraining(name, false)));
+  }
+  EXPECT_GT(left, 50);
+}
+
 TEST_F(CatalogTest, ARestartedHostIsStillDraining) {
   const Directory directory(machine.runtime(), machine.consensus());
   ASSERT_TRUE(world.Run(catalog.Register({.name = "a", .peer = "old"})));
