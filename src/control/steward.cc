@@ -103,6 +103,7 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
   co_await io::Sleep(runtime_, delay);
   const Result<rpc::Done> pong =
       co_await dialer_.Call(rpc::Peer{host.peer, host.name}, Ping{}, limit);
+  if (directory_.Find(host.name) == nullptr) co_return {};  // It was removed meanwhile.
   const bool up = pong.has_value();
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0

@@ -134,6 +134,17 @@ TEST_F(ControllerTest, NothingMovesWhileMostHostsAreSilentHoweverManyWereRemoved
   EXPECT_EQ(WantedOn("h1") + WantedOn("h2"), 2);
 }
 
+TEST_F(ControllerTest, AHostThatIsRemovedDuringAPingDoesNotCountAsSilent) {
+  AddDatabases(1, {"h0", "h1"});
+  AddHosts(4);
+  hosts[3]->LosePower();
+  world.RunFor(1500ms);
+  ASSERT_TRUE(world.Run(catalog.Unregister("h3")));
+  hosts[1]->Kill();
+  world.RunFor(20s);
+  EXPECT_EQ(WantedOn("h2"), 1);
+}
+
 TEST_F(ControllerTest, ALoneRestartedReplicaWaitsForTheOthers) {
   stayed_up = false;
   AddDatabases(1, {"h0", "h1", "h2"});
