@@ -1,5 +1,7 @@
 #include "host/directory_copy.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/rare.h"
 #include "catalog/directory.h"
@@ -53,6 +55,12 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
     }
   }
   NEAP_CO_LET(auto listing, co_await consensus_.List(layout::kDirectory));
+  // A catalog that was lost is rebuilt from what the hosts remember, and nothing else has these.
+  if (const auto settings = values_.find(layout::kSettings);
+      settings != values_.end() &&
+      !std::ranges::count(listing.items, settings->first, &Item::key)) {
+    listing.items.push_back({settings->first, settings->second});
+  }
   // All at once, lest a part of it be saved under its edition.
   values_.clear();
   for (const Item& item : listing.items) OnChanged(item);

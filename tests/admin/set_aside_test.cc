@@ -119,5 +119,26 @@ TEST(Rebuild, TakesTheNewestSettingsWhicheverHostMissedThem) {
   }
 }
 
+TEST(Rebuild, FindsTheSettingsAfterEveryHostHasRestarted) {
+  Rig rig;
+  const std::map<NodeName, catalog::Node> nodes = rig.admin().nodes();
+  rig.Must(rig.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) -> Result<> {
+    settings.replace_after = 77min;
+    return {};
+  }));
+  rig.world().RunFor(10s);
+  rig.world().consensus().Wipe();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    rig.RestartEverything();
+    rig.world().RunFor(10s);
+  }
+
+  rig.Reconnect();
+  for (const auto& [name, node] : nodes) rig.admin().Learn(node);
+  rig.Must(RebuildCatalog(rig.admin(), false));
+  rig.Reconnect();
+  EXPECT_EQ(rig.admin().directory().settings().replace_after, 77min);
+}
+
 }  // namespace
 }  // namespace neap::admin
