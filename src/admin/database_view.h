@@ -45,9 +45,7 @@ struct DatabaseView {
   [[nodiscard]] Duration Overdue() const { return Account().Overdue(); }
   // What keeps deletions before `target` on some disk. Empty if nothing does.
   [[nodiscard]] std::string WhyNotPurged(Instant target) const;
-  [[nodiscard]] std::string WhyOverdue() const {
-    return WhyNotPurged(asked - record.settings.interval);
-  }
+  [[nodiscard]] std::string WhyOverdue() const { return WhyNotPurged(Account().Due()); }
 };
 
 }  // namespace neap::admin

@@ -7,23 +7,29 @@
 namespace neap::purge {
 namespace {
 
-// A holder that has nothing is purged through now, so one fast clock must not decide when that is.
-Instant Present(const std::map<NodeName, Testimony>& testimonies, Instant asked) {
+// The operator's and the hosts', earliest first.
+std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, Instant asked) {
   std::vector<Instant> clocks = {asked};
   for (const auto& [host, testimony] : testimonies) {
     if (testimony.clock) clocks.push_back(*testimony.clock);
   }
   std::ranges::sort(clocks);
-  return std::min(asked, clocks[clocks.size() > 2 ? 1 : 0]);
+  return clocks;
 }
 
 }  // namespace
 
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
                  Instant asked)
-    : now_(Present(testimonies, asked)),
-      created_(record.created),
-      interval_(record.settings.interval) {
+    : created_(record.created), interval_(record.settings.interval) {
+  // A holder that has nothing is purged through now, so one fast clock must not decide when that
+  // is. Nor may one slow clock hide that a purge is late. Of two, either may be the wrong one.
+  const std::vector<Instant> clocks = Clocks(testimonies, asked);
+  const std::size_t outvoted = clocks.size() > 2 ? 1 : 0;
+  now_ = std::min(asked, clocks[outvoted]);
+  at_latest_ = clocks.rbegin()[static_cast<std::ptrdiff_t>(outvoted)];
+  at_least_ = outvoted > 0 ? at_latest_ : now_;
+
   // A copy that has yet to get its first data will get its source's old deletions too.
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
   for (const auto& [host, recorded, at_most] : record.holders) {
@@ -65,18 +71,20 @@ std::vector<Line> Account::Behind(Instant target) const {
 }
 
 Duration Account::Overdue() const {
-  Instant least = now_;
+  Instant least = at_least_;
   for (const Line& line : lines_) least = std::min(least, line.at_most.value_or(least));
-  return Lateness(least);
+  return Lateness(least, at_least_);
 }
 
 bool Account::InDoubt() const {
-  return Overdue() == Duration::zero() && (Through() == kUnknown || Lateness(Through()) > 0s);
+  return Overdue() == Duration::zero() && std::ranges::any_of(lines_, [this](const Line& line) {
+           return line.through == kUnknown || Lateness(line.through, at_latest_) > 0s;
+         });
 }
 
 // A copy brings its source's old deletions, and has an interval of its own to purge them in.
-Duration Account::Lateness(Instant through) const {
-  const Duration lateness = now_ - std::max(through, created_) - interval_;
+Duration Account::Lateness(Instant through, Instant time) const {
+  const Duration lateness = time - std::max(through, created_) - interval_;
   return lateness > schedule::Allowance(interval_) ? lateness : Duration::zero();
 }
 

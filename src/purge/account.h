@@ -48,14 +48,19 @@ class Account {
 
   // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
   [[nodiscard]] Duration Overdue() const;
+  // What was deleted before this should be gone, if the time is as late as it may be.
+  [[nodiscard]] Instant Due() const { return at_latest_ - interval_; }
   // It can't be shown to be on time, nor to be late.
   [[nodiscard]] bool InDoubt() const;
 
  private:
-  [[nodiscard]] Duration Lateness(Instant through) const;
+  [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
 
   std::vector<Line> lines_;
   Instant now_;
+  // What two clocks vouch that the time has reached, and what it may have.
+  Instant at_least_;
+  Instant at_latest_;
   Instant created_;
   Duration interval_;
 };

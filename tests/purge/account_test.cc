@@ -75,6 +75,17 @@ TEST_F(AccountTest, NoOneClockDecidesHowFarAnEmptyDatabaseIsPurged) {
   }
 }
 
+TEST_F(AccountTest, NoOneSlowClockHidesThatItIsLate) {
+  said["a"].places = {{Place::kSlices, At(500)}};
+  asked = At(1);
+  EXPECT_EQ(Now().Overdue(), 400s);
+
+  asked = At(1000);
+  said = {{"a", {{{Place::kSlices, At(500)}}, At(1)}}};
+  EXPECT_EQ(Now().Overdue(), 0s);
+  EXPECT_TRUE(Now().InDoubt());
+}
+
 TEST_F(AccountTest, ACopyIsPurgedOnlyAsFarAsItsSourceWas) {
   record.created = At(999);
   said["a"].places = {{Place::kSlices, At(500)}};
