@@ -32,6 +32,7 @@ struct Node {
   catalog::Registration* registration = nullptr;  // Of `worker`.
   bool enabled = false;                           // If its process exits, it is started again.
   bool destroyed = false;
+  bool stripped = false;     // A fault that lasts removed files under its running process.
   bool garbling = false;     // A worker's patches may copy the wrong bytes.
   bool removed = false;      // An operator has set about removing it, at some time.
   bool rolled_back = false;  // Its disk has brought back data that no promise covers.

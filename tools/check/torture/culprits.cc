@@ -55,8 +55,11 @@ void Culprits::AddDisk(const Node& host) {
   if (now.capacity_bytes < sound.capacity_bytes) {
     Add(host.name(), {"disk", "disk errors", "fsync", "log", "deaths", "down"}, true);
   }
-  if (now.inodes < sound.inodes)
-    Add(host.name(), {"inodes", "fsync", "log", "deaths", "down"}, true);
+  const bool no_inodes = now.inodes < sound.inodes;
+  if (no_inodes) Add(host.name(), {"inodes", "fsync", "log", "deaths", "down"}, true);
+  // It puts back files that have vanished, if its disk lets it.
+  if (host.stripped && (no_inodes || disk.stalled()))
+    Add(host.name(), {"disk errors", "log"}, true);
 }
 
 void Culprits::AddNetwork(Cluster& cluster, const Node& node) {

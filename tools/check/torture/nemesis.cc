@@ -359,6 +359,7 @@ void Nemesis::EmptyFolder(Node& host) {
   constexpr std::array<const char*, 4> kPrefixes = {"", "", "log", "files"};
   const char* const prefix = kPrefixes[random_.Below(kPrefixes.size())];
   host.machine.disk().RemoveAll(prefix);
+  host.stripped = persistent_;
   Inflict(fmt::format("{} has /{} removed as it runs", host.name(), prefix), [] {});
 }
 

@@ -9,6 +9,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/set_aside.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
 
@@ -84,6 +85,7 @@ Task<Result<>> Operator::RebuildCatalog() {
     NEAP_CO_TRY(co_await desk_.Run("catalog rebuild --accept-loss", [](Session& session) {
       return admin::RebuildCatalog(session, true);
     }));
+    NEAP_CO_TRY(co_await DropSetAside(frozen.name));
   }
   if (losses != cluster_.catalog_losses) co_return admin::NotYet("it was lost again");
   // It knows only of the databases on the hosts that answered.
@@ -98,6 +100,22 @@ Task<Result<>> Operator::RebuildCatalog() {
   Rare<"torture: the catalog was rebuilt">();
   cluster_.catalog_lost = false;
   co_return {};
+}
+
+// What even an override leaves out of the catalog is there because another has its name.
+Task<Result<>> Operator::DropSetAside(std::string name) {
+  co_return co_await desk_.Run("db drop --set-aside " + name,
+                               [&](Session& session) -> Task<Result<>> {
+                                 const auto found = co_await admin::FindSetAside(session, name);
+                                 if (!found && found.error().kind == ErrorKind::kNotFound)
+                                   co_return {};
+                                 NEAP_CO_TRY(found);
+                                 for (const admin::DatabaseView& view : *found) {
+                                   NEAP_CO_TRY(co_await admin::DropSetAside(session, view.record));
+                                   Rare<"torture: a database that was set aside was dropped">();
+                                 }
+                                 co_return {};
+                               });
 }
 
 Task<Result<>> Operator::Move(const Tenant& tenant) {

@@ -45,6 +45,7 @@ class Operator {
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
   Task<Result<>> RebuildCatalog();
+  Task<Result<>> DropSetAside(std::string name);
   void Note(Result<> result);
 
   Cluster& cluster_;
