@@ -103,7 +103,7 @@ schedule::DatabaseState Agenda::PlanReturn(std::optional<Duration> missed) const
   std::vector<schedule::FamilySlices> families;
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     for (const SliceRef& slice : tree_.slices(family)) states[family].push_back(slice->state);
-    families.push_back({settings.families[family], states[family]});
+    families.push_back({settings.FamilyName(family), states[family]});
   }
   return schedule::Resume(stored, settings.identity, settings.interval, families, now, LastActive(),
                           pool_clock_.get());

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "engine/members.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -62,7 +63,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
     if (hit->entry.tombstone || !Alive(hit->entry.expiry)) co_return std::nullopt;
-    co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry};
+    co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed};
   }
 
   const table::Probe probe(key, meter_);
@@ -72,7 +73,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
-  co_return Value{std::move(found->value), found->expiry};
+  co_return Value{std::move(found->value), found->expiry, found->typed};
 }
 
 std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const HashedKey& key,
@@ -104,7 +105,9 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   NEAP_CHECK(family < tree_.families());
   // A first look is short. Resting before it would only give writers time to outdate the attempt.
   if (scans_++ == 0 ? meter_.MustRest() : meter_.ShouldRest()) co_await meter_.Rest();
-  if (std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
+  // Members change only with their collection's head, which their reader has read.
+  const bool members = family == hidden_family() && IdOfMember(range.start);
+  if (!members && std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
     scanned_.push_back(family);
   }
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
@@ -137,7 +140,7 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
     if (std::exchange(all_dead, false) && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
       NoteGap(view, std::string(entry.key));
     }
-    return visit({entry.key, contents == Contents::kKeys ? "" : entry.value, entry.expiry});
+    return visit(contents == Contents::kKeys ? table::Entry{entry.key, {}, entry.expiry} : entry);
   };
   Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);
   meter_.Spend((kVisitsPerCall - view.visits_left()) * kVisitCost);
@@ -232,7 +235,7 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
     const std::size_t until = visits + limit;
     Meter::Loan loan(meter_);
     const auto visit = [&](const table::Entry& entry) {
-      if (!query.wants || query.wants(entry.key)) piece.Add(entry);
+      if (query.Lists(entry)) piece.Add(entry);
       page_bytes += entry.key.size() + entry.value.size();
       return ++visits < until && page_bytes < kPageBytes;
     };
@@ -305,10 +308,9 @@ KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
   return history;
 }
 
-void Attempt::Put(FamilyIndex family, std::string_view key, std::string_view value,
-                  std::optional<Expiry> expiry) {
-  NEAP_CHECK(key.size() <= kMaxKeyBytes && value.size() <= kMaxValueBytes);
-  Add(family, {key, value, expiry});
+void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
+  NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
+  Add(family, entry);
 }
 
 void Attempt::Delete(FamilyIndex family, std::string_view key) {
@@ -329,6 +331,15 @@ void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
   if (range.empty() || !Pay(range.start.size() + (range.end ? range.end->size() : 0))) return;
   AppendWrite(writes_, family, range);
   maybe_written_.set();
+}
+
+void Attempt::Undo(std::size_t written_bytes) {
+  NEAP_CHECK(written_bytes <= writes_.size());
+  writes_.resize(written_bytes);
+  if (own_bytes_ <= written_bytes) return;
+  own_.reset();
+  meter_.Give(std::exchange(own_bytes_, 0));
+  meter_.Spend(written_bytes);  // To index them again.
 }
 
 bool Attempt::Pay(std::size_t written_bytes) {

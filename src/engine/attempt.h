@@ -30,6 +30,11 @@ class Attempt final : public Transaction {
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
   [[nodiscard]] Meter& meter() const override { return meter_; }
+  [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
+  [[nodiscard]] FamilyIndex hidden_family() const override {
+    return context_.settings.hidden_family();
+  }
+  std::uint64_t Draw() override { return context_.shared.runtime.random().Next(); }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
   Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
@@ -39,10 +44,11 @@ class Attempt final : public Transaction {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
 
-  void Put(FamilyIndex family, std::string_view key, std::string_view value,
-           std::optional<Expiry> expiry) override;
+  void Put(FamilyIndex family, const table::Entry& entry) override;
   void Delete(FamilyIndex family, std::string_view key) override;
   void DeleteRange(FamilyIndex family, KeyRange range) override;
+  [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
+  void Undo(std::size_t written_bytes) override;
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }

@@ -43,7 +43,7 @@ std::size_t Changes::Note(const Write& write, const table::KeyRange& listed) {
   const std::string_view value = query_.contents == table::Contents::kKeys ? "" : entry.value;
   const auto [change, fresh] = keys_.try_emplace(std::string(entry.key));
   const std::size_t held = change->second.value.size();
-  change->second = {std::string(value), entry.expiry, entry.tombstone};
+  change->second = {std::string(value), entry.expiry, entry.tombstone || !query_.Lists(entry)};
   return (fresh ? kNodeBytes + entry.key.size() : 0) + value.size() - std::min(held, value.size());
 }
 

@@ -35,7 +35,7 @@ struct Context {
 
 [[nodiscard]] inline schedule::Steering SteeringOf(const Context& context, FamilyIndex family) {
   const Settings& settings = context.settings;
-  return {settings.identity, settings.families[family], settings.interval,
+  return {settings.identity, settings.FamilyName(family), settings.interval,
           context.manifest.schedule, context.shared.pool_clock.get()};
 }
 

@@ -58,13 +58,13 @@ Expiry TimeOfShare(std::vector<Fate> fates, double share) {
 }  // namespace
 
 DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-                     Flusher& flusher, Tree::Observer marked)
+                     Flusher& flusher, Orphans& orphans, Tree::Observer marked)
     : context_(context),
       tree_(tree),
       editor_(editor),
       flusher_(flusher),
       marked_(std::move(marked)),
-      sampler_(context, memtables, tree),
+      sampler_(context, memtables, tree, orphans),
       timer_(context.shared.runtime) {}
 
 // After a power loss every database starts at once.

@@ -22,7 +22,7 @@ class DeadSpace {
  public:
   // `marked` is told of each slice that it marks as wasteful.
   DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-            Flusher& flusher, Tree::Observer marked);
+            Flusher& flusher, Orphans& orphans, Tree::Observer marked);
 
   void Start();
   void OnWrite();

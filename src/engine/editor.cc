@@ -37,9 +37,10 @@ Task<Result<>> Editor::Install(Finished result) {
 }
 
 Task<Result<std::unique_ptr<Reservation>>> Editor::Reserve(std::vector<SliceRef> slices,
-                                                           std::size_t most_keys, Instant recent) {
+                                                           std::size_t most_keys, Instant recent,
+                                                           Instant latest) {
   Wake();
-  return reserving_.emplace_back(std::move(slices), most_keys, recent).done.Get();
+  return reserving_.emplace_back(std::move(slices), most_keys, recent, latest).done.Get();
 }
 
 Task<Result<>> Editor::Run(Step step) {
@@ -142,8 +143,8 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
   }
   if (taken) taken = co_await intake.Commit();
   for (const Reserving& request : ready) {
-    request.done.Set(
-        taken.map([&] { return std::make_unique<Reservation>(request.slices, moment); }));
+    const Moment at{std::min(moment.time, request.latest), moment.index};
+    request.done.Set(taken.map([&] { return std::make_unique<Reservation>(request.slices, at); }));
   }
 }
 

@@ -52,9 +52,11 @@ class Editor {
   Task<Result<>> Install(Finished result);
   // Has the slices take in their unflushed writes and the top, so that every input is a file on all
   // replicas. Null if one has more than `most_keys` unflushed. Slices that have gone are left out.
-  // A lone slice that was readied at `recent` or later is reserved as it is.
+  // A lone slice that was readied at `recent` or later is reserved as it is. The reservation's time
+  // is `latest` at most.
   Task<Result<std::unique_ptr<Reservation>>> Reserve(std::vector<SliceRef> slices,
-                                                     std::size_t most_keys, Instant recent);
+                                                     std::size_t most_keys, Instant recent,
+                                                     Instant latest);
   // Runs `step` while nothing else changes the manifest, and no memtable is frozen.
   Task<Result<>> Run(Step step);
 
@@ -67,6 +69,7 @@ class Editor {
     std::vector<SliceRef> slices;
     std::size_t most_keys = 0;
     Instant recent{};
+    Instant latest{};
     std::vector<Place> places;
     Promise<Result<std::unique_ptr<Reservation>>> done;
   };

@@ -11,6 +11,7 @@
 #include "engine/flusher.h"
 #include "engine/jobs.h"
 #include "engine/memtable.h"
+#include "engine/orphans.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
 #include "engine/salvager.h"
@@ -58,20 +59,23 @@ struct Engine::Parts {
   Watchlist watchlist{context.shared.runtime.random().Next()};
   Gaps gaps;
   Tree tree{context};
+  // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
+  Semaphore writers{1};
+  // Its transactions are never slowed, so they wait in none of the later parts.
+  Orphans orphans{context, memtables, tree, [this](Body body) { return Try({}, body); }};
   Editor editor{context, memtables, tree};
   Salvager salvager{context, tree, editor};
   Drainer drainer{context, tree, editor};
   Flusher flusher{context, memtables, tree, editor, drainer};
-  Jobs jobs{context, memtables, tree, editor, flusher};
+  Jobs jobs{context, memtables, tree, editor, flusher, orphans};
   Agenda agenda{context, tree, editor, jobs};
-  DeadSpace dead_space{context, memtables,
-                       tree,    editor,
-                       flusher, [this](const SliceRef& slice) { agenda.OnSlice(slice); }};
+  DeadSpace dead_space{
+      context, memtables, tree, editor, flusher, orphans, [this](const SliceRef& slice) {
+        agenda.OnSlice(slice);
+      }};
   RangeLoad range_load;
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
-  // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
-  Semaphore writers{1};
   Changes::List listings;
 };
 
@@ -179,7 +183,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   NEAP_TRY(attempt.CheckAlive());
   if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
-    NEAP_TRY(range_load.Check(attempt.writes()));
+    NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     Bytes writes = attempt.TakeWrites();
     context.shared.counters.logged_bytes += writes.size();
@@ -217,7 +221,10 @@ EngineReport Engine::Report() const {
   const Instant now = context.journal.Now();
   EngineReport report{.unflushed_bytes = memory_bytes()};
   for (FamilyIndex index = 0; index < parts_->tree.families(); ++index) {
-    const std::string& name = context.settings.families[index];
+    if (index == context.settings.hidden_family() && parts_->tree.slices(index).empty() &&
+        parts_->tree.top(index).empty())
+      break;
+    const std::string name(context.settings.FamilyName(index));
     FamilyReport family{name, schedule::Phase(context.settings.identity, name)};
     const schedule::Steering steering = SteeringOf(context, index);
     for (const SliceRef& slice : parts_->tree.slices(index)) {

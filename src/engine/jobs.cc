@@ -37,8 +37,13 @@ pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
 }  // namespace
 
 Jobs::Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-           Flusher& flusher)
-    : context_(context), memtables_(memtables), tree_(tree), editor_(editor), flusher_(flusher) {}
+           Flusher& flusher, Orphans& orphans)
+    : context_(context),
+      memtables_(memtables),
+      tree_(tree),
+      editor_(editor),
+      flusher_(flusher),
+      orphans_(orphans) {}
 
 Runs Jobs::MergeInputs(const LiveSlice& slice) const {
   if (slice.gone) return {};
@@ -152,14 +157,20 @@ Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<Slice
                      context_.journal.Now() - context_.settings.interval / kReadiedShare);
   for (const SliceRef& slice : slices) NEAP_CO_TRY(co_await AwaitRepairs(slice->runs));
   const bool readied = slices.front()->readied && slices.front()->readied->time >= recent;
+  Instant reaped = Instant::max();
+  if (slices.front()->family == context_.settings.hidden_family()) {
+    NEAP_CO_LET(reaped, readied ? slices.front()->readied->time : co_await orphans_.Reap(slices));
+  }
   if (readied || memtables_.memory_bytes() <= kMostUnflushedBytesPerSlice * tree_.slice_count()) {
-    NEAP_CO_LET(auto reservation, co_await editor_.Reserve(slices, kMostUnflushedKeys, recent));
+    NEAP_CO_LET(auto reservation,
+                co_await editor_.Reserve(slices, kMostUnflushedKeys, recent, reaped));
     if (reservation) co_return reservation;
   }
   Rare<"engine: flushed before a rewrite">();
   // If this fails the disk may be full, which is just what a rewrite can cure.
   std::ignore = co_await flusher_.Flush();
-  co_return co_await editor_.Reserve(slices, std::numeric_limits<std::size_t>::max(), recent);
+  co_return co_await editor_.Reserve(slices, std::numeric_limits<std::size_t>::max(), recent,
+                                     reaped);
 }
 
 // An idle pool is no reason to hurry a host whose tenants would feel it.
@@ -215,7 +226,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, std::optional<Expiry>
 void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask) const {
   if (!context_.shared.on_rewrite) return;
   for (const Reservation::Held& before : reservation.held) {
-    context_.shared.on_rewrite(context_.db, context_.settings.families[family],
+    context_.shared.on_rewrite(context_.db, context_.settings.FamilyName(family),
                                {.slice = before.state.number,
                                 .bytes = SizeBytes(before.runs),
                                 .purged_through = before.state.purged_through,

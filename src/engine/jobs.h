@@ -9,6 +9,7 @@
 #include "engine/editor.h"
 #include "engine/flusher.h"
 #include "engine/memtable.h"
+#include "engine/orphans.h"
 #include "engine/tree.h"
 #include "pool/job.h"
 #include "schedule/steering.h"
@@ -24,7 +25,7 @@ struct Ask {
 class Jobs {
  public:
   Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-       Flusher& flusher);
+       Flusher& flusher, Orphans& orphans);
 
   // The runs that should be merged now, if any.
   [[nodiscard]] Runs MergeInputs(const LiveSlice& slice) const;
@@ -57,6 +58,7 @@ class Jobs {
   Tree& tree_;
   Editor& editor_;
   Flusher& flusher_;
+  Orphans& orphans_;
 };
 
 }  // namespace neap::engine

@@ -14,6 +14,11 @@
 namespace neap::engine {
 
 struct Query {
+  // With their values, it lists only strings.
+  [[nodiscard]] bool Lists(const table::Entry& entry) const {
+    return (!entry.typed || contents == table::Contents::kKeys) && (!wants || wants(entry.key));
+  }
+
   table::KeyRange range;
   table::Contents contents = table::Contents::kKeys;
   std::function<bool(std::string_view key)> wants;  // Every key, if it is empty.

@@ -36,7 +36,7 @@ Task<Result<>> Quota::Vet(Attempt& attempt) {
       attempt.Delete(family, entry.key);
     } else {
       NEAP_CO_TRY(CheckReplacement());
-      attempt.Put(family, entry.key, entry.value, entry.expiry);
+      attempt.Put(family, entry);
     }
   }
   co_return {};

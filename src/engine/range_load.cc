@@ -20,11 +20,13 @@ void RangeLoad::OnSlice(const SliceRef& slice) {
   }
 }
 
-Result<> RangeLoad::Check(std::string_view writes) const {
+Result<> RangeLoad::Check(std::string_view writes, FamilyIndex hidden) const {
   while (!overloaded_.empty() && !writes.empty()) {
     const Write write = TakeWrite(writes);
     // A range with no end, as FLUSHDB's is, takes the place of the others.
     if (!write.deletes_range || !write.end) continue;
+    // DEL must work, and no rewrite of members begins until their orphans are deleted.
+    if (write.family == hidden) continue;
     const auto in_family = [&](const SliceRef& slice) { return slice->family == write.family; };
     if (std::ranges::none_of(overloaded_, in_family)) continue;
     return Fail(

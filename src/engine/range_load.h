@@ -20,7 +20,7 @@ class RangeLoad {
   void OnSlice(const SliceRef& slice);
 
   // kUnavailable if the writes would add a range to a family that has too many.
-  [[nodiscard]] Result<> Check(std::string_view writes) const;
+  [[nodiscard]] Result<> Check(std::string_view writes, FamilyIndex hidden) const;
 
  private:
   std::set<SliceRef> overloaded_;

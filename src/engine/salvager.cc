@@ -98,7 +98,7 @@ Task<Result<Salvaged>> Salvager::SalvageInTop(FamilyIndex family, LiveTopRun top
     co_return Fail(ErrorKind::kInvalid,
                    "file {:016x} may have hidden any key of '{}', so all of that family would be "
                    "lost; restore a backup, or clear the family with FLUSHDB",
-                   static_cast<std::uint64_t>(top.run->id()), context_.settings.families[family]);
+                   static_cast<std::uint64_t>(top.run->id()), context_.settings.FamilyName(family));
   }
   Salvaged salvaged{.files = 1};
   NEAP_CO_LET(const RunRef copy, co_await Copy(family, top.run, top.floor, salvaged));

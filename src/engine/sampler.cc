@@ -8,7 +8,7 @@ Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::
   std::vector<Fate> fates;
   for (const Byte& byte : Choose(slices, count)) {
     Fate& fate = fates.emplace_back(byte.slice);
-    if (SurelyAlive(byte)) continue;
+    if (!IsHidden(byte) && SurelyAlive(byte)) continue;
     fate = (co_await Judge(byte)).value_or(fate);
     co_await io::Yield(context_.shared.runtime);
   }
@@ -64,7 +64,11 @@ Task<Result<Fate>> Sampler::Judge(const Byte& byte) {
   NEAP_CO_LET(
       const table::Found newer,
       co_await GetFrom(RunSpan(byte.runs).first(byte.runs.size() - 1), table::Probe(entry.key)));
-  co_return newer.kind != table::Found::Kind::kNothing ? dead : AfterUnflushed(byte, entry);
+  if (newer.kind != table::Found::Kind::kNothing) co_return dead;
+  const Fate own = AfterUnflushed(byte, entry);
+  if (!IsHidden(byte) || own.dies == Expiry::min()) co_return own;
+  NEAP_CO_LET(const Expiry end, co_await orphans_.EndOf(entry.key));
+  co_return end < own.dies ? Fate{byte.slice, end} : own;
 }
 
 // A value that is merely replaced frees nothing, since its successor has yet to be stored.

@@ -11,6 +11,7 @@
 
 #include "engine/context.h"
 #include "engine/memtable.h"
+#include "engine/orphans.h"
 #include "engine/tree.h"
 
 namespace neap::engine {
@@ -25,8 +26,8 @@ struct Fate {
 
 class Sampler {
  public:
-  Sampler(const Context& context, const Memtables& memtables, const Tree& tree)
-      : context_(context), memtables_(memtables), tree_(tree) {}
+  Sampler(const Context& context, const Memtables& memtables, const Tree& tree, Orphans& orphans)
+      : context_(context), memtables_(memtables), tree_(tree), orphans_(orphans) {}
 
   // Draws `count` bytes of the slices' runs. One that cannot be read counts as alive.
   Task<std::vector<Fate>> Draw(const std::vector<SliceRef>& slices, std::size_t count);
@@ -40,6 +41,9 @@ class Sampler {
   };
 
   [[nodiscard]] std::vector<Byte> Choose(const std::vector<SliceRef>& slices, std::size_t count);
+  [[nodiscard]] bool IsHidden(const Byte& byte) const {
+    return byte.slice->family == context_.settings.hidden_family();
+  }
   [[nodiscard]] bool SurelyAlive(const Byte& byte) const;
   Task<Result<Fate>> Judge(const Byte& byte);
   [[nodiscard]] Fate AfterUnflushed(const Byte& byte, const table::Entry& entry) const;
@@ -47,6 +51,7 @@ class Sampler {
   const Context& context_;
   const Memtables& memtables_;
   const Tree& tree_;
+  Orphans& orphans_;
 };
 
 }  // namespace neap::engine

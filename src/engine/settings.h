@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -11,8 +12,20 @@
 
 namespace neap::engine {
 
+// No family of a tenant's can have this name.
+inline constexpr std::string_view kHiddenFamilyName = "(members)";
+
 // Only `families` is fixed. The rest may change while the database runs.
 struct Settings {
+  // After the tenant's own families comes one that it can't select. See engine/members.h.
+  [[nodiscard]] FamilyIndex hidden_family() const {
+    return static_cast<FamilyIndex>(families.size());
+  }
+  [[nodiscard]] std::size_t all_families() const { return families.size() + 1; }
+  [[nodiscard]] std::string_view FamilyName(FamilyIndex family) const {
+    return family < families.size() ? families[family] : kHiddenFamilyName;
+  }
+
   std::vector<std::string> families;
   schedule::Identity identity;
   Duration interval = std::chrono::days(7);

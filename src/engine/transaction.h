@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/format.h"
 #include "base/ids.h"
 #include "base/meter.h"
 #include "base/result.h"
@@ -32,6 +33,7 @@ using table::kMaxValueBytes;
 struct Value {
   Bytes bytes;
   std::optional<Expiry> expiry;  // The key is gone once the database's time reaches this.
+  bool typed = false;            // It is a collection's head: see engine/members.h.
 };
 
 struct Page {
@@ -75,6 +77,12 @@ class Transaction {
   [[nodiscard]] virtual Duration Lag() const { return {}; }
   // Its own reads and writes are charged to this. Once that has starved, nothing is logged.
   [[nodiscard]] virtual Meter& meter() const { return Meter::Unlimited(); }
+  // Typed values and the hidden family may be written only from format 2 on.
+  [[nodiscard]] virtual Format format() const = 0;
+  // It comes after the tenant's own.
+  [[nodiscard]] virtual FamilyIndex hidden_family() const = 0;
+  // A random number.
+  virtual std::uint64_t Draw() = 0;
 
   // `key` must stay valid until the task ends.
   virtual Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) = 0;
@@ -93,10 +101,17 @@ class Transaction {
   // longer known.
   virtual std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) = 0;
 
-  virtual void Put(FamilyIndex family, std::string_view key, std::string_view value,
-                   std::optional<Expiry> expiry) = 0;
+  void Put(FamilyIndex family, std::string_view key, std::string_view value,
+           std::optional<Expiry> expiry) {
+    Put(family, {key, value, expiry});
+  }
+  virtual void Put(FamilyIndex family, const table::Entry& entry) = 0;
   virtual void Delete(FamilyIndex family, std::string_view key) = 0;
   virtual void DeleteRange(FamilyIndex family, KeyRange range) = 0;
+
+  // About how much it has written. Undo takes back all that was written since it gave that figure.
+  [[nodiscard]] virtual std::size_t written_bytes() const = 0;
+  virtual void Undo(std::size_t written_bytes) = 0;
 
  protected:
   ~Transaction() = default;

@@ -52,7 +52,7 @@ std::vector<std::uint64_t> LiveSlice::FreeSizes(const Runs& stack) {
 
 Tree::Tree(const Context& context)
     : context_(context),
-      families_(context.settings.families.size()),
+      families_(context.settings.all_families()),
       edits_(context.manifest.edits) {
   std::vector<SliceRef> ignored;
   for (FamilyIndex family = 0; family < context.manifest.families.size(); ++family) {

@@ -9,7 +9,14 @@ namespace neap::engine {
 namespace {
 
 // Stored: add kinds at the end.
-enum class Kind : std::uint8_t { kPut, kPutExpiring, kDelete, kDeleteRange };
+enum class Kind : std::uint8_t {
+  kPut,
+  kPutExpiring,
+  kDelete,
+  kDeleteRange,
+  kPutTyped,
+  kPutTypedExpiring,
+};
 
 // The most that a write's numbers take.
 constexpr std::size_t kOverheadBytes = 24;
@@ -29,13 +36,16 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
   const auto kind = decoder.Take<Kind>();
   decoder.Get(write.family);
   decoder.Get(write.entry.key);
-  if (kind == Kind::kPutExpiring) write.entry.expiry = decoder.Take<table::Expiry>();
-  write.entry.tombstone = kind >= Kind::kDelete;
+  if (kind == Kind::kPutExpiring || kind == Kind::kPutTypedExpiring) {
+    write.entry.expiry = decoder.Take<table::Expiry>();
+  }
+  write.entry.tombstone = kind == Kind::kDelete || kind == Kind::kDeleteRange;
+  write.entry.typed = kind >= Kind::kPutTyped;
   if (!write.entry.tombstone) decoder.Get(write.entry.value);
   write.deletes_range = kind == Kind::kDeleteRange;
   if (write.deletes_range) decoder.Get(write.end);
   rest = decoder.rest();
-  return kind <= Kind::kDeleteRange && !decoder.failed();
+  return kind <= Kind::kPutTypedExpiring && !decoder.failed();
 }
 
 bool WithinLimits(const Write& write) {
@@ -52,7 +62,9 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry
     Begin(out, Kind::kDelete, family, entry.key);
     return;
   }
-  Encoder encoder = Begin(out, entry.expiry ? Kind::kPutExpiring : Kind::kPut, family, entry.key);
+  const Kind lasting = entry.typed ? Kind::kPutTyped : Kind::kPut;
+  const Kind expiring = entry.typed ? Kind::kPutTypedExpiring : Kind::kPutExpiring;
+  Encoder encoder = Begin(out, entry.expiry ? expiring : lasting, family, entry.key);
   if (entry.expiry) encoder.Put(*entry.expiry);
   encoder.Put(entry.value);
 }

@@ -195,7 +195,7 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
     co_return Fail(ErrorKind::kUnavailable, "it is choosing a primary");
   }
   NEAP_CO_LET(Seed seed, std::move(*copied));
-  NEAP_CO_TRY(engine::CheckManifest(seed.manifest, record().settings.families.size(), kMaxIndex));
+  NEAP_CO_TRY(engine::CheckManifest(seed.manifest, record().settings.all_families(), kMaxIndex));
   if (store_.member() && NeedsSeed() && !primary_) seed_ = std::move(seed);
   changed_.NotifyAll();
   co_return {};

@@ -26,7 +26,7 @@ Result<> CheckEntries(Position last, Instant time, const std::vector<Entry>& ent
     if (entry.epoch < last.epoch || entry.time < std::exchange(time, entry.time)) {
       return Fail(ErrorKind::kInvalid, "its entries are out of order");
     }
-    NEAP_TRY(CheckBody(entry, last.index, record.settings.families.size()));
+    NEAP_TRY(CheckBody(entry, last.index, record.settings.all_families()));
     last = {entry.epoch, last.index + 1};
   }
   if (last.epoch > record.config.epoch) {
@@ -143,8 +143,8 @@ Result<> CheckSnapshot(const Snapshot& snapshot, const catalog::Database& record
       snapshot.committed > base + snapshot.entries.size()) {
     return Fail(ErrorKind::kInvalid, "it commits entry {}, which it lacks", snapshot.committed);
   }
-  NEAP_TRY(engine::CheckManifest(snapshot.manifest, record.settings.families.size(),
-                                 snapshot.committed));
+  NEAP_TRY(
+      engine::CheckManifest(snapshot.manifest, record.settings.all_families(), snapshot.committed));
   return CheckEntries(snapshot.base, snapshot.base_time, snapshot.entries, record);
 }
 

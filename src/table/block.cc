@@ -151,13 +151,13 @@ bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t code
   const auto start_item = [&](std::size_t at) {
     items[at] = {static_cast<std::uint32_t>(key_end),
                  static_cast<std::uint32_t>(column.size() - decoder.rest().size()),
-                 static_cast<std::uint32_t>(value_end), EntryKind::kValue};
+                 static_cast<std::uint32_t>(value_end), EntryKind::kValue, false};
     if constexpr (IsSkeleton) stored_offsets_[at] = items[at].coded_key + left_out_bytes;
   };
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     start_item(at);
-    const auto [shared, kind, expiry, value_bytes, suffix] = CodedKey::Take(decoder);
+    const auto [shared, kind, expiry, value_bytes, typed, suffix] = CodedKey::Take(decoder);
     value_end += value_bytes;
     if (IsSkeleton && kind != EntryKind::kTombstone) {
       left_out_bytes += std::uint64_t{Coding::Take(decoder).stored_bytes} - kDigestBytes;
@@ -171,6 +171,7 @@ bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t code
       return false;
     }
     items[at].kind = kind;
+    items[at].typed = typed;
     previous = joiner.Join(previous, shared, suffix, keys + key_end);
     key_end += key_size;
   }
@@ -182,7 +183,7 @@ bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t code
 }
 
 Entry Block::entry(std::size_t at) const {
-  Entry entry{key(at), {}, std::nullopt, kind(at) == EntryKind::kTombstone};
+  Entry entry{key(at), {}, std::nullopt, kind(at) == EntryKind::kTombstone, items_[at].typed};
   if (form_ != Form::kSkeleton) entry.value = values(at, at + 1);
   if (kind(at) == EntryKind::kExpiringValue) {
     const Bytes coded(nullptr, coded_keys(at, at + 1));

@@ -65,6 +65,7 @@ class Block {
     std::uint32_t coded_key;
     std::uint32_t value;
     EntryKind kind;
+    bool typed;
   };
 
   [[nodiscard]] bool Unpack(const Child& line, const Bytes& stored);

@@ -14,12 +14,16 @@ namespace neap::table {
 inline constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
 
 struct CodedKey {
+  // Added to a typed value's size. Format 1 has no size that large.
+  static constexpr std::uint32_t kTyped = 2 * kMaxValueBytes;
+
   // All but the key itself.
   [[nodiscard]] static CodedKey Of(const Entry& entry) {
     if (entry.tombstone) return {.kind = EntryKind::kTombstone};
     return {.kind = entry.expiry ? EntryKind::kExpiringValue : EntryKind::kValue,
             .expiry = entry.expiry.value_or(Expiry{}),
-            .value_bytes = static_cast<std::uint32_t>(entry.value.size())};
+            .value_bytes = static_cast<std::uint32_t>(entry.value.size()),
+            .typed = entry.typed};
   }
 
   [[nodiscard, gnu::always_inline]] static CodedKey Take(Decoder& decoder) {
@@ -27,6 +31,8 @@ struct CodedKey {
     CodedKey key{head / kEntryKinds, static_cast<EntryKind>(head % kEntryKinds)};
     if (key.kind == EntryKind::kExpiringValue) decoder.Get(key.expiry);
     if (key.kind != EntryKind::kTombstone) decoder.Get(key.value_bytes);
+    key.typed = (key.value_bytes & kTyped) != 0;
+    key.value_bytes &= ~kTyped;
     decoder.Get(key.suffix);
     return key;
   }
@@ -34,7 +40,7 @@ struct CodedKey {
   void Put(Encoder& encoder) const {
     encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(kind));
     if (kind == EntryKind::kExpiringValue) encoder.Put(expiry);
-    if (kind != EntryKind::kTombstone) encoder.Put(value_bytes);
+    if (kind != EntryKind::kTombstone) encoder.Put(value_bytes | (typed ? kTyped : 0));
     encoder.Put(suffix);
   }
 
@@ -42,6 +48,7 @@ struct CodedKey {
   EntryKind kind = EntryKind::kValue;
   Expiry expiry;
   std::uint32_t value_bytes = 0;
+  bool typed = false;
   std::string_view suffix;
 };
 

@@ -33,6 +33,7 @@ struct Found {
   Kind kind = Kind::kNothing;
   Bytes value;  // It may keep a whole block in memory.
   std::optional<Expiry> expiry;
+  bool typed = false;
 };
 
 }  // namespace neap::table

@@ -47,7 +47,7 @@ std::optional<Match> Seek(Decoder& keys, Layout layout, std::string_view wanted)
 }
 
 Found FoundValue(const CodedKey& coded, Bytes value) {
-  Found found{Found::Kind::kValue, std::move(value)};
+  Found found{.kind = Found::Kind::kValue, .value = std::move(value), .typed = coded.typed};
   if (coded.kind == EntryKind::kExpiringValue) found.expiry = coded.expiry;
   return found;
 }

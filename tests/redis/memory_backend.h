@@ -23,6 +23,8 @@ struct MemoryDatabase {
   std::map<Key, engine::Value> values;
   std::map<Key, LogIndex> written_at;
   engine::Mark mark;
+  Format format = kNewestFormat;
+  Random random{1};
   Whereabouts whereabouts{"10.0.0.1:7400", {"10.0.0.2:7400", "10.0.0.3:7400"}};
 
   // If this returns an error, the batch fails with it. With kUnknown it is applied first.
@@ -38,12 +40,7 @@ class MemoryTransaction final : public engine::Transaction {
   using Key = MemoryDatabase::Key;
 
   MemoryTransaction(MemoryDatabase& database, Instant now) : database_(database), now_(now) {}
-  ~MemoryTransaction() {
-    for (auto& [key, old] : undo_) {
-      database_.values.erase(key);
-      if (old) database_.values[key] = *old;
-    }
-  }
+  ~MemoryTransaction() { Undo(0); }
 
   void Commit() {
     if (!undo_.empty()) ++database_.mark.index;
@@ -52,6 +49,9 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   [[nodiscard]] Instant now() const override { return now_; }
+  [[nodiscard]] Format format() const override { return database_.format; }
+  [[nodiscard]] FamilyIndex hidden_family() const override { return MemoryDatabase::kFamilies; }
+  std::uint64_t Draw() override { return database_.random.Next(); }
   engine::Mark Watch(FamilyIndex /*family*/, std::string_view /*key*/) override {
     return database_.mark;
   }
@@ -83,7 +83,8 @@ class MemoryTransaction final : public engine::Transaction {
     const bool with_values = query.contents == engine::Contents::kKeysAndValues;
     engine::Listing::Piece piece;
     for (const auto& [key, value] : page.items) {
-      if (!query.wants || query.wants(key.view()))
+      const bool typed = database_.values.at({family, std::string(key.view())}).typed;
+      if (query.Lists({.key = key.view(), .typed = typed}))
         piece.Add({key.view(), with_values ? value.view() : ""});
     }
     engine::Listing listing;
@@ -104,22 +105,33 @@ class MemoryTransaction final : public engine::Transaction {
     return found != database_.written_at.end() && found->second > mark.index;
   }
 
-  void Put(FamilyIndex family, std::string_view key, std::string_view value,
-           std::optional<engine::Expiry> expiry) override {
-    Delete(family, key);
-    database_.values[{family, std::string(key)}] = {Bytes(std::string(value)), expiry};
+  void Put(FamilyIndex family, const table::Entry& entry) override {
+    Key name(family, entry.key);
+    engine::Value value{Bytes(std::string(entry.value)), entry.expiry, entry.typed};
+    Delete(family, name.second);
+    database_.values[std::move(name)] = std::move(value);
   }
 
   void Delete(FamilyIndex family, std::string_view key) override {
     Key name(family, key);
     auto old = database_.values.extract(name);
-    undo_.try_emplace(std::move(name), old ? std::optional(old.mapped()) : std::nullopt);
+    undo_.emplace_back(std::move(name), old ? std::optional(old.mapped()) : std::nullopt);
   }
 
   void DeleteRange(FamilyIndex family, engine::KeyRange range) override {
     for (auto at = database_.values.lower_bound({family, range.start});
          Within(at, family, range);) {
       Delete(family, (at++)->first.second);
+    }
+  }
+
+  // Each write counts as a byte.
+  [[nodiscard]] std::size_t written_bytes() const override { return undo_.size(); }
+  void Undo(std::size_t written_bytes) override {
+    for (; undo_.size() > written_bytes; undo_.pop_back()) {
+      const auto& [key, old] = undo_.back();
+      database_.values.erase(key);
+      if (old) database_.values[key] = *old;
     }
   }
 
@@ -136,7 +148,7 @@ class MemoryTransaction final : public engine::Transaction {
 
   MemoryDatabase& database_;
   Instant now_;
-  std::map<Key, std::optional<engine::Value>> undo_;
+  std::vector<std::pair<Key, std::optional<engine::Value>>> undo_;
 };
 
 // Has the databases "acme" and "other". Their time stands still until a test moves it.

@@ -89,7 +89,8 @@ TEST(History, OnlyWritesThatATransactionCouldMakeFit) {
   EXPECT_TRUE(fits(Logged(0, table::KeyRange{"a", "b"})));
   EXPECT_FALSE(fits(Bytes("no such kind")));
   EXPECT_FALSE(fits(Bytes(whole + whole.substr(0, whole.size() - 1))));
-  EXPECT_FALSE(fits(Logged(1, table::Entry{"k", "v"})));
+  EXPECT_TRUE(fits(Logged(1, table::Entry{"k", "v"}))) << "the hidden family";
+  EXPECT_FALSE(fits(Logged(2, table::Entry{"k", "v"})));
   EXPECT_FALSE(fits(Logged(0, table::Entry{huge, "v"})));
   EXPECT_FALSE(fits(Logged(0, table::Entry{"k", huge})));
   EXPECT_FALSE(fits(Logged(0, table::KeyRange{"b", "a"})));
@@ -100,7 +101,7 @@ TEST(History, OnlyEditsThatAnEngineCouldMakeFit) {
     return LogOf("1").CheckFit(1, {{1, {}, true, Bytes(Encode(edit))}}, RecordOf(1));
   };
   EXPECT_TRUE(fits({.splices = {{.family = 0}}, .flushed_index = 1}));
-  EXPECT_FALSE(fits({.splices = {{.family = 1}}}));
+  EXPECT_FALSE(fits({.splices = {{.family = 2}}}));
   EXPECT_FALSE(fits({.flushed_index = 2}));
 }
 
@@ -111,7 +112,7 @@ TEST(History, ASnapshotMustHaveAManifestThatAnEngineCouldMake) {
     return CheckSnapshot(snapshot, RecordOf(1));
   };
   EXPECT_TRUE(fits({.families = {{}}, .flushed_index = 1}));
-  EXPECT_FALSE(fits({.families = {{}, {}}}));
+  EXPECT_FALSE(fits({.families = {{}, {}, {}}}));
   EXPECT_FALSE(fits({.families = {{.slices = {{}}}}}));
   EXPECT_FALSE(fits({.flushed_index = 3}));
 }

@@ -1,0 +1,127 @@
+#include "engine/orphans.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/rare.h"
+#include "engine/writes.h"
+
+namespace neap::engine {
+namespace {
+
+// Writers wait for a transaction that is run again, so each is short.
+constexpr std::size_t kIdsAtOnce = 16;
+constexpr std::size_t kVisitsAtOnce = 256;
+
+}  // namespace
+
+Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
+  const Instant began = context_.Horizon();
+  // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
+  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+    if (memtable) NEAP_CO_TRY(co_await ReapUnflushed(memtable));
+  }
+  for (const SliceRef& slice : slices) {
+    if (slice->gone) continue;
+    NEAP_CO_TRY(co_await OpenAll(slice->runs));
+    const std::string least(LeastKey(slice->runs).value_or(""));
+    NEAP_CO_LET(Place place, co_await tree_.Locate(slice->family, least));
+    if (place.slice != slice && !slice->gone) {
+      co_return Fail(ErrorKind::kUnavailable, "a slice's bounds changed as its rewrite began");
+    }
+    NEAP_CO_TRY(co_await ReapWithin(std::move(place.bounds)));
+  }
+  co_return began;
+}
+
+Task<Result<>> Orphans::ReapUnflushed(std::shared_ptr<Memtable> memtable) {
+  const FamilyIndex family = context_.settings.hidden_family();
+  const auto yield = [this] { return io::Yield(context_.shared.runtime); };
+  Ids ids;
+  const auto is_value = [](const Excerpt::Item& item) { return !EntryOf(item.write).tombstone; };
+  for (KeyRange rest = AllMembers(); memtable->keys(family) != nullptr && !rest.empty();) {
+    co_await memtable->Order(family, yield);
+    const Excerpt cut = memtable->keys(family)->Cut(rest, {.values = 1, .visits = kVisitsAtOnce});
+    const auto value = std::ranges::find_if(cut.items, is_value);
+    std::optional<std::string> next = cut.stop;
+    if (const auto id =
+            value == cut.items.end() ? std::nullopt : IdOfMember(EntryOf(value->write).key)) {
+      ids.insert(*id);
+      next = MembersOf(*id).end;
+    } else {
+      co_await yield();
+    }
+    if (!next) break;
+    rest.start = *std::move(next);
+    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
+  }
+  co_return co_await Judge(ids, 1);
+}
+
+// It steps from id to id, so a collection of any size costs one look.
+Task<Result<>> Orphans::ReapWithin(KeyRange range) {
+  const KeyRange all = AllMembers();
+  range.start = std::max(range.start, all.start);
+  range.end = range.end ? std::min(range.end, all.end) : all.end;
+  Ids ids;
+  for (Page page{.next = range.start}; page.next;) {
+    range.start = *std::move(page.next);
+    NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(
+          page, co_await transaction.Scan(transaction.hidden_family(), range, 1, Contents::kKeys));
+      co_return {};
+    }));
+    if (const auto id = page.items.empty() ? std::nullopt : IdOfMember(page.items[0].key.view())) {
+      ids.insert(*id);
+      page.next = MembersOf(*id).end;
+    }
+    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
+  }
+  co_return co_await Judge(ids, 1);
+}
+
+Task<Result<>> Orphans::Judge(Ids& ids, std::size_t at_least) {
+  if (ids.size() < at_least) co_return {};
+  NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+    for (const CollectionId id : ids) {
+      NEAP_CO_LET(const Expiry end, co_await EndOf(transaction, id));
+      if (end != Expiry::min()) continue;
+      Rare<"engine: orphans were deleted">();
+      transaction.DeleteRange(transaction.hidden_family(), MembersOf(id));
+    }
+    co_return {};
+  }));
+  ids.clear();
+  co_await io::Yield(context_.shared.runtime);
+  co_return {};
+}
+
+Task<Result<Expiry>> Orphans::EndOf(std::string_view key) {
+  const std::optional<CollectionId> id = IdOfMember(key);
+  Expiry end = Expiry::max();
+  if (!id) co_return end;
+  NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(end, co_await EndOf(transaction, *id));
+    co_return {};
+  }));
+  co_return end;
+}
+
+Task<Result<Expiry>> Orphans::EndOf(Transaction& transaction, CollectionId id) const {
+  const std::string prefix = PrefixOf(id);
+  NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
+  if (!first) co_return Expiry::min();
+  NEAP_CO_LET(const Owner owner, Decode<Owner>(first->bytes));
+  if (owner.family >= context_.settings.hidden_family()) {
+    co_return Fail(ErrorKind::kDamaged, "a collection's members name no family of the database");
+  }
+  NEAP_CO_LET(const auto value, co_await transaction.Get(owner.family, owner.key));
+  if (!value || !value->typed) co_return Expiry::min();
+  Decoder decoder(value->bytes);
+  const auto head = decoder.Take<Head>();
+  if (decoder.failed()) co_return Fail(ErrorKind::kDamaged, "a collection's key is malformed");
+  co_return head.id == id ? value->expiry.value_or(Expiry::max()) : Expiry::min();
+}
+
+}  // namespace neap::engine
