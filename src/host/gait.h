@@ -2,14 +2,18 @@
 //
 // Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
 // and its network add to that, beyond what they usually do. It counts as slow only while most of
-// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody. Nor
-// does a loop that is late because it is hard at work: the work would follow its databases.
+// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody.
+//
+// What the host's own work explains is no drag, since the work would follow its databases. So the
+// processor is timed on a thread that has no other work. The disk and the network can only be timed
+// on loops, and are excused for how late those loops are, and for the bytes that they carry.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <string>
 
+#include "catalog/sidelines.h"
 #include "host/gauge.h"
 #include "replication/replicas.h"
 
@@ -19,9 +23,10 @@ struct AskDrag {
   static constexpr rpc::Type kType = 82;
   struct Reply {
     Duration drag{};
-    bool hard_at_work = false;  // So this round trip says nothing of the caller's network.
+    Duration lateness{};  // Of its loop.
   };
-  bool busy = false;  // The caller has tenants, so the callee should keep measuring.
+  bool busy = false;      // The caller has tenants, so the callee should keep measuring.
+  bool strained = false;  // The caller's loop is late, so both should try their processors.
 };
 
 class Gait {
@@ -33,14 +38,15 @@ class Gait {
   void Start(rpc::Handlers& handlers);
 
   // What is slow and by how much, while the host counts as slow. Otherwise empty.
-  [[nodiscard]] std::string trouble() const { return context_.condition.slow ? cause_ : ""; }
-  // Fails with kSystem once it has been slow for as long as a host may be away.
+  [[nodiscard]] std::string trouble() const;
+  // Fails with kSystem once it has been aside for as long as a host may be away.
   [[nodiscard]] Result<> CheckWorthKeeping() const;
 
  private:
   struct Peer {
     Gauge round_trip;
-    std::optional<Duration> drag;  // Absent if it did not answer.
+    std::optional<AskDrag::Reply> said;  // Absent if it did not answer.
+    Scope asking;
   };
   struct Drag {
     [[nodiscard]] Duration total() const { return disk + processor + network; }
@@ -52,36 +58,43 @@ class Gait {
   };
 
   [[nodiscard]] bool Measuring() const;
-  [[nodiscard]] bool HardAtWork() const { return context_.runtime.Now() < hard_at_work_until_; }
+  [[nodiscard]] Duration Lateness() const;
+  [[nodiscard]] bool Strained() const;
   [[nodiscard]] Drag OwnDrag() const;
   [[nodiscard]] bool MostPeersAreUnder(Duration drag) const;
 
   Task<> Run();
+  Task<> SampleProcessor();
   void SampleDisk();
-  void SampleWork();
-  Task<> AskPeers();
-  Task<Result<>> Ask(NodeName name);
+  void ChoosePeers();
+  Task<> Ask(NodeName name, Peer& peer);
   void Judge();
+  Task<> StandAside();
+  void SetAside(bool aside);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
+  catalog::Sidelines sidelines_{context_.runtime, context_.catalog.consensus(), context_.self};
 
   Gauge disk_;
-  Gauge lateness_;  // Of the loop's timers.
+  Gauge processor_;
+  Gauge lateness_;  // Of the loop, for whatever cause.
   std::map<NodeName, Peer> peers_;
-  std::uint64_t syncs_ = 0;  // As last sampled.
+  // As last sampled.
+  std::uint64_t syncs_ = 0;
   Duration syncing_{};
+  std::uint64_t logged_bytes_ = 0;
   Uptime wanted_until_{};
-  Uptime work_sampled_{};
-  Duration worked_{};  // By then.
-  Uptime hard_at_work_until_{};
+  Uptime trial_until_{};
 
+  bool slow_ = false;
   std::optional<Uptime> limping_since_;
   Uptime limped_last_{};
-  Uptime slow_since_{};
+  Uptime aside_since_{};
   Duration probation_{};
   std::string cause_;
-  Scope asking_;
+  Signal recovered_;
+  Scope standing_aside_;
   Scope scope_;
 };
 

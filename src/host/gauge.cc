@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 namespace neap::host {
 namespace {
@@ -25,6 +26,14 @@ void Gauge::Add(Uptime now, Duration sample, bool learn) {
     spells_.push_back({now});
   }
   spells_.back().worst = std::max(spells_.back().worst, sample);
+}
+
+Duration Gauge::recent() const {
+  Duration worst{};
+  for (const Spell& spell : spells_ | std::views::reverse | std::views::take(2)) {
+    worst = std::max(worst, spell.worst);
+  }
+  return worst;
 }
 
 std::optional<Duration> Gauge::Level(Uptime now) const {

@@ -16,6 +16,8 @@ class Gauge {
   // By how much it has been slower than usual for most of the last few seconds. One hiccup, however
   // long, adds nothing. Absent without enough recent samples.
   [[nodiscard]] std::optional<Duration> Excess(Uptime now) const;
+  // The worst sample of the last half second or so in which there were any.
+  [[nodiscard]] Duration recent() const;
   [[nodiscard]] Duration usual() const { return usual_.value_or(Duration::zero()); }
 
  private:

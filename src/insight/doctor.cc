@@ -166,7 +166,11 @@ void CheckFitness(const Survey& survey, Findings& findings) {
     }
     if (const std::string& cause = host.report->slowness; !cause.empty()) {
       slow.Add(name, 0, Severity::kProblem,
-               fmt::format("{} is much slower than its peers: {}.", name, cause));
+               fmt::format("{} is much slower than its peers: {}.{}", name, cause,
+                           host.report->condition.slow
+                               ? ""
+                               : " Writes still wait for it, since a tenth of the hosts have "
+                                 "stepped aside already, or etcd is out of its reach."));
     }
     if (const std::uint64_t deaths = host.report->deaths; deaths >= host::Probation::kLeastDeaths) {
       dying.Add(
@@ -179,8 +183,8 @@ void CheckFitness(const Survey& survey, Findings& findings) {
       "Others lead its databases, and spare hosts take over its copies. Mend or replace the disk.");
   clogged.Report(findings, "log", "Make some room on its disk, or mend it.");
   slow.Report(findings, "slow host",
-              "Writes no longer wait for it, so its databases are a copy short. Mend it, or it "
-              "will be replaced.");
+              "Once it has stepped aside, its databases are a copy short. Mend it, or it will be "
+              "replaced.");
   dying.Report(findings, "deaths",
                "See its log, and the kernel's. If it can't be cured, run `neap host drain`.");
 }

@@ -31,8 +31,6 @@ class Runtime {
 
   [[nodiscard]] virtual Uptime Now() const = 0;
   [[nodiscard]] virtual Instant WallTime() const = 0;
-  // The processor time that the loop has used.
-  [[nodiscard]] virtual Duration Worked() const = 0;
   [[nodiscard]] virtual Random& random() = 0;
 
   // With no delay, `callback` runs once the events that are ready now have been handled.
@@ -45,6 +43,9 @@ class Runtime {
 
   // Runs `work` on a background thread, then `done` on the loop. Both are destroyed on the loop.
   virtual void Compute(Callback work, Callback done) = 0;
+  // Has a thread with no other work sleep for `rest` and then compute for `work`. On the loop,
+  // `done` is told how much time that lost to anything but this process's own threads.
+  virtual void TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) = 0;
 
   // What this node may store and send: its cluster's format, as far as it knows. A peer may learn
   // of a rise a moment earlier or later, so accept whatever arrives in any format.

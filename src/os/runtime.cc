@@ -16,6 +16,18 @@ Duration ReadClock(clockid_t clock) {
   return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec / 1000);
 }
 
+Duration RunLap(Duration due, Duration work) {
+  std::this_thread::sleep_for(due - ReadClock(CLOCK_BOOTTIME));
+  const Duration woke = ReadClock(CLOCK_BOOTTIME);
+  if (work == Duration::zero()) return woke - due;
+  const Duration used_before = ReadClock(CLOCK_PROCESS_CPUTIME_ID);
+  const Duration done_at = ReadClock(CLOCK_THREAD_CPUTIME_ID) + work;
+  while (ReadClock(CLOCK_THREAD_CPUTIME_ID) < done_at) {
+  }
+  const Duration used = ReadClock(CLOCK_PROCESS_CPUTIME_ID) - used_before;
+  return woke - due + std::max(ReadClock(CLOCK_BOOTTIME) - woke - used, Duration::zero());
+}
+
 std::uint64_t Seed() {
   std::uint64_t seed = 0;
   NEAP_CHECK(getrandom(&seed, sizeof(seed), 0) == sizeof(seed));
@@ -58,8 +70,6 @@ Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
 
 Instant Runtime::WallTime() const { return Instant(ReadClock(CLOCK_REALTIME)); }
 
-Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
-
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
   const Uptime now = Now();
@@ -68,6 +78,12 @@ Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
 
 void Runtime::Compute(Callback work, Callback done) {
   compute_.Submit(std::move(work), std::move(done));
+}
+
+void Runtime::TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) {
+  const auto lost = std::make_shared<Duration>();
+  laps_.Submit([lost, due = Now() + rest, work] { *lost = RunLap(due.time_since_epoch(), work); },
+               [lost, done = std::move(done)] { done(*lost); });
 }
 
 ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads, Urgency urgency) {

@@ -41,12 +41,12 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
-  [[nodiscard]] Duration Worked() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId ScheduleLast(Callback callback) override { return timers_.AddLast(std::move(callback)); }
   void Cancel(TimerId timer) override { timers_.Cancel(timer); }
   void Compute(Callback work, Callback done) override;
+  void TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) override;
 
   // Threads for one kind of blocking work. They last as long as the runtime.
   ThreadPool& AddPool(std::string name, std::size_t max_threads,
@@ -80,6 +80,7 @@ class Runtime final : public io::Runtime {
   std::vector<Callback> posted_;
 
   ThreadPool& compute_;
+  ThreadPool& laps_{AddPool("laps", 1)};
 };
 
 // Calls back on each turn of the loop in which a descriptor is ready. It must be destroyed before

@@ -74,7 +74,8 @@ struct Context : Services {
   std::set<DbId> wound_back;
 
   catalog::Load load;
-  std::size_t memory_bytes = 0;  // Of the entries that all replicas keep.
+  std::size_t memory_bytes = 0;    // Of the entries that all replicas keep.
+  std::uint64_t logged_bytes = 0;  // Since it started.
 };
 
 }  // namespace neap::replication

@@ -28,6 +28,10 @@ class Link {
 
   // Null unless the peer is answering. A channel that falls silent is closed.
   [[nodiscard]] rpc::Channel* channel() const { return up_ ? channel_.get() : nullptr; }
+  // Both ways, since it was last dialled.
+  [[nodiscard]] std::uint64_t carried_bytes() const {
+    return channel_ ? channel_->sent_bytes() + channel_->received_bytes() : 0;
+  }
   [[nodiscard]] Uptime down_since() const { return down_since_; }
 
   // These hold while it is up.

@@ -257,6 +257,7 @@ std::string Store::Serialize(const Record& record) {
 void Store::Write(std::string_view record, std::optional<Instant> data_from) {
   NEAP_CHECK(!erasing_);
   last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4);
+  context_.logged_bytes += record.size();
   unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {})});
 }
 

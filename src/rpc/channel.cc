@@ -195,6 +195,7 @@ void Channel::EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert
 
 void Channel::SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum) {
   NEAP_CHECK(size <= kMaxMessageBytes);
+  sent_bytes_ += kPrefixBytes + size;
   auto* prefix = reinterpret_cast<unsigned char*>(&out_[start]);
   boost::endian::store_little_u32(prefix, static_cast<std::uint32_t>(size));
   boost::endian::store_little_u64(prefix + 4, checksum);

@@ -95,6 +95,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   // Bytes that the other side has yet to take.
   [[nodiscard]] std::size_t unsent_bytes() const;
+  [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
@@ -173,6 +174,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   std::string why_closed_;
 
   std::string out_;
+  std::uint64_t sent_bytes_ = 0;
   io::Timer flush_;
 
   bool greeted_ = false;

@@ -33,6 +33,10 @@ class SlowHostTest : public testing::Test {
   void SlowNetwork(std::size_t host) {
     cluster.machine(host).network().conditions().latency = {100ms, 100ms};
   }
+  // A lost packet holds up its connection until it is sent again.
+  void LosePackets(std::size_t host) {
+    cluster.machine(host).network().conditions().latency = {50us, 250us, 0.2, 400ms};
+  }
   // It runs for a tenth of the time.
   void SlowProcessor(std::size_t host) {
     sim::Runtime& runtime = cluster.machine(host).runtime();
@@ -42,10 +46,22 @@ class SlowHostTest : public testing::Test {
     }
   }
 
+  // Its loop is at work for nine tenths of the time, in turns of this length.
+  void KeepBusy(std::size_t host, Duration turn, Duration length = 40s) {
+    sim::Runtime& runtime = cluster.machine(host).runtime();
+    for (Duration at{}; at < length; at += turn + turn / 9) {
+      world.timeline().After(at, [&runtime, turn] { runtime.Work(turn); });
+    }
+  }
+  void KeepAllBusy() {
+    for (std::size_t host = 0; host < 4; ++host) KeepBusy(host, world.random().Between(2ms, 4ms));
+  }
+
   void ExpectItStepsAside(std::size_t host, const std::string& cause, Duration usual) {
     WriteFor(5s);
     EXPECT_LT(WriteFor(5s), 2 * usual);
     EXPECT_THAT(cluster.InSync(), Not(Contains(cluster.machine(host).name())));
+    EXPECT_NE(cluster.Record().config.primary, cluster.machine(host).name());
     EXPECT_THAT(cluster.Report(host).slowness, HasSubstr(cause));
   }
 
@@ -54,25 +70,88 @@ class SlowHostTest : public testing::Test {
   sim::World& world = cluster.world();
 };
 
-class OneSlowHostTest : public SlowHostTest, public testing::WithParamInterface<std::size_t> {};
-INSTANTIATE_TEST_SUITE_P(PrimaryAndBackup, OneSlowHostTest, testing::Values(0, 2));
+// Which host it is, and whether all of them are hard at work besides.
+class OneSlowHostTest : public SlowHostTest,
+                        public testing::WithParamInterface<std::tuple<std::size_t, bool>> {
+ protected:
+  OneSlowHostTest() {
+    if (std::get<bool>(GetParam())) KeepAllBusy();
+    usual = WriteFor(10s);
+  }
+
+  const std::size_t host = std::get<std::size_t>(GetParam());
+  Duration usual{};
+};
+INSTANTIATE_TEST_SUITE_P(PrimaryAndBackup, OneSlowHostTest,
+                         testing::Combine(testing::Values(0, 2), testing::Bool()));
 
 TEST_P(OneSlowHostTest, ByItsDisk) {
-  const Duration usual = WriteFor(10s);
-  SlowDisk(GetParam());
-  ExpectItStepsAside(GetParam(), "disk", usual);
+  SlowDisk(host);
+  ExpectItStepsAside(host, "disk", usual);
 }
 
-TEST_P(OneSlowHostTest, ByItsNetwork) {
-  const Duration usual = WriteFor(10s);
-  SlowNetwork(GetParam());
-  ExpectItStepsAside(GetParam(), "network", usual);
+TEST_P(OneSlowHostTest, ByDelay) {
+  SlowNetwork(host);
+  ExpectItStepsAside(host, "network", usual);
+}
+
+TEST_P(OneSlowHostTest, ByLoss) {
+  LosePackets(host);
+  ExpectItStepsAside(host, "network", usual);
 }
 
 TEST_P(OneSlowHostTest, ByItsProcessor) {
-  const Duration usual = WriteFor(10s);
-  SlowProcessor(GetParam());
-  ExpectItStepsAside(GetParam(), "processor", usual);
+  SlowProcessor(host);
+  ExpectItStepsAside(host, "processor", usual);
+}
+
+// The work would follow its databases to the next host.
+TEST_F(SlowHostTest, LongTurnsOfItsOwnAreNoDrag) {
+  WriteFor(10s);
+  for (const Duration turn : {20ms, 60ms, 150ms, 400ms}) {
+    KeepBusy(0, turn, 20s);
+    EXPECT_GT(WriteFor(20s), turn / 2);
+  }
+  EXPECT_FALSE(any_stepped_aside);
+  EXPECT_EQ(cluster.Record().config.epoch, 1);
+}
+
+TEST_F(SlowHostTest, NorAreThoseOfItsPeers) {
+  WriteFor(10s);
+  KeepBusy(1, 150ms);
+  KeepBusy(2, 170ms);
+  WriteFor(30s, 0);
+  EXPECT_FALSE(any_stepped_aside);
+}
+
+TEST_F(SlowHostTest, OneThatKeepsRelapsingStaysAside) {
+  WriteFor(10s);
+  for (int spell = 0; spell < 10; ++spell) {
+    SlowDisk(2);
+    WriteFor(6s);
+    cluster.machine(2).disk().conditions() = {};
+    WriteFor(12s);
+  }
+  EXPECT_LE(cluster.Report(0).replication.admissions, 2);
+}
+
+TEST_F(SlowHostTest, ItWaitsItsTurnIfTooManyAreAside) {
+  catalog::Sidelines other(cluster.worker().runtime(), cluster.worker().consensus(), "host-3");
+  WriteFor(10s);
+  ASSERT_EQ(world.Run(other.Take(1)), true);
+  SlowDisk(2);
+  WriteFor(catalog::Sidelines::kTerm - 1s);
+  EXPECT_FALSE(any_stepped_aside);
+  EXPECT_THAT(cluster.Report(2).slowness, HasSubstr("disk"));
+
+  WriteFor(5s);  // The other has not renewed its place.
+  EXPECT_THAT(cluster.InSync(), Not(Contains("host-2")));
+  WriteFor(2 * catalog::Sidelines::kTerm);
+  EXPECT_EQ(world.Run(other.Take(1)), false);
+
+  cluster.machine(2).disk().conditions() = {};
+  WriteFor(10s);
+  EXPECT_EQ(world.Run(other.Take(1)), true);
 }
 
 TEST_F(SlowHostTest, OneThatRecoversComesBack) {

@@ -141,5 +141,15 @@ TEST_F(ProcessTest, APidThatWasReusedIsLeftAlone) {
   EXPECT_THAT(Spawn({"/no/such"}, folder() / "log"), FailsWith(ErrorKind::kNotFound, "/no/such"));
 }
 
+TEST(Runtime, ALapLosesNothingToTheLoopsOwnWork) {
+  Runtime runtime;
+  const Promise<Duration> lost;
+  runtime.TimeLap(1ms, 1ms, [lost](Duration taken) { lost.Set(taken); });
+  const Uptime began = runtime.Now();
+  while (runtime.Now() - began < 2s) {
+  }
+  EXPECT_LT(runtime.Run(lost.Get()), 1s);
+}
+
 }  // namespace
 }  // namespace neap::os

@@ -37,6 +37,28 @@ void Runtime::Compute(Callback work, Callback done) {
   });
 }
 
+void Runtime::TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) {
+  const auto finish = [this, due = timeline_.now() + rest + work, done = std::move(done)] {
+    After(0us, std::bind_front(done, timeline_.now() - due));
+  };
+  timeline_.After(rest + work, finish, &threads_);
+}
+
+void Runtime::Resume() {
+  timeline_.Resume(threads_);
+  if (!working_) timeline_.Resume(actor_);
+}
+
+void Runtime::Work(Duration length) {
+  if (paused() || working_) return;
+  working_ = actor_.paused = true;
+  const auto finish = [this] {
+    working_ = false;
+    timeline_.Resume(actor_);
+  };
+  timeline_.After(length, finish, &threads_);
+}
+
 void Runtime::SetDrift(double drift) {
   mark_ = Now();
   marked_at_ = timeline_.now();
@@ -51,7 +73,9 @@ void Runtime::EndProcess(const Callback& destroy) {
   ending_ = true;
   destroy();
   timeline_.CancelAll(&actor_);
-  actor_ = {};
+  timeline_.CancelAll(&threads_);
+  actor_ = threads_ = {};
+  working_ = false;
   ending_ = false;
 }
 

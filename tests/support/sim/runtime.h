@@ -15,12 +15,12 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
-  [[nodiscard]] Duration Worked() const override { return {}; }  // Simulated work takes no time.
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId ScheduleLast(Callback callback) override { return Schedule({}, std::move(callback)); }
   void Cancel(TimerId timer) override;
   void Compute(Callback work, Callback done) override;
+  void TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) override;
 
   // From now on the wall clock is `error` ahead of the truth.
   void SetClockError(Duration error) { clock_error_ = error; }
@@ -29,9 +29,11 @@ class Runtime final : public io::Runtime {
   void SetDrift(double drift);
 
   // Clocks run on during a pause, but nothing else does.
-  void Pause() { actor_.paused = true; }
-  void Resume() { timeline_.Resume(actor_); }
-  [[nodiscard]] bool paused() const { return actor_.paused; }
+  void Pause() { actor_.paused = threads_.paused = true; }
+  void Resume();
+  [[nodiscard]] bool paused() const { return threads_.paused; }
+  // Simulated work takes no time, but for this: one turn of the loop, while other threads run on.
+  void Work(Duration length);
 
   // Whether the event that is running is this machine's.
   [[nodiscard]] bool acting() const { return timeline_.acting() == &actor_; }
@@ -48,6 +50,8 @@ class Runtime final : public io::Runtime {
  private:
   Timeline& timeline_;
   Timeline::Actor actor_;
+  Timeline::Actor threads_;  // Other than the loop.
+  bool working_ = false;
   Random random_;
   bool ending_ = false;
   Duration clock_error_{};

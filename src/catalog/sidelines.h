@@ -1,0 +1,33 @@
+// catalog/sidelines.h: the hosts that have stepped aside for being slow, of which there may be few.
+//
+// Each costs its databases a copy. If much of the fleet is slow, that price is too high.
+#pragma once
+
+#include "base/ids.h"
+#include "io/consensus.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+class Sidelines {
+ public:
+  // A place is free again after this long, as when its host has died.
+  static constexpr Duration kTerm = 1min;
+
+  // A tenth of the hosts, rounded up.
+  [[nodiscard]] static std::size_t PlacesFor(std::size_t hosts) { return (hosts + 9) / 10; }
+
+  Sidelines(io::Runtime& runtime, io::Consensus& consensus, NodeName host)
+      : runtime_(runtime), consensus_(consensus), host_(std::move(host)) {}
+
+  // Takes a place, or renews it. False if others have them all.
+  Task<Result<bool>> Take(std::size_t places);
+  Task<Result<>> Leave();
+
+ private:
+  io::Runtime& runtime_;
+  io::Consensus& consensus_;
+  const NodeName host_;
+};
+
+}  // namespace neap::catalog
