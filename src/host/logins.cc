@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kPollPause = 2s;
 constexpr Duration kAskLimit = 500ms;
 // Even if two members are silent.
-static_assert(kPollPause + 3 * kAskLimit + redis::kLoginCheckPause < redis::kRevocationTime);
+static_assert(kPollPause + 3 * kAskLimit + redis::kPatrolPause < redis::kRevocationTime);
 
 std::uint64_t Fingerprint(const catalog::PasswordHash& password) { return Checksum(password.salt); }
 

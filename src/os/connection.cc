@@ -185,7 +185,11 @@ void Connection::OnEvents(std::uint32_t events) {
     Flush();
     WrapSome();
   }
-  if (events != EPOLLOUT && receiving()) Receive();
+  if (events != EPOLLOUT && receiving()) {
+    Receive();
+  } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
+    Break(FromErrno(ECONNRESET));
+  }
   if (had_to_wait_ && state_ == State::kOpen && unsent_bytes_ == 0) {
     had_to_wait_ = false;
     if (receiver_ != nullptr) receiver_->OnDrained();
@@ -201,7 +205,8 @@ bool Connection::receiving() const {
 void Connection::UpdateWatch() {
   if (state_ == State::kConnecting || state_ == State::kBroken) return;
   const bool sending = !unsent_.empty() || (had_to_wait_ && state_ == State::kOpen);
-  watch_->Want((receiving() ? EPOLLIN : 0U) | (sending ? EPOLLOUT : 0U));
+  // A reset is reported even while nothing is being read, since work for it may be queued.
+  watch_->Want(EPOLLERR | (receiving() ? EPOLLIN : 0U) | (sending ? EPOLLOUT : 0U));
 }
 
 void Connection::Receive() {

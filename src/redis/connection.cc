@@ -39,6 +39,14 @@ Connection::~Connection() {
   if (stream_->unsent_bytes() > kGuaranteedBytes) stream_->Abort();
 }
 
+// A client that has gone may have left minutes of work, which its tenant's others would queue
+// behind. One that only sent a few commands and hung up has a patrol's time for them to be
+// finished.
+bool Connection::Unwanted() {
+  if (session_.tenant && session_.tenant->revoked()) return true;
+  return std::exchange(seen_broken_, stream_->broken());
+}
+
 std::size_t Connection::request_bytes() const {
   return (making_room_ ? parser_.wanted_bytes() : parser_.held_bytes()) + session_.held_bytes();
 }

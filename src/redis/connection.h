@@ -20,7 +20,8 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
 
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
-  [[nodiscard]] bool revoked() const { return session_.tenant && session_.tenant->revoked(); }
+  // Asked once in each kPatrolPause. Whether it must be destroyed, whatever it is doing.
+  [[nodiscard]] bool Unwanted();
 
  private:
   [[nodiscard]] std::size_t appetite_bytes() const override;
@@ -58,6 +59,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   bool paused_ = false;
   bool input_ended_ = false;
   bool abandoned_ = false;  // It stopped reading, so nothing more is done for it.
+  bool seen_broken_ = false;
   // The sizes of the writes that are not all sent. Each stays in memory whole until it is.
   std::list<std::size_t> writes_;
   std::size_t written_bytes_ = 0;

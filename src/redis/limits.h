@@ -23,9 +23,10 @@ inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
 inline constexpr std::size_t kMaxArgumentsBeforeLogin = 10;
 inline constexpr std::size_t kMaxRequestBytesBeforeLogin = 16 * kKiB;
 inline constexpr Duration kLoginTime = 60s;
-// Connections are closed within this of a change to their password. They are checked this often.
+// Connections are closed within this of a change to their password.
 inline constexpr Duration kRevocationTime = 5s;
-inline constexpr Duration kLoginCheckPause = 1s;
+// They are checked this often for that, and for clients that have gone.
+inline constexpr Duration kPatrolPause = 1s;
 
 // Of client names and pub/sub channels.
 inline constexpr std::size_t kMaxNameBytes = 256;

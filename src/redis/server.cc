@@ -33,7 +33,7 @@ class Lobby {
     }
     const ConnectionId id = ++commons.counters.accepted_connections;
     connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
-    if (login_checks_.empty()) login_checks_.Spawn(CheckLogins());
+    if (patrol_.empty()) patrol_.Spawn(Patrol());
   }
 
   Task<> Drain() {
@@ -49,13 +49,13 @@ class Lobby {
   Commons commons;
 
  private:
-  Task<> CheckLogins() {
+  Task<> Patrol() {
     while (!connections_.empty()) {
-      co_await io::Sleep(commons.runtime, kLoginCheckPause);
+      co_await io::Sleep(commons.runtime, kPatrolPause);
       std::size_t checked = 0;
       for (auto next = connections_.begin(); next != connections_.end();) {
         const ConnectionId id = next->first;
-        if (next++->second.revoked()) Finish(id);
+        if (next++->second.Unwanted()) Finish(id);
         if (++checked % kChecksPerTurn != 0) continue;
         co_await io::Yield(commons.runtime);
         next = connections_.upper_bound(id);
@@ -76,7 +76,7 @@ class Lobby {
   io::Timer sweep_;
   Signal swept_;
   std::map<ConnectionId, Connection> connections_;
-  Scope login_checks_;
+  Scope patrol_;
 };
 
 Server::Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options)

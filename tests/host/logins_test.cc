@@ -57,7 +57,7 @@ TEST_F(ChangedPassword, LetsThemWorkUntilTheOverlapEnds) {
   Change(1min);
   world_.RunFor(55s);
   for (redis::Client& client : clients_) EXPECT_TRUE(Writes(client));
-  world_.RunFor(5s + redis::kLoginCheckPause);
+  world_.RunFor(5s + redis::kPatrolPause);
   for (const redis::Client& client : clients_) EXPECT_TRUE(client.closed());
 }
 

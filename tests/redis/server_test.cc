@@ -257,6 +257,21 @@ TEST(Limits, AClientThatNeverReadsHoldsLittleAndIsDisconnected) {
   EXPECT_EQ(rig.server.counters().buffered_bytes, 0);
 }
 
+TEST(Limits, TheWorkThatAClientLeftBehindIsDroppedUnlessItIsSoonDone) {
+  Rig rig;
+  const auto leave = [&rig](const std::string& key, Duration delay) {
+    Wire wire(rig, "acme");
+    rig.acme().delay = delay;
+    wire.Send(Repeat("INCR " + key + "\n", 20 * kTurnCommands));
+  };
+  leave("quick", 10ms);
+  rig.world.RunFor(10s);
+  leave("slow", 500ms);
+  rig.world.RunFor(3 * kPatrolPause);
+  EXPECT_EQ(rig.server.counters().connections, 0);
+  EXPECT_EQ(Wire(rig, "acme").Exchange("GET quick\n"), "$4\r\n5120\r\n");
+}
+
 TEST(Limits, RepliesInFlightCountAndLargeOnesTakeTurns) {
   Rig rig({.max_buffered_bytes = 16 * kMiB});
   const std::string value(kMiB, 'v');

@@ -31,6 +31,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void PauseReceiving(bool paused);
   void Write(Bytes bytes);
   [[nodiscard]] std::size_t unsent_bytes() const;
+  [[nodiscard]] bool broken() const { return broken_; }
 
   // The owner let go, or its process ended.
   void Close();
@@ -89,6 +90,7 @@ class Network::Stream final : public io::Stream {
     if (!runtime_.ending() && !bytes.empty()) socket_->Write(std::move(bytes));
   }
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
+  [[nodiscard]] bool broken() const override { return socket_->broken(); }
 
  private:
   const Runtime& runtime_;
