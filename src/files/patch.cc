@@ -21,6 +21,8 @@ Failure Malformed() { return Fail(ErrorKind::kInvalid, "a patch is malformed"); 
 void PatchBuilder::Append(std::string_view fresh) {
   if (fresh.empty()) return;
   EndStep();
+  // With slack, or the index page after a large block would have it copied again.
+  if (fresh.size() > fresh_.capacity()) fresh_.reserve(fresh_.size() + fresh.size() / 16 * 17);
   fresh_.append(fresh);
   size_bytes_ += fresh.size();
 }

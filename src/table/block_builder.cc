@@ -20,6 +20,11 @@ StoredBlock::Column Pack(Compression compression, std::string_view raw, std::str
   return {compression, raw_bytes, packed};
 }
 
+// Many runs may be built at once, and each would keep several copies of its largest value.
+void FreeIfLarge(std::string& scratch) {
+  if (scratch.capacity() > 2 * kLargeBlockBytes) std::string().swap(scratch);
+}
+
 }  // namespace
 
 // Growing these by doubling would be a tenth of a small job's cost.
@@ -125,8 +130,11 @@ void BlockBuilder::SealPacked(files::PatchBuilder& out) {
       .Put(StoredBlock{totals_.whole_key_bytes,
                        Pack(skip ? Compression::kNone : style_.compression, keys_, keys_scratch_),
                        Pack(style_.compression, values_, values_scratch_)});
+  FreeIfLarge(values_);
+  FreeIfLarge(values_scratch_);
   out.Append(block_scratch_);
   line_.extent.checksum = Checksum(block_scratch_);
+  FreeIfLarge(block_scratch_);
 }
 
 void BlockBuilder::SealLoose(files::PatchBuilder& out) {
@@ -138,6 +146,8 @@ void BlockBuilder::SealLoose(files::PatchBuilder& out) {
     done = after;
   }
   out.Append(own.substr(done));
+  if (totals_.value_bytes > 2 * kLargeBlockBytes) coder_.emplace(style_);
+  FreeIfLarge(values_);
   totals_.AppendTo(keys_);
   line_.extent.checksum = Checksum(keys_);
 }

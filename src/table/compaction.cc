@@ -15,6 +15,8 @@ namespace {
 
 // A worker holds three windows of each run, and these have all of their bytes.
 constexpr std::size_t kWholeWindowBytes = 512 * kKiB;
+// Of large sections, over all of them.
+constexpr std::size_t kLargeAheadBytes = 12 * kMiB;
 
 // Choosing a style takes some milliseconds, so a smaller job keeps that of its largest input.
 constexpr std::uint64_t kLeastRestyledBytes = 16 * kMiB;
@@ -86,7 +88,8 @@ Task<Result<Style>> StyleFor(io::Runtime& runtime, const Plan& plan,
 
 // A slice's runs share a window's worth in proportion to their sizes, so that they run dry about as
 // often. A window is never less than a section.
-Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs) {
+Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs,
+                     std::size_t& spare_bytes) {
   for (const auto& run : runs) {
     const bool lends = plan.format >= Format::kV2 && run->outline().style.Matches(style);
     const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
@@ -98,7 +101,7 @@ Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs) {
     const std::size_t shared_bytes =
         touched == Depth::kAll ? std::min(plan.piece_bytes, kWholeWindowBytes) : plan.piece_bytes;
     const std::uint64_t windows = 1 + (SizeBytes(runs) / shared_bytes);
-    NEAP_TRY(run->Start(1 + (run->source().size_bytes() / windows), depths));
+    NEAP_TRY(run->Start(1 + (run->source().size_bytes() / windows), depths, spare_bytes));
   }
   return {};
 }
@@ -149,9 +152,10 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
 
   NEAP_CO_LET(const Style style, co_await StyleFor(runtime, plan, sweeps));
   const auto compactor = std::make_shared<Compactor>(plan, style, input_bytes);
+  std::size_t spare_bytes = kLargeAheadBytes;
   for (const Sweeps& runs : sweeps) {
     compactor->Begin(runs, &runs == &sweeps.back());
-    NEAP_CO_TRY(StartSweeps(plan, style, runs));
+    NEAP_CO_TRY(StartSweeps(plan, style, runs, spare_bytes));
     NEAP_CO_TRY(co_await CompactSlice(runtime, compactor, runs, outlet));
   }
   co_return {};

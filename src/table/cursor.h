@@ -29,8 +29,10 @@ class Cursor {
   virtual ~Cursor() = default;
 
   // Exactly one of these holds.
-  [[nodiscard]] bool ready() const { return state_ == State::kReady; }
-  [[nodiscard]] bool blocked() const { return state_ == State::kBlocked; }
+  [[nodiscard]] bool ready() const { return state_ == State::kReady || put_off(); }
+  [[nodiscard]] bool blocked() const {
+    return state_ == State::kBlocked || state_ == State::kFetching;
+  }
   [[nodiscard]] bool done() const { return state_ == State::kDone; }
 
   // These three need a ready cursor. The entry is valid until the cursor moves.
@@ -42,10 +44,17 @@ class Cursor {
   // Makes a blocked cursor ready or done. After a failure it can only be destroyed.
   virtual Task<Result<>> Load() { co_return {}; }
 
+  // A merge must not hold a large value from each of its runs at once. So it lets them put off
+  // loading one: the cursor is then ready, but has only the key. Fetch blocks it on the rest.
+  void AllowPuttingOff() { may_put_off_ = true; }
+  [[nodiscard]] bool put_off() const { return state_ == State::kPutOff; }
+  void Fetch() { state_ = State::kFetching; }
+
  protected:
-  enum class State : std::uint8_t { kReady, kBlocked, kDone };
+  enum class State : std::uint8_t { kReady, kPutOff, kBlocked, kFetching, kDone };
 
   State state_ = State::kBlocked;
+  bool may_put_off_ = false;
   Entry entry_;
 };
 

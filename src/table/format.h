@@ -23,6 +23,8 @@ inline constexpr std::size_t kFooterBytes = 16 + kMagic.size();
 
 // What a block holds before compression, as a rule.
 inline constexpr std::size_t kBlockBytes = 16 * kKiB;
+// A larger block has a section to itself, which a merge fetches only when its key comes up.
+inline constexpr std::size_t kLargeBlockBytes = kMiB;
 
 // Where a block or an index page is. Its checksum is kept by whatever points to it, so that a
 // sound page in the wrong place is damage too.

@@ -9,6 +9,7 @@ namespace neap::table {
 
 MergingCursor::MergingCursor(std::vector<Layer> layers) : layers_(std::move(layers)) {
   for (std::size_t i = 0; i < layers_.size(); ++i) {
+    layers_[i].cursor->AllowPuttingOff();
     moved_.push_back(i);
     if (layers_[i].deleted != nullptr && !layers_[i].deleted->empty()) deleting_.push_back(i);
   }
@@ -61,9 +62,18 @@ void MergingCursor::Settle() {
       state_ = State::kDone;
       return;
     }
-  } while (DropHidden());
+  } while (DropHidden() || FetchLeader());
   state_ = State::kReady;
   entry_ = layers_[layer()].cursor->entry();
+}
+
+bool MergingCursor::FetchLeader() {
+  Cursor& leader = *layers_[layer()].cursor;
+  if (!leader.put_off()) return false;
+  leader.Fetch();
+  moved_.push_back(layer());
+  order_.pop_back();
+  return true;
 }
 
 bool MergingCursor::Precedes(std::size_t a, std::size_t b) const {

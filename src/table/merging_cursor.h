@@ -45,6 +45,7 @@ class MergingCursor final : public Cursor {
   [[nodiscard]] const KeyRange* NextDeleted() const;
   [[nodiscard]] bool PlaceMoved();
   [[nodiscard]] bool DropHidden();
+  [[nodiscard]] bool FetchLeader();
   void Settle();
 
   std::vector<Layer> layers_;

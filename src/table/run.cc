@@ -202,6 +202,12 @@ class Run::Scanner final : public Cursor {
       co_return {};
     }
     block_ = nullptr;
+    if (line.extent.offset >= ahead_offset_ + ahead_.size()) ahead_ = {};
+    if (may_put_off_ && line.entries == 1 && state_ != State::kFetching) {
+      entry_ = {line.first_key};
+      state_ = State::kPutOff;
+      co_return loan_.Resize(ahead_.size());
+    }
     NEAP_CO_TRY(loan_.Resize(std::max<std::size_t>(ahead_.size(), line.extent.size_bytes)));
     if (++blocks_ <= kCachedScanBlocks && line.entries > 1) {
       NEAP_CO_LET(block_, co_await run_->LoadPage<Block>(line, index_->slot(line)));
@@ -223,6 +229,10 @@ class Run::Scanner final : public Cursor {
     target_ = target;
     const bool more = run_->outline_.has_entries() && !Before(run_->summary().last_key, target_);
     state_ = more ? State::kBlocked : State::kDone;
+    if (more) return;
+    block_ = nullptr;
+    ahead_ = {};
+    std::ignore = loan_.Resize(0);
   }
 
   // The page does not end before the target.

@@ -12,6 +12,10 @@ constexpr std::size_t kWindowsAhead = 2;
 constexpr std::uint64_t kTailStrideBytes = kMiB;
 constexpr std::size_t kMostSampleBytes = kMiB;
 
+bool IsLarge(const Child& section, std::uint64_t start) {
+  return section.extent.end() > start + kLargeBlockBytes;
+}
+
 }  // namespace
 
 Task<Result<>> Sweep::Open() {
@@ -47,9 +51,11 @@ Task<Result<std::vector<std::shared_ptr<const Block>>>> Sweep::TakeSample(std::s
   co_return blocks;
 }
 
-Result<> Sweep::Start(std::size_t window_bytes, const std::vector<Depth>& depths) {
+Result<> Sweep::Start(std::size_t window_bytes, const std::vector<Depth>& depths,
+                      std::size_t& spare_bytes) {
+  spare_bytes_ = &spare_bytes;
   PlanStrides(window_bytes, depths);
-  for (const Stride& stride : strides_) {
+  for (const auto& [stride, large] : strides_) {
     if (stride.size_bytes <= kMaxStrideBytes) continue;
     return Reported<void>(*source_, Damaged("too long a section", stride.offset));
   }
@@ -59,27 +65,39 @@ Result<> Sweep::Start(std::size_t window_bytes, const std::vector<Depth>& depths
 
 // A window has one depth all through. What follows the last section is read only to be checked.
 void Sweep::PlanStrides(std::size_t window_bytes, const std::vector<Depth>& depths) {
-  strides_ = {Stride{.depth = depths.empty() ? Depth::kIndex : depths.front()}};
-  const auto end = [this] { return strides_.back().offset + strides_.back().size_bytes; };
+  strides_ = {{{.depth = depths.empty() ? Depth::kIndex : depths.front()}}};
+  const auto last = [this]() -> Stride& { return strides_.back().stride; };
+  const auto end = [&] { return last().offset + last().size_bytes; };
   for (std::size_t i = 0; i < depths.size(); ++i) {
-    if (depths[i] != strides_.back().depth || strides_.back().size_bytes >= window_bytes) {
-      strides_.push_back({.offset = end(), .depth = depths[i]});
+    const bool large = IsLarge(sections()[i], end());
+    if (i > 0 && (large || strides_.back().large || depths[i] != last().depth ||
+                  last().size_bytes >= window_bytes)) {
+      strides_.push_back({{.offset = end(), .depth = depths[i]}});
     }
-    Stride& stride = strides_.back();
+    strides_.back().large = large;
     const Extent& page = sections()[i].extent;
-    stride.size_bytes = page.end() - stride.offset;
-    if (stride.depth != Depth::kAll) stride.pages.push_back(page);
+    last().size_bytes = page.end() - last().offset;
+    if (last().depth != Depth::kAll) last().pages.push_back(page);
   }
   for (bool first = true; end() < source_->size_bytes(); first = false) {
-    if (!first) strides_.push_back({.offset = end(), .depth = Depth::kIndex});
-    strides_.back().size_bytes += std::min(source_->size_bytes() - end(), kTailStrideBytes);
+    if (!first) strides_.push_back({{.offset = end(), .depth = Depth::kIndex}});
+    last().size_bytes += std::min(source_->size_bytes() - end(), kTailStrideBytes);
   }
 }
 
 void Sweep::FetchAhead() {
-  for (; fetching_.size() < kWindowsAhead && !strides_.empty(); strides_.pop_front()) {
-    scope_.Spawn(Fulfil(Fetch(std::move(strides_.front())), fetching_.emplace_back()));
+  while (fetching_.size() < kWindowsAhead && !strides_.empty()) {
+    const std::size_t bytes = strides_.front().large ? strides_.front().stride.size_bytes : 0;
+    if (bytes > *spare_bytes_) return;
+    FetchNext(bytes);
   }
+}
+
+void Sweep::FetchNext(std::size_t lent_bytes) {
+  *spare_bytes_ -= lent_bytes;
+  fetching_.push_back({.lent_bytes = lent_bytes});
+  scope_.Spawn(Fulfil(Fetch(std::move(strides_.front().stride)), fetching_.back().window));
+  strides_.pop_front();
 }
 
 Task<Result<Sweep::Window>> Sweep::Fetch(Stride stride) {
@@ -90,7 +108,9 @@ Task<Result<Sweep::Window>> Sweep::Fetch(Stride stride) {
 }
 
 Task<Result<Sweep::Window>> Sweep::Next() {
-  NEAP_CO_LET(Window window, co_await fetching_.front().Get());
+  if (fetching_.empty()) FetchNext(0);
+  NEAP_CO_LET(Window window, co_await fetching_.front().window.Get());
+  *spare_bytes_ += fetching_.front().lent_bytes;
   fetching_.pop_front();
   co_await pace_(window.size_bytes);
   FetchAhead();
@@ -98,7 +118,7 @@ Task<Result<Sweep::Window>> Sweep::Next() {
 }
 
 Task<Result<>> Sweep::Finish() {
-  while (!fetching_.empty()) NEAP_CO_TRY(co_await Next());
+  while (!fetching_.empty() || !strides_.empty()) NEAP_CO_TRY(co_await Next());
   co_return {};
 }
 
@@ -123,6 +143,8 @@ Task<Result<>> SweepCursor::Load() {
 }
 
 void SweepCursor::Next() {
+  if (put_off()) return SkipTo(std::string(entry_.key) + '\0');
+  if (line_->entries == 1) return NextBlock();
   if (Decoded() != nullptr) MoveTo(at_ + 1);
 }
 
@@ -133,7 +155,8 @@ void SweepCursor::SkipTo(std::string_view target) {
 
 void SweepCursor::CatchUp() {
   if (!target_) return;
-  while (ready() && Before(line_->last_key, *target_)) NextBlock();
+  while (state_ == State::kReady && Before(line_->last_key, *target_)) NextBlock();
+  if (put_off() && Before(entry_.key, *target_)) Fetch();
   if (!ready()) return;
   if (Before(entry_.key, *target_) && Decoded() != nullptr) MoveTo(block_->From(*target_));
   target_.reset();
@@ -183,13 +206,21 @@ void SweepCursor::NextBlock() {
 }
 
 void SweepCursor::EnterSection() {
-  if (section_ == nullptr) {
-    state_ = State::kDone;
-    offset_ = file_bytes_;
+  index_.reset();
+  fetched_ = {};
+  block_.reset();
+  const std::uint64_t window_end = window_.offset + window_.size_bytes;
+  if (section_ == nullptr || section_->extent.end() > window_end) {
+    window_.bytes = {};
+    if (section_ == nullptr) {
+      state_ = State::kDone;
+      offset_ = file_bytes_;
+    } else {
+      state_ = IsLarge(*section_, window_end) ? State::kPutOff : State::kBlocked;
+      entry_.key = section_->first_key;
+    }
     return;
   }
-  state_ = State::kBlocked;
-  if (section_->extent.end() > window_.offset + window_.size_bytes) return;
   auto index = Index::Decode(*section_, Take(section_->extent, true));
   if (!index) return Stop(index.error());
   index_ = *std::move(index);

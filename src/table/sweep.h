@@ -40,8 +40,10 @@ class Sweep {
   Task<Result<>> Open();
   // A block from each of `count` places in the file, or fewer if it is short.
   Task<Result<std::vector<std::shared_ptr<const Block>>>> TakeSample(std::size_t count);
-  // `depths` says how much is needed of each section. It then holds up to three windows.
-  Result<> Start(std::size_t window_bytes, const std::vector<Depth>& depths);
+  // `depths` says how much is needed of each section. It then holds up to three windows. A large
+  // section is fetched ahead only within `spare_bytes`, which the sweeps of a job share.
+  Result<> Start(std::size_t window_bytes, const std::vector<Depth>& depths,
+                 std::size_t& spare_bytes);
 
   Task<Result<Window>> Next();
   // Reads the windows that were not needed, and checks the whole.
@@ -56,9 +58,19 @@ class Sweep {
   }
 
  private:
+  struct Planned {
+    Stride stride;
+    bool large = false;
+  };
+  struct Fetching {
+    Promise<Result<Window>> window;
+    std::size_t lent_bytes = 0;
+  };
+
   Task<Result<std::shared_ptr<const Block>>> ReadMiddleBlock(const Child& section);
   void PlanStrides(std::size_t window_bytes, const std::vector<Depth>& depths);
   void FetchAhead();
+  void FetchNext(std::size_t lent_bytes);
   Task<Result<Window>> Fetch(Stride stride);
 
   std::shared_ptr<Source> source_;
@@ -67,13 +79,15 @@ class Sweep {
   Outline outline_;
   std::shared_ptr<const Index> root_;
 
-  std::deque<Stride> strides_;
-  std::deque<Promise<Result<Window>>> fetching_;
+  std::deque<Planned> strides_;
+  std::deque<Fetching> fetching_;
+  std::size_t* spare_bytes_ = nullptr;
   Scope scope_;
 };
 
 // The half that may be moved on any thread; only Load uses the Sweep. To spare decoding a block
-// that will be copied whole or dropped, entry() has nothing but the key.
+// that will be copied whole or dropped, entry() has nothing but the key. Use it in a merge, since
+// it always puts off large sections.
 class SweepCursor final : public Cursor {
  public:
   explicit SweepCursor(Sweep& sweep);

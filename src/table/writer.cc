@@ -62,12 +62,14 @@ std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to, f
 
 void Writer::CopyWhole(const Child& line, std::string_view verified) {
   EndBlock();
+  MakeWayFor(line.extent.size_bytes);
   out_.Append(verified);
   AddLine(line);
 }
 
 void Writer::BorrowWhole(const Child& line, files::Place place) {
   EndBlock();
+  MakeWayFor(line.extent.size_bytes);
   out_.Borrow(place, line.extent.size_bytes);
   AddLine(line);
 }
@@ -78,7 +80,17 @@ bool Writer::ShouldJoin(std::size_t weight) const {
 }
 
 void Writer::EndBlock() {
-  if (!block_.empty()) AddLine(block_.Seal(out_));
+  if (block_.empty()) return;
+  MakeWayFor(block_.weight());
+  AddLine(block_.Seal(out_));
+}
+
+void Writer::MakeWayFor(std::size_t block_bytes) {
+  if (block_bytes > std::max(kLargeBlockBytes, LeastSectionBytes())) EndSection();
+}
+
+std::size_t Writer::LeastSectionBytes() const {
+  return std::max(kSectionBytes, kRootRatio * (section_first_key_.size() + last_key_.size()));
 }
 
 void Writer::AddLine(Child line) {
@@ -100,9 +112,7 @@ void Writer::AddLine(Child line) {
   section_block_bytes_ += line.extent.size_bytes;
   Encoder(section_index_).Put(line);
 
-  const std::size_t root_line_bytes = section_first_key_.size() + last_key_.size();
-  if (section_blocks_ == kSectionBlocks ||
-      section_block_bytes_ >= std::max(kSectionBytes, kRootRatio * root_line_bytes)) {
+  if (section_blocks_ == kSectionBlocks || section_block_bytes_ >= LeastSectionBytes()) {
     EndSection();
   }
 }

@@ -69,6 +69,9 @@ class Writer {
   void ChooseStyleByBlock();
   // For the block that was written last, whatever the line says of its offset.
   void AddLine(Child line);
+  // Ends the section if the next block is large.
+  void MakeWayFor(std::size_t block_bytes);
+  [[nodiscard]] std::size_t LeastSectionBytes() const;
   void EndSection();
   // For all that is not a block.
   Extent Write(std::string_view bytes);

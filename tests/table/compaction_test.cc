@@ -68,6 +68,31 @@ class CompactionTest : public testing::Test {
   Bench bench_;
 };
 
+TEST_F(CompactionTest, HoldsOneLargeValueAtATimeHoweverManyRunsHaveThem) {
+  constexpr std::size_t kValueBytes = 2 * kMiB;
+  Random random(1);
+  std::vector<Model> models(24);
+  std::vector<Bytes> runs;
+  for (std::size_t i = 0; i < models.size(); ++i) {
+    models[i].cells = {{Key(0), {"small"}},
+                       {Key(1 + (i % 20)), {Noise(random, kValueBytes)}},
+                       {Key(100 + i), {Noise(random, kValueBytes)}}};
+    runs.push_back(Build(models[i]));
+  }
+  std::size_t written_bytes = 0;
+  std::size_t most_held_bytes = 0;
+  bench_.tamper = [&](const Piece& piece) {
+    most_held_bytes = std::max(most_held_bytes, bench_.skimmed_bytes - written_bytes);
+    written_bytes += piece.patch.size_bytes;
+  };
+  const Plan plan{.kind = Plan::Kind::kRewrite, .now = kNow};
+  EXPECT_TRUE(ReadAll(Rewrite(runs, plan)) == Merged(models));
+  // Some are fetched ahead, and the four that are hidden count as held to the end.
+  EXPECT_LT(most_held_bytes, 13 * kValueBytes);
+  bench_.tamper = nullptr;
+  EXPECT_TRUE(ReadAll(Rewrite(runs)) == Merged(models));
+}
+
 TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
