@@ -77,9 +77,7 @@ Task<Result<>> Checkpoints::Write(Database& database, const files::ErrandRef& er
   auto encode = [format = context_.runtime.format(),
                  checkpoint = Checkpoint{database.id, last, database.erased, summary.data_from},
                  body = std::move(summary.encode)]() mutable {
-    Checkpoint whole = std::move(checkpoint);
-    whole.summary = Bytes(std::exchange(body, nullptr)());
-    return Bytes(EncodeCheckpoint(format, whole));
+    return Bytes(EncodeCheckpoint(format, checkpoint, std::exchange(body, nullptr)()));
   };
   Bytes file = light ? encode() : co_await io::Offload(context_.runtime, std::move(encode));
   // A checkpoint that is ahead of the segments would look like a loss.

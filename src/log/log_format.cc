@@ -242,10 +242,14 @@ Result<SegmentContents> ParseSegment(Bytes bytes) {
   return contents;
 }
 
-std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint) {
-  std::string file(sizeof(FileHeader), '\0');
-  Encoder(file).Put(checkpoint);
-  return WithHeader(kCheckpointMagic, format, std::move(file));
+std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint, std::string summary) {
+  NEAP_CHECK(checkpoint.summary.empty());
+  std::string head(sizeof(FileHeader), '\0');
+  Encoder(head).Put(checkpoint);
+  head.pop_back();  // The length of the summary, which is the last field.
+  Encoder(head).Put(summary.size());
+  summary.insert(0, head);
+  return WithHeader(kCheckpointMagic, format, std::move(summary));
 }
 
 Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db) {

@@ -117,7 +117,9 @@ struct Checkpoint {
   Bytes summary;
 };
 
-[[nodiscard]] std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint);
+// The summary is given apart, and becomes the file without a copy if it has a little room to spare.
+[[nodiscard]] std::string EncodeCheckpoint(Format format, const Checkpoint& checkpoint,
+                                           std::string summary);
 // Fails as ParseSegment does.
 [[nodiscard]] Result<Checkpoint> ParseCheckpoint(const Bytes& bytes, DbId db);
 

@@ -75,7 +75,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
 log::Summary Store::Summarize() const {
   const bool witness = standing_ != Standing::kUnsound;
   return {[record = record_, witness, history = history_] {
-            return Serialize(Whole{record, witness, history.ToSnapshot()});
+            return Serialize(Whole{record, witness, history.ToSnapshot()}, history.memory_bytes());
           },
           OldestUnflushed()};
 }
@@ -246,8 +246,10 @@ Task<Result<>> Store::Erase() {
   co_return {};
 }
 
-std::string Store::Serialize(const Record& record) {
+std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {
   std::string bytes;
+  // Growing by doubling would hold the entries three times over.
+  if (entry_bytes > 0) bytes.reserve(entry_bytes + (entry_bytes / 8) + kKiB);
   Encoder encoder(bytes);
   encoder.Put(kFormatVersion);
   encoder.Put(record);

@@ -104,7 +104,7 @@ class Store {
     std::vector<files::FileRef> obsolete;
   };
 
-  [[nodiscard]] static std::string Serialize(const Record& record);
+  [[nodiscard]] static std::string Serialize(const Record& record, std::size_t entry_bytes = 0);
   void Write(std::string_view record, std::optional<Instant> data_from = std::nullopt);
   void Replace(History history);
   [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
