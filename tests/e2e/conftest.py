@@ -1,6 +1,7 @@
 """Fixtures that start real clusters. The program under test is $NEAP, or else build/neap."""
 
 import contextlib
+import os
 import subprocess
 
 import pytest
@@ -8,6 +9,17 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 import harness  # noqa: E402
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each worker is first dealt a stretch of the tests, a quarter of its share. Start those
+    stretches with the long tests, or one worker would get them all."""
+    stretch = max(len(items) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) // 4, 2)
+    long = [item for item in items if item.get_closest_marker("long")]
+    items[:] = [item for item in items if item not in long]
+    for number, item in enumerate(long):
+        items.insert(number * stretch, item)
 
 
 @pytest.fixture

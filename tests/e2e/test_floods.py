@@ -61,6 +61,7 @@ def bench(start_cluster):
     assert made.read_epochs() == made.epochs
 
 
+@pytest.mark.long
 @pytest.mark.release_only
 def test_floods_of_every_command(bench):
     rng = random.Random(SEED)
@@ -73,6 +74,7 @@ def transaction(*commands):
     return b"".join(encode(*command) for command in [["MULTI"], *commands, ["EXEC"]])
 
 
+@pytest.mark.long
 @pytest.mark.release_only
 def test_the_floods_that_once_stopped_a_host(bench):
     for flood in [
