@@ -31,6 +31,16 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
   co_return std::move(view.record);
 }
 
+// Why the host is not to lead or be waited for at present. Empty if it is.
+std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
+  const auto replica = view.replicas.find(host);
+  if (replica == view.replicas.end()) return "";
+  const replication::Condition& condition = replica->second.condition;
+  if (condition.failing) return "has a disk that keeps failing";
+  if (condition.slow) return "has stepped aside for being slow";
+  return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
+}
+
 }  // namespace
 
 Result<> StillThere(const Database& record) {
@@ -79,11 +89,13 @@ std::string Outstanding(const DatabaseView& view) {
   if (!view.serving()) return view.WhyNotServing();
   for (const NodeName& host : record.wanted) {
     if (std::ranges::count(view.away, host) > 0) continue;
-    if (std::ranges::count(record.config.in_sync, host) == 0)
-      return fmt::format("{} is catching up", host);
-    if (host == record.wanted.front() && host != record.config.primary) {
-      return fmt::format("{} is handing over to {}", record.config.primary, host);
+    const bool in_sync = std::ranges::count(record.config.in_sync, host) > 0;
+    if (in_sync && (host != record.wanted.front() || host == record.config.primary)) continue;
+    if (const std::string_view why = Reluctance(view, host); !why.empty()) {
+      return fmt::format("{} {}", host, why);
     }
+    return in_sync ? fmt::format("{} is handing over to {}", record.config.primary, host)
+                   : fmt::format("{} is catching up", host);
   }
   const bool surplus = view.away.empty() && !Settled(record);
   return surplus ? "a former replica is leaving" + BytesToGo(view) : "";

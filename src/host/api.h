@@ -118,8 +118,9 @@ struct ReplicaReport {
   purge::Places places;            // What purged_through is the least of.
   std::optional<Instant> wall_time;
   std::optional<Instant> oldest_unflushed;  // The time of that write.
-  std::uint64_t bytes_to_go = 0;  // That are being written or freed for it, perhaps slowly.
-  std::string lack_of_room;       // Why its files don't fit, if they don't.
+  std::uint64_t bytes_to_go = 0;     // That are being written or freed for it, perhaps slowly.
+  std::string lack_of_room;          // Why its files don't fit, if they don't.
+  replication::Condition condition;  // Of its host.
 };
 
 struct DescribeReplicas {

@@ -24,11 +24,16 @@ Result<> ForwardFence::Pass() {
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);
   const Uptime renewed = session == nullptr ? heard_ : session->heard().value_or(heard_);
-  return std::min(std::max(heard_, renewed) + kLease, heard_ + kLongestOpen);
+  return std::min(std::max(heard_, renewed) + window_, heard_ + kLongestOpen);
 }
 
-Uptime FenceClosed(const replication::Link& link, Uptime last_pong) {
-  return std::min(link.last_pong() + replication::kGrant,
+Duration ChooseWindow(const replication::Link& link, Uptime now, bool hasty) {
+  if (!hasty) return kLease;
+  return std::clamp(now - link.last_pong() + (link.lease() / 2), link.lease(), kLease);
+}
+
+Uptime FenceClosed(const replication::Link& link, Uptime last_pong, Duration window) {
+  return std::min(link.last_pong() + replication::AtMost(window),
                   last_pong + replication::AtMost(kLongestOpen));
 }
 

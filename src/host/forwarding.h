@@ -2,8 +2,8 @@
 // outcome is unknown, when it could undo the tenant's next write.
 //
 // It is a lease in reverse. The forwarder echoes the time at which the primary sent its last Pong,
-// with the write and in each Ping. The primary logs the write only within kLease of such a time.
-// The forwarder gives up no sooner than kGrant after that Pong reached it.
+// with the write and in each Ping. The primary logs the write only within the write's window of
+// such a time. The forwarder gives up no sooner than AtMost(window) after that Pong reached it.
 #pragma once
 
 #include "engine/engine.h"
@@ -16,8 +16,8 @@ namespace neap::host {
 class ForwardFence final : public engine::Fence {
  public:
   ForwardFence(const io::Runtime& runtime, const replication::Sessions& sessions,
-               const rpc::Channel& channel, Uptime heard)
-      : runtime_(runtime), sessions_(sessions), channel_(channel), heard_(heard) {}
+               const rpc::Channel& channel, Uptime heard, Duration window)
+      : runtime_(runtime), sessions_(sessions), channel_(channel), heard_(heard), window_(window) {}
 
   [[nodiscard]] Result<> Pass() override;
   // Whether it has refused the write. The forwarder may then send it again.
@@ -30,11 +30,16 @@ class ForwardFence final : public engine::Fence {
   const replication::Sessions& sessions_;
   const rpc::Channel& channel_;
   Uptime heard_;
+  Duration window_;
   bool lapsed_ = false;
 };
 
+// On the forwarder. If the primary dies, the tenant waits for the window to pass, so a `hasty`
+// write gets as short a one as the link allows. If that lapses, it is sent again with the longest.
+[[nodiscard]] Duration ChooseWindow(const replication::Link& link, Uptime now, bool hasty);
+
 // On the forwarder, as soon as it stops waiting for a reply: when the fence has surely closed.
 // `last_pong` is the link's, as it was when the write was sent.
-[[nodiscard]] Uptime FenceClosed(const replication::Link& link, Uptime last_pong);
+[[nodiscard]] Uptime FenceClosed(const replication::Link& link, Uptime last_pong, Duration window);
 
 }  // namespace neap::host

@@ -33,7 +33,8 @@ ReplicaReport Describe(const Replica& replica, const replication::Context& conte
                        .wall_time = context.runtime.WallTime(),
                        .oldest_unflushed = store.OldestUnflushed(),
                        .bytes_to_go = context.files.errands().BytesToGo(store.id()),
-                       .lack_of_room = store.holdings().lack_of_room()};
+                       .lack_of_room = store.holdings().lack_of_room(),
+                       .condition = context.condition};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;

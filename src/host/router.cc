@@ -74,7 +74,10 @@ void Router::Serve(rpc::Handlers& handlers) {
 
 Task<Result<Router::Forwarded>> Router::Answer(const rpc::Channel& channel, Forward forward) {
   std::optional<ForwardFence> fence;
-  if (forward.heard) fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard);
+  if (forward.heard) {
+    fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard,
+                  forward.window.value_or(replication::kLease));
+  }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
   const auto share = shares_.Of(replicas_.Find(forward.id)->record().name);
@@ -134,6 +137,7 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
   const Uptime started = context_.runtime.Now();
   io::Patience patience(context_.runtime, 1ms, 50ms);
   std::string obstacle;
+  bool redirected = false;
   for (std::size_t misses = 0;;) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr) route->Learn(replica->record());
@@ -142,8 +146,9 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     const NodeName host = WhomToTry(route->record, replica, misses);
     NEAP_CO_LET(std::optional<Redirect> redirect,
                 co_await (host == context_.self ? RunHere(tenant, batch, out)
-                                                : RunAt(host, tenant, batch, out)));
+                                                : RunAt(host, tenant, batch, out, !redirected)));
     if (!redirect) co_return {};
+    redirected = true;
 
     // A replica's own account says more than that a host cannot be reached.
     if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
@@ -243,7 +248,7 @@ Router::Attempt Router::TurnAway(DbId id) {
 }
 
 Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
-                                    std::string& out) {
+                                    std::string& out, bool first_try) {
   std::optional<tenancy::Window::Place> place;
   if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
       bytes > kLargeBatchBytes) {
@@ -269,8 +274,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   const std::shared_ptr<rpc::Channel> channel = link->channel()->shared_from_this();
   const Uptime sent = runtime.Now();
   const Uptime last_pong = link->last_pong();
+  const Duration window = ChooseWindow(*link, sent, first_try && !place);
+  if (batch.writes) link->Renew(sent);
   Result<Forwarded> reply =
-      co_await channel->Call(Forward{tenant.id(), batch, link->answered()}, kForwardLimit);
+      co_await channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
     if (!batch.writes) {
       Rare<"host: a forwarded read was sent again">();
@@ -278,7 +285,8 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
     }
     // Otherwise the primary itself said so, and is done with it.
     if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
-      co_await io::Sleep(runtime, std::max(FenceClosed(*link, last_pong) - runtime.Now(), 0us));
+      co_await io::Sleep(runtime,
+                         std::max(FenceClosed(*link, last_pong, window) - runtime.Now(), 0us));
     }
   }
   NEAP_CO_LET(Forwarded forwarded, std::move(reply));

@@ -52,6 +52,7 @@ class Router final : public redis::Backend {
     DbId id{};
     redis::Batch batch;
     std::optional<Uptime> heard;  // See host/forwarding.h.
+    std::optional<Duration> window;
   };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
@@ -67,7 +68,7 @@ class Router final : public redis::Backend {
                         engine::Fence* fence);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
-                      std::string& out);
+                      std::string& out, bool first_try);
 
   replication::Replicas& replicas_;
   replication::Context& context_;

@@ -11,10 +11,16 @@
 namespace neap::replication {
 namespace {
 
-constexpr Duration kPollLimit = 500ms;
-// A better candidate is left alone for this long. Polls would only hold its host up.
-constexpr Duration kDeference = 5 * kTick;
-static_assert(kPollLimit < kSilence && kFirstWait < kDeference);
+// Passes a link's changes on to whoever waits for a signal.
+class Nudge final : Link::Watcher {
+ public:
+  Nudge(Link& link, Signal& signal) : signal_(signal) { link.Watch(*this); }
+
+ private:
+  void OnLinkChanged() override { signal_.NotifyAll(); }
+
+  Signal& signal_;
+};
 
 }  // namespace
 
@@ -83,6 +89,8 @@ Task<> Replica::Campaign() {
     (void)co_await Stand({{context_.self, OwnVote()}});
   } else if (MayClaim()) {
     co_await Claim();
+  } else if (primary_hung_up_) {
+    co_await AwaitReturn();
   } else if (record().config.primary != context_.self && !primary_fell_silent_) {
     // The call tells a primary that started first to dial again.
     if (store_.standing() == Standing::kRestarted) (void)context_.links.To(record().config.primary);
@@ -105,6 +113,19 @@ Task<> Replica::Campaign() {
     }
   }
   primary_fell_silent_.reset();
+  primary_hung_up_ = false;
+}
+
+// A primary that is alive dials again at once. If its host refuses calls too, it is probably dead.
+// That only starts the election sooner: whoever wins still waits out the lease.
+Task<> Replica::AwaitReturn() {
+  io::Runtime& runtime = context_.runtime;
+  const std::shared_ptr<Link> link = context_.links.To(record().config.primary);
+  const Nudge nudge(*link, changed_);
+  for (const Uptime until = runtime.Now() + kFirstWait;
+       Undecided() && !link->refused() && runtime.Now() < until;) {
+    co_await io::WaitAtMost(runtime, until - runtime.Now(), changed_);
+  }
 }
 
 // The catalog then works while the other hosts start, and one poll does for two.

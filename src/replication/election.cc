@@ -4,13 +4,10 @@
 
 #include <algorithm>
 
+#include "replication/timing.h"
+
 namespace neap::replication {
 namespace {
-
-// A better candidate gets this head start. It may never win, if it cannot reach the catalog.
-constexpr Duration kHeadStart = 1s;
-// A replica that reaches nobody is probably the one cut off. The others should evict it first.
-constexpr Duration kAlone = 10s;
 
 bool InSync(const catalog::Config& config, const NodeName& host) {
   return std::ranges::count(config.in_sync, host) > 0;

@@ -37,6 +37,8 @@ Follower::Follower(Context& context, const Store& store, Leader& leader, NodeNam
 
 bool Follower::failing() const {
   if (sound()) return false;
+  // An idle database can afford to see whether it comes back, and so keep a witness.
+  if (link_->gone() && leader_.Awaited()) return true;
   const Uptime now = context_.runtime.Now();
   if (link_->channel() == nullptr && now - link_->down_since() >= kSilence) return true;
   return now - since_ >= kCatchUp;

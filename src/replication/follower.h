@@ -20,6 +20,8 @@ class Follower final : Link::Watcher {
     virtual void OnRecordHeard(catalog::Database record) = 0;
     // Flushes, if the log would take long to send or replay. False while that is worth waiting for.
     virtual bool Lighten() = 0;
+    // Whether it has tenants' requests to answer.
+    [[nodiscard]] virtual bool Awaited() const = 0;
 
    protected:
     ~Leader() = default;
@@ -29,6 +31,7 @@ class Follower final : Link::Watcher {
 
   [[nodiscard]] const NodeName& name() const { return name_; }
   [[nodiscard]] const Link& link() const { return *link_; }
+  [[nodiscard]] const std::shared_ptr<Link>& shared_link() const { return link_; }
   // Null unless it is attached.
   [[nodiscard]] rpc::Channel* channel() const { return attached_ ? link_->channel() : nullptr; }
   [[nodiscard]] LogIndex held() const { return ack_.held; }

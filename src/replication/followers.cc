@@ -59,11 +59,25 @@ LogIndex Followers::Held() const {
   return held;
 }
 
-bool Followers::Leased() const {
-  const Uptime now = context_.runtime.Now();
-  return Present() && std::ranges::all_of(followers_, [now](const Follower& follower) {
-           return !follower.required || now < follower.link().lease_until();
+bool Followers::Leased(Uptime at) const {
+  return Present() && std::ranges::all_of(followers_, [at](const Follower& follower) {
+           return !follower.required || at < follower.link().lease_until();
          });
+}
+
+void Followers::Renew(Uptime now) {
+  for (const Follower& follower : followers_) {
+    if (follower.required) follower.shared_link()->Renew(now);
+  }
+}
+
+Task<> Followers::AwaitLease(Uptime at) {
+  const auto late = std::ranges::find_if(followers_, [at](const Follower& follower) {
+    return follower.required && at >= follower.link().lease_until();
+  });
+  if (late == followers_.end()) co_return co_await io::Sleep(context_.runtime, kLeasePause);
+  const std::shared_ptr<Link> link = late->shared_link();
+  co_await io::WaitAtMost(context_.runtime, kLeasePause, link->renewed());
 }
 
 Reading Followers::Time() {

@@ -32,8 +32,12 @@ class Followers {
   [[nodiscard]] bool Present() const;
   // The last entry that enough copies hold, if the primary holds it.
   [[nodiscard]] LogIndex Held() const;
-  // No other replica can have begun to serve.
-  [[nodiscard]] bool Leased() const;
+  // No other replica can have begun to serve by that time.
+  [[nodiscard]] bool Leased(Uptime at) const;
+  // Call it for each read. See Link::Renew.
+  void Renew(Uptime now);
+  // Waits until Leased(at) may have changed.
+  Task<> AwaitLease(Uptime at);
   // The true time lies between these, if at most one clock is wrong.
   [[nodiscard]] Reading Time();
 

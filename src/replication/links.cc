@@ -1,26 +1,50 @@
 #include "replication/links.h"
 
+#include <algorithm>
+
 #include "base/rare.h"
-#include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
 
-constexpr int kUnusedTicks = 50;
+constexpr int kTripsInMean = 8;
 
 }  // namespace
 
+// A peer of format 1 would not hear of a shorter one. A forwarded write's fence needs it to.
+Duration Link::lease() const {
+  if (runtime_.format() < Format::kV2) return kLease;
+  return std::clamp(kTripsPerLease * trip_, kShortLease, kLease);
+}
+
+void Link::Renew(Uptime now) {
+  busy_until_ = now + kBusyFor;
+  if (up_ && now - last_ping_ >= kRenewal) SendPing(now);
+}
+
+void Link::SendPing(Uptime now) {
+  last_ping_ = now;
+  asked_until_.push_back(now + lease());
+  channel_->Send(Ping{now, answered_, lease()});
+}
+
 void Link::OnPong(const Pong& pong, Uptime now) {
-  lease_until_ = pong.sent + kLease;
+  if (asked_until_.empty()) return;
+  lease_until_ = std::max(lease_until_, asked_until_.front());
+  asked_until_.pop_front();
+  renewed_.NotifyAll();
+  // One hiccup lengthens no lease.
+  trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
+  answered_ = pong.answered;
   clock_ = {pong.clock.earliest, pong.clock.latest + (now - pong.sent)};
   last_pong_ = now;
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
   // late.
   const bool late = now - pong.sent > kClockTolerance;
-  if (!std::exchange(late_, late) && late) channel_->Send(Ping{now, pong.answered});
-  answered_ = pong.answered;
+  if (!std::exchange(late_, late) && late) SendPing(now);
   if (up_ && condition_ == pong.condition) return;
   up_ = true;
+  hung_up_ = refused_ = false;
   condition_ = pong.condition;
   Announce();
 }
@@ -53,7 +77,7 @@ Links::Links(io::Runtime& runtime, io::Network& network, const catalog::Director
 std::shared_ptr<Link> Links::To(const NodeName& peer) {
   std::shared_ptr<Link>& link = links_[peer];
   if (!link) {
-    link = std::make_shared<Link>(runtime_.Now());
+    link = std::make_shared<Link>(runtime_);
     Dial(peer, *link);
   }
   link->unused_ticks_ = 0;
@@ -86,7 +110,7 @@ void Links::Tick() {
 void Links::Tend(const NodeName& peer, Link& link) {
   const bool ping_due = ticks_ % kTicksPerPing == 0;
   if (!link.channel_ || link.channel_->closed()) {
-    link.Drop(runtime_.Now());
+    if (link.up_) return OnClosed(peer, link);
     if (ping_due) Dial(peer, link);
     return;
   }
@@ -98,8 +122,8 @@ void Links::Tend(const NodeName& peer, Link& link) {
     Rare<"replication: a link fell silent">();
     link.channel_->Close({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
     link.Drop(runtime_.Now() - link.silent_ticks_ * kTick);
-  } else if (ping_due && received > 0) {
-    link.channel_->Send(Ping{runtime_.Now(), link.answered_});
+  } else if ((ping_due || runtime_.Now() < link.busy_until_) && received > 0) {
+    link.SendPing(runtime_.Now());
   }
 }
 
@@ -113,8 +137,24 @@ void Links::Dial(const NodeName& peer, Link& link) {
   link.late_ = false;
   link.received_bytes_ = 0;
   link.silent_ticks_ = 0;
-  link.channel_->OnClose([this, &link](const Error&) { link.Drop(runtime_.Now()); });
-  link.channel_->Send(Ping{runtime_.Now()});
+  link.lease_until_ = {};
+  link.asked_until_.clear();
+  link.channel_->OnClose([this, peer, &link, channel = link.channel_.get()](const Error&) {
+    if (by_channel_.contains(channel)) OnClosed(peer, link);
+  });
+  link.SendPing(runtime_.Now());
+}
+
+// Whether the peer takes another call tells a broken connection from a dead host.
+void Links::OnClosed(const NodeName& peer, Link& link) {
+  const bool was_up = link.up_;
+  link.Drop(runtime_.Now());
+  if (was_up) {
+    link.hung_up_ = true;
+    Dial(peer, link);
+  } else if (link.lease_until_ == Uptime{} && !std::exchange(link.refused_, true)) {
+    link.Announce();
+  }
 }
 
 }  // namespace neap::replication

@@ -2,12 +2,14 @@
 // all the databases that use it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "catalog/directory.h"
 #include "replication/messages.h"
+#include "replication/timing.h"
 #include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
@@ -17,14 +19,14 @@ class Link {
  public:
   class Watcher : public internal::Linked {
    public:
-    // The link came up or went down, or the peer's condition changed.
+    // The link came up, went down or was refused, or the peer's condition changed.
     virtual void OnLinkChanged() = 0;
 
    protected:
     ~Watcher() = default;
   };
 
-  explicit Link(Uptime now) : down_since_(now) {}
+  explicit Link(const io::Runtime& runtime) : runtime_(runtime), down_since_(runtime.Now()) {}
 
   // Null unless the peer is answering. A channel that falls silent is closed.
   [[nodiscard]] rpc::Channel* channel() const { return up_ ? channel_.get() : nullptr; }
@@ -33,8 +35,14 @@ class Link {
     return channel_ ? channel_->sent_bytes() + channel_->received_bytes() : 0;
   }
   [[nodiscard]] Uptime down_since() const { return down_since_; }
+  // Its last call ended without an answer.
+  [[nodiscard]] bool refused() const { return refused_; }
+  // The peer hung up, and then refused a call. That proves nothing, but it has most likely died.
+  [[nodiscard]] bool gone() const { return hung_up_ && refused_; }
 
   // These hold while it is up.
+  // How long a lease the next heartbeat will ask for.
+  [[nodiscard]] Duration lease() const;
   [[nodiscard]] Uptime lease_until() const { return lease_until_; }
   [[nodiscard]] const Condition& condition() const { return condition_; }
   // When the last Pong came, and when it left by the peer's own count.
@@ -45,20 +53,33 @@ class Link {
     return {clock_.earliest + (now - last_pong_), clock_.latest + (now - last_pong_)};
   }
 
+  // For each request that needs a lease. One is short, and lapses between the heartbeats of a link
+  // that has had no such request lately.
+  void Renew(Uptime now);
+  [[nodiscard]] Signal& renewed() { return renewed_; }
+
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
 
  private:
   friend class Links;
 
+  void SendPing(Uptime now);
   void OnPong(const Pong& pong, Uptime now);
   void Drop(Uptime last_heard);
   void Announce();
 
+  const io::Runtime& runtime_;
   std::shared_ptr<rpc::Channel> channel_;
   bool late_ = false;  // The last Pong was.
   bool up_ = false;
   Uptime down_since_;
+  bool hung_up_ = false;  // Since it was last up.
+  bool refused_ = false;
   Uptime lease_until_{};
+  std::deque<Uptime> asked_until_;  // By each Ping that has yet to be answered.
+  Uptime last_ping_{};
+  Uptime busy_until_{};
+  Duration trip_{};  // A moving mean.
   Condition condition_;
   Reading clock_;
   Uptime last_pong_{};
@@ -69,6 +90,7 @@ class Link {
   int unused_ticks_ = 0;
   internal::LinkedList<Watcher> watchers_;
   Signal changed_;
+  Signal renewed_;
 };
 
 class Links {
@@ -107,6 +129,7 @@ class Links {
   void Tick();
   void Tend(const NodeName& peer, Link& link);
   void Dial(const NodeName& peer, Link& link);
+  void OnClosed(const NodeName& peer, Link& link);
 
   io::Runtime& runtime_;
   io::Network& network_;

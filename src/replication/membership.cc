@@ -12,21 +12,6 @@
 #include "replication/timing.h"
 
 namespace neap::replication {
-namespace {
-
-constexpr Duration kFirstProbation = 250ms;
-constexpr Duration kLongestProbation = 30s;
-constexpr Duration kForgiveness = 1min;
-
-// The preferred primary gets its database back once it has been sound for this long.
-constexpr Duration kHeirSettled = 1s;
-// A handover holds requests back for no longer, even if the catalog is slow to answer.
-constexpr Duration kLongestPause = 1s;
-constexpr Duration kLongestSlowDrain = 2s;
-static_assert(kLongestSlowDrain + kLongestPause < kRequestLimit);
-constexpr Duration kCatalogPause = 500ms;
-
-}  // namespace
 
 Membership::Membership(Context& context, Store& store, Followers& followers, Leader& leader,
                        const Uptime& lease_over)
@@ -144,7 +129,8 @@ std::vector<NodeName> Membership::NextInSync() const {
     const bool joined = joiner != joining_.end() && follower.held() >= joiner->second;
     if (InSync(follower.name()) ? !follower.failing() : joined) {
       next.push_back(follower.name());
-      if (follower.link().lease_until() > context_.runtime.Now()) ++heard;
+      const Link& link = follower.link();
+      if (link.channel() != nullptr && context_.runtime.Now() - link.last_pong() < kLease) ++heard;
     } else if (!follower.failing()) {
       undecided = true;
     }

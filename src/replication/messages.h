@@ -33,7 +33,8 @@ struct Ping {
   static constexpr std::size_t kFieldsInV1 = 1;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
-  std::optional<Uptime> heard;  // The last Pong's `answered`. See host/forwarding.h.
+  std::optional<Uptime> heard;    // The last Pong's `answered`. See host/forwarding.h.
+  std::optional<Duration> lease;  // If less than kLease will do.
 };
 
 // Grants the sender of the Ping a lease on each database that is attached over this channel.

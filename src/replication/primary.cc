@@ -13,9 +13,7 @@ namespace neap::replication {
 namespace {
 
 constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
-constexpr Duration kLeasePause = 10ms;
 constexpr Duration kChoreLimit = 1min;
-constexpr Duration kDrainLimit = 150ms;
 
 // Before a handover or a catch-up, a memtable is flushed if it is this much of a full one.
 constexpr std::size_t kLightShare = 16;
@@ -83,6 +81,7 @@ Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body 
 Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent intent,
                                 engine::Engine::Body body) {
   // What could not commit is not logged, so that the client can be told that it was not done.
+  if (!serving()) membership_.Wake();
   while (paused_ || !serving()) co_await readiness_.Wait();
   const LogIndex before = last().index;
   request.begun = true;
@@ -92,9 +91,12 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   while (store_.history().committed() < awaited) co_await committed_.Wait();
 
   // Committing an entry logged since the request came proves as much as a lease does.
-  while (awaited <= before && !followers_.Leased()) {
+  if (awaited > before) co_return {};
+  // The lease need only cover this moment, however long its renewal takes to come.
+  const Uptime read = context_.runtime.Now();
+  for (followers_.Renew(read); !followers_.Leased(read); followers_.Renew(context_.runtime.Now())) {
     Rare<"replication: a read waited for a lease">();
-    co_await io::Sleep(context_.runtime, kLeasePause);
+    co_await followers_.AwaitLease(read);
   }
   co_return {};
 }

@@ -33,7 +33,9 @@ class Primary final : engine::Journal, Membership::Leader {
   [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
   [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
   // Whether it would answer a read now, without asking anyone.
-  [[nodiscard]] bool leased() const { return started_ && followers_.Leased(); }
+  [[nodiscard]] bool leased() const {
+    return started_ && followers_.Leased(context_.runtime.Now());
+  }
   // Why it is not serving, or not promptly.
   [[nodiscard]] std::string Obstacle() const;
   // Whether an in-sync backup follows it, or did a moment ago.
@@ -69,6 +71,7 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnRecordHeard(catalog::Database record) override { heard_(std::move(record)); }
   void OnRequiredChanged() override;
   bool Lighten() override;
+  [[nodiscard]] bool Awaited() const override { return !requests_.empty(); }
   bool FinishJobs() override;
   Task<bool> Pause() override;
   void Resume() override;

@@ -191,6 +191,7 @@ void Replica::StopBacking() {
 
 void Replica::OnSessionEnded(bool silent) {
   if (silent) primary_fell_silent_ = context_.runtime.Now();
+  primary_hung_up_ = !silent;
   StopBacking();
 }
 

@@ -72,6 +72,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] Vote OwnVote() const;
 
   Task<> Campaign();
+  Task<> AwaitReturn();
   Task<> Claim();
   Task<bool> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
@@ -104,6 +105,7 @@ class Replica final : Session::Watcher {
   Uptime granted_until_;
   std::uint64_t granted_epoch_ = 0;
   std::optional<Uptime> primary_fell_silent_;
+  bool primary_hung_up_ = false;
   Uptime expected_until_{};  // The winner of the latest epoch has until then to attach.
 
   Signal changed_;

@@ -46,6 +46,7 @@ class Requests {
   Requests& operator=(const Requests&) = delete;
   ~Requests();
 
+  [[nodiscard]] bool empty() const { return requests_.empty(); }
   void Add(Request& request);
   // Sends away those that have not been executed.
   void TurnAway();

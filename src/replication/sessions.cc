@@ -1,17 +1,31 @@
 #include "replication/sessions.h"
 
+#include <algorithm>
+
 namespace neap::replication {
 
 void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   if (muted_()) return channel.Close({ErrorKind::kUnknown, "this host's log is stalled"});
-  Session*& session = by_channel_[&channel];
-  if (session == nullptr) session = &sessions_.emplace_back(channel.shared_from_this());
-  session->last_ping_ = runtime_.Now();
-  session->heard_ = ping.heard;
+  Session& session = Open(channel);
+  const Duration lease = std::clamp(ping.lease.value_or(kLease), kShortLease, kLease);
+  session.granted_until_ = std::max(session.granted_until_, runtime_.Now() + AtMost(lease));
+  session.heard_ = ping.heard;
   Condition told = condition_;
   told.leaving |= told.failing || told.slow;
   channel.Send(Pong{ping.sent, clock_.Read(), told, runtime_.Now()});
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
+}
+
+Session& Sessions::Open(rpc::Channel& channel) {
+  Session*& session = by_channel_[&channel];
+  if (session != nullptr) return *session;
+  session = &sessions_.emplace_back(channel.shared_from_this());
+  channel.OnClose([this, &channel, opened = std::prev(sessions_.end())](const Error&) {
+    if (Find(channel) == nullptr) return;
+    End(*opened, false);
+    sessions_.erase(opened);
+  });
+  return *session;
 }
 
 Session* Sessions::Find(const rpc::Channel& channel) const {
@@ -24,9 +38,8 @@ void Sessions::Tick() {
     const std::uint64_t received = session->channel().received_bytes();
     const bool heard = std::exchange(session->received_bytes_, received) != received;
     session->silent_ticks_ = heard ? 0 : session->silent_ticks_ + 1;
-    const bool silent = session->silent_ticks_ >= kSilentTicks;
-    if (silent || session->channel().closed()) {
-      End(*session, silent);
+    if (session->silent_ticks_ >= kSilentTicks) {
+      End(*session, true);
       session = sessions_.erase(session);
     } else {
       ++session;

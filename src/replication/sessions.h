@@ -29,7 +29,7 @@ class Session {
 
   [[nodiscard]] rpc::Channel& channel() const { return *channel_; }
   // When the leases granted so far are surely over.
-  [[nodiscard]] Uptime granted_until() const { return last_ping_ + kGrant; }
+  [[nodiscard]] Uptime granted_until() const { return granted_until_; }
   // When this host sent the last Pong that the peer is known to have had.
   [[nodiscard]] std::optional<Uptime> heard() const { return heard_; }
 
@@ -39,7 +39,7 @@ class Session {
   friend class Sessions;
 
   std::shared_ptr<rpc::Channel> channel_;
-  Uptime last_ping_{};
+  Uptime granted_until_{};
   std::optional<Uptime> heard_;
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;
@@ -62,6 +62,7 @@ class Sessions {
   [[nodiscard]] Session* Find(const rpc::Channel& channel) const;
 
  private:
+  Session& Open(rpc::Channel& channel);
   void Tick();
   void End(Session& session, bool silent);
 

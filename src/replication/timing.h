@@ -1,14 +1,18 @@
-// replication/timing.h: the timeouts of replication, side by side because they depend on each
-// other. Safety rests only on kLease < kGrant. The rest decides how soon a fault is noticed.
+// replication/timing.h: the durations of replication, side by side because they depend on each
+// other. Safety rests only on each grant outlasting its lease. The rest decides how soon a fault is
+// noticed.
 #pragma once
 
 #include "base/time.h"
 
 namespace neap::replication {
 
-// A primary trusts a heartbeat for kLease from sending it. The backup that answered lets nobody
-// else lead for kGrant from receiving it. The difference allows for clocks that run at different
-// rates.
+// ---- Leases
+
+// Each heartbeat asks for a lease, which its sender trusts from sending it. The backup that
+// answers lets nobody else lead for AtMost(lease) from receiving it, which allows for clocks that
+// run at different rates. These are the longest, which a host that has restarted must assume, and
+// the only ones of format 1.
 inline constexpr Duration kLease = 800ms;
 inline constexpr Duration kGrant = 900ms;
 static_assert(kLease < kGrant);
@@ -17,15 +21,28 @@ static_assert(kLease < kGrant);
 constexpr Duration AtLeast(Duration time) { return time * (kLease / 1ms) / (kGrant / 1ms); }
 constexpr Duration AtMost(Duration time) { return time * (kGrant / 1ms) / (kLease / 1ms) + 1us; }
 
+// A dead primary's successor waits out the lease, so it is as short as the link allows: this, or
+// so many of its round trips.
+inline constexpr Duration kShortLease = 200ms;
+inline constexpr int kTripsPerLease = 4;
+// Requests renew a lease this often, and each tick does for a while after the last of them.
+inline constexpr Duration kRenewal = kShortLease / 4;
+inline constexpr Duration kBusyFor = 10s;
+// A read that waits for a lease looks this often for what else may have changed.
+inline constexpr Duration kLeasePause = 10ms;
+static_assert(kShortLease <= kLease && AtMost(kShortLease) > kShortLease);
+static_assert(AtLeast(AtMost(kShortLease)) >= kShortLease && AtLeast(kGrant) >= kLease);
+
+// ---- Noticing faults
+
 // Silence is counted in ticks of the listener's own loop, so a host that was itself held up does
 // not blame its peers.
 inline constexpr Duration kTick = 100ms;
 inline constexpr int kTicksPerPing = 3;
 inline constexpr int kSilentTicks = 10;
 inline constexpr Duration kSilence = kSilentTicks * kTick;
-
-// A primary that is alive, or was just elected, attaches within this.
-inline constexpr Duration kFirstWait = 3 * kTick;
+// A link that nothing uses is closed after this.
+inline constexpr int kUnusedTicks = 50;
 
 // A host whose log has been stuck this long falls silent, so that others take over from it.
 inline constexpr Duration kLogStall = 3s;
@@ -33,9 +50,45 @@ inline constexpr Duration kLogStall = 3s;
 // How long an in-sync backup that can be heard may take to catch up before it is evicted.
 inline constexpr Duration kCatchUp = 5s;
 
-static_assert(kTicksPerPing * kTick * 2 < kLease && kSilence < kLogStall && kLogStall < kCatchUp);
+static_assert(kRenewal < kTick && 2 * kTick <= kShortLease && 2 * kTicksPerPing * kTick < kLease);
+static_assert(kLease < kSilence && kSilence < kLogStall && kLogStall < kCatchUp);
+
+// ---- Elections
+
+// A primary that is alive, or was just elected, attaches within this.
+inline constexpr Duration kFirstWait = 3 * kTick;
+inline constexpr Duration kPollLimit = 500ms;
+// A better candidate is left alone for this long. Polls would only hold its host up.
+inline constexpr Duration kDeference = 5 * kTick;
+// It gets this head start. It may never win, if it cannot reach the catalog.
+inline constexpr Duration kHeadStart = 1s;
+// A replica that reaches nobody is probably the one cut off. The others should evict it first.
+inline constexpr Duration kAlone = 10s;
+static_assert(kPollLimit < kSilence && kFirstWait < kDeference && kDeference < kHeadStart);
+static_assert(kAlone > kSilence + kCatchUp);
+
+// ---- Membership
+
+// An evicted backup must keep up for this long, and twice as long each time that it fails again.
+inline constexpr Duration kFirstProbation = 250ms;
+inline constexpr Duration kLongestProbation = 30s;
+inline constexpr Duration kForgiveness = 1min;
+// The preferred primary gets its database back once it has been sound for this long.
+inline constexpr Duration kHeirSettled = 1s;
+inline constexpr Duration kCatalogPause = 500ms;
+static_assert(kFirstProbation < kLongestProbation && kLongestProbation < kForgiveness);
+
+// ---- Requests
 
 // A client's request ends within this, which is less than stock clients wait before they resend.
 inline constexpr Duration kRequestLimit = 4s;
+// A handover waits this long for the requests in flight, or on a slow host the second.
+inline constexpr Duration kDrainLimit = 150ms;
+inline constexpr Duration kLongestSlowDrain = 2s;
+// It then holds requests back for no longer, even if the catalog is slow to answer.
+inline constexpr Duration kLongestPause = 1s;
+// So that neither a handover nor a failover makes a request fail that had not been logged.
+static_assert(kLongestSlowDrain + kDrainLimit + kLongestPause < kRequestLimit);
+static_assert(kSilence + kPollLimit + kHeadStart + kGrant < kRequestLimit);
 
 }  // namespace neap::replication

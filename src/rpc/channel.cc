@@ -88,7 +88,7 @@ void Channel::Close(const Error& why) {
   flush_.Set(Duration::zero(), [this, why] {
     const auto self = shared_from_this();
     answers_.Cancel();
-    if (on_close_) std::exchange(on_close_, nullptr)(why);
+    for (const auto& closed : std::exchange(on_close_, {})) closed(why);
   });
 }
 

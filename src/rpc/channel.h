@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/sync.h"
@@ -90,8 +91,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   void Close(const Error& why);
   [[nodiscard]] bool closed() const { return stream_ == nullptr; }
-  // Called once, from the loop, after the channel closes, unless it is destroyed first.
-  void OnClose(std::function<void(const Error&)> closed) { on_close_ = std::move(closed); }
+  // Each is called once, from the loop, after the channel closes, unless it is destroyed first.
+  void OnClose(std::function<void(const Error&)> closed) { on_close_.push_back(std::move(closed)); }
 
   // Bytes that the other side has yet to take.
   [[nodiscard]] std::size_t unsent_bytes() const;
@@ -170,7 +171,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   io::Runtime& runtime_;
   std::unique_ptr<io::Stream> stream_;
   const Handlers* handlers_;
-  std::function<void(const Error&)> on_close_;
+  std::vector<std::function<void(const Error&)>> on_close_;
   std::string why_closed_;
 
   std::string out_;

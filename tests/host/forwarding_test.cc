@@ -62,6 +62,25 @@ TEST_F(Forwarding, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
   EXPECT_EQ(Do({"GET", "k"}), "2");
 }
 
+// The forwarder hears of the reset at once. The primary does not, and still has the write.
+TEST_F(Forwarding, NorIsOneDoneLaterWhoseConnectionWasReset) {
+  sim::Machine& backup = cluster_.machine(1);
+  world_.consensus().SetDown(true);
+  for (Duration held = 10ms; held < 500ms; held += 35ms) {
+    ASSERT_EQ(Do({"SET", "k", "first"}), "OK");
+    backup.network().ResetConnections();
+    backup.runtime().Pause();
+    world_.RunFor(5ms);
+    connection_.Send({"SET", "k", "late"});
+    world_.RunFor(held);
+    cluster_.machine(0).network().OrphanConnectionsWith(cluster_.machine(kForwarder).network());
+    ASSERT_THAT(world_.Run(connection_.Receive(15s)).value().text, HasSubstr("outcome unknown"));
+    backup.runtime().Resume();
+    world_.RunFor(2s);
+    EXPECT_EQ(Do({"GET", "k"}), "first") << ToSeconds(held);
+  }
+}
+
 TEST_F(Forwarding, AWriteThatWaitsAtThePrimaryIsStillDone) {
   world_.consensus().SetDown(true);
   cluster_.machine(1).Kill();

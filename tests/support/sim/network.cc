@@ -42,6 +42,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void Expect();
 
   [[nodiscard]] const std::shared_ptr<Socket>& peer() const { return peer_; }
+  [[nodiscard]] const Network* sender() const { return sender_; }
 
  private:
   struct Segment {
@@ -109,7 +110,12 @@ void Network::Socket::Connect(const Address& address, io::Audience audience, Dur
     if (closed_ || timeline().now() > deadline) return Break(0us, "Connection timed out");
     return Later(kRedialGap, [=](Socket& self) { self.Connect(address, audience, deadline); });
   }
-  if (port.accept.expired()) return Break(Lag(), "Connection refused");
+  const auto refuses = [&](const Network& end) {
+    return end.conditions_.refusing && audience == io::Audience::kMembers;
+  };
+  if (port.accept.expired() || refuses(home_) || refuses(*port.machine)) {
+    return Break(Lag(), "Connection refused");
+  }
   if (port.audience != audience) return Break(Lag(), "the handshake failed");
   Join(port);
 }
@@ -315,12 +321,14 @@ void Network::HealAll() {
   }
 }
 
-void Network::BreakConnections(double chance, bool heard_here, bool heard_there) {
+void Network::BreakConnections(double chance, bool heard_here, bool heard_there,
+                               const Network* with) {
   const auto end = [this](Socket& socket, bool heard) {
     heard ? socket.Break(conditions_.latency.most, "Connection reset by peer")
           : socket.Break(kGiveUpAfter, "Connection timed out");
   };
   for (const auto& socket : Sockets()) {
+    if (with != nullptr && socket->sender() != with) continue;
     if (!socket->peer() || !runtime_.timeline().random().Chance(chance)) continue;
     end(*socket->peer(), heard_there);
     end(*socket, heard_here);

@@ -32,6 +32,7 @@ class Network final : public io::Network {
   struct Conditions {
     Latency latency{50us, 250us};
     double split_chance = 0.05;  // That bytes which came together are received in two pieces.
+    bool refusing = false;       // New connections with nodes, either way, as a firewall may.
   };
 
   // Bytes in flight beyond this count as unsent.
@@ -59,6 +60,7 @@ class Network final : public io::Network {
   void SilenceConnections(double chance = 1);
   // Likewise, but the other end hears at once.
   void OrphanConnections(double chance = 1);
+  void OrphanConnectionsWith(const Network& other) { BreakConnections(1, false, true, &other); }
 
   // For Machine, once its process has ended. A machine without power answers nothing, not even
   // with a refusal, until it next listens or dials.
@@ -73,7 +75,8 @@ class Network final : public io::Network {
   }
   std::shared_ptr<Socket> NewSocket();
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
-  void BreakConnections(double chance, bool heard_here, bool heard_there);
+  void BreakConnections(double chance, bool heard_here, bool heard_there,
+                        const Network* with = nullptr);
 
   Runtime& runtime_;
   Fabric& fabric_;

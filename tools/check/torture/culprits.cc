@@ -52,6 +52,7 @@ void Culprits::AddDisk(const Node& host) {
     Add(host.name(), {"disk errors", "fsync", "log", "deaths", "down"}, chance == 1);
   }
   if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
+  if (now.sync_latency.spike_chance > 0) Add(host.name(), {"fsync"}, false);
   if (now.capacity_bytes < sound.capacity_bytes) {
     Add(host.name(), {"disk", "disk errors", "fsync", "log", "deaths", "down"}, true);
   }
@@ -64,11 +65,12 @@ void Culprits::AddDisk(const Node& host) {
 
 void Culprits::AddNetwork(Cluster& cluster, const Node& node) {
   sim::Network& network = node.machine.network();
-  if (network.cut_from(cluster.outside().network())) Add(node.name(), {"down"}, true);
+  const bool refusing = network.conditions().refusing;
+  if (refusing || network.cut_from(cluster.outside().network())) Add(node.name(), {"down"}, true);
   const bool slow = network.conditions().latency.most > sim::Network::Conditions().latency.most;
   if (slow) Add(node.name(), {"down"}, false);
   for (const Node* other : cluster.hosts()) {
-    if (!slow && !network.cut_from(other->machine.network())) continue;
+    if (!slow && !refusing && !network.cut_from(other->machine.network())) continue;
     Add(node.name(), {"network"}, !slow);
     Add(other->name(), {"network"}, !slow);
   }

@@ -31,6 +31,15 @@ bool HasItsFiles(const Node& host) {
          });
 }
 
+void Stutter(sim::Runtime& runtime, Duration stop, const std::shared_ptr<bool>& cured) {
+  if (*cured) return;
+  if (!runtime.paused()) {
+    runtime.Pause();
+    runtime.timeline().After(stop, [&runtime] { runtime.Resume(); });
+  }
+  runtime.timeline().After(stop + 20ms, [&runtime, stop, cured] { Stutter(runtime, stop, cured); });
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Cluster& cluster)
@@ -47,7 +56,8 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::EmptyDisk,      &Nemesis::RollBackDisk,
                             &Nemesis::FlipBit,        &Nemesis::StepClock,
                             &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder,
-                            &Nemesis::GarblePatches}) {
+                            &Nemesis::GarblePatches,  &Nemesis::Limp,
+                            &Nemesis::FeignDeath}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -101,9 +111,9 @@ void Nemesis::AwaitMoment(Node& host) {
   }
 }
 
-void Nemesis::Inflict(const std::string& what, std::function<void()> undo) {
+void Nemesis::Inflict(const std::string& what, std::function<void()> undo, Duration at_least) {
   constexpr std::array<Duration, 5> kLongest = {200ms, 1500ms, 1500ms, 5s, 15s};
-  const Duration lasts = random_.Between(1ms, kLongest[random_.Below(kLongest.size())]);
+  const Duration lasts = at_least + random_.Between(1ms, kLongest[random_.Below(kLongest.size())]);
   undos_[++faults_] = std::move(undo);
   if (persistent_) return spdlog::warn("FAULT {} from now on", what);
   spdlog::warn("FAULT {} for {:.3f} s", what, ToSeconds(lasts));
@@ -145,6 +155,27 @@ void Nemesis::StopGracefully(Node& host) {
 void Nemesis::Pause(Node& host) {
   host.machine.runtime().Pause();
   Inflict(host.name() + " is paused", [&host] { host.machine.runtime().Resume(); });
+}
+
+// For long enough to step aside.
+void Nemesis::Limp(Node& host) {
+  constexpr Duration kLeast = 5s;
+  sim::Machine& machine = host.machine;
+  const Duration drag = random_.Between(60ms, 300ms);
+  if (const std::uint64_t part = random_.Below(3); part == 0) {
+    sim::Latency& sync = machine.disk().conditions().sync_latency;
+    sync.spike_chance = 1;
+    sync.spike = 2 * drag;
+    Inflict(host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
+  } else if (part == 1) {
+    sim::Network::Conditions& conditions = machine.network().conditions();
+    conditions.latency = {drag / 2, drag / 2};
+    Inflict(host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
+  } else if (!persistent_) {  // An inquest could not tell it from a pause.
+    const auto cured = std::make_shared<bool>();
+    Stutter(machine.runtime(), drag, cured);
+    Inflict(host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
+  }
 }
 
 // It is a fault of jobs, so an inquest would find no machine to blame.
@@ -197,6 +228,16 @@ void Nemesis::CutFromHosts(Node& host) {
   });
   if (random_.Chance(0.5)) CutFromConsensus(host);
   if (random_.Chance(0.3)) host.machine.network().OrphanConnections(0.8);
+}
+
+// To its peers it has hung up and refuses calls. It hears nothing of that, and clients still reach
+// it.
+void Nemesis::FeignDeath(Node& host) {
+  sim::Network& network = host.machine.network();
+  network.conditions().refusing = true;
+  for (Node* other : cluster_.hosts()) network.OrphanConnectionsWith(other->machine.network());
+  Inflict(host.name() + " feigns death", [&network] { network.conditions().refusing = false; });
+  if (random_.Chance(0.5)) CutFromConsensus(host);
 }
 
 void Nemesis::Isolate(Node& host) {

@@ -44,12 +44,14 @@ class Nemesis {
   void KillPrimaryAndAnother(Node& host);
   void StopGracefully(Node& host);
   void Pause(Node& host);
+  void Limp(Node& host);
   void HarmWorker(Node& host);
   void GarblePatches(Node& host);
   void Crawl(Node& worker);
 
   void CutOneWay(Node& host);
   void CutFromHosts(Node& host);
+  void FeignDeath(Node& host);
   void Isolate(Node& host);
   void Delay(Node& host);
   void BreakConnections(Node& host);
@@ -83,7 +85,7 @@ class Nemesis {
   Node& AnyWorker() { return *cluster_.workers()[random_.Below(cluster_.workers().size())]; }
   void AwaitMoment(Node& host);
   // Logs the fault, and calls `undo` when it has lasted long enough.
-  void Inflict(const std::string& what, std::function<void()> undo);
+  void Inflict(const std::string& what, std::function<void()> undo, Duration at_least = {});
   void Crash(Node& node, bool power_lost);
   [[nodiscard]] bool MayDamage(Node& host);
   [[nodiscard]] bool VictimRecovered() const;
