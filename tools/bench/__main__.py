@@ -15,6 +15,7 @@ from .full_size import LATENCY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
 from .large_tenants import LARGE_TENANT_CASES
+from .limping import LIMPING_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .neighbours import NEIGHBOUR_CASES
@@ -41,12 +42,13 @@ CASES: dict[str, Case] = {
     **METRICS_FLEET_CASES,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
+    **LIMPING_CASES,
     **TENANT_CASES,
     **NEIGHBOUR_CASES,
     **OPERATOR_CASES,
 }
 
-GROUPS = {"full-size": [*LATENCY_CASES]}
+GROUPS = {"limping": [*LIMPING_CASES], "full-size": [*LATENCY_CASES]}
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9)

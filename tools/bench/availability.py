@@ -5,9 +5,7 @@ Every tenant has a connection of its own, and the longest pause of any is report
 """
 
 import contextlib
-import os
 import signal
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -59,32 +57,6 @@ def failover(tenants: int, fault: signal.Signals) -> Case:
     return run
 
 
-def limping_host(setting: Setting) -> Figures:
-    """One host of four runs for a tenth of the time, under 25 tenants."""
-    with loaded_fleet(setting, 25, hosts=4, direct=False) as (cluster, load):
-        pid, over = cluster.node("host-0")["pid"], threading.Event()
-
-        def limp() -> None:
-            while not over.wait(0.01):
-                os.kill(pid, signal.SIGSTOP)
-                time.sleep(0.09)
-                os.kill(pid, signal.SIGCONT)
-
-        def write_p99(seconds: int) -> float:
-            load.begin("run", seconds=seconds, **STEADY)
-            return float(load.end("run", may_fail=True)["writes"]["p99_ms"])
-
-        before = write_p99(10)
-        with ThreadPoolExecutor() as background:
-            background.submit(limp)
-            try:
-                first, later = write_p99(5), write_p99(10)
-            finally:
-                over.set()
-    return {"write p99, before (ms)": before, "in the first 5 s (ms)": first,
-            "in the next 10 s (ms)": later}
-
-
 def pauses_during(load: Load, operation: Callable[[], None]) -> Figures:
     calm = load.take("run", seconds=5, **STEADY)
     outcomes = []
@@ -134,7 +106,6 @@ AVAILABILITY_CASES = {
     **{f"{name}-{tenants}": failover(tenants, fault) for tenants in (300, 1000, 3000)
        for name, fault in (("kill", signal.SIGKILL), ("freeze", signal.SIGSTOP))},
     "move": move,
-    "limping-host": limping_host,
     "restart-300": rolling_restart(300),
     "restart-3000": rolling_restart(3000),
 }

@@ -19,6 +19,8 @@ ETCD = [f"etcd-{i}" for i in range(3)]
 NODES = HOSTS + WORKERS + ETCD
 
 PASSWORD = "fault-run"
+# So little memory that flushes pile up runs, and the pool has merges to do.
+SMALL = ("--memory", "2MiB", "--cache", "1MiB")
 STARTS_BEFORE_UPGRADE = 3  # So that the two builds meet many faults together.
 CRASH = re.compile(r".*(Sanitizer|runtime error:|neap: bug at|terminate called).*")
 # Nothing outlives the thread that started it, even if the run is killed.
@@ -31,7 +33,7 @@ class CommandFailed(Exception):
 
 class Cluster:
     def __init__(self, build: Path, folder: Path, network: Loopback, port: int,
-                 earlier_build: Path | None = None) -> None:
+                 earlier_build: Path | None = None, sizes: tuple[str, ...] = SMALL) -> None:
         self.program = str(build / "neap")
         self.earlier_program = str((earlier_build or build) / "neap")
         self.starts: Counter[str] = Counter()
@@ -41,14 +43,16 @@ class Cluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.machines = {node: network.add(node) for node in NODES}
         (folder / "logs").mkdir()
-        # So little memory that flushes pile up runs, and the pool has merges to do.
+        self.library = folder / "ailing_disk.so"
+        subprocess.run(["clang-19", "-shared", "-fPIC", "-o", self.library,
+                        Path(__file__).with_name("ailing_disk.c")], check=True)
         subprocess.run([self.earlier_program, "init", "--dir", str(self.file.parent),
                         "--port", str(port),
                         "--hosts", ",".join(f"{self.machines[host]}@{host}" for host in HOSTS),
                         "--workers", ",".join(self.machines[node] for node in WORKERS),
                         "--etcd", ",".join(self.machines[node] for node in ETCD),
-                        "--data", str(folder / "data"), "--memory", "2MiB", "--cache", "1MiB",
-                        "--no-client-tls"], stdout=subprocess.DEVNULL, check=True)
+                        "--data", str(folder / "data"), *sizes, "--no-client-tls"],
+                       stdout=subprocess.DEVNULL, check=True)
         nodes = json.loads(self.file.read_text())["nodes"]
         self.clients: list[str] = [node["client"] for node in nodes if node["role"] == "host"]
 
@@ -57,6 +61,16 @@ class Cluster:
 
     def log(self, node: str) -> Path:
         return self.folder / "logs" / f"{node}.log"
+
+    def ailment(self, node: str) -> Path:
+        """See ailing_disk.c."""
+        return self.folder / f"{node}.ailment"
+
+    def environment(self, node: str) -> dict[str, str]:
+        return os.environ | {
+            "NEAP_DUMPABLE": "true",  # To look at its open files.
+            "NEAP_AILMENT": str(self.ailment(node)), "LD_PRELOAD": str(self.library),
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
 
     def start(self, node: str, program: str | None = None) -> None:
         self.reap(node)
@@ -68,7 +82,7 @@ class Cluster:
             self.processes[node] = subprocess.Popen(
                 [*self.network.prefix(node), *MORTAL, program, "serve", node.split("-")[0],
                  "--config", str(config)], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                env=os.environ | {"NEAP_DUMPABLE": "true"},  # To look at its open files.
+                env=self.environment(node),
                 start_new_session=True)  # Or a paused node gets SIGHUP when its shell exits.
 
     def send(self, node: str, number: signal.Signals) -> None:
@@ -97,9 +111,8 @@ class Cluster:
             if crash := CRASH.search(self.log(node).read_text(errors="replace")):
                 raise Broken(f"{node} crashed: {crash[0]}")
 
-    def neap(self, *words: object, kill_after: float = 150) -> Any:
-        """Runs an operator's command, and returns its JSON."""
-        command = [self.program, *map(str, words), "--json", "--cluster", str(self.file)]
+    def run(self, *words: object, kill_after: float = 150) -> subprocess.CompletedProcess[str]:
+        command = [self.program, *map(str, words), "--cluster", str(self.file)]
         try:
             done = subprocess.run([*MORTAL, *command], stdin=subprocess.DEVNULL,
                                   capture_output=True, text=True, timeout=kill_after)
@@ -107,6 +120,11 @@ class Cluster:
             raise CommandFailed(f"killed after {kill_after:.3f} s") from None
         if done.returncode not in (0, 1) or CRASH.search(done.stderr):
             raise Broken(f"`{' '.join(command)}` ended with {done.returncode}: {done.stderr}")
+        return done
+
+    def neap(self, *words: object, kill_after: float = 150) -> Any:
+        """Runs an operator's command, and returns its JSON."""
+        done = self.run(*words, "--json", kill_after=kill_after)
         if done.returncode != 0:
             raise CommandFailed(done.stderr.strip().rpartition("\n")[2])
         return json.loads(done.stdout)

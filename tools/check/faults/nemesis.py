@@ -10,12 +10,15 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from . import limps
 from .cluster import ETCD, HOSTS, NODES, WORKERS, Cluster, CommandFailed
 from .network import Namespaces
 from .record import Record
 
 # Within a lease, around a failover, and past the longest timeouts.
 LONGEST_S = (0.5, 2, 2, 5, 12)
+# Long enough for a host to step aside.
+LIMP_S = (6, 12)
 
 
 class Nemesis:
@@ -26,6 +29,7 @@ class Nemesis:
         self.random = random.Random()
         self.undos: list[tuple[float, str, Callable[[], None]]] = []
         self.held: set[str] = set()  # Down or paused.
+        self.lame: set[str] = set()
         self.victim: str | None = None
         self.flipped: Path | None = None
         # When each host last got an old disk, which may hold what it had already purged.
@@ -33,10 +37,12 @@ class Nemesis:
         self.faults: list[Callable[[], None]] = [
             self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host, self.harm_worker,
             self.harm_etcd, self.kill_etcd_majority, self.kill_all, self.empty_disk,
-            self.roll_back_disk, self.roll_back_in_outage, self.flip_bit]
+            self.roll_back_disk, self.roll_back_in_outage, self.flip_bit,
+            self.slow_disk, self.slow_processor]
         if isinstance(cluster.network, Namespaces):
             self.faults += [self.isolate_host, self.cut_from_hosts, self.cut_one_way,
-                            self.cut_from_etcd, self.split_cluster, self.isolate_other]
+                            self.cut_from_etcd, self.split_cluster, self.isolate_other,
+                            self.delay_packets, self.lose_packets]
 
     def storm(self, seconds: float, gap_s: float) -> None:
         """Deals the faults like cards, so that each comes once before any comes twice."""
@@ -65,8 +71,9 @@ class Nemesis:
             undo()
             self.record.say(f"FAULT ends: {what}")
 
-    def inflict(self, kind: str, nodes: str, undo: Callable[[], None]) -> None:
-        lasts = self.random.uniform(0, self.random.choice(LONGEST_S))
+    def inflict(self, kind: str, nodes: str, undo: Callable[[], None],
+                between_s: tuple[float, float] | None = None) -> None:
+        lasts = self.random.uniform(*(between_s or (0, self.random.choice(LONGEST_S))))
         self.record.say(f"FAULT {kind}: {nodes}, for {lasts:.3f} s")
         self.record.count(f"faults: {kind}")
         self.undos.append((time.time() + lasts, f"{kind}: {nodes}", undo))
@@ -104,6 +111,30 @@ class Nemesis:
 
     def pause_host(self) -> None:
         self.strike("host paused", signal.SIGSTOP, [self.any_host()])
+
+    def limp(self, kind: str, begin: Callable[[Cluster, str], limps.Cure]) -> None:
+        if (host := self.any_host()) in self.lame | self.held:
+            return
+        self.lame.add(host)
+        cure = begin(self.cluster, host)
+
+        def undo() -> None:
+            self.lame.remove(host)
+            cure()
+
+        self.inflict(kind, host, undo, LIMP_S)
+
+    def slow_disk(self) -> None:
+        self.limp("disk slow", limps.slow_disk)
+
+    def slow_processor(self) -> None:
+        self.limp("host stuttering", limps.stutter)
+
+    def delay_packets(self) -> None:
+        self.limp("packets delayed", limps.delay)
+
+    def lose_packets(self) -> None:
+        self.limp("packets lost", limps.lose)
 
     def harm(self, role: str, nodes: list[str]) -> None:
         what, number = self.random.choice([("killed", signal.SIGKILL), ("paused", signal.SIGSTOP),

@@ -3,6 +3,9 @@
 import ctypes
 import os
 import subprocess
+from collections.abc import Callable
+
+from .line import BadLine
 
 CLONE_NEWNET = 0x40000000
 
@@ -28,13 +31,22 @@ class Namespaces(Loopback):
     SUBNET = "198.18.0"  # Set aside for testing, by RFC 2544.
 
     def __init__(self) -> None:
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        self.home = os.open("/proc/self/ns/net", os.O_RDONLY)
+        call_libc("unshare", CLONE_NEWNET)
         self.keepers: dict[str, subprocess.Popen[bytes]] = {}
         self.addresses: dict[str, str] = {}
         self.cuts: list[tuple[str, str]] = []
-        feed(["ip", "-batch", "-"], "link set lo up", "link add hub up type bridge",
+        feed(["ip", "-batch", "-"], "link set lo up",
+             # Left alone, it would take the address of one of its ports, which come and go.
+             "link add hub address 02:00:00:00:00:01 up type bridge",
              f"address add {self.SUBNET}.254/24 dev hub")
+
+    def close(self) -> None:
+        """Moves this process back."""
+        for keeper in self.keepers.values():
+            keeper.communicate()
+        call_libc("setns", self.home, CLONE_NEWNET)
+        os.close(self.home)
 
     def add(self, node: str) -> str:
         keeper = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
@@ -62,6 +74,22 @@ class Namespaces(Loopback):
             self.cuts.remove(link)
         self.filter(links)
 
+    def impair(self, node: str, delay_s: float, loss: float) -> Callable[[], None]:
+        """Puts a bad line between the node and the bridge, and returns what takes it out."""
+        near, far, side = (f"{node}-{part}" for part in ("near", "far", "side"))
+        line = BadLine(near, far, delay_s, loss)
+        feed(["ip", "-batch", "-"], f"link add {side} up type bridge",
+             f"link set {near} master {side} up", f"link set {far} master hub up")
+        line.start()
+        feed(["ip", "-batch", "-"], f"link set {node} master {side}")
+
+        def mend() -> None:
+            feed(["ip", "-batch", "-"], f"link set {node} master hub")
+            line.close()
+            feed(["ip", "-batch", "-"], f"link delete {side}")
+
+        return mend
+
     def filter(self, changed: list[tuple[str, str]]) -> None:
         # On arrival, so that the sender's kernel learns nothing.
         for node in {receiver for _, receiver in changed}:
@@ -69,6 +97,11 @@ class Namespaces(Loopback):
                  "add chain ip faults input { type filter hook input priority 0; }",
                  *(f"add rule ip faults input ip saddr {self.addresses[sender]} drop"
                    for sender, receiver in self.cuts if receiver == node))
+
+
+def call_libc(function: str, *arguments: int) -> None:
+    if getattr(ctypes.CDLL(None, use_errno=True), function)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
 def feed(command: list[str], *lines: str) -> None:
