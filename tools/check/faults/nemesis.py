@@ -195,7 +195,8 @@ class Nemesis:
         """Waits a while for the last victim to recover."""
         host = self.any_host()
         patience = time.time() + max(LONGEST_S)
-        while host in self.held or not (self.victim is None or self.recovered()):
+        # One that stutters would not hold still for its disk to be copied.
+        while host in self.held | self.lame or not (self.victim is None or self.recovered()):
             if time.time() > patience:
                 return None
             self.wait(0.3)
