@@ -30,7 +30,7 @@ class File {
 
   // Returns fewer bytes only at the end of the file.
   virtual Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, Lane lane) = 0;
-  // All the bytes, if they can be had without waiting for the device.
+  // All the bytes, if they can be had without waiting for the device. An annex may call it.
   virtual std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) = 0;
 
   virtual Task<Result<>> Write(std::uint64_t offset, Bytes bytes, Lane lane) = 0;

@@ -10,8 +10,10 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "io/annex.h"
 
 namespace neap::io {
 
@@ -53,6 +55,12 @@ class Stream {
   [[nodiscard]] virtual bool broken() const { return false; }
   // Drops the unsent bytes and the connection, rather than going on with them once destroyed.
   virtual void Abort() {}
+
+  // For a stream that has received something, from a network that opens annexes. Once detached it
+  // belongs to no loop and calls nobody back. It is attached on an annex, or with null on the main
+  // loop, and must then be started again.
+  virtual void Detach() { NEAP_CHECK(false); }
+  virtual void Attach(Annex* /*annex*/) { NEAP_CHECK(false); }
 };
 
 // Who may connect. Members have proved that they hold the cluster's credentials.
@@ -74,6 +82,11 @@ class Network {
                                                    Accept accept) = 0;
   // The stream takes writes at once. A failure to connect closes it.
   virtual std::unique_ptr<Stream> Dial(const Address& address, Audience audience) = 0;
+
+  // A further loop that its streams can move to.
+  virtual Result<std::unique_ptr<Annex>> OpenAnnex() {
+    return Fail(ErrorKind::kInvalid, "this network's streams cannot be moved");
+  }
 };
 
 }  // namespace neap::io

@@ -31,6 +31,8 @@ class Runtime {
 
   [[nodiscard]] virtual Uptime Now() const = 0;
   [[nodiscard]] virtual Instant WallTime() const = 0;
+  // The processor time that the loop has used.
+  [[nodiscard]] virtual Duration Worked() const = 0;
   [[nodiscard]] virtual Random& random() = 0;
 
   // With no delay, `callback` runs once the events that are ready now have been handled.

@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "os/annex.h"
+
 namespace neap::os {
 namespace {
 
@@ -61,11 +63,12 @@ Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
 class Connection::Handle final : public io::Stream {
  public:
   Handle(Shared& shared, std::unique_ptr<Guard> guard)
-      : connection(owner.emplace_back(shared, std::move(guard))) {}
+      : main(shared), connection(owner.emplace_back(shared, std::move(guard))) {}
 
   ~Handle() override {
+    if (connection.shared_ == nullptr) return;
     connection.closing_ = owner.begin();
-    std::list<Connection>& closing = connection.shared_.closing;
+    std::list<Connection>& closing = connection.shared_->closing;
     closing.splice(closing.end(), owner);
     connection.Linger();
   }
@@ -90,7 +93,12 @@ class Connection::Handle final : public io::Stream {
   }
   [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
+  void Detach() override { connection.Leave(); }
+  void Attach(io::Annex* annex) override {
+    connection.Join(annex == nullptr ? main : dynamic_cast<Annex&>(*annex).connections());
+  }
 
+  Shared& main;
   std::list<Connection> owner;  // Of one, so that it can be spliced.
   Connection& connection;
 };
@@ -117,8 +125,8 @@ std::unique_ptr<io::Stream> Connection::Dial(Shared& shared, const Address& addr
 }
 
 Connection::Connection(Shared& shared, std::unique_ptr<Guard> guard)
-    : shared_(shared), guard_(std::move(guard)), timer_(shared.runtime) {
-  timer_.Set(kHandshakeLimit, [this] {
+    : shared_(&shared), guard_(std::move(guard)), timer_(shared.runtime) {
+  timer_->Set(kHandshakeLimit, [this] {
     scope_.Cancel();
     Break(FromErrno(ETIMEDOUT));
   });
@@ -131,7 +139,7 @@ Task<> Connection::Connect(Address address, io::Audience audience) {
   if (const std::optional<SocketAddress> known = ResolveLocally(*parts)) {
     choices->push_back(*known);
   } else {
-    choices = co_await shared_.resolver.Await([name = *parts] { return Resolve(name); });
+    choices = co_await shared_->resolver.Await([name = *parts] { return Resolve(name); });
   }
   if (!choices) co_return Break(choices.error());
 
@@ -162,8 +170,24 @@ Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audien
 
 void Connection::Attach(Descriptor socket) {
   socket_ = std::move(socket);
-  watch_.emplace(shared_.runtime, socket_.get(),
+  watch_.emplace(shared_->runtime, socket_.get(),
                  [this](std::uint32_t events) { OnEvents(events); });
+}
+
+void Connection::Leave() {
+  NEAP_CHECK(state_ == State::kOpen || state_ == State::kBroken);
+  watch_.reset();
+  timer_.reset();
+  receiver_ = nullptr;
+  paused_ = false;
+  shared_ = nullptr;
+}
+
+void Connection::Join(Shared& shared) {
+  shared_ = &shared;
+  timer_.emplace(shared.runtime);
+  Attach(Descriptor(std::move(socket_)));
+  UpdateWatch();
 }
 
 void Connection::OnConnected() {
@@ -175,7 +199,7 @@ void Connection::OnConnected() {
 
 void Connection::OnEstablished() {
   state_ = State::kOpen;
-  if (!closing_) timer_.Clear();
+  if (!closing_) timer_->Clear();
   WrapSome();
 }
 
@@ -211,13 +235,14 @@ void Connection::UpdateWatch() {
 
 void Connection::Receive() {
   if (guard_ && state_ == State::kShakingHands) {
-    if (shared_.handshake_steps == kHandshakeStepsPerTurn) return;  // epoll will say so again.
-    if (shared_.handshake_steps++ == 0) {
-      shared_.next_turn.Set(Duration::zero(), [&shared = shared_] { shared.handshake_steps = 0; });
+    if (shared_->handshake_steps == kHandshakeStepsPerTurn) return;  // epoll will say so again.
+    if (shared_->handshake_steps++ == 0) {
+      shared_->next_turn.Set(Duration::zero(),
+                             [&shared = *shared_] { shared.handshake_steps = 0; });
     }
   }
   std::span<char> room = receiver_ != nullptr ? receiver_->Room() : std::span<char>();
-  if (room.empty()) room = {shared_.wire.get(), kReadBytes};
+  if (room.empty()) room = {shared_->wire.get(), kReadBytes};
   const std::size_t appetite = receiver_ != nullptr ? receiver_->appetite_bytes() : SIZE_MAX;
   const ssize_t count =
       recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
@@ -238,7 +263,7 @@ void Connection::Deliver(std::string_view wire) {
   Result<std::string_view> plain = wire;
   if (guard_) {
     std::string reply;
-    plain = guard_->Unwrap(wire, {shared_.scratch.get(), kScratchBytes}, reply);
+    plain = guard_->Unwrap(wire, {shared_->scratch.get(), kScratchBytes}, reply);
     if (!reply.empty()) Send(Bytes(std::move(reply)));
     if (!plain) return Break(plain.error());
     if (state_ == State::kShakingHands && guard_->established()) OnEstablished();
@@ -328,7 +353,7 @@ void Connection::Break(Error why) {
 
 // From a timer, because the user may be in the middle of a call.
 void Connection::ReportClosed() {
-  timer_.Set(Duration::zero(), [this] {
+  timer_->Set(Duration::zero(), [this] {
     if (receiver_ != nullptr) std::exchange(receiver_, nullptr)->OnClosed(*ended_);
   });
 }
@@ -336,8 +361,8 @@ void Connection::ReportClosed() {
 void Connection::Linger() {
   receiver_ = nullptr;
   const bool useless = state_ == State::kBroken || (state_ != State::kOpen && held_.empty());
-  lingers_ = !useless && (unsent_bytes_ > 0 || shared_.lingering < kMostLingering);
-  shared_.lingering += lingers_ ? 1 : 0;
+  lingers_ = !useless && (unsent_bytes_ > 0 || shared_->lingering < kMostLingering);
+  shared_->lingering += lingers_ ? 1 : 0;
   DestroyAfter(lingers_ ? kLingerLimit : Duration::zero());
   WindDown();
   UpdateWatch();
@@ -355,9 +380,9 @@ void Connection::WindDown() {
 }
 
 void Connection::DestroyAfter(Duration delay) {
-  timer_.Set(delay, [this] {
-    shared_.lingering -= lingers_ ? 1 : 0;
-    shared_.closing.erase(*closing_);
+  timer_->Set(delay, [this] {
+    shared_->lingering -= lingers_ ? 1 : 0;
+    shared_->closing.erase(*closing_);
   });
 }
 

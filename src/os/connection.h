@@ -50,6 +50,9 @@ class Connection final {
 
   enum class State : std::uint8_t { kConnecting, kShakingHands, kOpen, kBroken };
 
+  void Leave();
+  void Join(Shared& shared);
+
   Task<> Connect(Address address, io::Audience audience);
   Task<Result<>> TryConnect(SocketAddress address, io::Audience audience);
   void Attach(Descriptor socket);
@@ -75,7 +78,7 @@ class Connection final {
   void WindDown();
   void DestroyAfter(Duration delay);
 
-  Shared& shared_;
+  Shared* shared_;  // Null between two loops.
   std::unique_ptr<Guard> guard_;
   Descriptor socket_;
   std::optional<Watch> watch_;
@@ -96,7 +99,8 @@ class Connection final {
   std::size_t unsent_bytes_ = 0;
 
   Signal writable_;
-  io::Timer timer_;  // For the handshake, then for reporting a failure, then for lingering.
+  // For the handshake, then for reporting a failure, then for lingering.
+  std::optional<io::Timer> timer_;
   Scope scope_;
 };
 

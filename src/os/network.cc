@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/annex.h"
 #include "os/credentials.h"
 #include "os/proof.h"
 
@@ -100,6 +101,11 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
   return Connection::Dial(shared_, address, audience,
                           MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
+}
+
+Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
+  NEAP_LET(Runtime::Descriptors descriptors, Runtime::Descriptors::Open());
+  return std::make_unique<Annex>(shared_.runtime, std::move(descriptors));
 }
 
 std::unique_ptr<io::Stream> Network::DialServer(const Address& address, bool tls) {

@@ -21,6 +21,7 @@ class Network final : public io::Network {
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
                                                Accept accept) override;
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
+  Result<std::unique_ptr<io::Annex>> OpenAnnex() override;
 
   // To a server that is not a node, such as etcd. With TLS, both sides show their certificates.
   std::unique_ptr<io::Stream> DialServer(const Address& address, bool tls);

@@ -42,11 +42,21 @@ std::size_t CoreCount() {
   return CPU_COUNT(&allowed);
 }
 
-Runtime::Runtime()
+Result<Runtime::Descriptors> Runtime::Descriptors::Open() {
+  Descriptors opened{Descriptor(epoll_create1(EPOLL_CLOEXEC)),
+                     Descriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
+                     Descriptor(eventfd(0, EFD_CLOEXEC))};
+  if (opened.epoll && opened.alarm && opened.doorbell) return opened;
+  return Refused("start", "an event loop");
+}
+
+Runtime::Runtime() : Runtime(Descriptors::Open().value_or(Descriptors{})) {}
+
+Runtime::Runtime(Descriptors descriptors)
     : random_(Seed()),
-      epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
-      doorbell_(eventfd(0, EFD_CLOEXEC)),
+      epoll_(std::move(descriptors.epoll)),
+      alarm_(std::move(descriptors.alarm)),
+      doorbell_(std::move(descriptors.doorbell)),
       compute_(AddPool("compute", CoreCount(), Urgency::kBackground)) {
   // These two only end the wait. Being edge-triggered, they never need to be read.
   for (const int descriptor : {alarm_.get(), doorbell_.get()}) {
@@ -69,6 +79,8 @@ void Runtime::Run(Task<> task) {
 Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
 
 Instant Runtime::WallTime() const { return Instant(ReadClock(CLOCK_REALTIME)); }
+
+Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
 
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
@@ -98,15 +110,21 @@ void Runtime::Post(Callback callback) {
   if (first) eventfd_write(doorbell_.get(), 1);
 }
 
-void Runtime::Turn() {
+int Runtime::AwaitEvents() {
   const bool busy = timers_.has_immediate();
   if (!busy) ArmAlarm();
+  for (Door* door : doors_) door->Open();
   const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), busy ? 0 : -1);
-  if (count < 0) {
-    // Woken from SIGSTOP. What arrived meanwhile must be seen before any timeout is.
-    NEAP_CHECK(errno == EINTR);
-    return;
-  }
+  NEAP_CHECK(count >= 0 || errno == EINTR);
+  for (Door* door : doors_) door->BeginToShut();
+  for (Door* door : doors_) door->FinishShutting();
+  return count;
+}
+
+void Runtime::Turn() {
+  const int count = AwaitEvents();
+  // Woken from SIGSTOP. What arrived meanwhile must be seen before any timeout is.
+  if (count < 0) return;
 
   const Uptime began = Now();
   for (unhandled_ = std::span(events_).first(count); !unhandled_.empty();) {

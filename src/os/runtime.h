@@ -16,6 +16,7 @@
 #include "base/histogram.h"
 #include "io/runtime.h"
 #include "os/descriptor.h"
+#include "os/door.h"
 #include "os/thread_pool.h"
 #include "os/timers.h"
 
@@ -26,7 +27,16 @@ namespace neap::os {
 
 class Runtime final : public io::Runtime {
  public:
+  struct Descriptors {
+    static Result<Descriptors> Open();
+
+    Descriptor epoll;
+    Descriptor alarm;
+    Descriptor doorbell;
+  };
+
   Runtime();
+  explicit Runtime(Descriptors descriptors);
   ~Runtime() override;
 
   // Runs the loop until `task` ends.
@@ -41,6 +51,7 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Duration Worked() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId ScheduleLast(Callback callback) override { return timers_.AddLast(std::move(callback)); }
@@ -58,10 +69,15 @@ class Runtime final : public io::Runtime {
   // Has the loop call `callback`. The only method that other threads may use.
   void Post(Callback callback);
 
+  // It is open only while the loop waits for events.
+  void AddDoor(Door& door) { doors_.push_back(&door); }
+  void RemoveDoor(Door& door) { std::erase(doors_, &door); }
+
  private:
   friend class Watch;
 
   void Turn();
+  int AwaitEvents();
   void ArmAlarm();
   void RunPosted();
 
@@ -75,6 +91,7 @@ class Runtime final : public io::Runtime {
   std::list<ThreadPool> pools_;
   Timers timers_;
   Histogram turn_times_;
+  std::vector<Door*> doors_;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;

@@ -8,6 +8,13 @@
 
 namespace neap::os {
 
+void BeginThread(const std::string& name) {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  pthread_setname_np(pthread_self(), name.c_str());
+}
+
 ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Urgency urgency)
     : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads), urgency_(urgency) {}
 
@@ -33,10 +40,7 @@ void ThreadPool::Submit(Callback work, Callback done) {
 }
 
 void ThreadPool::Serve() {
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, nullptr);  // Signals are the loop's to handle.
-  pthread_setname_np(pthread_self(), name_.c_str());
+  BeginThread(name_);
   const sched_param none{};
   if (urgency_ == Urgency::kBackground) pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
 

@@ -18,6 +18,9 @@ namespace neap::os {
 
 class Runtime;
 
+// Names the calling thread, and leaves signals to the main loop.
+void BeginThread(const std::string& name);
+
 // A thread that wakes for background work does not interrupt the one that is running on its core,
 // which is often the loop that woke it. It gets the same share of the core in the long run.
 enum class Urgency : std::uint8_t { kPrompt, kBackground };

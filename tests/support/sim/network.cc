@@ -33,6 +33,9 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] bool broken() const { return broken_; }
 
+  void Detach();
+  void Attach(const Annex* annex) { annex_ = annex; }
+
   // The owner let go, or its process ended.
   void Close();
   void Crash(bool power_lost);
@@ -53,6 +56,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
 
   [[nodiscard]] Timeline& timeline() const { return home_.runtime_.timeline(); }
   [[nodiscard]] Duration Lag() const { return home_.conditions_.latency.Draw(timeline().random()); }
+  [[nodiscard]] Duration stuck_for() const { return annex_ != nullptr ? annex_->stuck_for() : 0us; }
   void Later(Duration delay, std::function<void(Socket&)> action);
   void Join(const Fabric::Port& port);
   void Send(Bytes bytes, std::string why_closed = {});
@@ -64,6 +68,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   Network& home_;
   std::shared_ptr<Socket> peer_;  // Until this end closes or breaks.
   const Network* sender_ = nullptr;
+  const Annex* annex_ = nullptr;
   io::Stream::Receiver* receiver_ = nullptr;
   bool paused_ = false;
   bool closed_ = false;
@@ -87,6 +92,8 @@ class Network::Stream final : public io::Stream {
 
   void Start(Receiver& receiver) override { socket_->Start(receiver); }
   void PauseReceiving(bool paused) override { socket_->PauseReceiving(paused); }
+  void Detach() override { socket_->Detach(); }
+  void Attach(io::Annex* annex) override { socket_->Attach(dynamic_cast<Annex*>(annex)); }
   void Write(Bytes bytes) override {
     if (!runtime_.ending() && !bytes.empty()) socket_->Write(std::move(bytes));
   }
@@ -137,6 +144,13 @@ void Network::Socket::Join(const Fabric::Port& port) {
 void Network::Socket::Start(io::Stream::Receiver& receiver) {
   receiver_ = &receiver;
   Expect();
+  NoteProgress();
+}
+
+void Network::Socket::Detach() {
+  annex_ = nullptr;
+  receiver_ = nullptr;
+  paused_ = false;
 }
 
 void Network::Socket::PauseReceiving(bool paused) {
@@ -180,7 +194,7 @@ void Network::Socket::Enqueue(Segment segment) {
 
 void Network::Socket::Close() {
   closed_ = true;
-  receiver_ = nullptr;
+  Detach();
   inbound_.clear();
   inbound_bytes_ = 0;
   if (peer_) Send({}, "the other side closed the connection");
@@ -218,7 +232,7 @@ void Network::Socket::Break(Duration delay, std::string why) {
 void Network::Socket::Expect() {
   if (expecting_ || receiver_ == nullptr || paused_ || inbound_.empty()) return;
   expecting_ = true;
-  home_.runtime_.After(inbound_.front().arrives - timeline().now(),
+  home_.runtime_.After(std::max(inbound_.front().arrives - timeline().now(), stuck_for()),
                        [self = shared_from_this()] { self->Receive(); });
 }
 
@@ -226,7 +240,7 @@ void Network::Socket::Receive() {
   expecting_ = false;
   if (receiver_ == nullptr || paused_ || inbound_.empty()) return;
   if (sender_ != nullptr && !sender_->Reaches(home_)) return;  // Until Heal.
-  if (inbound_.front().arrives > timeline().now()) return Expect();
+  if (inbound_.front().arrives > timeline().now() || stuck_for() > 0us) return Expect();
   if (inbound_.front().bytes.empty()) {
     const Error why{ErrorKind::kUnknown, std::move(inbound_.front().why_closed)};
     inbound_.clear();

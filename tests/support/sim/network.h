@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/network.h"
+#include "sim/annex.h"
 #include "sim/runtime.h"
 
 namespace neap::sim {
@@ -45,7 +46,11 @@ class Network final : public io::Network {
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
                                                Accept accept) override;
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
+  Result<std::unique_ptr<io::Annex>> OpenAnnex() override {
+    return std::make_unique<Annex>(runtime_, annexes_);
+  }
 
+  [[nodiscard]] const std::vector<Annex*>& annexes() const { return annexes_; }
   [[nodiscard]] Conditions& conditions() { return conditions_; }
 
   // Holds up what this machine sends to `to`, and new connections between them in both directions.
@@ -84,6 +89,7 @@ class Network final : public io::Network {
   bool powered_ = true;
   std::set<const Network*> cut_to_;
   std::vector<std::weak_ptr<Socket>> sockets_;
+  std::vector<Annex*> annexes_;
 };
 
 }  // namespace neap::sim

@@ -21,6 +21,14 @@ Uptime Runtime::Now() const {
 
 Instant Runtime::WallTime() const { return kGenesis + timeline_.now() + clock_error_; }
 
+Duration Runtime::Worked() const { return worked_ + Scale(timeline_.now() - loaded_at_, load_); }
+
+void Runtime::SetLoad(double load) {
+  worked_ = Worked();
+  loaded_at_ = timeline_.now();
+  load_ = load;
+}
+
 io::Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   // Rounded up, so that no timer fires early by this machine's clock.
   if (drift_ != 0 && delay > 0us && delay < 24h * 365) delay = Scale(delay, 1 / (1 + drift_)) + 2us;

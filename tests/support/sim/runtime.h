@@ -15,6 +15,7 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Duration Worked() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
   TimerId ScheduleLast(Callback callback) override { return Schedule({}, std::move(callback)); }
@@ -34,6 +35,8 @@ class Runtime final : public io::Runtime {
   [[nodiscard]] bool paused() const { return threads_.paused; }
   // Simulated work takes no time, but for this: one turn of the loop, while other threads run on.
   void Work(Duration length);
+  // From now on each of its loops claims to be using this share of a core.
+  void SetLoad(double load);
 
   // Whether the event that is running is this machine's.
   [[nodiscard]] bool acting() const { return timeline_.acting() == &actor_; }
@@ -56,6 +59,9 @@ class Runtime final : public io::Runtime {
   bool ending_ = false;
   Duration clock_error_{};
   double drift_ = 0;
+  double load_ = 0;
+  Duration worked_{};  // By the true time `loaded_at_`.
+  Duration loaded_at_{};
   // The boot clock read `mark_` at the true time `marked_at_`.
   Uptime mark_;
   Duration marked_at_{};
