@@ -81,6 +81,12 @@ class [[nodiscard]] Task {
   }
   T await_resume() { return handle_.promise().Take(); }
 
+  // For a caller that can't wait. Absent if the task would have to.
+  auto RunAtOnce() && {
+    await_suspend(std::noop_coroutine()).resume();
+    return std::move(handle_.promise().value);
+  }
+
  private:
   using Handle = std::coroutine_handle<promise_type>;
   explicit Task(Handle handle) : handle_(handle) {}

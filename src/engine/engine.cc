@@ -9,6 +9,7 @@
 #include "engine/context.h"
 #include "engine/dead_space.h"
 #include "engine/flusher.h"
+#include "engine/glance.h"
 #include "engine/jobs.h"
 #include "engine/memtable.h"
 #include "engine/orphans.h"
@@ -202,6 +203,14 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   // A later primary, whose clock may be behind, must not find the key alive again.
   if (attempt.last_expired() > ToExpiry(journal.logged_time())) return journal.Append({});
   return journal.last().index;
+}
+
+std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock clock,
+                                       Body body) const {
+  engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, depth, clock);
+  const std::optional<Result<>> ran = body(glance).RunAtOnce();
+  if (!ran || !*ran || glance.gave_up()) return std::nullopt;
+  return glance.observed_index();
 }
 
 Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }

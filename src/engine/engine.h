@@ -71,6 +71,11 @@ class Engine {
   // Settings::max_bytes, or else the body's own error.
   Task<Result<LogIndex>> Transact(Intent intent, Body body);
 
+  // The same for a body that only reads, on the terms of engine/glance.h. Absent if it gave up.
+  [[nodiscard]] std::optional<LogIndex> Glance(GlanceDepth depth,
+                                               absl::FunctionRef<std::optional<Instant>()> clock,
+                                               Body body) const;
+
   // Once it succeeds, the manifest's `flushed_index` covers every entry logged before the call.
   // Concurrent calls share the work, and cancelling one does not stop it.
   Task<Result<>> Flush();

@@ -74,20 +74,40 @@ bool Tree::MustNotGuess(const LiveSlice& blind) const {
   return is_blind(Before(blind)) || is_blind(After(blind)) || OwesTopAtStart(blind);
 }
 
-std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {
-  if (slices(family).empty()) return table::Found{};
-  const Route route = Search(family, probe.key);
-  if (!route.arrived || !route.slice->bound) return std::nullopt;
-  for (const LiveTopRun& top : Above(*route.slice)) {
+std::optional<table::Found> Tree::AskLayers(const LiveSlice& slice, auto ask) const {
+  if (!slice.bound) return std::nullopt;
+  for (const LiveTopRun& top : Above(slice)) {
     if (!top.run->is_open()) return std::nullopt;
-    std::optional<table::Found> found = top.run->reader().GetCached(probe);
+    std::optional<table::Found> found = ask(top.run->reader());
     if (!found || found->kind != table::Found::Kind::kNothing) return found;
   }
-  for (const RunRef& run : route.slice->runs) {
-    std::optional<table::Found> found = run->reader().GetCached(probe);
+  for (const RunRef& run : slice.runs) {
+    std::optional<table::Found> found = ask(run->reader());
     if (!found || found->kind != table::Found::Kind::kNothing) return found;
   }
   return table::Found{};
+}
+
+std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {
+  if (slices(family).empty()) return table::Found{};
+  const Route route = Search(family, probe.key);
+  if (!route.arrived) return std::nullopt;
+  return AskLayers(*route.slice, [&](table::Run& run) { return run.GetCached(probe); });
+}
+
+// Search would note the bounds that it works out. This makes do with those that are known.
+std::optional<table::Found> Tree::Glance(FamilyIndex family, const table::Probe& probe,
+                                         table::GlanceDepth depth) const {
+  const std::vector<SliceRef>& all = slices(family);
+  if (all.empty()) return table::Found{};
+  std::size_t low = 0;
+  for (std::size_t high = all.size(); high - low > 1;) {
+    const std::size_t middle = low + (high - low) / 2;
+    const std::optional<std::string_view>& bound = all[middle]->bound;
+    if (!bound) return std::nullopt;
+    (*bound <= probe.key ? low : high) = middle;
+  }
+  return AskLayers(*all[low], [&](const table::Run& run) { return run.Glance(probe, depth); });
 }
 
 Task<Result<table::Found>> Tree::Get(FamilyIndex family, table::Probe probe) {

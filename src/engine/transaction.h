@@ -20,12 +20,14 @@
 #include "engine/listing.h"
 #include "table/cursor.h"
 #include "table/entry.h"
+#include "table/lookup.h"
 #include "table/range_set.h"
 
 namespace neap::engine {
 
 using table::Contents;
 using table::Expiry;
+using table::GlanceDepth;
 using table::KeyRange;
 using table::kMaxKeyBytes;
 using table::kMaxValueBytes;

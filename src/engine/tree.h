@@ -115,6 +115,9 @@ class Tree {
   // What the files say about a key, if that can be had without waiting.
   [[nodiscard]] std::optional<table::Found> GetCached(FamilyIndex family,
                                                       const table::Probe& probe);
+  // Likewise, on the terms of table::Run::Glance.
+  [[nodiscard]] std::optional<table::Found> Glance(FamilyIndex family, const table::Probe& probe,
+                                                   table::GlanceDepth depth) const;
   Task<Result<table::Found>> Get(FamilyIndex family, table::Probe probe);
 
   // `key` must stay valid until the task ends.
@@ -144,6 +147,9 @@ class Tree {
   };
 
   [[nodiscard]] Route Search(FamilyIndex family, std::string_view key) const;
+  // Calls `ask` with the slice's layers until one knows of the key. Absent if one can't say at
+  // once.
+  std::optional<table::Found> AskLayers(const LiveSlice& slice, auto ask) const;
   // The nearest slice, from this one down, that is not blind; or else the first.
   [[nodiscard]] const SliceRef& Anchor(const LiveSlice& slice) const;
   // Whether guessing a blind slice's bound could send a key to the wrong runs.

@@ -31,6 +31,10 @@ class StoredFile : public internal::Linked {
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane);
   // All the bytes, if the file is open and they can be had without waiting.
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size);
+  // The same, for other threads while the loop stands still. It does not keep the file open.
+  [[nodiscard]] std::optional<Bytes> Glance(std::uint64_t offset, std::size_t size) const {
+    return descriptor_ ? descriptor_->ReadCached(offset, size) : std::nullopt;
+  }
 
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
   void set_floor(std::optional<Instant> floor) { floor_ = floor; }

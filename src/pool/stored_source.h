@@ -22,6 +22,9 @@ class StoredSource final : public table::Source {
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
     return file_->ReadCached(offset, size);
   }
+  [[nodiscard]] std::optional<Bytes> Glance(std::uint64_t offset, std::size_t size) const override {
+    return file_->Glance(offset, size);
+  }
   [[nodiscard]] std::optional<FileId> id() const override { return info_.id; }
   void ReportDamage() override { store_.ReportDamage(db_, info_.id); }
 

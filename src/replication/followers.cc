@@ -80,7 +80,15 @@ Task<> Followers::AwaitLease(Uptime at) {
   co_await io::WaitAtMost(context_.runtime, kLeasePause, link->renewed());
 }
 
-Reading Followers::Time() {
+Reading Followers::Time() { return Hear(timekeeper_, context_.links.clock()); }
+
+Reading Followers::PeekTime() const {
+  Timekeeper timekeeper = timekeeper_;
+  WaryClock own = context_.links.clock();
+  return Hear(timekeeper, own);
+}
+
+Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
   if (quorum_ == 1) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
   const Uptime now = context_.runtime.Now();
   boost::container::small_vector<Reading, 4> clocks;
@@ -90,10 +98,11 @@ Reading Followers::Time() {
   // Any other host can be the third witness. A host may have a link to itself, too.
   for (const auto& [host, link] : context_.links.all()) {
     if (clocks.size() != 1) break;
-    if (host == context_.self || Find(host) != nullptr) continue;
+    if (host == context_.self || std::ranges::count(followers_, host, &Follower::name) > 0)
+      continue;
     if (link->channel() != nullptr) clocks.push_back(link->Clock(now));
   }
-  return timekeeper_.Hear(now, context_.links.clock().Read(), {clocks.data(), clocks.size()});
+  return timekeeper.Hear(now, own.Read(), {clocks.data(), clocks.size()});
 }
 
 Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose paced) {

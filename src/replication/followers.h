@@ -40,6 +40,8 @@ class Followers {
   Task<> AwaitLease(Uptime at);
   // The true time lies between these, if at most one clock is wrong.
   [[nodiscard]] Reading Time();
+  // What that would return, without its learning anything.
+  [[nodiscard]] Reading PeekTime() const;
 
   // Returns once every required follower has the files, without suspending after it has checked.
   // Files that were made for the purpose `paced` may take about as long as their making was given.
@@ -48,6 +50,8 @@ class Followers {
   void Wake() { changed_.NotifyAll(); }
 
  private:
+  [[nodiscard]] Reading Hear(Timekeeper& timekeeper, WaryClock& own) const;
+
   Context& context_;
   const Store& store_;
   Follower::Leader& leader_;

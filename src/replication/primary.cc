@@ -101,6 +101,17 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   co_return {};
 }
 
+bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const {
+  if (paused_ || !leased()) return false;
+  const auto clock = [this]() -> std::optional<Instant> {
+    const Reading time = followers_.PeekTime();
+    const Instant now = std::max(time_, time.earliest);
+    return time.latest - now < kClockTolerance ? std::optional(now) : std::nullopt;
+  };
+  const std::optional<LogIndex> observed = engine_.Glance(depth, clock, body);
+  return observed && *observed <= committed();
+}
+
 Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)> work) {
   Requests::Request request;
   chores_.Add(request);

@@ -25,6 +25,9 @@ class Primary final : engine::Journal, Membership::Leader {
   // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
   // failure but kUnknown, its writes never take effect.
   Task<Result<Served>> Serve(engine::Intent intent, engine::Engine::Body body);
+  // Likewise for a read from another thread: see engine/glance.h. Returns whether its result is
+  // safe to tell now. If not, call Serve.
+  [[nodiscard]] bool Glance(engine::GlanceDepth depth, engine::Engine::Body body) const;
   // Likewise for an operator's work on the engine, once the primary has shown that it is current.
   Task<Result<Served>> Use(std::function<Task<Result<>>(engine::Engine&)> work);
 

@@ -56,7 +56,7 @@ void Cache::Slot::Clear() {
 }
 
 bool Cache::WantsWholeBlock(const Slot& slot) const {
-  if (size_bytes_ < budget_bytes_ / 8 * 7) return true;  // There is memory to spare.
+  if (has_room()) return true;
   const Rows::Ref rows = slot.Peek<Rows>();
   if (!rows) return false;
   // Close misses mean that its keys are read together, as in order.

@@ -34,6 +34,13 @@ class Cache {
       if (holds_rows_ != std::is_same_v<Page, Rows>) return nullptr;
       return std::static_pointer_cast<const Page>(page_);
     }
+    // The same, for a glance. It holds no reference, since threads would contend for the count.
+    template <class Page>
+    [[nodiscard]] std::shared_ptr<const Page> Borrow() const {
+      if (holds_rows_ != std::is_same_v<Page, Rows>) return nullptr;
+      return {std::shared_ptr<void>(), static_cast<const Page*>(page_.get())};
+    }
+    void MarkUsed() const { table::MarkUsed(used_); }
 
    private:
     friend class Cache;
@@ -42,7 +49,7 @@ class Cache {
     Cache* cache_ = nullptr;
     std::shared_ptr<const void> page_;
     std::uint32_t size_bytes_ = 0;
-    bool used_ = false;  // Since the clock hand last passed.
+    mutable bool used_ = false;  // Since the clock hand last passed.
     bool holds_rows_ = false;
   };
 
@@ -67,6 +74,7 @@ class Cache {
     Put(slot, page, page->memory_bytes(), std::is_same_v<Page, Rows>);
   }
 
+  [[nodiscard]] bool has_room() const { return size_bytes_ < budget_bytes_ / 8 * 7; }
   // Whether a lookup that missed should cache the whole block, rather than add a row to `slot`.
   [[nodiscard]] bool WantsWholeBlock(const Slot& slot) const;
   void PutRow(Slot& slot, const Probe& probe, const Found& found);

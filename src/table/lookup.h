@@ -22,6 +22,9 @@ struct Probe {
   Meter* meter;  // For the blocks that have to be read.
 };
 
+// How far a glance goes for a block that is not in the cache. See Run::Glance.
+enum class GlanceDepth : std::uint8_t { kCache, kPageCache };
+
 // What one run says about a key.
 struct Found {
   enum class Kind : std::uint8_t {

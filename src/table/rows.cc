@@ -62,7 +62,7 @@ std::optional<Found> Rows::Find(const Ref& rows, const Probe& probe) {
     const Bytes row(rows, rows->encoded(item));
     Decoder decoder(row);
     if (decoder.Take<std::string_view>() != probe.key) continue;
-    item.used = true;
+    MarkUsed(item.used);
     return decoder.Take<Found>();
   }
   return std::nullopt;

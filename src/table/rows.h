@@ -4,6 +4,7 @@
 // lookups as rows. A run never changes, so its rows are never stale.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -14,6 +15,12 @@
 #include "table/lookup.h"
 
 namespace neap::table {
+
+// The one change that a glance makes, so several threads may make it at once.
+inline void MarkUsed(bool& used) {
+  const std::atomic_ref flag(used);
+  if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
+}
 
 // Values are lent out, so adding or dropping rows makes a new one.
 class Rows {

@@ -1,6 +1,7 @@
 #include "table/run.h"
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <utility>
 
@@ -40,22 +41,52 @@ Task<Result<std::shared_ptr<Run>>> Run::Open(std::shared_ptr<Source> source, Cac
 Run::Run(std::shared_ptr<Source> source, Cache& cache, Outline outline)
     : source_(std::move(source)), cache_(cache), outline_(std::move(outline)) {}
 
-std::optional<Found> Run::GetCached(const Probe& probe) {
+std::optional<Found> Run::Follow(const Probe& probe, auto index_at, auto search) const {
   if (!Spans(probe.key)) return Missing(probe.key);
-  const Ref<Index> root = IndexCached(root_line_, root_slot_);
+  const Ref<Index> root = index_at(root_line_, root_slot_);
   if (!root) return std::nullopt;
   const Child* section = Spanning(*root, probe.key);
   if (section == nullptr) return Missing(probe.key);
-  const Ref<Index> index = IndexCached(*section, root->slot(*section));
+  const Ref<Index> index = index_at(*section, root->slot(*section));
   if (!index) return std::nullopt;
   const Child* line = Candidate(*index, probe);
   if (line == nullptr) return Missing(probe.key);
-  Cache::Slot& slot = index->slot(*line);
-  if (std::optional<Found> found = Recall(*line, slot, probe)) return found;
-  const auto stored = source_->ReadCached(line->extent.offset, line->extent.size_bytes);
-  if (!stored) return std::nullopt;
-  Result<Found> found = Learn(*line, slot, *stored, probe);
-  return found ? std::optional(std::move(*found)) : std::nullopt;
+  return search(*line, index->slot(*line));
+}
+
+std::optional<Found> Run::GetCached(const Probe& probe) {
+  const auto search = [&](const Child& line, Cache::Slot& slot) -> std::optional<Found> {
+    if (std::optional<Found> found = Recall(line, slot, probe)) return found;
+    const auto stored = source_->ReadCached(line.extent.offset, line.extent.size_bytes);
+    if (!stored) return std::nullopt;
+    Result<Found> found = Learn(line, slot, *stored, probe);
+    return found ? std::optional(std::move(*found)) : std::nullopt;
+  };
+  return Follow(probe, std::bind_front(&Run::IndexCached, this), search);
+}
+
+std::optional<Found> Run::Glance(const Probe& probe, GlanceDepth depth) const {
+  const auto index_at = [](const Child& /*line*/, const Cache::Slot& slot) {
+    slot.MarkUsed();
+    return slot.Borrow<Index>();
+  };
+  const auto search = [&](const Child& line, const Cache::Slot& slot) -> std::optional<Found> {
+    if (const Ref<Rows> rows = slot.Borrow<Rows>()) {
+      if (std::optional<Found> found = Rows::Find(rows, probe)) return found;
+    } else if (Ref<Block> block = slot.Borrow<Block>()) {
+      if (line.entries < kManyEntries) slot.MarkUsed();
+      return Search(std::move(block), probe.key);
+    }
+    if (depth == GlanceDepth::kCache || cache_.has_room() || line.entries < kManyEntries) {
+      return std::nullopt;
+    }
+    probe.meter->Spend(kBlockBytes);
+    const auto stored = source_->Glance(line.extent.offset, line.extent.size_bytes);
+    if (!stored) return std::nullopt;
+    Result<Found> found = PickFrom(line, *stored, probe.key);
+    return found ? std::optional(std::move(*found)) : std::nullopt;
+  };
+  return Follow(probe, index_at, search);
 }
 
 Task<Result<Found>> Run::Get(Probe probe) {
@@ -109,10 +140,14 @@ Result<Found> Run::Learn(const Child& line, Cache::Slot& slot, const Bytes& stor
     NEAP_LET(Ref<Block> block, Admit<Block>(line, slot, stored));
     return Search(std::move(block), probe.key);
   }
-  NEAP_LET(Found found, Pick(line, stored, outline_.style, probe.key));
-  if (found.kind == Found::Kind::kNothing) found = Missing(probe.key);
+  NEAP_LET(Found found, PickFrom(line, stored, probe.key));
   cache_.PutRow(slot, probe, found);
   return found;
+}
+
+Result<Found> Run::PickFrom(const Child& line, const Bytes& stored, std::string_view key) const {
+  NEAP_LET(Found found, Pick(line, stored, outline_.style, key));
+  return found.kind == Found::Kind::kNothing ? Missing(key) : std::move(found);
 }
 
 bool Run::Spans(std::string_view key) const {

@@ -28,7 +28,8 @@ struct BlockSpan {
   std::uint64_t end = 0;  // The offset at which to ask for the next.
 };
 
-// Holds only its summary; all else is paged through the cache. Used only on the loop.
+// Holds only its summary; all else is paged through the cache. Used only on the loop, but for
+// Glance.
 class Run : public std::enable_shared_from_this<Run> {
  public:
   static Task<Result<std::shared_ptr<Run>>> Open(std::shared_ptr<Source> source, Cache& cache);
@@ -39,6 +40,9 @@ class Run : public std::enable_shared_from_this<Run> {
 
   // The answer, if it can be had without waiting. Otherwise, and on any failure, call Get.
   [[nodiscard]] std::optional<Found> GetCached(const Probe& probe);
+  // Likewise, but it caches nothing, so other threads may call it while the loop stands still. The
+  // value is good until the loop goes on. While the cache has room, misses are left to fill it.
+  [[nodiscard]] std::optional<Found> Glance(const Probe& probe, GlanceDepth depth) const;
   // The run, and the probe's key, must outlive the task.
   Task<Result<Found>> Get(Probe probe);
 
@@ -57,6 +61,8 @@ class Run : public std::enable_shared_from_this<Run> {
   template <class Page>
   using Ref = std::shared_ptr<const Page>;
 
+  // Goes through the pages that `index_at` gives, to the block that `search` is then asked about.
+  std::optional<Found> Follow(const Probe& probe, auto index_at, auto search) const;
   // Null unless it can be had without waiting.
   Ref<Index> IndexCached(const Child& line, Cache::Slot& slot);
   // A Page is an Index or a Block. The caller holds the page that `line` and `slot` belong to.
@@ -71,6 +77,8 @@ class Run : public std::enable_shared_from_this<Run> {
   // Answers from the stored block, and caches either that or the answer.
   Result<Found> Learn(const Child& line, Cache::Slot& slot, const Bytes& stored,
                       const Probe& probe);
+  [[nodiscard]] Result<Found> PickFrom(const Child& line, const Bytes& stored,
+                                       std::string_view key) const;
 
   [[nodiscard]] bool Spans(std::string_view key) const;
   [[nodiscard]] Found Missing(std::string_view key) const;
@@ -80,7 +88,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Cache& cache_;
   const Outline outline_;
   const Child root_line_ = outline_.root_line();
-  Cache::Slot root_slot_;
+  mutable Cache::Slot root_slot_;
 };
 
 }  // namespace neap::table

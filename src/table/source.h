@@ -24,6 +24,11 @@ class Source {
   virtual Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) = 0;
   // All the bytes, if they can be had without waiting.
   virtual std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) = 0;
+  // The same, but it changes nothing, so other threads may call it while the loop stands still.
+  [[nodiscard]] virtual std::optional<Bytes> Glance(std::uint64_t /*offset*/,
+                                                    std::size_t /*size*/) const {
+    return std::nullopt;
+  }
   // Some of its bytes failed a check. Called before a reader returns kDamaged for them.
   virtual void ReportDamage() {}
   // Set for a stored file, which other replicas may have too.
@@ -39,6 +44,9 @@ class MemorySource : public Source {
     co_return Part(offset, size);
   }
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
+    return Part(offset, size);
+  }
+  [[nodiscard]] std::optional<Bytes> Glance(std::uint64_t offset, std::size_t size) const override {
     return Part(offset, size);
   }
 
