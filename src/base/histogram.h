@@ -20,6 +20,11 @@ struct Histogram {
     sum += taken;
   }
 
+  void Add(const Histogram& other) {
+    std::ranges::transform(counts, other.counts, counts.begin(), std::plus());
+    sum += other.sum;
+  }
+
   // One for each bound, which it includes, and one for all that is longer.
   std::vector<std::uint64_t> counts = std::vector<std::uint64_t>(kBounds.size() + 1);
   Duration sum{};

@@ -60,7 +60,9 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
       router_(replicas_, shares_),
       peers_(runtime, handlers_),
       tenants_(runtime, router_, shares_,
-               {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants}) {
+               {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants,
+                .max_desks = options_.cores > 1 ? options_.cores : 0,
+                .restless = options_.restless}) {
   engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {
     engines_.counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
     rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});

@@ -32,6 +32,8 @@ struct Options {
   std::optional<std::uint64_t> open_file_limit;                      // The process's.
   catalog::ClusterId cluster{};
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
+  std::size_t cores = 1;
+  bool restless = false;  // See redis::Server::Options.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -49,6 +51,7 @@ class Host {
   Task<> HandOver();
 
   [[nodiscard]] HostReport Report();
+  [[nodiscard]] redis::DeskCounters desk_counters() const { return tenants_.desk_counters(); }
   [[nodiscard]] replication::Replicas& replicas() { return replicas_; }
 
  private:

@@ -131,6 +131,23 @@ Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
   co_return whereabouts;
 }
 
+bool Router::Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
+                    std::string& out) const {
+  replication::Replica* const replica = replicas_.Find(db);
+  if (replica == nullptr || replica->primary() == nullptr) return false;
+  const catalog::Database& record = replica->record();
+  // Rations can be spent only on the loop.
+  if (record.dropped || record.settings.max_operations_per_s > 0) return false;
+  if (Revoked(batch.login, record, context_.runtime.WallTime())) return false;
+  return replica->primary()->Glance(depth, [&](engine::Transaction& transaction) {
+    return redis::Execute(batch, transaction, out);
+  });
+}
+
+void Router::OnGlanced(DbId db) {
+  if (replication::Primary* const primary = replicas_.PrimaryOf(db)) primary->OnGlanced();
+}
+
 Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std::string& out) {
   const std::shared_ptr<Route>& route = tenant.route();
   const DbId id = route->record.id;

@@ -31,6 +31,9 @@ class Router final : public redis::Backend {
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
   Task<Result<redis::Whereabouts>> Locate(std::string database) override;
+  [[nodiscard]] bool Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
+                            std::string& out) const override;
+  void OnGlanced(DbId db) override;
 
  private:
   class Tenant;

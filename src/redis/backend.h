@@ -70,6 +70,13 @@ class Backend {
                                                       std::string password) = 0;
   virtual Task<Result<Whereabouts>> Locate(std::string database) = 0;
 
+  // As Tenant::Run, for a batch that only reads, during an annex's visit. Returns false if it can't
+  // be answered here and at once, and `out` is then of no use.
+  [[nodiscard]] virtual bool Glance(DbId db, const Batch& batch, engine::GlanceDepth depth,
+                                    std::string& out) const = 0;
+  // Glances leave no trace, so the loop is told of them afterwards, many at a time.
+  virtual void OnGlanced(DbId db) = 0;
+
  protected:
   ~Backend() = default;
 };

@@ -20,8 +20,8 @@ bool Seat::MayJoin(const std::string& tenant) const {
   const std::size_t logged_in = commons_.counters.connections - commons_.guests.size();
   const std::size_t held = found->second.connections;
   const auto share = [&](std::size_t all) { return tenancy::FairShare(all, logged_in, held); };
-  const auto [max_connections, descriptors] = commons_.options;
-  if (held < std::min(share(max_connections), share(descriptors) / 2 * 3)) return true;
+  const Server::Options& most = commons_.options;
+  if (held < std::min(share(most.max_connections), share(most.descriptors) / 2 * 3)) return true;
   found->second.share->account->NoteRefusal(tenancy::Want::kConnections);
   return false;
 }

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "redis/cursors.h"
+#include "redis/desks.h"
 #include "redis/limits.h"
 #include "redis/server.h"
 #include "tenancy/shares.h"
@@ -37,6 +38,7 @@ struct Commons {
   bool draining = false;
 
   Counters counters;
+  Desks desks{runtime, backend, counters, options};
   Cursors cursors{runtime, shares};
   std::map<std::string, Presence> present;
   std::set<ConnectionId> guests;  // Those that have not logged in, oldest first.

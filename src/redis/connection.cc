@@ -27,7 +27,8 @@ Connection::Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::St
     : commons_(commons),
       finished_(std::move(finished)),
       session_(commons, id, *this),
-      stream_(std::move(stream)),
+      stream_(std::make_unique<Lendable>(commons.desks, std::move(stream),
+                                         [this] { OnAnsweredAtDesk(); })),
       sending_deadline_(commons.runtime),
       login_deadline_(commons.runtime) {
   stream_->Start(*this);
@@ -86,7 +87,7 @@ Task<> Connection::Serve() {
     const std::size_t fed_bytes = parser_.fed_bytes();
     const Status status = parser_.Next(session_.tenant != nullptr);
     pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
-    if (status == Status::kRequest) ++commons_.counters.commands;
+    if (status == Status::kRequest) ++commons_.counters.commands, ++commands_;
     if (status != Status::kIncomplete) EndSending(status == Status::kRequest);
     const bool batched = status == Status::kRequest && session_.TryBatch(parser_.args());
     if (batched && !batch_is_full()) continue;
@@ -138,10 +139,32 @@ Task<> Connection::AwaitInput() {
       co_return;
     }
     SetPaused(false);
+    OfferToDesks();
     awaiting_input_ = true;
     co_await session_.wake.Wait();
     awaiting_input_ = false;
   }
+}
+
+// A desk knows nothing of accounts, so the room for its replies is claimed here, in advance.
+void Connection::OfferToDesks() {
+  const Tenant* const tenant = session_.tenant.get();
+  const bool plain = tenant != nullptr && session_.subscriptions.size() == 0 && !making_room_ &&
+                     session_.unread_bytes() == 0;
+  const bool lent = plain && stream_->Offer(tenant->id(), std::exchange(commands_, 0)) && roomy() &&
+                    session_.seat.replies.TryHold(kDeskOutputBytes);
+  std::optional<Pass> pass;
+  if (lent && parser_.empty() && !session_.block) {
+    pass = {tenant->id(), tenant->login(), session_.profile.protocol, session_.profile.family};
+  }
+  stream_->Await(lent, pass);
+}
+
+// So that its neighbours' slices, and background work, allow for it.
+void Connection::OnAnsweredAtDesk() {
+  if (!session_.tenant) return;
+  std::ignore = session_.seat.presence().share->line.Admit();
+  commons_.backend.OnGlanced(session_.tenant->id());
 }
 
 // The rest of a large request stays with the client until there is memory for it.
@@ -239,7 +262,9 @@ void Connection::Flush() {
     written_bytes_ -= writes_.front();
     writes_.pop_front();
   }
-  session_.seat.replies.Hold(written_bytes_ + session_.out.text().size());
+  // It may have come back from a desk with bytes of the desk's to send.
+  session_.seat.replies.Hold(std::max(written_bytes_, stream_->unsent_bytes()) +
+                             session_.out.text().size());
   std::ignore = session_.seat.requests.TryHold(request_bytes());
   TimeLogin();
 }

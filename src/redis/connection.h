@@ -36,6 +36,8 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   Task<> Serve();
   Task<> Answer(RequestParser::Status status);
   Task<> AwaitInput();
+  void OfferToDesks();
+  void OnAnsweredAtDesk();
   Task<bool> MakeRoomForRequest();
   void EndSending(bool whole);
   Task<> EndTurn();
@@ -53,7 +55,8 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   std::function<void()> finished_;
   RequestParser parser_;
   Session session_;
-  std::unique_ptr<io::Stream> stream_;
+  std::unique_ptr<Lendable> stream_;
+  std::uint64_t commands_ = 0;  // Since it last awaited input.
 
   bool awaiting_input_ = false;
   bool paused_ = false;

@@ -37,9 +37,10 @@ class Lobby {
   }
 
   Task<> Drain() {
+    const Uptime deadline = commons.runtime.Now() + kDrainTime;
+    co_await commons.desks.Stop(kDrainTime / 4);
     commons.draining = true;
     for (auto& [id, connection] : connections_) connection.Wake();
-    const Uptime deadline = commons.runtime.Now() + kDrainTime;
     while (!connections_.empty() && commons.runtime.Now() < deadline) {
       co_await io::WaitAtMost(commons.runtime, deadline - commons.runtime.Now(), swept_);
     }
@@ -86,6 +87,7 @@ Server::~Server() = default;
 
 Result<> Server::Listen(io::Network& network, const Address& address) {
   lobby_->commons.address = address;
+  lobby_->commons.desks.Start(network);
   NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants,
                                      std::bind_front(&Lobby::Admit, lobby_.get())));
   return {};
@@ -101,5 +103,7 @@ Counters Server::counters() const {
   counters.buffered_bytes = lobby_->commons.shares.held_bytes();
   return counters;
 }
+
+DeskCounters Server::desk_counters() const { return lobby_->commons.desks.counters(); }
 
 }  // namespace neap::redis

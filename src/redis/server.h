@@ -31,6 +31,12 @@ struct Counters {
   Histogram write_times;
 };
 
+struct DeskCounters {
+  std::size_t open = 0;
+  std::size_t connections = 0;  // That are lent to them.
+  std::uint64_t commands = 0;   // That they have answered, since the process started.
+};
+
 // Destroying it closes every connection and cancels their calls, so declare it after the backend.
 class Server {
  public:
@@ -39,6 +45,9 @@ class Server {
     std::size_t max_connections = 32768;
     // Those that the process can spare. They may be few, so here it is three quarters.
     std::size_t descriptors = SIZE_MAX;
+    // See redis/desk.h. A restless server opens desks and moves connections at random, for tests.
+    std::size_t max_desks = 0;
+    bool restless = false;
   };
 
   Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options);
@@ -51,6 +60,7 @@ class Server {
   Task<> Drain();
 
   [[nodiscard]] Counters counters() const;
+  [[nodiscard]] DeskCounters desk_counters() const;
 
  private:
   std::unique_ptr<Lobby> lobby_;

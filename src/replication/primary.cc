@@ -112,6 +112,11 @@ bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const
   return observed && *observed <= committed();
 }
 
+void Primary::OnGlanced() {
+  context_.files.errands().pace().OnTenant();
+  followers_.Renew(context_.runtime.Now());
+}
+
 Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)> work) {
   Requests::Request request;
   chores_.Add(request);

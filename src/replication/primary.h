@@ -28,7 +28,9 @@ class Primary final : engine::Journal, Membership::Leader {
   // Likewise for a read from another thread: see engine/glance.h. Returns whether its result is
   // safe to tell now. If not, call Serve.
   [[nodiscard]] bool Glance(engine::GlanceDepth depth, engine::Engine::Body body) const;
-  // Likewise for an operator's work on the engine, once the primary has shown that it is current.
+  // Does for recent glances what Serve does for each read: the lease is kept up for the next.
+  void OnGlanced();
+  // As Serve, for an operator's work on the engine, once the primary has shown that it is current.
   Task<Result<Served>> Use(std::function<Task<Result<>>(engine::Engine&)> work);
 
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }

@@ -168,17 +168,29 @@ class MemoryBackend final : public Backend {
     co_return databases.at(database).whereabouts;
   }
 
+  // Only "acme" is led here.
+  [[nodiscard]] bool Glance(DbId db, const Batch& batch, engine::GlanceDepth /*depth*/,
+                            std::string& out) const override {
+    if (db != IdOf("acme")) return false;
+    MemoryDatabase copy = databases.at("acme");
+    MemoryTransaction transaction(copy, now);
+    return Execute(batch, transaction, out).RunAtOnce().value().has_value();
+  }
+  void OnGlanced(DbId /*db*/) override {}
+
   std::map<std::string, MemoryDatabase> databases{{"acme", {}}, {"other", {}}};
   Instant now{1'800'000'000s};
   std::size_t locates = 0;
 
  private:
+  static DbId IdOf(const std::string& name) { return DbId{name == "acme" ? 1U : 2U}; }
+
   class MemoryTenant final : public Tenant {
    public:
     MemoryTenant(MemoryBackend& backend, std::string name)
         : backend_(backend), name_(std::move(name)), database_(backend.databases.at(name_)) {}
 
-    [[nodiscard]] DbId id() const override { return {}; }  // No name is ever used twice.
+    [[nodiscard]] DbId id() const override { return IdOf(name_); }
     [[nodiscard]] const std::string& name() const override { return name_; }
     [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
     [[nodiscard]] Login login() const override { return {}; }

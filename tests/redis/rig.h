@@ -14,14 +14,21 @@ namespace neap::redis {
 struct RigOptions {
   std::size_t max_connections = Server::Options().max_connections;
   std::size_t max_buffered_bytes = tenancy::Shares::kDefaultMemoryBytes;
+  std::size_t max_desks = 0;
+  bool restless = false;
+  std::uint64_t seed = 1;
 };
 
 struct Rig {
   static constexpr const char* kAddress = "10.0.0.1:7400";
 
   explicit Rig(RigOptions options = {})
-      : shares(host.runtime(), options.max_buffered_bytes),
-        server(host.runtime(), backend, shares, {options.max_connections}) {
+      : world(options.seed),
+        shares(host.runtime(), options.max_buffered_bytes),
+        server(host.runtime(), backend, shares,
+               {.max_connections = options.max_connections,
+                .max_desks = options.max_desks,
+                .restless = options.restless}) {
     NEAP_CHECK(server.Listen(host.network(), kAddress).has_value());
   }
 

@@ -24,7 +24,9 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
           .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
           .open_file_limit = os::OpenFileLimit(),
-          .cluster = cluster};
+          .cluster = cluster,
+          .cores = config.cores.value_or(os::CoreCount()),
+          .restless = config.restless};
 }
 
 class HostService final : public Service {
@@ -47,7 +49,7 @@ class HostService final : public Service {
   Task<std::string> ReportMetrics() override {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
-    co_return HostMetrics(host_.Report(), census, catalog_reachable_);
+    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), catalog_reachable_);
   }
 
  private:

@@ -50,6 +50,12 @@ void AddCensus(Metrics& metrics, const host::Census& census) {
                 census.oldest_purge);
 }
 
+void AddDesks(Metrics& metrics, const redis::DeskCounters& desks) {
+  metrics.Gauge("desks", "Threads that serve tenants beside its loop.", desks.open);
+  metrics.Gauge("desk_connections", "Connections that those have.", desks.connections);
+  metrics.Count("desk_commands", "Reads that those have answered themselves.", desks.commands);
+}
+
 void AddPool(Metrics& metrics, const host::HostReport& report) {
   const pool::Spending& spending = report.spending;
   metrics.Gauge("rewrite_load_bytes_per_second",
@@ -121,11 +127,12 @@ void AddReplication(Metrics& metrics, const replication::Counters& counters) {
 }  // namespace
 
 std::string HostMetrics(const host::HostReport& report, const host::Census& census,
-                        bool catalog_reachable) {
+                        const redis::DeskCounters& desks, bool catalog_reachable) {
   Metrics metrics("neap_host_");
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
   AddCensus(metrics, census);
+  AddDesks(metrics, desks);
   AddPool(metrics, report);
   AddTenants(metrics, report.tenants);
   AddEngines(metrics, report.engines);

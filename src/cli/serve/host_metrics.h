@@ -8,6 +8,6 @@
 namespace neap::cli {
 
 [[nodiscard]] std::string HostMetrics(const host::HostReport& report, const host::Census& census,
-                                      bool catalog_reachable);
+                                      const redis::DeskCounters& desks, bool catalog_reachable);
 
 }  // namespace neap::cli

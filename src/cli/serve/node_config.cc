@@ -157,6 +157,14 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
       ->envname("NEAP_DUMPABLE");
   if (role == kHost) {
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
+    command.add_option("--cores", config.cores, "The most to serve tenants on (default: all)")
+        ->type_name("N")
+        ->check(CLI::Range(1, 1024).description(""))
+        ->envname("NEAP_CORES");
+    command
+        .add_option("--restless", config.restless,
+                    "For tests: move connections between threads at random (default: false)")
+        ->envname("NEAP_RESTLESS");
   } else {
     AddParsed(command, "--memory", config.memory_bytes, ParseMemory,
               "Its memory for jobs (default: half of what it has)")

@@ -35,6 +35,8 @@ struct NodeConfig {
   // Hosts.
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> cache_bytes;
+  std::optional<std::size_t> cores;
+  bool restless = false;
   // Workers.
   std::optional<std::size_t> slots;
   // etcd.

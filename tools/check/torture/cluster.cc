@@ -109,7 +109,9 @@ Task<> Cluster::RunHost(Node& node) {
                                          host::Options{.self = node.record,
                                                        .memory_bytes = setup_.memory_bytes,
                                                        .cache_bytes = setup_.cache_bytes,
-                                                       .piece_bytes = setup_.piece_bytes});
+                                                       .piece_bytes = setup_.piece_bytes,
+                                                       .cores = setup_.cores,
+                                                       .restless = true});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
   Exit(node);
 }

@@ -67,6 +67,9 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::ReuseAddress}) {
     if (random_.Chance(cluster.setup().fault_share / 2)) repertoire_.push_back(fault);
   }
+  if (cluster.setup().cores > 1 && random_.Chance(cluster.setup().fault_share)) {
+    repertoire_.push_back(&Nemesis::StickDesk);
+  }
   const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
   for (Node* host : cluster.hosts()) {
     host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);
@@ -176,6 +179,17 @@ void Nemesis::Limp(Node& host) {
     Stutter(machine.runtime(), drag, cured);
     Inflict(host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
   }
+}
+
+// The rest of its host goes on, and keeps its leases.
+void Nemesis::StickDesk(Node& host) {
+  const std::vector<sim::Annex*>& annexes = host.machine.network().annexes();
+  if (persistent_ || annexes.empty()) return;
+  const Duration lasts = random_.Between(1ms, random_.Chance(0.5) ? 200ms : 5s);
+  annexes[random_.Below(annexes.size())]->Stick(lasts);
+  stalls_end_ = std::max(stalls_end_, world_.elapsed() + lasts);
+  ++faults_;
+  spdlog::warn("FAULT a desk of {} is stuck for {:.3f} s", host.name(), ToSeconds(lasts));
 }
 
 // It is a fault of jobs, so an inquest would find no machine to blame.

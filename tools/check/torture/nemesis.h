@@ -45,6 +45,7 @@ class Nemesis {
   void StopGracefully(Node& host);
   void Pause(Node& host);
   void Limp(Node& host);
+  void StickDesk(Node& host);
   void HarmWorker(Node& host);
   void GarblePatches(Node& host);
   void Crawl(Node& worker);

@@ -56,15 +56,17 @@ Setup Setup::Draw(Random& random) {
     setup.first_format = Format::kV1;
     if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
   }
+  setup.cores = OneOf<std::size_t>(random, {1, 2, 4});
   return setup;
 }
 
 std::string Setup::Describe() const {
   return fmt::format(
-      "{} hosts with {} KiB, {} workers; {} databases of {} families and {} replicas, interval {} "
+      "{} hosts with {} KiB and {} cores, {} workers; {} databases of {} families and {} replicas, "
+      "interval {} "
       "s, slices of {} KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for "
       "{} s, {} s apart; format {}",
-      hosts, memory_bytes / kKiB, workers, databases, families, cluster.replicas,
+      hosts, memory_bytes / kKiB, cores, workers, databases, families, cluster.replicas,
       ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
       ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
       ToSeconds(fault_gap), NumberOf(first_format));

@@ -31,6 +31,7 @@ struct Setup {
   std::size_t memory_bytes = 0;
   std::size_t cache_bytes = 0;
   std::size_t piece_bytes = 0;  // Small ones have its files paced and cut as large ones are.
+  std::size_t cores = 1;  // With more, its connections keep moving between its loop and desks.
 
   std::size_t clients = 0;
   std::size_t chasers = 0;

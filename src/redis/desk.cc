@@ -1,0 +1,228 @@
+#include "redis/desk.h"
+
+#include "base/rare.h"
+#include "redis/data_commands.h"
+
+namespace neap::redis {
+namespace {
+
+// Both bound one visit, for which the host's loop may be waiting.
+constexpr std::size_t kQuestionsAtOnce = 32;
+constexpr std::size_t kCommandsAtOnce = 64;
+// A visit that holds up the loop may last as long as the desk waited for it, or else this long.
+constexpr Duration kLeastVisit = 50us;
+
+// The cache learns only from reads on the loop. So one batch in so many goes there if it misses.
+constexpr std::uint64_t kBatchesPerLesson = 64;
+
+// A read of particular keys. Whether a glance is enough for it shows only when it is tried.
+bool IsSimpleRead(Args args) {
+  const DataCommand* const command = DataCommands().Find(args[0]);
+  if (command == nullptr) return false;
+  const Signature& signature = command->signature;
+  return signature.access == Access::kRead && signature.keys != Keys::kNone &&
+         signature.Accepts(args) && signature.KeysFit(args);
+}
+
+}  // namespace
+
+// What has been read stays within kDeskInputBytes until it is answered, here or by the session.
+std::size_t Desk::Client::appetite_bytes() const {
+  const std::size_t unanswered = input.size() + (passed_on_bytes - heard_bytes);
+  return given_up ? 0 : kDeskInputBytes - std::min(kDeskInputBytes, unanswered);
+}
+
+void Desk::Client::OnData(std::string_view bytes) {
+  input.append(bytes);
+  desk.OnInput(*this);
+}
+
+void Desk::Client::OnClosed(const Error& why) {
+  closed = why;
+  desk.GiveUp(*this);
+}
+
+void Desk::Client::PauseIfFull() {
+  const bool full = appetite_bytes() == 0;
+  if (std::exchange(paused, full) != full) stream->PauseReceiving(full);
+}
+
+Desk::Desk(io::Annex& annex, const Backend& backend,
+           std::function<void(Outbox<FromDesk>::Notes)> send)
+    : annex_(annex),
+      runtime_(annex.runtime()),
+      backend_(backend),
+      outbox_(runtime_, std::move(send)),
+      answering_(runtime_),
+      questions_(kQuestionsAtOnce) {}
+
+// ---- Notes from the loop
+
+void Desk::Read(std::vector<ToDesk>& notes) {
+  for (ToDesk& note : notes) std::visit([this](auto& each) { On(each); }, note);
+}
+
+void Desk::On(Lend& note) {
+  note.stream->Attach(&annex_);
+  auto client = std::make_unique<Client>(*this, note.id, std::move(note.stream));
+  client->stream->Start(*client);
+  clients_.emplace(note.id, std::move(client));
+}
+
+void Desk::On(Invite& note) {
+  Client& client = *clients_.at(note.id);
+  client.heard_bytes = note.heard_bytes;
+  client.pass = client.heard_bytes == client.passed_on_bytes ? note.pass : std::nullopt;
+  OnInput(client);
+}
+
+void Desk::On(Output& note) { Write(*clients_.at(note.id), std::move(note.bytes)); }
+
+void Desk::On(Recall& note) {
+  const std::unique_ptr<Client> client = Remove(note.id);
+  client->stream->Detach();
+  outbox_.Add(Return{note.id, std::move(client->stream), std::move(client->input),
+                     std::move(client->closed)});
+}
+
+void Desk::On(Close& note) {
+  const std::unique_ptr<Client> client = Remove(note.id);
+  // As when the loop closes a connection: the bytes would be on nobody's account.
+  if (client->stream->unsent_bytes() > kGuaranteedBytes) client->stream->Abort();
+}
+
+void Desk::On(AskForReport& /*note*/) {
+  for (const auto& [id, client] : clients_) {
+    if (client->answered_commands == 0) continue;
+    report_.answered.push_back({id, std::exchange(client->answered_commands, 0)});
+  }
+  const Uptime now = runtime_.Now();
+  const Duration worked = runtime_.Worked();
+  report_.elapsed = now - std::exchange(reported_at_, now);
+  report_.worked = worked - std::exchange(worked_, worked);
+  outbox_.Add(std::exchange(report_, {}));
+}
+
+// ---- Clients
+
+std::unique_ptr<Desk::Client> Desk::Remove(LoanId id) {
+  std::unique_ptr<Client> client = std::move(clients_.at(id));
+  clients_.erase(id);
+  if (client->answered_commands > 0) report_.answered.push_back({id, client->answered_commands});
+  return client;
+}
+
+void Desk::OnInput(Client& client) {
+  client.PauseIfFull();
+  if (client.input.empty() || client.given_up) return;
+  if (!client.pass) return PassOn(client);
+  if (!client.is_linked()) queue_.push_back(client);
+  AnswerSoon();
+}
+
+void Desk::AnswerSoon() {
+  if (queue_.empty() || answering_.pending()) return;
+  answering_.Set(Duration::zero(), [this] { AnswerSome(); });
+}
+
+void Desk::AnswerSome() {
+  std::size_t count = 0;
+  while (!queue_.empty() && count < questions_.size()) {
+    Client& client = queue_.front();
+    queue_.pop_front();
+    Parse(client, questions_[count]) ? void(++count) : PassOn(client);
+  }
+  outbox_.Send();  // The loop can work on these while this waits for it.
+  if (count == 0) return;
+
+  const std::span questions = std::span(questions_).first(count);
+  const Uptime knocked = runtime_.Now();
+  annex_.Visit([&] { Look(questions, knocked); });
+  const Duration taken = runtime_.Now() - knocked;
+  for (Question& question : questions) Settle(question, taken);
+  AnswerSoon();
+}
+
+// A pipeline with anything else in it goes to the session whole, to be one transaction there.
+bool Desk::Parse(Client& client, Question& question) {
+  question.client = &client;
+  question.batch.Clear();
+  question.answered.reset();
+  parser_.Feed(client.input);
+  bool simple = true;
+  while (simple && question.batch.size() < kCommandsAtOnce) {
+    const RequestParser::Status status = parser_.Next(/*logged_in=*/true);
+    if (status == RequestParser::Status::kIncomplete) break;
+    simple = status == RequestParser::Status::kRequest && IsSimpleRead(parser_.args());
+    if (!simple) break;
+    question.batch.Add(Access::kRead, client.pass->family, parser_.args());
+    question.input_bytes = client.input.size() - parser_.unparsed_bytes();
+  }
+  if (!simple || !parser_.empty()) parser_ = {};
+  question.commands = question.batch.size();
+  return simple && question.commands > 0;
+}
+
+void Desk::Look(std::span<Question> questions, Uptime knocked) {
+  const Uptime entered = runtime_.Now();
+  const Uptime leave_at = entered + std::max(entered - knocked, kLeastVisit);
+  for (Question& question : questions) {
+    question.answered = Try(question);
+    if (annex_.awaited() && runtime_.Now() >= leave_at) break;
+  }
+}
+
+bool Desk::Try(Question& question) {
+  const Pass& pass = *question.client->pass;
+  Batch batch = question.batch.Seal({.protocol = pass.protocol, .room_bytes = kDeskOutputBytes});
+  batch.login = pass.login;
+  const bool lesson = runtime_.random().Below(kBatchesPerLesson) == 0;
+  question.answer.clear();
+  if (!backend_.Glance(pass.db, batch,
+                       lesson ? engine::GlanceDepth::kCache : engine::GlanceDepth::kPageCache,
+                       question.answer)) {
+    return false;
+  }
+  const Result<Footer> footer = TakeFooter(question.answer, 0);
+  return footer && footer->steps_done == question.commands;
+}
+
+void Desk::Settle(Question& question, Duration taken) {
+  Client& client = *question.client;
+  if (!question.answered) {
+    Rare<"redis: a desk cut its visit short">();
+  } else if (*question.answered) {
+    Rare<"redis: a desk answered a read">();
+    client.input.erase(0, question.input_bytes);
+    client.answered_commands += question.commands;
+    ++report_.batches;
+    report_.read_times.Add(taken);
+    Write(client, question.answer);
+  } else {
+    Rare<"redis: a desk left a read to the loop">();
+    PassOn(client);
+  }
+  OnInput(client);
+}
+
+void Desk::PassOn(Client& client) {
+  client.unlink();
+  client.pass.reset();
+  client.passed_on_bytes += client.input.size();
+  outbox_.Add(Input{client.id, std::exchange(client.input, {})});
+}
+
+void Desk::Write(Client& client, std::string bytes) {
+  client.stream->Write(Bytes(std::move(bytes)));
+  if (client.stream->unsent_bytes() > 0) GiveUp(client);
+}
+
+// The session knows what to do about such clients.
+void Desk::GiveUp(Client& client) {
+  if (std::exchange(client.given_up, true)) return;
+  client.unlink();
+  client.PauseIfFull();
+  outbox_.Add(AskForRecall{client.id});
+}
+
+}  // namespace neap::redis

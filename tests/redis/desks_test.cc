@@ -1,0 +1,178 @@
+// A client can't tell whether its connection is on the loop or at a desk.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "redis/client.h"
+#include "redis/notes.h"
+#include "tests/redis/rig.h"
+
+namespace neap::redis {
+namespace {
+
+constexpr RigOptions kRestless{.max_desks = 3, .restless = true};
+constexpr Duration kLimit = 20s;
+
+std::string AnyCommand(Random& random) {
+  const std::string key = fmt::format("k{}", random.Below(6));
+  if (random.Chance(0.8)) {
+    const std::array<std::string, 5> reads = {"GET " + key, "GET " + key, "STRLEN " + key,
+                                              "MGET k0 " + key, "TTL " + key};
+    return reads[random.Below(reads.size())];
+  }
+  const std::size_t size = random.Chance(0.1) ? random.Below(50'000) : random.Below(20);
+  const std::array<std::string, 12> others = {
+      fmt::format("SET {} {}{}", key, random.Next(), std::string(size, 'v')),
+      fmt::format("SET {} {}", key, random.Next()),
+      fmt::format("SELECT {}", random.Below(3)),
+      fmt::format("MULTI\r\nGET {}\r\nINCR n\r\nEXEC", key),
+      "MULTI",
+      "EXEC",
+      "DISCARD",
+      "DEL " + key,
+      "GET",
+      "KEYS *",
+      "AUTH other secret",
+      "AUTH acme secret"};
+  return others[random.Below(others.size())];
+}
+
+// Sends the same bytes for a seed, cut up and spaced at random, and returns all the replies.
+std::string Converse(Rig& rig, std::uint64_t seed) {
+  Random random(seed);
+  Wire wire(rig, "acme");
+  std::string pending;
+  for (int i = 0; i < 1000; ++i) {
+    const std::size_t commands = random.Chance(0.02) ? random.Below(2000) : 1 + random.Below(3);
+    for (std::size_t j = 0; j < commands; ++j)
+      pending += (commands > 3 ? "STRLEN k0" : AnyCommand(random)) + "\r\n";
+    const std::size_t cut = random.Chance(0.1) ? random.Below(pending.size()) : pending.size();
+    wire.Send(pending.substr(0, cut));
+    pending.erase(0, cut);
+    rig.world.RunFor(random.Between(0us, random.Chance(0.5) ? 100us : 3ms));
+  }
+  return wire.Exchange(pending + "QUIT\r\n") + (wire.closed() ? "(closed)" : "");
+}
+
+TEST(Desks, RepliesAreThoseOfTheLoopAlone) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Rig plain;
+    Rig restless({.max_desks = 3, .restless = true, .seed = seed});
+    ASSERT_TRUE(Converse(restless, seed) == Converse(plain, seed)) << seed;
+    restless.world.RunFor(3s);
+    EXPECT_GT(restless.server.desk_counters().commands, 0) << seed;
+    EXPECT_EQ(restless.server.counters().commands, plain.server.counters().commands) << seed;
+    EXPECT_EQ(restless.server.counters().buffered_bytes, 0) << seed;
+  }
+}
+
+// Reads until the connection is at a desk.
+void Lend(Rig& rig, Wire& wire) {
+  do {
+    wire.Send("EXISTS nothing\r\n");
+    rig.world.RunFor(1ms);
+  } while (rig.server.desk_counters().connections == 0);
+}
+
+TEST(Desks, AClientThatStopsReadingIsOnItsTenantsAccountAndThenDropped) {
+  Rig rig(kRestless);
+  Wire wire(rig, "acme");
+  wire.Exchange(fmt::format("SET k {}\r\n", std::string(20'000, 'v')));
+  Lend(rig, wire);
+  wire.stream().PauseReceiving(true);
+  for (int i = 0; i < 5000; ++i) {
+    wire.Send("GET k\r\n");
+    rig.world.RunFor(200us);
+  }
+  EXPECT_EQ(rig.server.desk_counters().connections, 0);
+  EXPECT_GT(rig.server.counters().buffered_bytes, 30 * kMiB);
+  rig.world.RunFor(2 * kReadPatience);
+  EXPECT_EQ(rig.server.counters().connections, 0);
+  EXPECT_EQ(rig.server.counters().buffered_bytes, 0);
+}
+
+TEST(Desks, AClientThatHangsUpHasItsLastWriteDone) {
+  Rig rig(kRestless);
+  {
+    Wire wire(rig, "acme");
+    Lend(rig, wire);
+    wire.Send("SET k last\r\n");
+  }
+  rig.world.RunFor(1s);
+  EXPECT_EQ(rig.server.counters().connections, 0);
+  EXPECT_EQ(Wire(rig, "acme").Exchange("GET k\r\n"), "$4\r\nlast\r\n");
+}
+
+TEST(Desks, DrainingAnswersWhatADeskHasRead) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Rig rig({.max_desks = 3, .restless = true, .seed = seed});
+    rig.host.network().conditions().split_chance = 0;
+    rig.laptop.network().conditions() = {.latency = {100us, 100us}, .split_chance = 0};
+    Wire wire(rig, "acme");
+    Lend(rig, wire);
+    wire.Send("SET k v\r\n");
+    rig.world.RunFor(101us);
+    rig.world.Run(rig.server.Drain());
+    EXPECT_TRUE(wire.Take().ends_with("+OK\r\n")) << seed;
+    EXPECT_TRUE(wire.closed());
+  }
+}
+
+// Clients that each read again as soon as they have been answered, or after a pause.
+class Readers {
+ public:
+  Readers(Rig& rig, const std::string& database, int count, Duration pause = {}) {
+    for (int i = 0; i < count; ++i) scope_.Spawn(Read(rig, database, pause));
+  }
+
+  std::size_t answered = 0;
+
+ private:
+  Task<> Read(Rig& rig, std::string database, Duration pause) {
+    Client client(rig.laptop.runtime(), rig.laptop.network(), Rig::kAddress);
+    NEAP_CHECK(co_await client.LogIn(database, "secret", kLimit));
+    for (; co_await client.Call({"GET", "k"}, kLimit); ++answered) {
+      co_await io::Sleep(rig.laptop.runtime(), pause);
+    }
+  }
+
+  Scope scope_;
+};
+
+TEST(Desks, TheyOpenUnderLoadForTheBusyTenantAloneAndCloseAfterIt) {
+  Rig rig({.max_desks = 4});
+  const Readers quiet(rig, "other", 2, 20ms);
+  {
+    const Readers busy(rig, "acme", 12);
+    rig.world.RunFor(200ms);
+    EXPECT_TRUE(rig.host.network().annexes().empty());
+
+    rig.host.runtime().SetLoad(0.9);
+    rig.world.RunFor(500ms);
+    EXPECT_EQ(rig.server.desk_counters().open, 4);
+    EXPECT_EQ(rig.server.desk_counters().connections, 12);
+  }
+  rig.host.runtime().SetLoad(0.05);
+  rig.world.RunFor(2s);
+  EXPECT_EQ(rig.server.desk_counters().open, 0);
+  EXPECT_EQ(rig.server.desk_counters().connections, 0);
+}
+
+TEST(Desks, OneThatIsStuckGetsNoMoreConnections) {
+  Rig rig({.max_desks = 2});
+  rig.host.runtime().SetLoad(0.9);
+  const Readers early(rig, "acme", 12);
+  rig.world.RunFor(300ms);
+  ASSERT_EQ(rig.server.desk_counters().open, 2);
+  rig.host.network().annexes().front()->Stick(5s);
+  rig.world.RunFor(300ms);
+
+  std::list<Readers> late;
+  for (int i = 0; i < 12; ++i) late.emplace_back(rig, "acme", 1);
+  rig.world.RunFor(200ms);
+  for (const Readers& each : late) EXPECT_GT(each.answered, 100);
+}
+
+}  // namespace
+}  // namespace neap::redis
