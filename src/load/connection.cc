@@ -67,7 +67,9 @@ void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {
 
 void Connection::EndBatch() {
   if (context_.target.wait == 0 || !waiting()) return;
-  client_->Send({"WAIT", std::to_string(context_.target.wait), kWaitLimitMs});
+  const std::string replicas = std::to_string(context_.target.wait);
+  context_.target.wait_synced ? client_->Send({"WAITAOF", "1", replicas, kWaitLimitMs})
+                              : client_->Send({"WAIT", replicas, kWaitLimitMs});
   requests_.push_back({Operation::kWait});
 }
 
@@ -128,7 +130,7 @@ void Connection::TallyWrite(Uptime due) {
 
 Result<> Connection::Check(const Request& request, const redis::Reply& reply) const {
   if (request.operation == Operation::kWait) {
-    if (reply.kind == Kind::kInteger) return {};
+    if (reply.kind == (context_.target.wait_synced ? Kind::kArray : Kind::kInteger)) return {};
     return Fail(ErrorKind::kDamaged, "WAIT did not answer a number");
   }
   const Version acknowledged = keys_[request.index].acknowledged;

@@ -20,6 +20,7 @@ struct Target {
   std::string password;            // Every tenant's. With none, there is no AUTH.
   bool sentinel = false;           // Ask them for each tenant's primary, and go there.
   int wait = 0;  // For servers that replicate later: a write counts once WAIT gives this many.
+  bool wait_synced = false;  // It sends WAITAOF instead.
 };
 
 // By SENTINEL, on a connection that is logged in as the tenant.

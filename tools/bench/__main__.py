@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
+from .cores import CORE_CASES
 from .full_size import LATENCY_CASES
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
@@ -36,6 +37,7 @@ CASES: dict[str, Case] = {
     "get": gets,
     "idle": idle,
     "write-amp": write_amp,
+    **CORE_CASES,
     **LATENCY_CASES,
     **LARGE_TENANT_CASES,
     **LOG_CASES,
@@ -48,7 +50,7 @@ CASES: dict[str, Case] = {
     **OPERATOR_CASES,
 }
 
-GROUPS = {"limping": [*LIMPING_CASES], "full-size": [*LATENCY_CASES]}
+GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "full-size": [*LATENCY_CASES]}
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9)

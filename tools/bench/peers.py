@@ -1,8 +1,9 @@
-"""Kvrocks and RocksDB, at their best settings. Each takes part only if it is installed:
+"""Kvrocks, Valkey and RocksDB, at their best settings. Each takes part only if it is installed:
 
     micromamba create -y -p /tmp/kvrocks -c conda-forge kvrocks=2.14.0
     micromamba create -y -p /tmp/rocksdb -c conda-forge rocksdb=11.8.1
-    NEAP_KVROCKS=/tmp/kvrocks NEAP_ROCKSDB=/tmp/rocksdb make bench
+    micromamba create -y -p /tmp/valkey -c conda-forge valkey-server=9.1.0
+    NEAP_KVROCKS=/tmp/kvrocks NEAP_VALKEY=/tmp/valkey NEAP_ROCKSDB=/tmp/rocksdb make bench
 """
 
 import contextlib
@@ -11,14 +12,15 @@ import socket
 import subprocess
 import tempfile
 import threading
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ..local_cluster import wait_until
 from .harness import Setting
 
 KVROCKS = os.environ.get("NEAP_KVROCKS")
+VALKEY = os.environ.get("NEAP_VALKEY")
 ROCKSDB = os.environ.get("NEAP_ROCKSDB")
 
 COMPACTION_S = 120
@@ -28,6 +30,8 @@ TRICKLE_GAP_S = 0.002
 KVROCKS_FLAGS = {"rocksdb.write_options.sync": "yes", "rocksdb.compression": "lz4",
                  "rocksdb.compression_start_level": 0, "rocksdb.block_cache_type": "hcc",
                  "replication-group-sync": "yes"}
+# Nothing is written but what a case asks for.
+VALKEY_FLAGS = {"save": '""', "auto-aof-rewrite-percentage": 0, "repl-diskless-sync-delay": 0}
 
 
 def built(setting: Setting, program: str) -> Path:
@@ -41,9 +45,11 @@ def built(setting: Setting, program: str) -> Path:
 
 
 @dataclass(frozen=True)
-class Kvrocks:
+class Peer:
     port: int
     pid: int
+    has_files: bool
+    replica_pids: tuple[int, ...] = ()
 
     @property
     def address(self) -> str:
@@ -54,8 +60,9 @@ class Kvrocks:
                               text=True, check=False).stdout
 
     def compact(self) -> None:
-        self.call("COMPACT")
-        wait_until(lambda: "is_compacting:no" in self.call("INFO", "rocksdb"), COMPACTION_S)
+        if self.has_files:
+            self.call("COMPACT")
+            wait_until(lambda: "is_compacting:no" in self.call("INFO", "rocksdb"), COMPACTION_S)
 
     @contextlib.contextmanager
     def trickle(self) -> Iterator[None]:
@@ -75,16 +82,21 @@ class Kvrocks:
             stop.set()
 
 
+Flags = Mapping[str, object]
+Running = contextlib.AbstractContextManager[Peer]
+
+
 @contextlib.contextmanager
-def kvrocks_process(setting: Setting, port: int, flags: dict[str, object]) -> Iterator[Kvrocks]:
-    with tempfile.TemporaryDirectory(prefix="kvrocks-", dir=setting.folder) as folder:
-        config = Path(folder) / "kvrocks.conf"
-        lines = KVROCKS_FLAGS | {"bind": "127.0.0.1", "port": port, "dir": folder} | flags
+def peer_process(setting: Setting, command: list[str], port: int, flags: Flags,
+                 has_files: bool) -> Iterator[Peer]:
+    """`command` is given the path of a file of settings."""
+    with tempfile.TemporaryDirectory(prefix="peer-", dir=setting.folder) as folder:
+        config = Path(folder) / "peer.conf"
+        lines = {"bind": "127.0.0.1", "port": port, "dir": folder, **flags}
         config.write_text("".join(f"{name} {value}\n" for name, value in lines.items()))
-        with subprocess.Popen([f"{KVROCKS}/bin/kvrocks", "-c", config],
-                              stdout=subprocess.DEVNULL) as process:
+        with subprocess.Popen([*command, str(config)], stdout=subprocess.DEVNULL) as process:
             try:
-                server = Kvrocks(port, process.pid)
+                server = Peer(port, process.pid, has_files)
                 wait_until(lambda: "PONG" in server.call("PING"))
                 yield server
             finally:
@@ -92,12 +104,35 @@ def kvrocks_process(setting: Setting, port: int, flags: dict[str, object]) -> It
 
 
 @contextlib.contextmanager
-def running_kvrocks(setting: Setting, replicas: int, flags: dict[str, object]) -> Iterator[Kvrocks]:
+def replicated(start: Callable[[int, Flags], Running], port: int, replicas: int,
+               flags: Flags) -> Iterator[Peer]:
     """Yields the master, once its replicas follow it."""
     with contextlib.ExitStack() as servers:
-        master = servers.enter_context(kvrocks_process(setting, setting.port, flags))
-        for number in range(1, replicas + 1):
-            servers.enter_context(kvrocks_process(setting, setting.port + number,
-                                                  {"slaveof": f"127.0.0.1 {master.port}"}))
-        wait_until(lambda: f"connected_slaves:{replicas}" in master.call("INFO", "replication"))
-        yield master
+        master = servers.enter_context(start(port, flags))
+        pids = [servers.enter_context(start(port + number, {"slaveof": f"127.0.0.1 {port}"})).pid
+                for number in range(1, replicas + 1)]
+
+        def followed() -> bool:
+            info = master.call("INFO", "replication")
+            return f"connected_slaves:{replicas}" in info and "bgsave" not in info
+
+        wait_until(followed)
+        yield replace(master, replica_pids=tuple(pids))
+
+
+def running_kvrocks(setting: Setting, replicas: int, flags: Flags) -> Running:
+    """The flags are the master's."""
+    def start(port: int, own: Flags) -> Running:
+        return peer_process(setting, [f"{KVROCKS}/bin/kvrocks", "-c"], port,
+                            {**KVROCKS_FLAGS, **own}, has_files=True)
+
+    return replicated(start, setting.port, replicas, flags)
+
+
+def running_valkey(setting: Setting, replicas: int, flags: Flags) -> Running:
+    """The flags are the replicas' too."""
+    def start(port: int, own: Flags) -> Running:
+        return peer_process(setting, [f"{VALKEY}/bin/valkey-server"], port,
+                            {**VALKEY_FLAGS, **flags, **own}, has_files=False)
+
+    return replicated(start, setting.port, replicas, {})

@@ -155,6 +155,7 @@ int Main(int argc, char** argv) {
   app.add_flag("--tls", options.tls, "Use TLS on loopback too")->needs("--credentials");
   app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
   app.add_option("--wait", options.target.wait, "Count a write once WAIT gives this many replicas");
+  app.add_flag("--wait-synced", options.target.wait_synced, "Wait with WAITAOF")->needs("--wait");
   app.add_option("--first-tenant", shape.first_tenant);
   app.add_option("--tenants", shape.tenants)->check(CLI::PositiveNumber);
   app.add_option("--families", shape.families, "For each tenant")->check(CLI::PositiveNumber);
