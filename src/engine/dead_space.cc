@@ -18,7 +18,7 @@ struct Policy {
 };
 
 // Files stay under twice the live data, and a rewrite writes 1.5 bytes for each that it frees.
-constexpr Policy kUsual{0.30, kDeadShareToReclaim, 128, 10s};
+constexpr Policy kUsual{kDeadShareToSearch, kDeadShareToReclaim, 128, 10s};
 // When writes are being refused, a little space is worth a lot of work.
 constexpr Policy kPressed{0.02, 0.05, 256, 1s};
 
@@ -33,6 +33,9 @@ constexpr std::size_t kLeastDeadShareOfMemtable = 8;
 // A database that has been emptied must not take over the pool.
 constexpr std::size_t kMostMarked = 4;
 constexpr std::size_t kMostSlicesJudged = 2 * kMostMarked;
+
+// When 30% of a run has expired at an even rate, the rest takes under five times the median's age.
+constexpr int kPatience = 5;
 
 constexpr Duration kChangeDelay = 250ms;
 
@@ -74,7 +77,9 @@ void DeadSpace::Start() {
 }
 
 void DeadSpace::OnWrite() {
-  if (WorthLooking()) LookWithin((Pressed() ? kPressed : kUsual).delay);
+  if (!WorthLooking()) return;
+  written_ = context_.shared.runtime.Now();
+  LookWithin((Pressed() ? kPressed : kUsual).delay);
 }
 
 void DeadSpace::OnChange() {
@@ -133,10 +138,28 @@ Task<> DeadSpace::Look() {
   LookAt(TimeOfShare(fates, policy.slice_share), policy.delay);
   if (share < policy.database_share) co_return;
 
+  const auto drawn = static_cast<double>(fates.size());
   std::erase_if(fates, [now](const Fate& fate) { return fate.dies > now; });
+  if (!pressed) SpareWhatWillLapse(fates, now);
+  if (static_cast<double>(fates.size()) / drawn < policy.database_share) co_return;
   // A flush drops the runs that ranges cover, with no job, and lets the log go of the deletes.
   if (std::ranges::any_of(fates, &Fate::by_unflushed)) std::ignore = co_await flusher_.Flush();
   co_await MarkWorst(std::move(fates), policy.slice_share);
+}
+
+// In a stream of values that expire, a run that is partly dead soon leaves whole, at no cost. It is
+// worth waiting for a few times as long as the values have already lain dead, which is no time at
+// all if they died together.
+void DeadSpace::SpareWhatWillLapse(std::vector<Fate>& dead, Expiry now) const {
+  const Expiry median = TimeOfShare(dead, 0.5);
+  if (median == Expiry::min() || !written_) return;
+  const Duration lain = now - median;
+  if (context_.shared.runtime.Now() - *written_ > std::max(lain, kUsual.delay)) return;
+  const Expiry soon = ToExpiry(now + std::min(kPatience * lain, context_.settings.interval));
+  std::erase_if(dead, [soon](const Fate& fate) {
+    return fate.in_oldest && !fate.slice->gone &&
+           fate.slice->runs.back()->record().gone_by.value_or(Expiry::max()) <= soon;
+  });
 }
 
 // The more dead bytes a slice has, the more of the dead samples fell in it.

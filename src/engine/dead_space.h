@@ -41,6 +41,7 @@ class DeadSpace {
   void LookAt(Expiry time, Duration least);
   Task<> LookWhileWanted();
   Task<> Look();
+  void SpareWhatWillLapse(std::vector<Fate>& dead, Expiry now) const;
   Task<> MarkWorst(std::vector<Fate> fates, double least_share);
   [[nodiscard]] std::vector<SliceRef> AllSlices() const;
 
@@ -55,6 +56,7 @@ class DeadSpace {
   bool started_ = false;
   bool wanted_ = false;
   Uptime due_{};
+  std::optional<Uptime> written_;
   io::Timer timer_;
   Scope scope_;
 };

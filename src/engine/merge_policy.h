@@ -13,7 +13,9 @@ namespace neap::engine {
 // Past this many runs a slice is merged even if that gains little.
 inline constexpr std::size_t kMostRuns = 12;
 
-// A slice is rewritten once this much of it is dead.
+// Once this much of a database is dead, its slices are looked at.
+inline constexpr double kDeadShareToSearch = 0.30;
+// A slice is rewritten once this much of it is.
 inline constexpr double kDeadShareToReclaim = 0.40;
 
 // How many runs the next flush should fold into its own. They total a few MB at most.

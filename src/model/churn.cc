@@ -54,7 +54,13 @@ class Stack {
   double SiftOldest() { return Join(runs_.size() - 1, runs_.size()); }
   double Rewrite() { return Join(0, runs_.size()); }
 
-  [[nodiscard]] bool Wasteful() const { return Dead() >= engine::kDeadShareToReclaim * Bytes(); }
+  [[nodiscard]] bool Wasteful() const {
+    const Run& oldest = runs_.back();
+    const bool lapses = life_.ttl > 0 && oldest.until + life_.ttl - now_ <= 1;
+    const double spared = lapses ? (oldest.bytes * oldest.kept) - Live(oldest) : 0;
+    return Dead() >= engine::kDeadShareToReclaim * Bytes() &&
+           Dead() - spared >= engine::kDeadShareToSearch * Bytes();
+  }
   [[nodiscard]] bool OnlyTheOldestIs() const {
     const Run& oldest = runs_.back();
     return life_.ttl > 0 && oldest.bytes < 0.75 * Bytes() &&

@@ -98,6 +98,21 @@ TEST_F(DeadSpaceTest, RunsThatHaveWhollyExpiredNeedNoPool) {
   EXPECT_EQ(FileBytes(), 0);
 }
 
+TEST_F(DeadSpaceTest, AStreamThatIsFlushedAsOftenAsItExpiresNeedsNoPoolUntilItStops) {
+  for (std::uint64_t second = 0; second < 300; ++second) {
+    ASSERT_TRUE(rig_.Write(db_, [&](Transaction& t) {
+      for (std::uint64_t series = 0; series < 15; ++series)
+        Putting(kValueBytes, 60s)(t, Key((series * 1000) + second));
+    }));
+    if (second % 60 == 59) rig_.Flush(db_);
+    rig_.world.RunFor(1s);
+    ASSERT_LT(FileBytes(), 2 * 60 * 15 * kValueBytes);
+  }
+  EXPECT_EQ(rig_.shared().counters.merge_input_bytes, 0);
+  rig_.world.RunFor(45s);
+  EXPECT_LT(FileBytes(), 2 * 15 * 15 * kValueBytes);
+}
+
 TEST_F(DeadSpaceTest, AnExpiredRunStaysWhileItHidesOlderValues) {
   Load();
   rig_.StopPool();
