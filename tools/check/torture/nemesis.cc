@@ -57,7 +57,7 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FlipBit,        &Nemesis::StepClock,
                             &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder,
                             &Nemesis::GarblePatches,  &Nemesis::Limp,
-                            &Nemesis::FeignDeath}) {
+                            &Nemesis::FeignDeath,     &Nemesis::OverloadPool}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -206,6 +206,11 @@ void Nemesis::Crawl(Node& worker) {
   Inflict(worker.name() + " crawls", [&worker] {
     if (worker.worker != nullptr) worker.worker->SetRate(0);
   });
+}
+
+// As if neighbours took nearly all of it, so that jobs of every kind queue and are refused.
+void Nemesis::OverloadPool(Node&) {
+  for (Node* worker : cluster_.workers()) Crawl(*worker);
 }
 
 void Nemesis::HarmWorker(Node&) {

@@ -49,6 +49,7 @@ class Nemesis {
   void HarmWorker(Node& host);
   void GarblePatches(Node& host);
   void Crawl(Node& worker);
+  void OverloadPool(Node& host);
 
   void CutOneWay(Node& host);
   void CutFromHosts(Node& host);

@@ -27,6 +27,14 @@ std::optional<Standing> StandingOf(const Node& node, DbId id) {
   return replica->store().standing();
 }
 
+constexpr int kRepeats = 6;
+constexpr Duration kRepeatGap = 1s;
+
+Task<Result<catalog::Database>> GiveUp(io::Runtime& runtime) {
+  co_await io::Sleep(runtime, kRepeatGap);
+  co_return Fail(ErrorKind::kUnknown, "the operator stopped watching");
+}
+
 }  // namespace
 
 Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers)
@@ -35,9 +43,10 @@ Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers
       markers_(markers),
       machine_(cluster.outside()),
       random_(cluster.world().random()) {
-  for (const Chore chore : {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
-                            &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
-                            &Operator::BackUpAndRestore}) {
+  for (const Chore chore :
+       {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
+        &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
+        &Operator::BackUpAndRestore, &Operator::PurgeAgainAndAgain, &Operator::PassTheRoleRound}) {
     if (random_.Chance(cluster.setup().chore_share)) repertoire_.push_back(chore);
   }
 }
@@ -145,6 +154,30 @@ Task<Result<>> Operator::Purge(const Tenant& tenant) {
               }));
   Rare<"torture: a database was purged">();
   Note(markers_.CheckClaim(purge.view.record, asked, "db purge --wait returned too soon"));
+  co_return {};
+}
+
+// Each request comes before the last is done.
+Task<Result<>> Operator::PurgeAgainAndAgain(const Tenant& tenant) {
+  for (int i = 0; i < kRepeats; ++i) {
+    NEAP_CO_TRY(co_await desk_.Run("db purge " + tenant.name, [&](Session& session) {
+      return admin::PurgeDatabase(session, tenant.name, false);
+    }));
+    co_await io::Sleep(machine_.runtime(), random_.Between(0s, kRepeatGap));
+  }
+  co_return {};
+}
+
+// Likewise with handovers, so that some come in the middle of a job.
+Task<Result<>> Operator::PassTheRoleRound(const Tenant& tenant) {
+  for (int i = 0; i < kRepeats; ++i) {
+    NEAP_CO_LET(const catalog::Database record, cluster_.Record(tenant.id));
+    const NodeName heir = record.wanted.back();
+    const auto move = [&](Session& session) {
+      return WhenEither(admin::MoveDatabase(session, tenant.name, heir), GiveUp(session.runtime()));
+    };
+    (void)co_await desk_.Run(fmt::format("db move {} --to {}", tenant.name, heir), move);
+  }
   co_return {};
 }
 

@@ -37,6 +37,8 @@ class Operator {
   Task<Result<>> Move(const Tenant& tenant);
   Task<Result<>> Drain(const Tenant& tenant);
   Task<Result<>> Purge(const Tenant& tenant);
+  Task<Result<>> PurgeAgainAndAgain(const Tenant& tenant);
+  Task<Result<>> PassTheRoleRound(const Tenant& tenant);
   Task<Result<>> Show(const Tenant& tenant);
   Task<Result<>> ChangeSettings(const Tenant& tenant);
   Task<Result<>> PausePool(const Tenant& tenant);
