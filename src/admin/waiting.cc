@@ -94,7 +94,8 @@ std::string Outstanding(const DatabaseView& view) {
     if (const std::string_view why = Reluctance(view, host); !why.empty()) {
       return fmt::format("{} {}", host, why);
     }
-    return in_sync ? fmt::format("{} is handing over to {}", record.config.primary, host)
+    return in_sync ? fmt::format("{} is handing over to {}{}", record.config.primary, host,
+                                 BytesToGo(view))
                    : fmt::format("{} is catching up", host);
   }
   const bool surplus = view.away.empty() && !Settled(record);

@@ -19,8 +19,12 @@ constexpr Duration kChoreLimit = 1min;
 constexpr std::size_t kLightShare = 16;
 constexpr Duration kLightenLimit = 1s;
 constexpr Duration kLightenAgain = 10s;
-// Longer than a paced job takes, and less than a command waits for a move.
-constexpr Duration kFinishLimit = 100s;
+
+// New jobs are held back meanwhile, so it is only a part of the lateness that is allowed. But it is
+// always longer than a paced job takes.
+Duration FinishLimit(Duration interval) {
+  return std::clamp<Duration>(schedule::Allowance(interval) / 2, 100s, 15min);
+}
 
 }  // namespace
 
@@ -239,7 +243,8 @@ bool Primary::FinishJobs() {
   const bool suffering = own.leaving || own.failing || own.unproven || store_.stripped() ||
                          !serving() || engine_.throttled();
   const Uptime now = context_.runtime.Now();
-  if (suffering || now - finishing_.value_or(now) >= kFinishLimit) return true;
+  if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
+    return true;
   if (context_.engines.pool.WindDown(store_.id())) {
     finishing_.reset();
     return true;
