@@ -4,15 +4,26 @@ groups:
   - name: neap
     rules:
       # These work out what `neap status` does: see src/insight/pool.cc.
+      - record: neap:pool_booked:bytes_per_second
+        # The hosts' books, unless a restart has left them short of the workers'.
+        expr: >
+          (sum by (kind) (neap_worker_pool_load_bytes_per_second)
+           and on () sum(neap_worker_pool_load_bytes_per_second) > 1.02 * sum(neap_host_pool_load_bytes_per_second))
+          or sum by (kind) (neap_host_pool_load_bytes_per_second)
+
+      - record: neap:pool_periodic_floor:bytes_per_second
+        expr: >
+          sum(neap_host_rewrite_load_bytes_per_second)
+          - (max(sum by (__name__) ({__name__=~"neap_(host|worker)_spared_load_bytes_per_second"})) or vector(0))
+
       - record: neap:pool_load:bytes_per_second
         # Periodic rewrites count for no less than they are about to need.
         expr: >
-          sum by (kind) (neap_host_pool_load_bytes_per_second{kind!="periodic"})
-          or (sum by (kind) (neap_host_pool_load_bytes_per_second{kind="periodic"}) >
-              scalar(sum(neap_host_rewrite_load_bytes_per_second) - sum(neap_host_spared_load_bytes_per_second)))
-          or label_replace(
-              sum(neap_host_rewrite_load_bytes_per_second) - (sum(neap_host_spared_load_bytes_per_second) or vector(0)),
-              "kind", "periodic", "", "")
+          neap:pool_booked:bytes_per_second{kind="erasures"}
+          or neap:pool_booked:bytes_per_second{kind!~"periodic|erasures"}
+             / scalar(max({__name__=~"neap_(host|worker)_pool_load_seen_ratio"}) or vector(1))
+          or neap:pool_booked:bytes_per_second{kind="periodic"} > scalar(neap:pool_periodic_floor:bytes_per_second)
+          or label_replace(neap:pool_periodic_floor:bytes_per_second, "kind", "periodic", "", "")
 
       - record: neap:pool_fullness:ratio
         # A worker that has yet to measure itself is taken to be like the others.

@@ -210,3 +210,19 @@ tests:
       - {expr: 'sum(neap:pool_workers:to_add)', eval_time: 5m, exp_samples: [{value: 11}]}
       - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 15m, exp_samples: [{value: 1100}]}
       - {expr: 'sum(neap:pool_workers:to_add)', eval_time: 15m, exp_samples: [{value: 19}]}
+
+  - name: The workers' books stand in for those of a host that restarts
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_rewrite_load_bytes_per_second{instance="a"}', values: '1000x20'}
+      - {series: 'neap_host_spared_load_bytes_per_second{instance="a"}', values: '200x9 0x10'}
+      - {series: 'neap_host_pool_load_bytes_per_second{instance="a",kind="periodic"}', values: '800x9 0x10'}
+      - {series: 'neap_host_pool_load_bytes_per_second{instance="a",kind="merges"}', values: '300x9 0x10'}
+      - {series: 'neap_host_pool_load_seen_ratio{instance="a"}', values: '0.5x9 0.1x10'}
+      - {series: 'neap_worker_spared_load_bytes_per_second{instance="c"}', values: '200x20'}
+      - {series: 'neap_worker_pool_load_bytes_per_second{instance="c",kind="periodic"}', values: '800x20'}
+      - {series: 'neap_worker_pool_load_bytes_per_second{instance="c",kind="merges"}', values: '305x20'}
+      - {series: 'neap_worker_pool_load_seen_ratio{instance="c"}', values: '0.5x20'}
+    promql_expr_test:
+      - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 5m, exp_samples: [{value: 1400}]}
+      - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 15m, exp_samples: [{value: 1410}]}

@@ -73,7 +73,9 @@ void Agenda::OnSettings() {
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
     for (auto& [id, entry] : entries_) entry.slice->runs.back()->rewritten = false;
   }
-  if (std::exchange(reviewed_, settings) != settings || returns) ReviewAll();
+  const schedule::JobSize size = JobSizeOf(context_);
+  const bool recut = std::exchange(cut_bytes_, size.CutBytes()) != size.CutBytes();
+  if (std::exchange(reviewed_, settings) != settings || returns || recut) ReviewAll();
   Wake();
 }
 
@@ -187,7 +189,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
   if (lane == kPeriodic) {
     if (entry.called) return slice.state.purged_through;
     const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
-    return SteeringOf(context_, slice.family).Trigger(slice.state) - stood_still;
+    return Trigger(slice) - stood_still;
   }
   if (lane == kErasure) {
     // The oldest go first, so a later request never sets an earlier one back.
@@ -205,11 +207,20 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
   // Large values can leave a slice over its limit. Then it has to double before it is tried again.
   const std::uint64_t limit =
       std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
-  return SizeBytes(slice.runs) / 2 >= limit;
+  const std::uint64_t bytes = SizeBytes(slice.runs);
+  return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
+}
+
+Instant Agenda::Trigger(const LiveSlice& slice) const {
+  const schedule::Steering steering = SteeringOf(context_, slice.family);
+  const Instant trigger = steering.Trigger(slice.state);
+  const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
+  if (head_start == 0s || steering.Missed(slice.state)) return trigger;
+  return std::min(trigger, steering.Deadline(slice.state) - head_start);
 }
 
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {
-  const Instant trigger = SteeringOf(context_, slice.family).Trigger(slice.state);
+  const Instant trigger = Trigger(slice);
   const Instant erasure = context_.settings.purge_before;
   return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
 }
@@ -275,7 +286,7 @@ std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant
     return Joinable{SizeBytes(all[position]->runs),
                     std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
   };
-  const auto [first, last] = SlicesToJoin(slice->position, context_.settings.slice_bytes, describe);
+  const auto [first, last] = SlicesToJoin(slice->position, cut_bytes_, describe);
   return {all.begin() + first, all.begin() + last + 1};
 }
 

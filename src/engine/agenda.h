@@ -77,6 +77,7 @@ class Agenda {
   void Review(Entry& entry);
   void Enlist(Entry& entry);
   [[nodiscard]] std::optional<Instant> Due(const Entry& entry, Lane lane) const;
+  [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);
@@ -100,7 +101,8 @@ class Agenda {
   Instant last_active_;               // Before this engine.
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
-  // These three are as of the last OnSettings.
+  // These four are as of the last OnSettings.
+  std::uint64_t cut_bytes_ = 0;
   bool paused_ = false;
   std::optional<Instant> pause_began_;  // If this engine saw it begin.
   std::shared_ptr<const schedule::PoolClock> pool_clock_;

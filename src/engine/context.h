@@ -10,6 +10,7 @@
 #include "engine/manifest.h"
 #include "engine/settings.h"
 #include "engine/shared.h"
+#include "schedule/job_size.h"
 #include "table/entry.h"
 
 namespace neap::engine {
@@ -37,6 +38,11 @@ struct Context {
   const Settings& settings = context.settings;
   return {settings.identity, settings.FamilyName(family), settings.interval,
           context.manifest.schedule, context.shared.pool_clock.get()};
+}
+
+[[nodiscard]] inline schedule::JobSize JobSizeOf(const Context& context) {
+  const Settings& settings = context.settings;
+  return {settings.slice_bytes, settings.interval, context.shared.worker_bytes_per_s};
 }
 
 }  // namespace neap::engine

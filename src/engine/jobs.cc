@@ -105,7 +105,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   const FamilyIndex family = slices.front()->family;
   pool::Job job{.plan = {table::Plan::Kind::kRewrite, ToExpiry(reservation->moment.time),
-                         context_.settings.compression, context_.settings.slice_bytes},
+                         context_.settings.compression, JobSizeOf(context_).CutBytes()},
                 .floor = reservation->moment.time};
   slices.clear();
   std::vector<schedule::SliceState> states;
@@ -117,7 +117,10 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
     due = std::min(due, SteeringOf(context_, family).Due(held.state));
   }
 
-  job.purpose = PurposeOf(cause, *slices.front());
+  // So an erasure that was refused ranks before those of later requests when it comes back.
+  if (cause == schedule::Cause::kErasure) due = ask.first;
+  job.reason = {PurposeOf(cause, *slices.front()),
+                reservation->moment.time - states.front().purged_through};
 
   // No merge can touch reserved runs, so with a pile of them this rewrite is the urgent merge.
   const bool urgent = cause == schedule::Cause::kWrites ||
@@ -135,7 +138,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
       SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
   NEAP_CO_TRY(co_await editor_.Install(
       Rewritten{slices, inputs, done.outputs, state, reservation->moment.index}));
-  done.tab->Keep(reservation->moment.time - states.front().purged_through);
+  done.tab->Keep();
 
   Counters& counters = context_.shared.counters;
   const bool by_writes = cause == schedule::Cause::kWrites;

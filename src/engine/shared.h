@@ -57,6 +57,7 @@ struct Shared {
   Instant pool_resumed{};  // When it was last unpaused.
   // Null without office hours. After changing it, call each engine's OnSettings too.
   std::shared_ptr<const schedule::PoolClock> pool_clock;
+  std::uint64_t worker_bytes_per_s = 0;  // The cap, or zero. Likewise.
   schedule::SecondOpinion opinion;
   Waitlist waitlist;
   // Told of each periodic rewrite once it has committed. May be empty.

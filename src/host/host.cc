@@ -156,7 +156,9 @@ Task<> Host::FollowDirectory() {
     const bool paused = directory_.settings().pool_paused;
     engines_.pool_resumed = directory_.pool_resumed();
     const bool hours_changed = FollowHours(engines_.pool_clock, directory_.settings().office_hours);
-    if (std::exchange(engines_.pool_paused, paused) != paused || hours_changed)
+    const std::uint64_t rate = directory_.settings().worker_bytes_per_s;
+    const bool rate_changed = std::exchange(engines_.worker_bytes_per_s, rate) != rate;
+    if (std::exchange(engines_.pool_paused, paused) != paused || hours_changed || rate_changed)
       replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();
@@ -278,14 +280,17 @@ HostReport Host::Report() {
   report.verified_bytes = files_.verified_bytes();
   if (controller_) report.unreachable_databases = controller_->CountUnreachable();
   report.shortages = shares_.Shortages();
+  report.spending = pool_.spending();
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() == nullptr) continue;
     ++report.primaries;
-    report.nominal_bytes_per_s +=
-        static_cast<double>(FileBytes(*replica)) / ToSeconds(replica->record().settings.interval);
+    const Duration interval = replica->record().settings.interval;
+    report.nominal_bytes_per_s += static_cast<double>(FileBytes(*replica)) / ToSeconds(interval);
+    const std::uint64_t fleeting = BytesGoneBy(*replica, report.wall_time + interval);
+    report.spending.spared_bytes_per_s +=
+        pool::kFleetingSpared * static_cast<double>(fleeting) / ToSeconds(interval);
   }
-  report.spending = pool_.spending();
   return report;
 }
 

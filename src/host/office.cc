@@ -54,6 +54,19 @@ std::uint64_t FileBytes(const Replica& replica) {
   return bytes;
 }
 
+std::uint64_t BytesGoneBy(const Replica& replica, Instant time) {
+  const table::Expiry limit = std::chrono::floor<table::Expiry::duration>(time);
+  std::uint64_t bytes = 0;
+  for (const engine::Family& family : replica.store().history().manifest().families) {
+    for (const engine::Slice& slice : family.slices) {
+      for (const engine::Run& run : slice.runs) {
+        if (run.gone_by && *run.gone_by <= limit) bytes += run.file.size_bytes;
+      }
+    }
+  }
+  return bytes;
+}
+
 Task<Verified> VerifyFiles(replication::Context& context, std::shared_ptr<Replica> replica,
                            Awaited awaited, Duration within) {
   const replication::Store& store = replica->store();

@@ -35,6 +35,8 @@ class Office {
 };
 
 [[nodiscard]] std::uint64_t FileBytes(const replication::Replica& replica);
+// Those of them in runs whose values will all have expired by `time`.
+[[nodiscard]] std::uint64_t BytesGoneBy(const replication::Replica& replica, Instant time);
 
 // Whether a file that the replica knows it lacks, and is fetching, counts as a problem.
 enum class Awaited : std::uint8_t { kReport, kSkip };

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
 
 #include "base/units.h"
+#include "schedule/job_size.h"
 
 namespace neap::insight {
 namespace {
@@ -16,6 +18,7 @@ using admin::DatabaseView;
 // docs/pool.md#sizing has the runs behind these two.
 constexpr double kSteadyHeadroom = 1.2;
 constexpr double kCatchUpHeadroom = 1.8;
+constexpr double kBooksAgree = 1.02;
 // A slice is split at twice the slice size, and its job may have to share a worker.
 constexpr double kSlicesInUsualLateness = 4;
 
@@ -23,22 +26,46 @@ double Nominal(const DatabaseView& view, Duration interval) {
   return static_cast<double>(view.Bytes()) / ToSeconds(interval);
 }
 
-Load LoadOf(const admin::Survey& survey) {
-  Load load;
-  double led = 0;
+// The sum of the hosts' ledgers, or of the workers'.
+struct Books {
+  void Add(const pool::Spending& spending) {
+    work.Add(spending.bytes_per_s);
+    spared += spending.spared_bytes_per_s;
+    seen = std::max(seen, spending.seen);
+  }
+
+  pool::Work work;
   double spared = 0;
+  double seen = 0;
+};
+
+Load LoadOf(const admin::Survey& survey) {
+  Books hosts;
+  Books workers;
+  double led = 0;
   for (const admin::HostView& host : survey.hosts) {
     if (!host.report) continue;
-    load.work.Add(host.report->spending.bytes_per_s);
-    spared += host.report->spending.spared_bytes_per_s;
+    hosts.Add(host.report->spending);
     led += host.report->nominal_bytes_per_s;
+  }
+  for (const admin::WorkerView& worker : survey.workers) {
+    if (worker.stats && worker.stats->spending) workers.Add(*worker.stats->spending);
+  }
+  // Only the hosts know what became of a job's output, so they are believed unless they fall short.
+  Load load{workers.work.Total() > kBooksAgree * hosts.work.Total() ? workers.work : hosts.work};
+  // Scheduled work comes in lumps, so only the rest can be judged from part of its window.
+  if (const double seen = std::max(hosts.seen, workers.seen); seen > 0) {
+    for (const pool::KindOfWork& kind :
+         std::span(pool::kKindsOfWork).subspan(pool::kScheduledKinds))
+      load.work.*kind.amount /= seen;
   }
   for (const DatabaseView& view : survey.databases) {
     if (!view.record.dropped) load.nominal += Nominal(view, view.record.settings.interval);
   }
   // The survey may have only one database, and the hosts leave out those that nobody leads.
   load.nominal = std::max(load.nominal, led);
-  load.work.periodic = std::max(load.work.periodic, load.nominal - spared);
+  load.work.periodic =
+      std::max(load.work.periodic, load.nominal - std::max(hosts.spared, workers.spared));
   return load;
 }
 
@@ -61,6 +88,11 @@ std::optional<Duration> TooLong(std::uint64_t bytes, Duration interval, const Po
   return takes;
 }
 
+std::uint64_t CutBytes(std::uint64_t slice_bytes, Duration interval, const PoolHealth& pool) {
+  const double cap = pool.capped ? pool.job_speed.value_or(0) : 0;
+  return schedule::JobSize{slice_bytes, interval, static_cast<std::uint64_t>(cap)}.CutBytes();
+}
+
 std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& pool) {
   const Duration interval = view.record.settings.interval;
   const std::optional<Duration> takes = TooLong(LargestSlice(view), interval, pool);
@@ -73,12 +105,17 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
                                   ? fmt::format("Run `neap db set {} --slice-size {}`",
                                                 view.record.name, FormatSize(slice_bytes))
                                   : "Wait for its slices to be split";
+  const std::uint64_t cut = CutBytes(view.record.settings.slice_bytes, interval, pool);
+  const std::string by_itself =
+      cut < view.record.settings.slice_bytes && !TooLong(cut, interval, pool)
+          ? fmt::format(" Otherwise its next rewrite cuts it into slices of {}.", FormatSize(cut))
+          : "";
   return Hindrance{
       fmt::format("A slice of {} has {} and takes a worker {}, which is {:.2f} of its interval.",
                   view.record.name, FormatSize(LargestSlice(view)), FormatDuration(*takes),
                   ToSeconds(*takes) / ToSeconds(interval)),
-      fmt::format("{}, or {}. More workers would not help.", smaller,
-                  pool.capped ? "raise `--worker-rate`" : "lengthen the interval")};
+      fmt::format("{}, or {}. More workers would not help.{}", smaller,
+                  pool.capped ? "raise `--worker-rate`" : "lengthen the interval", by_itself)};
 }
 
 std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::string_view cannot) {
@@ -210,7 +247,7 @@ Cost CostOf(const admin::SettingsChange& change, const admin::Survey& survey) {
     at_once += static_cast<double>(view.Bytes()) * (splits ? 1 : overdue);
     if (splits || overdue > 0) soonest = std::min(soonest, interval);
     const auto job = [&](std::uint64_t slice, Duration every) {
-      return TooLong(std::min(view.Bytes(), slice), every, pool);
+      return TooLong(std::min(view.Bytes(), CutBytes(slice, every, pool)), every, pool);
     };
     if (!job(now.slice_bytes, now.interval))
       long_job = std::max(long_job, job(slice_bytes, interval));

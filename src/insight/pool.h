@@ -19,7 +19,7 @@ struct Load {
   // The capacity that keeps the bound after an outage that leaves every slice overdue.
   [[nodiscard]] double CatchUp() const;
 
-  // As the hosts measured it. Periodic rewrites count for no less than they are about to need.
+  // As it was booked. Periodic rewrites count for no less than they are about to need.
   pool::Work work;
   double nominal = 0;  // Each database's bytes over its interval.
 };

@@ -5,6 +5,7 @@
 
 #include "model/agenda.h"
 #include "model/fleet.h"
+#include "schedule/job_size.h"
 
 namespace neap::model {
 namespace {
@@ -164,7 +165,15 @@ Instant StartOf(const Scenario& scenario) {
 }
 
 Outcome Simulate(const Scenario& scenario, const Options& options) {
-  return Director(scenario, options).Run();
+  const schedule::JobSize size{scenario.slice_bytes, scenario.interval,
+                               static_cast<std::uint64_t>(scenario.WorkerBytesPerSecond())};
+  if (!scenario.limits.capped || size.CutBytes() == scenario.slice_bytes) {
+    return Director(scenario, options).Run();
+  }
+  // It begins after the rewrites that would have cut the slices down.
+  Scenario cut = scenario;
+  cut.slice_bytes = size.CutBytes();
+  return Director(cut, options).Run();
 }
 
 }  // namespace neap::model

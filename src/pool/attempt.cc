@@ -54,7 +54,7 @@ Task<T> Timed(std::shared_ptr<Progress> progress, Task<T> answer) {
 
 Task<Result<Offer>> MakeOffer(const Job& job, bool enclose) {
   const bool small = job.InputBytes() <= kSmallJobBytes;
-  Offer offer{job.claim, job.plan};
+  Offer offer{.claim = job.claim, .plan = job.plan, .reason = job.reason};
   for (const auto& inputs : job.slices) {
     auto& files = offer.slices.emplace_back();
     for (const Input& input : inputs) {

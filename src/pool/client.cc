@@ -1,5 +1,6 @@
 #include "pool/client.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace neap::pool {
@@ -21,9 +22,9 @@ Client::Client(io::Runtime& runtime, io::Network& network, files::FileStore& sto
 Task<Result<Outcome>> Client::Run(Job job) {
   const Uptime claimed = commons_.runtime.Now();
   schedule::Claim& claim = job.claim;
-  if (job.purpose == Purpose::kErasure && claim.share == schedule::Share::kRewrite) {
+  if (job.reason.purpose == Purpose::kErasure && claim.share == schedule::Share::kRewrite) {
     claim.erasure = true;
-    claim.due_in = Duration::zero();
+    claim.due_in = std::min(claim.due_in, Duration::zero());
   }
   const std::tuple gate(claim.share, claim.erasure, OrderOfSize(job.InputBytes()));
   const Semaphore::Permit turn =

@@ -30,7 +30,7 @@ struct Job {
   // Each slice's runs, newest first. Only a rewrite may have several slices, in key order.
   std::vector<std::vector<Input>> slices;
   Instant floor{};  // For the outputs; see files::FileStore.
-  Purpose purpose = Purpose::kMerge;
+  Reason reason;
 };
 
 struct Output {

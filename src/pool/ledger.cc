@@ -9,14 +9,12 @@ namespace {
 constexpr std::size_t kThrownAway = kKindsOfWork.size() - 1;
 constexpr int kPartsInWindow = 128;
 constexpr Duration kLongestWriteWindow = 1h;
-// A host that has just started would otherwise take one job for a flood.
+// A fleet that has just started would otherwise take one job for a flood.
 constexpr Duration kShortestKnown = 1min;
 
-bool Scheduled(std::size_t kind) { return kind <= static_cast<std::size_t>(Purpose::kErasure); }
-
 Duration WindowOf(std::size_t kind, Duration interval) {
-  return std::max<Duration>(Scheduled(kind) ? interval : std::min(interval, kLongestWriteWindow),
-                            1s);
+  return std::max<Duration>(
+      kind < kScheduledKinds ? interval : std::min(interval, kLongestWriteWindow), 1s);
 }
 
 }  // namespace
@@ -36,13 +34,16 @@ void Ledger::Column::Add(Key key, double bytes, Uptime now) {
   parts_.erase(parts_.begin(), parts_.upper_bound({now, Duration::max()}));
 }
 
-double Ledger::Column::Rate(Uptime now, Duration known) const {
+double Ledger::Column::Rate(Uptime now) const {
   double rate = 0;
   for (const auto& [key, bytes] : parts_) {
-    if (key.first > now) rate += bytes / ToSeconds(std::min(key.second, known));
+    if (key.first > now) rate += bytes / ToSeconds(key.second);
   }
   return std::max(rate, 0.0);
 }
+
+Ledger::Ledger(const io::Runtime& runtime)
+    : runtime_(runtime), opened_(runtime.Now()), shortest_window_(kLongestWriteWindow) {}
 
 Ledger::Column::Key Ledger::KeyFor(Duration window) const {
   const Duration part = window / kPartsInWindow;
@@ -52,12 +53,12 @@ Ledger::Column::Key Ledger::KeyFor(Duration window) const {
 
 Spending Ledger::Report() const {
   const Uptime now = runtime_.Now();
-  Spending spending{.bytes = bytes_, .spared_bytes_per_s = spared_.Rate(now)};
+  const Duration open = std::max(now - opened_, kShortestKnown);
+  Spending spending{.bytes = bytes_,
+                    .spared_bytes_per_s = spared_.Rate(now),
+                    .seen = std::min(ToSeconds(open) / ToSeconds(shortest_window_), 1.0)};
   for (std::size_t kind = 0; kind < kKindsOfWork.size(); ++kind) {
-    // Scheduled work comes in lumps, so part of an interval says little about the rest.
-    const Duration known =
-        Scheduled(kind) ? Duration::max() : std::max(now - opened_, kShortestKnown);
-    spending.bytes_per_s.*kKindsOfWork[kind].amount = columns_[kind].Rate(now, known);
+    spending.bytes_per_s.*kKindsOfWork[kind].amount = columns_[kind].Rate(now);
   }
   return spending;
 }
@@ -68,7 +69,7 @@ Ledger::Tab::~Tab() {
   const Uptime now = ledger_.runtime_.Now();
   const Duration window = WindowOf(kThrownAway, interval_);
   for (const auto& [key, bytes] : booked_) {
-    ledger_.columns_[static_cast<std::size_t>(purpose_)].Add(key, -bytes, now);
+    ledger_.columns_[static_cast<std::size_t>(reason_.purpose)].Add(key, -bytes, now);
     ledger_.columns_[kThrownAway].Add({key.first - key.second + window, window}, bytes, now);
   }
   ledger_.bytes_.thrown_away += static_cast<double>(bytes_);
@@ -79,20 +80,21 @@ void Ledger::Tab::Reach(std::uint64_t bytes) {
   if (bytes <= bytes_) return;
   const auto more = static_cast<double>(bytes - bytes_);
   bytes_ = bytes;
-  const auto kind = static_cast<std::size_t>(purpose_);
+  const auto kind = static_cast<std::size_t>(reason_.purpose);
   const Column::Key key = ledger_.KeyFor(WindowOf(kind, interval_));
+  ledger_.shortest_window_ = std::min(ledger_.shortest_window_, key.second);
   booked_[key] += more;
   ledger_.columns_[kind].Add(key, more, ledger_.runtime_.Now());
 }
 
-void Ledger::Tab::Keep(Duration age) {
+void Ledger::Tab::Keep() {
   kept_ = true;
   const auto bytes = static_cast<double>(bytes_);
-  ledger_.bytes_.*kKindsOfWork[static_cast<std::size_t>(purpose_)].amount += bytes;
-  if (purpose_ == Purpose::kPeriodic || age <= Duration::zero()) return;
+  ledger_.bytes_.*kKindsOfWork[static_cast<std::size_t>(reason_.purpose)].amount += bytes;
+  if (reason_.purpose == Purpose::kPeriodic || reason_.age <= Duration::zero()) return;
   const Duration window = WindowOf(0, interval_);
   ledger_.spared_.Add(ledger_.KeyFor(window),
-                      bytes * std::min(ToSeconds(age) / ToSeconds(window), 1.0),
+                      bytes * std::min(ToSeconds(reason_.age) / ToSeconds(window), 1.0),
                       ledger_.runtime_.Now());
 }
 

@@ -1,7 +1,7 @@
-// pool/ledger.h: the work that a host has had the pool do, by what it was for.
+// pool/ledger.h: the pool's work, by what it was for. All figures are of input.
 //
-// Hosts keep these books because workers come and go. All figures are of input, as workers count
-// it.
+// A node that stops takes its books along. So each job is booked twice, by its host and by its
+// worker, and either the hosts' books or the workers' can stand in for the others.
 #pragma once
 
 #include <array>
@@ -17,9 +17,17 @@ namespace neap::pool {
 
 enum class Purpose : std::uint8_t { kPeriodic, kErasure, kMerge, kSplit, kDeadSpace };
 
+struct Reason {
+  Purpose purpose = Purpose::kMerge;
+  Duration age{};  // Of the slices, if the job rewrites them.
+
+  bool operator==(const Reason&) const = default;
+};
+
 struct Work {
   [[nodiscard]] double Total() const;
   void Add(const Work& other);
+  bool operator==(const Work&) const = default;
 
   double periodic = 0;
   double erasures = 0;
@@ -41,14 +49,24 @@ inline constexpr std::array<KindOfWork, 6> kKindsOfWork = {{{"periodic", &Work::
                                                             {"splits", &Work::splits},
                                                             {"dead_space", &Work::dead_space},
                                                             {"thrown_away", &Work::thrown_away}}};
+// The first so many have deadlines. The rest follow the tenants' writes.
+inline constexpr std::size_t kScheduledKinds = 2;
+
+// Files that will expire within an interval come and go by the flush, and many leave before their
+// slice's turn. So what they hold at one moment is taken to be spared by this share.
+inline constexpr double kFleetingSpared = 0.5;
 
 struct Spending {
-  Work bytes;  // Since the host started, for the jobs that are over.
+  bool operator==(const Spending&) const = default;
+
+  Work bytes;  // Since the node started, for the jobs that are over.
   // Periodic rewrites and erasures are averaged over their database's last interval. The rest
   // follow the tenants' writes, and are averaged over an hour if that is shorter.
   Work bytes_per_s;
-  // Periodic rewrites that were not needed, because other jobs had rewritten their slices.
+  // Periodic rewrites that were not needed, because other jobs had rewritten their slices. A host
+  // adds those that expiry will spare.
   double spared_bytes_per_s = 0;
+  double seen = 1;  // The share of that hour for which the books have been open.
 };
 
 class Ledger {
@@ -58,8 +76,7 @@ class Ledger {
     using Key = std::pair<Uptime, Duration>;  // When the part leaves, and its window.
 
     void Add(Key key, double bytes, Uptime now);
-    // Windows that are longer than `known` are taken to be that long.
-    [[nodiscard]] double Rate(Uptime now, Duration known = Duration::max()) const;
+    [[nodiscard]] double Rate(Uptime now) const;
 
    private:
     std::map<Key, double> parts_;
@@ -69,21 +86,20 @@ class Ledger {
   // One attempt's account. Its work was thrown away, unless Keep is called before it is destroyed.
   class Tab {
    public:
-    Tab(Ledger& ledger, DbId db, Purpose purpose, Duration interval)
-        : ledger_(ledger), db_(db), purpose_(purpose), interval_(interval) {}
+    Tab(Ledger& ledger, DbId db, Reason reason, Duration interval)
+        : ledger_(ledger), db_(db), reason_(reason), interval_(interval) {}
     Tab(const Tab&) = delete;
     Tab& operator=(const Tab&) = delete;
     ~Tab();
 
     // The job has started, and the worker has taken in this much in all.
     void Reach(std::uint64_t bytes);
-    // `age` is that of the slices, if the job rewrote them.
-    void Keep(Duration age = {});
+    void Keep();
 
    private:
     Ledger& ledger_;
     DbId db_;
-    Purpose purpose_;
+    Reason reason_;
     Duration interval_;
     std::uint64_t bytes_ = 0;
     std::map<Column::Key, double> booked_;
@@ -92,7 +108,7 @@ class Ledger {
   };
 
   // It must outlive its tabs.
-  explicit Ledger(const io::Runtime& runtime) : runtime_(runtime), opened_(runtime.Now()) {}
+  explicit Ledger(const io::Runtime& runtime);
 
   [[nodiscard]] Spending Report() const;
   // Whether work would be thrown away if the database's jobs were cancelled now.
@@ -103,6 +119,7 @@ class Ledger {
 
   const io::Runtime& runtime_;
   Uptime opened_;
+  Duration shortest_window_;
   Work bytes_;
   std::array<Column, kKindsOfWork.size()> columns_;
   Column spared_;

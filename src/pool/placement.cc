@@ -42,7 +42,7 @@ class Placement::Try {
         attempt(std::in_place, placement.commons_.runtime, placement.commons_.store, *line,
                 placement.job_),
         tab(std::make_shared<Ledger::Tab>(placement.commons_.ledger, placement.job_.claim.tenant,
-                                          placement.job_.purpose, placement.job_.claim.interval)),
+                                          placement.job_.reason, placement.job_.claim.interval)),
         runtime_(placement.commons_.runtime) {
     scope_.Spawn(Drive(std::move(offer), placement.ended_));
     scope_.Spawn(Count());

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "pool/ledger.h"
 #include "rpc/channel.h"
 #include "schedule/admission.h"
 #include "table/compaction.h"
@@ -40,6 +41,7 @@ struct Offer {
   std::vector<std::vector<File>> slices;
   double least_bytes_per_s = 0;  // A worker that is slower refuses it.
   bool may_share = false;  // It is running elsewhere, and any slot that is fast enough will do.
+  std::optional<Reason> reason;  // For the worker's books.
 };
 
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.

@@ -20,6 +20,12 @@ constexpr Duration kSpeedMemory = 1min;
 // Less than any core merges. It says how many slots a rate cap leaves work for.
 constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
 
+// A host of format 1 gives none, and a later one may give one that is unknown here.
+Reason ReasonFor(const Offer& offer) {
+  if (offer.reason && offer.reason->purpose <= Purpose::kDeadSpace) return *offer.reason;
+  return {offer.claim.share == schedule::Share::kMerge ? Purpose::kMerge : Purpose::kPeriodic};
+}
+
 }  // namespace
 
 // From its offer until its reply, or until its channel closes and so cancels it.
@@ -27,11 +33,12 @@ class Worker::Job final : public Meter {
  public:
   enum class State : std::uint8_t { kQueued, kRefused, kRunning, kFinished };
 
-  Job(Worker& worker, rpc::Channel& channel, schedule::Share share)
+  Job(Worker& worker, rpc::Channel& channel, const Offer& offer)
       : worker_(worker),
         channel_(channel),
         ticket_(++worker.last_ticket_),
-        merge_(share == schedule::Share::kMerge),
+        merge_(offer.claim.share == schedule::Share::kMerge),
+        tab_(worker.ledger_, offer.claim.tenant, ReasonFor(offer), offer.claim.interval),
         capped_(worker.runtime_),
         watchdog_(worker.runtime_, channel, kSilentPulses, [this] { SendPing(); }) {
     worker_.jobs_.emplace(ticket_, this);
@@ -41,6 +48,7 @@ class Worker::Job final : public Meter {
   ~Job() {
     WorkerStats& stats = worker_.stats_;
     if (state_ == State::kFinished) ++(merge_ ? stats.merges_finished : stats.rewrites_finished);
+    if (state_ == State::kFinished) tab_.Keep();
     if (state_ == State::kRunning) ++stats.jobs_failed;
     if (state_ == State::kRunning || state_ == State::kFinished) {
       worker_.speed_.Add(input_bytes_, Effort());
@@ -74,6 +82,7 @@ class Worker::Job final : public Meter {
       (merge_ ? stats.merge_input_bytes : stats.rewrite_input_bytes) += paid;
       input_bytes_ += paid;
       input_bytes -= paid;
+      tab_.Reach(input_bytes_);
     }
   }
 
@@ -108,6 +117,7 @@ class Worker::Job final : public Meter {
   rpc::Channel& channel_;
   schedule::Ticket ticket_;
   bool merge_;
+  Ledger::Tab tab_;
   std::uint64_t input_bytes_ = 0;
   State state_ = State::kQueued;
   Signal decided_;
@@ -154,7 +164,7 @@ Task<Result<>> Worker::Run() {
 }
 
 Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
-  Job job(*this, channel, offer.claim.share);
+  Job job(*this, channel, offer);
   std::uint64_t bytes = 0;
   for (const auto& files : offer.slices) {
     for (const Offer::File& file : files) bytes += file.size_bytes;
@@ -239,6 +249,7 @@ WorkerStats Worker::stats() const {
   stats.load = admission_.load(runtime_.Now());
   stats.capacity_bytes_per_s = speed_.Capacity(stats.slots, stats.rate_bytes_per_s);
   stats.job_bytes_per_s = speed_.Capacity(1, stats.rate_bytes_per_s);
+  stats.spending = ledger_.Report();
   stats.version = Version();
   stats.wall_time = runtime_.WallTime();
   return stats;

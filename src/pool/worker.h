@@ -54,6 +54,7 @@ class Worker {
   Memory memory_{options_.memory_bytes};
   schedule::Admission admission_;
   schedule::Adviser adviser_;
+  Ledger ledger_{runtime_};
   Pacer pacer_;
   Speed speed_;
   Uptime measured_{};

@@ -42,6 +42,23 @@ TEST_F(PoolFigures, TheLoadIsAllOfTheWork) {
   EXPECT_THAT(WhyLate().remedy, HasSubstr("workers like these instead of 20 (36 to catch up"));
 }
 
+TEST_F(PoolFigures, EitherSetOfBooksStandsInForTheOther) {
+  const pool::Spending books{.bytes_per_s = {.periodic = nominal_, .merges = nominal_}};
+  std::optional<pool::Spending>& workers = survey_.workers[0].stats->spending;
+  for (const auto& [host_kept, worker_kept] :
+       {std::pair(true, true), {true, false}, {false, true}}) {
+    spending_ = host_kept ? books : pool::Spending{.seen = 0.1};
+    workers = worker_kept ? books : pool::Spending{.seen = 0.1};
+    EXPECT_NEAR(*Assess(survey_).fullness(), 1, 1e-9);
+  }
+}
+
+TEST_F(PoolFigures, ANewFleetsMergesAreJudgedByThePartOfAnHourThatItHasRun) {
+  for (admin::HostView& host : survey_.hosts) host.report->spending.seen = 0.25;
+  spending_.bytes_per_s.merges = nominal_ / 4;
+  EXPECT_NEAR(*Assess(survey_).fullness(), 1, 1e-9);
+}
+
 TEST_F(PoolFigures, PeriodicRewritesCountAsMeasuredIfThatIsMore) {
   spending_.bytes_per_s.periodic = 1.3 * nominal_;
   EXPECT_NEAR(*Assess(survey_).fullness(), 0.65, 1e-9);

@@ -69,7 +69,7 @@ class PlacementTest : public testing::Test {
       const Result<Outcome> outcome = co_await host.client.Run(
           {.claim = {DbId{1}, schedule::Share::kRewrite, asked - world_.elapsed(), 200s},
            .slices = {{input}},
-           .purpose = purpose});
+           .reason = {purpose}});
       if (outcome && !outcome->refused) {
         outcome->tab->Keep();
         break;
@@ -225,9 +225,9 @@ TEST_F(PlacementTest, TheLedgerShowsEachKindOverItsWindow) {
   Ledger ledger(hosts_[0].runtime);
   world_.RunFor(3h);
   const auto book = [&](Purpose purpose, bool kept) {
-    Ledger::Tab tab(ledger, DbId{1}, purpose, 10h);
+    Ledger::Tab tab(ledger, DbId{1}, {purpose, 5h}, 10h);
     tab.Reach(36'000);
-    if (kept) tab.Keep(5h);
+    if (kept) tab.Keep();
   };
   book(Purpose::kPeriodic, true);
   book(Purpose::kPeriodic, false);

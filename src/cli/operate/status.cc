@@ -202,6 +202,8 @@ Json HealthJson(const Health& health) {
         {"paused", pool.paused},
         {"load_bytes_per_s", if_measured(pool.load.Total())},
         {"load_by_kind", if_measured(WorkJson(pool.load.work))},
+        {"bytes_per_s_for_steady_running", if_measured(pool.load.Steady())},
+        {"bytes_per_s_for_a_catch_up", if_measured(pool.load.CatchUp())},
         {"workers_for_steady_running", if_measured(OrNull(pool.WorkersFor(pool.load.Steady())))},
         {"workers_for_a_catch_up", if_measured(OrNull(pool.WorkersFor(pool.load.CatchUp())))},
         {"capacity_bytes_per_s", OrNull(pool.capacity)},

@@ -1,6 +1,7 @@
 #include "cli/serve/host_metrics.h"
 
 #include "cli/serve/metrics.h"
+#include "cli/serve/spending_metrics.h"
 
 namespace neap::cli {
 namespace {
@@ -57,18 +58,10 @@ void AddDesks(Metrics& metrics, const redis::DeskCounters& desks) {
 }
 
 void AddPool(Metrics& metrics, const host::HostReport& report) {
-  const pool::Spending& spending = report.spending;
   metrics.Gauge("rewrite_load_bytes_per_second",
                 "The bytes of each database that it leads, over its interval.",
                 report.nominal_bytes_per_s);
-  metrics.Gauge("spared_load_bytes_per_second", "The part of that which other jobs have done.",
-                spending.spared_bytes_per_s);
-  for (const auto& [name, amount] : pool::kKindsOfWork) {
-    const prometheus::Labels kind = {{"kind", std::string(name)}};
-    metrics.Gauge("pool_load_bytes_per_second", "The input that workers have lately taken from it.",
-                  spending.bytes_per_s.*amount, kind);
-    metrics.Count("pool_input_bytes", "The same, since it started.", spending.bytes.*amount, kind);
-  }
+  AddSpending(metrics, report.spending);
 }
 
 void AddTenants(Metrics& metrics, const redis::Counters& counters) {

@@ -6,6 +6,7 @@
 #include "catalog/registration.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
+#include "cli/serve/spending_metrics.h"
 #include "os/limits.h"
 #include "pool/worker.h"
 
@@ -48,6 +49,7 @@ std::string FormatMetrics(const pool::WorkerStats& stats) {
   metrics.Count("output_bytes", "Bytes of files sent back.", stats.output_bytes);
   metrics.Count("refused_jobs", "Jobs refused for want of room.", stats.jobs_refused);
   metrics.Count("failed_jobs", "Jobs that failed or were abandoned.", stats.jobs_failed);
+  if (stats.spending) AddSpending(metrics, *stats.spending);
   return metrics.Text();
 }
 
