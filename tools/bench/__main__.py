@@ -19,6 +19,7 @@ from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
+from .metrics_sizes import METRICS_SIZE_CASES
 from .neighbours import NEIGHBOUR_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
@@ -42,6 +43,7 @@ CASES: dict[str, Case] = {
     **LARGE_TENANT_CASES,
     **LOG_CASES,
     **METRICS_FLEET_CASES,
+    **METRICS_SIZE_CASES,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **LIMPING_CASES,

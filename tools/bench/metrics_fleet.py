@@ -2,14 +2,17 @@
 
 One large tenant and thirty small ones write series-major keys with a time to live. Two workers are
 capped at twice the load that `status` reports. A host is killed, and the large tenant is moved.
+metrics_sizes.py tries the pools that `status` advises for the same fleet.
 """
 
+import contextlib
 import csv
 import json
 import statistics
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -22,6 +25,7 @@ from .metrics_load import PASSWORD, MetricsTenant
 LARGE = "large"
 SMALL = [f"small-{number}" for number in range(30)]
 WORKERS = 2
+HEADROOM = 2
 POOL_TOPICS = ("pool", "jobs", "late")
 LOOKS = 20  # In each interval.
 
@@ -33,7 +37,13 @@ class Shape:
     bytes_an_interval: int = 1_600_000_000  # That the large tenant writes.
     retention: float = 4  # In intervals.
     intervals: int = 5  # After one to warm up.
-    headroom: float = 2
+
+    def live_bytes(self, name: str) -> int:
+        return int(self.retention * self.bytes_an_interval) // (1 if name == LARGE else 1600)
+
+    @property
+    def allowed_lateness_s(self) -> float:
+        return 0.05 * self.interval_s + 5
 
 
 @dataclass
@@ -52,9 +62,83 @@ class Look:
                 and not all(one["running"] for one in self.workers))
 
 
-def look(cluster: Cluster) -> Look:
-    return Look(time.time(), cluster.json("status")["pool"],
-                cluster.json("pool", "show")["workers"])
+@dataclass
+class Rewrite:
+    db: str
+    deadline: float
+    asked: float
+    finished: float
+
+
+@dataclass
+class Fleet:
+    shape: Shape
+    cluster: Cluster
+    tenants: list[MetricsTenant]
+    threads: ThreadPoolExecutor
+    tasks: list[Future[None]]
+
+    def looks(self, intervals: int) -> Iterator[Look]:
+        """One now, and then LOOKS in each interval."""
+        began = time.time()
+        for step in range(LOOKS * intervals + 1):
+            time.sleep(max(0, began + step * self.shape.interval_s / LOOKS - time.time()))
+            for done in filter(Future.done, self.tasks):
+                done.result()
+            yield Look(time.time(), self.cluster.json("status")["pool"],
+                       self.cluster.json("pool", "show")["workers"])
+
+    def cap_the_pool(self, bytes_per_s: float) -> None:
+        self.cluster.neap("pool", "set", "--worker-rate", f"{int(bytes_per_s / WORKERS) + 1}B")
+
+    def rewrites(self) -> list[Rewrite]:
+        events = self.cluster.dir / "events.csv"
+        self.cluster.neap("rewrites", "--events", events)
+        with events.open() as file:
+            return [Rewrite(row["db"], float(row["purged_through"]) + self.shape.interval_s,
+                            float(row["asked"]), float(row["finished"]))
+                    for row in csv.DictReader(file)]
+
+    def simulate(self, capacity: float, *flags: object, **fields: object) -> Any:
+        """The same fleet in `neap simulate`, for twelve intervals."""
+        shape = self.shape
+        sizes = {name: shape.live_bytes(name) for name in [LARGE, *SMALL]}
+        scenario = self.cluster.dir / "scenario.json"
+        scenario.write_text(json.dumps({
+            "interval_s": shape.interval_s, "intervals": 12, "slice_bytes": shape.slice_bytes,
+            "pool": {"workers": WORKERS,
+                     "headroom": capacity * shape.interval_s / sum(sizes.values())},
+            "families": [{"db": name, "cf": "default", "bytes": size, "age": 0,
+                          "ttl_s": shape.retention * shape.interval_s}
+                         for name, size in sizes.items()], **fields}))
+        return self.cluster.json("simulate", scenario, *flags)
+
+    def simulated_load(self, capacity: float = 1e9) -> float:
+        outcome = self.simulate(capacity)
+        work = sum(outcome["demand"]) + outcome["merge_bytes"] + outcome["burst_bytes"]
+        return float(work / (len(outcome["lateness"]) * self.shape.interval_s))
+
+
+@contextlib.contextmanager
+def running_fleet(shape: Shape, setting: Setting) -> Iterator[Fleet]:
+    """Its tenants are at their steady sizes, and keep writing and checking."""
+    with (running_cluster(setting, "--workers", WORKERS, "--interval", f"{shape.interval_s}s",
+                          "--slice-size", f"{shape.slice_bytes >> 10}KiB") as cluster,
+          ThreadPoolExecutor(max_workers=64) as threads):
+        cluster.neap("db", "create", LARGE, *SMALL, "--password", PASSWORD)
+        tenants = [MetricsTenant(name, cluster.addresses(), shape.live_bytes(name),
+                                 shape.retention * shape.interval_s, setting.seed)
+                   for name in [LARGE, *SMALL]]
+        progress("filling")
+        list(threads.map(MetricsTenant.fill, tenants))
+        stop = threading.Event()
+        tasks = [threads.submit(tenant.run, stop) for tenant in tenants]
+        try:
+            yield Fleet(shape, cluster, tenants, threads, tasks)
+        finally:
+            stop.set()
+        for task in tasks:
+            task.result()
 
 
 def disturb(cluster: Cluster, interval: int) -> None:
@@ -69,24 +153,21 @@ def disturb(cluster: Cluster, interval: int) -> None:
         cluster.neap("db", "move", LARGE, "--to", heir)
 
 
-def watch(cluster: Cluster, shape: Shape, clients: list[Future[None]],
-          threads: ThreadPoolExecutor) -> tuple[list[Look], list[float]]:
+def watch(fleet: Fleet) -> tuple[list[Look], list[float]]:
     """Returns the looks since it warmed up, and the longest waits that `forecast` foretold."""
-    looks, foretold, began = [], [], time.time()
-    for step in range(LOOKS * (shape.intervals + 1) + 1):
-        time.sleep(max(0, began + step * shape.interval_s / LOOKS - time.time()))
-        for done in filter(Future.done, clients):
-            done.result()
-        looks.append(look(cluster))
+    looks, foretold = [], []
+    expected = fleet.simulated_load()  # A new fleet has yet to show its merges.
+    for step, seen in enumerate(fleet.looks(fleet.shape.intervals + 1)):
+        looks.append(seen)
         interval, part = divmod(step, LOOKS)
+        load = seen.pool["load_bytes_per_s"]
         if part == 0 or interval == 0:
-            rate = shape.headroom * looks[-1].pool["load_bytes_per_s"] / WORKERS
-            cluster.neap("pool", "set", "--worker-rate", f"{int(rate) // 1024 + 1}KiB")
+            fleet.cap_the_pool(HEADROOM * (load if interval > 0 else max(load, expected)))
         if part == 0 and interval > 0:
-            progress(f"interval {interval}: the load is said to be {rate / 1e6:.2f} MB/s")
-            foretold.append(cluster.json("forecast")["longest_wait_s"] or 0)
+            progress(f"interval {interval}: the load is said to be {load / 1e6:.2f} MB/s")
+            foretold.append(fleet.cluster.json("forecast")["longest_wait_s"] or 0)
         if part == LOOKS // 2:
-            clients.append(threads.submit(disturb, cluster, interval))
+            fleet.tasks.append(fleet.threads.submit(disturb, fleet.cluster, interval))
     return looks[LOOKS:], foretold
 
 
@@ -110,19 +191,14 @@ def load_figures(looks: list[Look]) -> Figures:
     }
 
 
-def deadline_figures(cluster: Cluster, shape: Shape, since: float) -> Figures:
-    events = cluster.dir / "events.csv"
-    cluster.neap("rewrites", "--events", events)
-    with events.open() as file:
-        rows = [row for row in csv.DictReader(file) if float(row["asked"]) >= since]
-    figures: Figures = {"lateness, stated (s)": 0.05 * shape.interval_s + 5}
+def deadline_figures(fleet: Fleet, since: float) -> Figures:
+    rewrites = [one for one in fleet.rewrites() if one.asked >= since]
+    figures: Figures = {"lateness, stated (s)": fleet.shape.allowed_lateness_s}
     for whose, names in [("the large tenant", [LARGE]), ("the small ones", SMALL)]:
-        own = [(float(row["purged_through"]), float(row["asked"]), float(row["finished"]))
-               for row in rows if row["db"] in names]
-        figures[f"lateness, {whose} (s)"] = max(
-            [0, *(finished - purged - shape.interval_s for purged, _, finished in own)])
+        own = [one for one in rewrites if one.db in names]
+        figures[f"lateness, {whose} (s)"] = max([0, *(one.finished - one.deadline for one in own)])
         figures[f"longest from ask to finish, {whose} (s)"] = max(
-            [0, *(finished - asked for _, asked, finished in own)])
+            [0, *(one.finished - one.asked for one in own)])
     return figures
 
 
@@ -134,35 +210,20 @@ def doctors_findings(cluster: Cluster) -> list[dict[str, Any]]:
 
 
 def metrics_fleet(shape: Shape, setting: Setting) -> Figures:
-    retention_s = shape.retention * shape.interval_s
-    large_bytes = int(shape.retention * shape.bytes_an_interval)
-    with (running_cluster(setting, "--workers", WORKERS, "--interval", f"{shape.interval_s}s",
-                          "--slice-size", f"{shape.slice_bytes >> 10}KiB") as cluster,
-          ThreadPoolExecutor(max_workers=64) as threads):
-        cluster.neap("db", "create", LARGE, *SMALL, "--password", PASSWORD)
-        tenants = [MetricsTenant(name, cluster.addresses(),
-                                 large_bytes if name == LARGE else large_bytes // 1600,
-                                 retention_s, setting.seed) for name in [LARGE, *SMALL]]
-        progress("filling")
-        list(threads.map(MetricsTenant.fill, tenants))
-        stop = threading.Event()
-        clients = [threads.submit(tenant.run, stop) for tenant in tenants]
-        try:
-            looks, foretold = watch(cluster, shape, clients, threads)
-            findings = doctors_findings(cluster)
-        finally:
-            stop.set()
-        for client in clients:
-            client.result()
+    with running_fleet(shape, setting) as fleet:
+        looks, foretold = watch(fleet)
+        findings = doctors_findings(fleet.cluster)
         for finding in findings:
             progress(f"doctor: {finding['what']} {finding['remedy']}")
         return {
             **load_figures(looks),
-            **deadline_figures(cluster, shape, looks[0].time),
+            "the pool's load, simulated (MB/s)":
+                fleet.simulated_load(looks[-1].pool["capacity_bytes_per_s"]) / 1e6,
+            **deadline_figures(fleet, looks[0].time),
             "longest wait, forecast (s)": max(foretold),
             "doctor's findings": len(findings),
-            "longest that a batch took (s)": max(one.longest_delay_s for one in tenants),
-            "answers checked": sum(one.checked for one in tenants),
+            "longest that a batch took (s)": max(one.longest_delay_s for one in fleet.tenants),
+            "answers checked": sum(one.checked for one in fleet.tenants),
         }
 
 
@@ -176,7 +237,7 @@ SMALLER = Shape(interval_s=40, slice_bytes=64 << 20, bytes_an_interval=100_000_0
 
 METRICS_FLEET_CASES: dict[str, Case] = {
     "metrics-fleet": case(Shape(), "What is said of the pool, and what is so. 40 minutes, 30 GB."),
-    "metrics-fleet-20m": case(Shape(interval_s=1200, intervals=2), "At an interval of 20 minutes."),
+    "metrics-fleet-20m": case(Shape(interval_s=1200, intervals=4), "Four intervals of 20 minutes."),
     "metrics-fleet-small": case(SMALLER, "A sixteenth of the size, in four minutes."),
     "metrics-fleet-1": case(replace(SMALLER, retention=1), "That, keeping one interval."),
     "metrics-fleet-0.15": case(replace(SMALLER, retention=0.15), "That, keeping 0.15 of one."),
