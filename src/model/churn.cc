@@ -142,12 +142,14 @@ Churn Follow(const SliceLife& life, std::uint64_t slice_bytes, Duration interval
   double rewritten = 0;
   int reclaims = 0;
   int periodic = 0;
-  for (int steps = 1; steps * step < kIntervals; ++steps) {
-    const double now = steps * step;
+  for (double now = 0, flush = step; flush < kIntervals;) {
+    // A rewrite comes between two flushes, and its slice first takes in the writes so far.
+    now = std::min(flush, rewritten + 1);
+    if (now == flush) flush += step;
     stack.Flush(now);
     double read = stack.Merge();
     if (stack.Wasteful() && stack.OnlyTheOldestIs()) read += stack.SiftOldest();
-    if (const bool due = now - rewritten >= 1; due || stack.Wasteful()) {
+    if (const bool due = now >= rewritten + 1; due || stack.Wasteful()) {
       // The fleet counts a rewrite by the slice's live bytes. What it reads beside them is extra.
       read += std::max(0.0, stack.Rewrite() - life.bytes);
       rewritten = now;

@@ -19,6 +19,7 @@ from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
+from .metrics_retention import metrics_retention
 from .metrics_sizes import METRICS_SIZE_CASES
 from .neighbours import NEIGHBOUR_CASES
 from .rewrite import REWRITE_CASES
@@ -44,6 +45,7 @@ CASES: dict[str, Case] = {
     **LOG_CASES,
     **METRICS_FLEET_CASES,
     **METRICS_SIZE_CASES,
+    "metrics-retention": metrics_retention,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **LIMPING_CASES,

@@ -14,7 +14,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
@@ -239,6 +239,6 @@ METRICS_FLEET_CASES: dict[str, Case] = {
     "metrics-fleet": case(Shape(), "What is said of the pool, and what is so. 40 minutes, 30 GB."),
     "metrics-fleet-20m": case(Shape(interval_s=1200, intervals=4), "Four intervals of 20 minutes."),
     "metrics-fleet-small": case(SMALLER, "A sixteenth of the size, in four minutes."),
-    "metrics-fleet-1": case(replace(SMALLER, retention=1), "That, keeping one interval."),
-    "metrics-fleet-0.15": case(replace(SMALLER, retention=0.15), "That, keeping 0.15 of one."),
+    "metrics-fleet-1": case(Shape(retention=1), "Full size, keeping one interval."),
+    "metrics-fleet-0.15": case(Shape(retention=0.15), "Full size, keeping 0.15 of one."),
 }

@@ -53,7 +53,9 @@ def try_pool(shape: Shape, outage: bool, share: float, setting: Setting) -> Figu
         events = []
         if outage:
             bound_s = CATCH_UP_LATENESS * shape.interval_s + 5
-            events = [{"at": 2 * SETTLING_INTERVALS, "kind": "pool_pause", "for": 1}]
+            # The simulator counts lateness from the return only after this kind of outage.
+            events = [{"at": 2 * SETTLING_INTERVALS, "kind": "power_loss", "down": 1,
+                       "restart_within": 0.001}]
             fleet.cluster.neap("pool", "pause")
             time.sleep(shape.interval_s)
             fleet.cluster.neap("pool", "resume")
