@@ -36,13 +36,15 @@ Task<> PayForOrdering(Meter& meter) {
 }  // namespace
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
-                 Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Meter& meter)
+                 Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Sleepers& sleepers,
+                 Meter& meter)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
       watchlist_(watchlist),
       gaps_(gaps),
       listings_(listings),
+      sleepers_(sleepers),
       meter_(meter),
       now_(context.journal.Now()),
       start_(context.journal.last()) {
@@ -298,6 +300,14 @@ std::optional<bool> Attempt::WrittenSince(FamilyIndex family, std::string_view k
   // An operator has accepted the loss of that part of the log.
   if (mark.index > start_.index) return std::nullopt;
   return HistoryOf(family, key).WrittenSince(mark.index);
+}
+
+Task<> Attempt::AwaitPut(const Vigil& vigil) {
+  // It may be the one that is holding writers off.
+  if (!Outdated() && !context_.exclusive_since) co_await sleepers_.Await(vigil);
+  // What it read decides nothing that anyone is told, so it need not be run again.
+  key_reads_.clear();
+  first_to_expire_ = Expiry::max();
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {

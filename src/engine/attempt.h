@@ -15,6 +15,7 @@
 #include "engine/context.h"
 #include "engine/gaps.h"
 #include "engine/memtable.h"
+#include "engine/sleepers.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
 #include "engine/view.h"
@@ -25,7 +26,7 @@ namespace neap::engine {
 class Attempt final : public Transaction {
  public:
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
-          Gaps& gaps, Changes::List& listings, Meter& meter);
+          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter);
 
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
@@ -43,6 +44,7 @@ class Attempt final : public Transaction {
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
+  Task<> AwaitPut(const Vigil& vigil) override;
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
   void Delete(FamilyIndex family, std::string_view key) override;
@@ -102,6 +104,7 @@ class Attempt final : public Transaction {
   Watchlist& watchlist_;
   Gaps& gaps_;
   Changes::List& listings_;
+  Sleepers& sleepers_;
   Meter& meter_;
   Instant now_;
   Mark start_;

@@ -78,6 +78,7 @@ struct Engine::Parts {
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
   Changes::List listings;
+  Sleepers sleepers{context.shared.runtime};
 };
 
 Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
@@ -142,7 +143,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
   Turn turn(context);
   for (bool again = false;; again = true) {
-    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, meter);
+    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter);
     if (again) context.exclusive_since = attempt.now();
     NEAP_CO_TRY(co_await body(attempt));
     if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await quota.Vet(attempt));
@@ -194,6 +195,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
     for (Changes& changes : listings) changes.OnWrites(writes);
     watchlist.OnWrites(writes.view(), index);
     gaps.OnWrites(writes.view());
+    sleepers.OnWrites(writes.view());
     memtables.active()->Add(index, journal.logged_time(), std::move(writes));
     flusher.OnMemory();
     dead_space.OnWrite();

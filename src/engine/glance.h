@@ -43,6 +43,7 @@ class Glance final : public Transaction {
   std::optional<bool> WrittenSince(FamilyIndex, std::string_view, Mark) override {
     return GiveUp(), std::nullopt;
   }
+  Task<> AwaitPut(const Vigil&) override { co_return void(GiveUp()); }
   std::uint64_t Draw() override { return GiveUp(), 0; }
   void Put(FamilyIndex, const table::Entry&) override { GiveUp(); }
   void Delete(FamilyIndex, std::string_view) override { GiveUp(); }

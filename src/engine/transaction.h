@@ -60,6 +60,16 @@ struct Mark {
   LogIndex index = 0;
 };
 
+// A wait for any of some keys to be put.
+struct Vigil {
+  FamilyIndex family = 0;
+  std::vector<std::string> keys;
+  Duration most{};
+  // It means to take what comes. Of those that do, a put wakes the one whose `since` is earliest.
+  bool takes = true;
+  Instant since{};
+};
+
 // While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.
 inline constexpr Duration kMostLag = 1min;
 
@@ -102,6 +112,9 @@ class Transaction {
   // Whether `key` was put or deleted after `mark`, other than by a range. Absent if that is no
   // longer known.
   virtual std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) = 0;
+  // For a transaction that has only read those keys, and that does nothing afterwards. It may
+  // return early.
+  virtual Task<> AwaitPut(const Vigil& vigil) = 0;
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {

@@ -24,12 +24,15 @@ struct WatchedKey {
 };
 
 struct Header {
+  static constexpr std::size_t kFieldsInV1 = 4;
+
   Protocol protocol = Protocol::kResp2;
   // The memory that the client's host has set aside for the replies.
   std::uint64_t room_bytes = 0;
   // The number of steps, if they are a MULTI block. That runs whole or not at all, with one reply.
   std::optional<std::uint64_t> block_steps;
   std::vector<WatchedKey> watched;
+  bool may_wait = false;  // Its one step may set Footer::blocked.
 };
 
 // Execute fails with this if the first step, or the block, needs more room and could have it.
@@ -45,6 +48,7 @@ inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that 
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
 inline constexpr std::string_view kCountStep = ":count";  // START: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
+inline constexpr std::string_view kAwaitStep = ":await";  // A Blocked, encoded.
 
 struct Bookmark {
   std::uint64_t cursor = 0;
@@ -52,13 +56,24 @@ struct Bookmark {
   std::string next_key;
 };
 
+// What a command saw that found nothing to take. See redis/blocking.h.
+struct Blocked {
+  engine::Vigil vigil;
+  std::vector<std::uint64_t> digests;  // Of its keys' values.
+  // They replace the command's last arguments in its next try.
+  std::vector<std::string> last_words;
+};
+
 struct Footer {
+  static constexpr std::size_t kFieldsInV1 = 5;
+
   // Fewer than were sent if they took a turn's work or ran out of room. The rest did not run.
   std::uint64_t steps_done = 0;
   bool aborted = false;  // A watched key had changed.
   std::vector<WatchedKey> watched;
   engine::Tally tally;
   std::vector<Bookmark> bookmarks;
+  std::optional<Blocked> blocked;
 };
 
 void AppendFooter(const Footer& footer, std::string& result);

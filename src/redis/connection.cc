@@ -244,6 +244,11 @@ Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
   co_return true;
 }
 
+Task<> Connection::AwaitHangUp() {
+  if (parser_.fed_bytes() == 0) SetPaused(false);
+  for (Flush(); !input_ended_ && !commons_.draining; Flush()) co_await session_.wake.Wait();
+}
+
 void Connection::Flush() {
   std::string& out = session_.out.text();
   if (std::string& messages = session_.subscriptions.messages; !messages.empty()) {

@@ -32,6 +32,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   [[nodiscard]] std::size_t input_bytes() const override { return parser_.unparsed_bytes(); }
   [[nodiscard]] std::size_t written_bytes() const override { return written_bytes_; }
   Task<bool> AwaitReader(std::size_t max_unsent_bytes) override;
+  Task<> AwaitHangUp() override;
 
   Task<> Serve();
   Task<> Answer(RequestParser::Status status);

@@ -1,5 +1,7 @@
 #include "redis/data_commands.h"
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "base/rare.h"
 #include "redis/limits.h"
 
@@ -14,14 +16,32 @@ Result<engine::Expiry> Call::LifeStart() const {
 
 void Call::Put(std::string_view name, std::string_view value,
                std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= now()) return Delete(name);
-  written_bytes += name.size() + value.size();
+  if (expiry && *expiry <= now()) return transaction.Delete(family, name);
   transaction.Put(family, name, value, expiry);
 }
 
-void Call::Delete(std::string_view name) {
-  written_bytes += name.size();
-  transaction.Delete(family, name);
+void Call::SetExpiry(std::string_view name, const engine::Value& old,
+                     std::optional<engine::Expiry> expiry) {
+  if (expiry && *expiry <= now()) return Delete(name, old);
+  transaction.Put(family, {name, old.bytes.view(), expiry, false, old.typed});
+}
+
+void Call::Begin(Args words) {
+  args = words;
+  reply_start = reply.position();
+  written_before = transaction.written_bytes();
+}
+
+Result<> Call::Conclude(Result<> ran) {
+  if (ran ? !out_of_room : ran.error().kind != ErrorKind::kInvalid) return ran;
+  transaction.Undo(written_before);
+  reply.Rewind(reply_start);
+  if (ran) {
+    reply.Error("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);
+  } else {
+    reply.Error(ran.error().message);
+  }
+  return {};
 }
 
 bool Call::PayForReply(std::size_t more_bytes) {
@@ -35,8 +55,6 @@ bool Call::PayForReply(std::size_t more_bytes) {
 bool Call::Fits(std::size_t more_bytes) {
   if (more_bytes <= room_bytes()) return PayForReply(more_bytes);
   out_of_room = true;
-  reply.Rewind(reply_start);
-  reply.Error("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);
   return false;
 }
 
@@ -52,10 +70,18 @@ bool Call::ReplyValue(const std::optional<engine::Value>& value) {
   return true;
 }
 
-const CommandTable<DataCommand>& DataCommands() {
-  static const CommandTable<DataCommand> table{SetCommands(), StringCommands(), KeyCommands(),
+const CommandTable<DataCommand>& DataCommands(Format format) {
+  static const CommandTable<DataCommand> first{SetCommands(), StringCommands(), KeyCommands(),
                                                RangeCommands()};
-  return table;
+  static const CommandTable<DataCommand> all{
+      SetCommands(),  StringCommands(),    KeyCommands(),         RangeCommands(),  TableCommands(),
+      ListCommands(), SortedSetCommands(), SortedRangeCommands(), AlgebraCommands()};
+  return format == Format::kV1 ? first : all;
+}
+
+std::uint64_t Digest(const Found& value) {
+  if (!value) return 0;
+  return Checksum(value->bytes.view(), Checksum(Encode(value->expiry)));
 }
 
 std::optional<engine::Expiry> TimeUnit::ToExpiry(std::int64_t amount, engine::Expiry now) const {

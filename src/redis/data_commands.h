@@ -1,7 +1,8 @@
 // redis/data_commands.h: the commands that run on the primary, inside a transaction.
 //
-// A command checks its arguments before it writes, so one that replies with an error has changed
-// nothing. It fails only when the transaction does.
+// A command that replies with an error has changed nothing. It either checks before it writes, or
+// fails with kInvalid, whose message is then its reply and whose writes are undone. Any other
+// failure is the transaction's.
 #pragma once
 
 #include <algorithm>
@@ -10,7 +11,9 @@
 #include <span>
 #include <string_view>
 
+#include "collections/keys.h"
 #include "engine/transaction.h"
+#include "redis/arguments.h"
 #include "redis/batch_format.h"
 #include "redis/signature.h"
 #include "redis/writer.h"
@@ -32,10 +35,14 @@ struct Call {
   }
   // Deletes the key if `expiry` has passed.
   void Put(std::string_view name, std::string_view value, std::optional<engine::Expiry> expiry);
-  void Delete(std::string_view name);
+  // In these two, `old` is what the key holds, of any type.
+  void SetExpiry(std::string_view name, const engine::Value& old,
+                 std::optional<engine::Expiry> expiry);
+  void Delete(std::string_view name, const engine::Value& old) {
+    collections::Remove(transaction, {family, name}, old);
+  }
 
-  // These return false, and leave an error as the command's whole reply, if it would grow too
-  // large.
+  // These return false if the reply would grow too large. The command should then stop.
   [[nodiscard]] bool Fits(std::size_t more_bytes);
   bool ReplyBytes(std::string_view bytes);
   bool ReplyValue(const std::optional<engine::Value>& value);
@@ -45,6 +52,10 @@ struct Call {
   }
   // Pays for the reply so far, and for `more_bytes` of it.
   bool PayForReply(std::size_t more_bytes);
+
+  // Around each command. Conclude undoes one that was refused, or whose reply did not fit.
+  void Begin(Args words);
+  [[nodiscard]] Result<> Conclude(Result<> ran);
 
   // These end a command: `co_return call.Refuse(...)`.
   Result<> Refuse(std::string_view error) {
@@ -64,11 +75,12 @@ struct Call {
 
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
+  std::size_t written_before = 0;
+  bool may_wait = false;     // See redis/blocking.h.
   bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
   bool out_of_room = false;  // Then it is left, if it may be.
 
   // For the whole batch.
-  std::size_t written_bytes = 0;
   std::size_t keys_visited = 0;
   Footer footer;
   std::size_t footer_bytes = 0;
@@ -76,12 +88,27 @@ struct Call {
 };
 
 struct DataCommand {
+  enum Flags : std::uint8_t { kNone = 0, kWaits = 1, kNotInScript = 2 };
+
   Signature signature;
   Task<Result<>> (*run)(Call&) = nullptr;
+  unsigned flags = kNone;
 };
 
+using Found = std::optional<engine::Value>;
+
+// Refuses a collection.
+[[nodiscard]] inline Result<Found> AsString(Result<Found> found) {
+  if (found && *found && (*found)->typed) return collections::WrongType();
+  return found;
+}
+
+// It tells one value, with its expiry, from another.
+[[nodiscard]] std::uint64_t Digest(const Found& value);
+
 // Those that a session passes on as they come, and those that it makes up.
-const CommandTable<DataCommand>& DataCommands();
+// At format 1 there are only those that a primary of that release has.
+const CommandTable<DataCommand>& DataCommands(Format format = kNewestFormat);
 const CommandTable<DataCommand>& InternalSteps();
 
 std::span<const DataCommand> SetCommands();
@@ -89,6 +116,11 @@ std::span<const DataCommand> StringCommands();
 std::span<const DataCommand> KeyCommands();
 std::span<const DataCommand> RangeCommands();
 std::span<const DataCommand> RangeSteps();
+std::span<const DataCommand> TableCommands();
+std::span<const DataCommand> ListCommands();
+std::span<const DataCommand> SortedSetCommands();
+std::span<const DataCommand> SortedRangeCommands();
+std::span<const DataCommand> AlgebraCommands();
 
 // How a command gives a time.
 struct TimeUnit {

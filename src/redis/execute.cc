@@ -1,8 +1,8 @@
 // Runs a batch's steps in one transaction, and holds the steps that WATCH and MULTI need.
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/backend.h"
+#include "redis/blocking.h"
 #include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
@@ -15,11 +15,6 @@ constexpr std::size_t kStepCost = kOperationCost / 2;
 constexpr std::size_t kSlackBytes = kKiB;
 
 Failure Malformed() { return Fail(ErrorKind::kInvalid, "a forwarded batch is malformed"); }
-
-std::uint64_t Digest(const std::optional<engine::Value>& value) {
-  if (!value) return 0;
-  return Checksum(value->bytes.view(), Checksum(Encode(value->expiry)));
-}
 
 Task<Result<>> Mark(Call& call) {
   for (const std::string_view key : call.args.subspan(1)) {
@@ -66,20 +61,21 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
 Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps, Call& call) {
   Meter& meter = call.meter;
   Meter::Loan arguments(meter);
+  const FamilyIndex families = call.transaction.hidden_family();
+  call.may_wait = header.may_wait;
   call.reply_limit = call.reply.position() + std::min(header.room_bytes, kMaxMessageBytes);
   for (Step step; !steps.rest().empty();) {
     if (meter.MustRest()) co_await meter.Rest();
     steps.Get(step);
     const DataCommand* command = steps.failed() ? nullptr : Validate(step, batch);
-    if (command == nullptr) co_return Malformed();
+    if (command == nullptr || step.family >= families) co_return Malformed();
     call.family = step.family;
-    call.args = step.args;
-    call.reply_start = call.reply.position();
+    call.Begin(step.args);
     call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    NEAP_CO_TRY(co_await command->run(call));
+    NEAP_CO_TRY(call.Conclude(co_await command->run(call)));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
     const bool out_of_room = std::exchange(call.out_of_room, false);
@@ -94,7 +90,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     ++call.footer.steps_done;
 
     // A short command can write a lot: APPEND and EXPIRE log the whole value.
-    if (header.block_steps && call.written_bytes > kMaxMessageBytes) {
+    if (header.block_steps && call.transaction.written_bytes() > kMaxMessageBytes) {
       co_return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
                      kMaxMessageBytes / kMiB);
     }
@@ -109,6 +105,7 @@ const CommandTable<DataCommand>& InternalSteps() {
   static constexpr std::array kSteps{
       DataCommand{{kReplyStep, 2}, KnownReply},
       DataCommand{{kMarkStep, -2, Access::kRead, Keys::kAll}, Mark},
+      DataCommand{{kAwaitStep, 2, Access::kRead}, AwaitChange},
   };
   static const CommandTable<DataCommand> table{kSteps, RangeSteps()};
   return table;

@@ -9,7 +9,7 @@ Task<Result<>> Del(Call& call) {
   for (const std::string_view key : call.args.subspan(1)) {
     NEAP_CO_LET(const auto value, co_await call.Get(key));
     if (!value) continue;
-    call.Delete(key);
+    call.Delete(key, *value);
     ++deleted;
   }
   co_return call.Answer(deleted);
@@ -26,7 +26,7 @@ Task<Result<>> Exists(Call& call) {
 
 Task<Result<>> Type(Call& call) {
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
-  call.reply.Status(value ? "string" : "none");
+  call.reply.Status(value ? collections::NameOf(collections::TypeOf(*value)) : "none");
   co_return {};
 }
 
@@ -81,7 +81,7 @@ Task<Result<>> Expire(Call& call) {
 
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
   if (!value || !conditions->Allow(value->expiry, *expiry)) co_return call.Answer(0);
-  call.Put(call.key(), value->bytes.view(), expiry);
+  call.SetExpiry(call.key(), *value, expiry);
   co_return call.Answer(1);
 }
 
@@ -99,7 +99,7 @@ Task<Result<>> TimeToLive(Call& call) {
 Task<Result<>> Persist(Call& call) {
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
   if (!value || !value->expiry) co_return call.Answer(0);
-  call.Put(call.key(), value->bytes.view(), std::nullopt);
+  call.SetExpiry(call.key(), *value, std::nullopt);
   co_return call.Answer(1);
 }
 

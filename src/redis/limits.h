@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxArguments = 256 * kKiB;
 inline constexpr std::size_t kMaxTransactionCommands = 128 * kKiB;
 inline constexpr std::size_t kMaxWatchedKeys = 16 * kKiB;
 inline constexpr std::size_t kMaxWatchedBytes = 32 * kMiB;
+inline constexpr std::size_t kMaxAwaitedBytes = 128 * kKiB;
 inline constexpr std::size_t kMaxKeysVisited = 1'000'000;
 inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
 
@@ -36,6 +37,9 @@ inline constexpr std::size_t kMaxSubscriptions = 32;
 inline constexpr std::size_t kGuaranteedBytes = 8 * kKiB;
 // A client that is holding us up is disconnected if it reads nothing for this long.
 inline constexpr Duration kReadPatience = 10s;
+
+// A blocked client's host asks the primary again this often. It is well within a request's time.
+inline constexpr Duration kLongestVigil = 2s;
 
 // A batch ends at either of these. The second also counts its work, as a Meter does.
 inline constexpr std::size_t kTurnCommands = 256;

@@ -9,8 +9,6 @@ namespace {
 constexpr std::size_t kPageKeys = 1024;
 // Going past a deleted key is that much cheaper than listing one.
 constexpr std::size_t kDeadKeysPerVisit = 8;
-// SCAN may return fewer keys than COUNT asks for, so it stops here.
-constexpr std::size_t kMaxScanKeys = 16 * kKiB;
 
 // A listing that goes further than this is worth a batch of its own. Only then can the engine give
 // it one moment without holding up writers.
@@ -80,7 +78,6 @@ Task<Result<>> Range(Call& call) {
 }
 
 Task<Result<>> DelRange(Call& call) {
-  call.written_bytes += call.args[1].size() + call.args[2].size();
   call.transaction.DeleteRange(call.family, GivenRange(call));
   call.reply.Ok();
   co_return {};
@@ -96,34 +93,6 @@ Task<Result<>> FlushDb(Call& call) {
   co_return {};
 }
 
-struct ScanOptions {
-  std::string_view pattern = "*";
-  std::size_t count = 10;
-  bool wants_strings = true;
-};
-
-// The error is a reply for the client.
-Result<ScanOptions> ParseScanOptions(Args words) {
-  const Failure syntax_error = Fail(ErrorKind::kInvalid, "{}", kSyntaxError);
-  ScanOptions options;
-  for (; words.size() >= 2; words = words.subspan(2)) {
-    if (IsWord(words[0], "match")) {
-      options.pattern = words[1];
-    } else if (IsWord(words[0], "type")) {
-      options.wants_strings = IsWord(words[1], "string");
-    } else if (IsWord(words[0], "count")) {
-      const auto count = ParseInteger(words[1]);
-      if (!count) return Fail(ErrorKind::kInvalid, "{}", kNotAnInteger);
-      if (*count < 1) return syntax_error;
-      options.count = std::min<std::size_t>(*count, kMaxScanKeys);
-    } else {
-      return syntax_error;
-    }
-  }
-  if (!words.empty()) return syntax_error;
-  return options;
-}
-
 struct Matches {
   std::string resp;
   std::size_t size = 0;
@@ -132,7 +101,8 @@ struct Matches {
 
 // The matches among the next `count` keys, or fewer if they are long.
 Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob& glob,
-                                  std::size_t count) {
+                                  const ScanOptions& options) {
+  const std::size_t count = options.count;
   Matches matches{.next = std::move(range.start)};
   Meter::Loan loan(call.meter);
   for (std::size_t visits = 0;
@@ -144,6 +114,10 @@ Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob
     visits += page.items.size() + page.dead_keys / kDeadKeysPerVisit;
     for (const auto& item : page.items) {
       if (!glob.Matches(item.key.view())) continue;
+      if (options.type) {
+        NEAP_CO_LET(const Found value, co_await call.Get(item.key.view()));
+        if (!value || !IsWord(*options.type, NameOf(collections::TypeOf(*value)))) continue;
+      }
       Writer(matches.resp, Protocol::kResp2).Bulk(item.key.view());
       ++matches.size;
     }
@@ -154,14 +128,12 @@ Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob
 }
 
 Task<Result<>> ScanFrom(Call& call) {
-  const auto options = ParseScanOptions(call.args.subspan(3));
-  if (!options) co_return call.Refuse(options.error().message);
-  const Result<Glob> glob = Glob::Compile(options->pattern);
+  NEAP_CO_LET(const auto options, ParseScanOptions(call.args.subspan(3), /*takes_type=*/true));
+  const Result<Glob> glob = Glob::Compile(options.pattern);
   if (!glob) co_return call.Refuse("ERR " + glob.error().message);
 
   engine::KeyRange range = WithPrefix(call.args[2], glob->prefix());
-  if (!options->wants_strings) range.end = "";
-  NEAP_CO_LET(Matches matches, co_await FindMatches(call, std::move(range), *glob, options->count));
+  NEAP_CO_LET(Matches matches, co_await FindMatches(call, std::move(range), *glob, options));
   const std::size_t bookmark_bytes = matches.next ? sizeof(Bookmark) + matches.next->size() : 0;
   if (!call.Fits(matches.resp.size() + bookmark_bytes)) co_return {};
   call.reply.Array(2);

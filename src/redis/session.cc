@@ -1,6 +1,7 @@
 #include "redis/session.h"
 
 #include "base/rare.h"
+#include "redis/blocking.h"
 #include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
@@ -29,6 +30,10 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
         "allowed in this context",
         signature.name);
+  }
+  const Format format = session.commons.runtime.format();
+  if (DataCommands().Find(args[0]) != DataCommands(format).Find(args[0])) {
+    return collections::CheckFormat(format, fmt::format("'{}'", signature.name)).error().message;
   }
   if (!signature.KeysFit(args)) {
     ++session.commons.counters.limit_refusals;
@@ -135,9 +140,9 @@ Session::~Session() { LogOut(); }
 
 bool Session::TryBatch(Args args) {
   if (!tenant || block || only_listening()) return false;
-  const DataCommand* command = DataCommands().Find(args[0]);
-  if (command == nullptr || !command->signature.Accepts(args) ||
-      !command->signature.KeysFit(args)) {
+  const DataCommand* command = DataCommands(commons.runtime.format()).Find(args[0]);
+  if (command == nullptr || (command->flags & DataCommand::kWaits) != 0 ||
+      !command->signature.Accepts(args) || !command->signature.KeysFit(args)) {
     return false;
   }
   batch.Add(command->signature.access, profile.family, args);
@@ -226,6 +231,8 @@ Task<> Session::Handle(Args args) {
   if (queues) queued_reply.emplace();
   if (command != nullptr) {
     co_await Run(*this, *command, args);
+  } else if (!block && (DataCommands().Find(args[0])->flags & DataCommand::kWaits) != 0) {
+    co_await RunBlocking(*this, signature->access, args);
   } else {
     batch.Add(signature->access, profile.family, args);
   }

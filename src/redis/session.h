@@ -66,6 +66,8 @@ struct Session {
     [[nodiscard]] virtual std::size_t written_bytes() const = 0;
     // Sends `out`, and waits for the client to take enough. False if it has been given up on.
     virtual Task<bool> AwaitReader(std::size_t max_unsent_bytes) = 0;
+    // Sends `out`, and waits until the client has gone or the host is draining.
+    virtual Task<> AwaitHangUp() = 0;
 
    protected:
     ~Pipe() = default;

@@ -7,14 +7,10 @@
 namespace neap::redis {
 namespace {
 
-// The best-known commands for Redis's other types and for scripts.
+// The best-known commands of the parts of Redis that Neap leaves out.
 constexpr std::string_view kNotOffered =
-    " hset hsetnx hmset hget hmget hgetall hdel hexists hincrby hincrbyfloat hkeys hvals hlen "
-    "lpush rpush lpop rpop blpop brpop lrange llen lindex lset lrem ltrim linsert lmove rpoplpush "
-    "sadd srem smembers sismember scard spop srandmember sunion sinter sdiff smove sscan "
-    "zadd zrem zscore zrange zrangebyscore zrevrange zrank zcard zcount zincrby zpopmin zpopmax "
-    "zscan xadd xread xreadgroup xrange xlen xgroup pfadd pfcount geoadd "
-    "eval evalsha eval_ro evalsha_ro script function fcall fcall_ro hscan ";
+    " pfadd pfcount pfmerge geoadd geodist geohash geopos geosearch geosearchstore georadius "
+    "function fcall fcall_ro module cluster ssubscribe spublish ";
 
 bool IsNotOffered(std::string_view name) {
   const std::string word = absl::AsciiStrToLower(std::string(Excerpt(name)));
@@ -40,8 +36,8 @@ const Signature* FindSignature(std::string_view name) {
 std::string UnknownCommand(Args args) {
   if (IsNotOffered(args[0])) {
     return fmt::format(
-        "ERR unknown command '{}': Neap stores strings only, and has no hashes, lists, sets, "
-        "streams or scripts",
+        "ERR unknown command '{}': Neap has no HyperLogLog, geo commands, functions, modules or "
+        "cluster mode",
         Excerpt(args[0]));
   }
   constexpr std::size_t kQuotedBytes = 128;

@@ -73,6 +73,7 @@ Task<Result<>> Store(Call& call, std::string_view value, std::optional<Options> 
   bool allowed = true;
   if (options->only_new || options->only_existing || options->reply_old || options->keep_expiry) {
     NEAP_CO_LET(const auto old, co_await call.Get(call.key()));
+    if (options->reply_old && old && old->typed) co_return collections::WrongType();
     if (options->reply_old && !call.ReplyValue(old)) co_return {};
     if (options->keep_expiry && old) expiry = old->expiry;
     allowed = old ? !options->only_new : !options->only_existing;
@@ -99,7 +100,7 @@ Task<Result<>> GetEx(Call& call) {
       options->keep_expiry) {
     co_return call.Refuse(kSyntaxError);
   }
-  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const auto value, AsString(co_await call.Get(call.key())));
   NEAP_CO_LET(const engine::Expiry start, LifeStart(call, *options));
   const auto expiry = ParseExpiry(call, *options, start);
   if (value && !expiry) co_return call.Refuse(expiry.error().message);

@@ -16,8 +16,8 @@ namespace neap::redis {
 // kRestate stores a value again as it is, with another expiry.
 enum class Access : std::uint8_t { kNone, kRead, kShrink, kRestate, kGrow };
 
-// Which arguments are keys.
-enum class Keys : std::uint8_t { kNone, kFirst, kFirstTwo, kAll, kPairs };
+// Which arguments are keys. A command that finds others among its options checks them itself.
+enum class Keys : std::uint8_t { kNone, kFirst, kFirstTwo, kAll, kPairs, kAllButLast };
 
 // The same in COMMAND's terms. A negative `last` counts from the end.
 struct KeyPositions {

@@ -8,8 +8,6 @@
 namespace neap::redis {
 namespace {
 
-using Found = std::optional<engine::Value>;
-
 constexpr std::string_view kTooLong =
     "ERR string exceeds maximum allowed size (proto-max-bulk-len)";
 
@@ -20,28 +18,29 @@ void PutKeepingExpiry(Call& call, const Found& old, std::string_view text) {
 }
 
 Task<Result<>> Get(Call& call) {
-  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
   call.ReplyValue(value);
   co_return {};
 }
 
 Task<Result<>> GetDel(Call& call) {
-  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
-  if (call.ReplyValue(value) && value) call.Delete(call.key());
+  NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
+  if (call.ReplyValue(value) && value) call.Delete(call.key(), *value);
   co_return {};
 }
 
 Task<Result<>> MGet(Call& call) {
   call.reply.Array(call.args.size() - 1);
   for (const std::string_view key : call.args.subspan(1)) {
-    NEAP_CO_LET(const Found value, co_await call.Get(key));
+    NEAP_CO_LET(Found value, co_await call.Get(key));
+    if (value && value->typed) value.reset();
     if (!call.ReplyValue(value)) break;
   }
   co_return {};
 }
 
 Task<Result<>> StrLen(Call& call) {
-  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
   co_return call.Answer(TextOf(value).size());
 }
 
@@ -61,7 +60,7 @@ Task<Result<>> GetRange(Call& call) {
   const auto first = ParseInteger(call.args[2]);
   const auto last = ParseInteger(call.args[3]);
   if (!first || !last) co_return call.Refuse(kNotAnInteger);
-  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
   call.ReplyBytes(Substring(TextOf(value), *first, *last));
   co_return {};
 }
@@ -82,13 +81,13 @@ Task<Result<>> SetRange(Call& call) {
   const auto offset = ParseInteger(call.args[2]);
   if (!offset) co_return call.Refuse(kNotAnInteger);
   if (*offset < 0) co_return call.Refuse("ERR offset is out of range");
-  NEAP_CO_LET(const Found old, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   if (call.args[3].empty()) co_return call.Answer(TextOf(old).size());
   co_return Overlay(call, old, *offset, call.args[3]);
 }
 
 Task<Result<>> Append(Call& call) {
-  NEAP_CO_LET(const Found old, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   co_return Overlay(call, old, TextOf(old).size(), call.args[2]);
 }
 
@@ -97,7 +96,7 @@ Task<Result<>> Increment(Call& call) {
   const auto amount = call.args.size() > 2 ? ParseInteger(call.args[2]) : 1;
   if (!amount) co_return call.Refuse(kNotAnInteger);
   if (Sign < 0 && *amount == INT64_MIN) co_return call.Refuse("ERR decrement would overflow");
-  NEAP_CO_LET(const Found old, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   const auto before = old ? ParseInteger(TextOf(old)) : 0;
   if (!before) co_return call.Refuse(kNotAnInteger);
   std::int64_t sum = 0;
@@ -110,7 +109,7 @@ Task<Result<>> Increment(Call& call) {
 }
 
 Task<Result<>> IncrByFloat(Call& call) {
-  NEAP_CO_LET(const Found old, co_await call.Get(call.key()));
+  NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   const auto before = old ? ParseFloat(TextOf(old)) : 0;
   const auto amount = ParseFloat(call.args[2]);
   if (!before || !amount) co_return call.Refuse("ERR value is not a valid float");

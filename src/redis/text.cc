@@ -14,6 +14,22 @@ namespace {
 // Enough for the largest long double, written out in full.
 constexpr std::size_t kMaxFloatChars = 5120;
 
+template <class Real>
+std::optional<Real> ParseReal(std::string_view text, Real (*convert)(const char*, char**)) {
+  if (text.empty() || text.size() >= kMaxFloatChars || absl::ascii_isspace(text.front())) {
+    return std::nullopt;
+  }
+  const std::string terminated(text);
+  char* end = nullptr;
+  errno = 0;
+  const Real number = convert(terminated.c_str(), &end);
+  const bool out_of_range = errno == ERANGE && (std::isinf(number) || number == 0);
+  if (end != terminated.c_str() + text.size() || out_of_range || std::isnan(number)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
 }  // namespace
 
 std::optional<std::int64_t> ParseInteger(std::string_view text) {
@@ -25,18 +41,24 @@ std::optional<std::int64_t> ParseInteger(std::string_view text) {
 }
 
 std::optional<long double> ParseFloat(std::string_view text) {
-  if (text.empty() || text.size() >= kMaxFloatChars || absl::ascii_isspace(text.front())) {
-    return std::nullopt;
-  }
-  const std::string terminated(text);
-  char* end = nullptr;
-  errno = 0;
-  const long double number = std::strtold(terminated.c_str(), &end);
-  const bool out_of_range = errno == ERANGE && (std::isinf(number) || number == 0);
-  if (end != terminated.c_str() + text.size() || out_of_range || std::isnan(number)) {
-    return std::nullopt;
-  }
-  return number;
+  return ParseReal(text, std::strtold);
+}
+
+std::optional<double> ParseDouble(std::string_view text) {
+  if (const auto whole = ParseInteger(text)) return static_cast<double>(*whole);
+  return ParseReal(text, std::strtod);
+}
+
+DoubleText::DoubleText(double number) {
+  constexpr int kDigits = 17;
+  constexpr double kExact = 1e15;
+  char* const start = digits_.data();
+  char* const end = start + digits_.size();
+  const bool whole = number != 0 && std::abs(number) < kExact && number == std::trunc(number);
+  size_ = (whole ? std::to_chars(start, end, static_cast<std::int64_t>(number))
+                 : std::to_chars(start, end, number, std::chars_format::general, kDigits))
+              .ptr -
+          start;
 }
 
 std::string FormatFloat(long double number) {

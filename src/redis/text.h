@@ -3,6 +3,7 @@
 
 #include <absl/strings/match.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -23,6 +24,18 @@ using Args = std::span<const std::string_view>;
 
 [[nodiscard]] std::optional<long double> ParseFloat(std::string_view text);
 [[nodiscard]] std::string FormatFloat(long double number);
+
+// Scores are doubles, written with 17 digits.
+[[nodiscard]] std::optional<double> ParseDouble(std::string_view text);
+class DoubleText {
+ public:
+  explicit DoubleText(double number);
+  [[nodiscard]] std::string_view view() const { return {digits_.data(), size_}; }
+
+ private:
+  std::array<char, 32> digits_;
+  std::size_t size_;
+};
 
 // As much of an argument as an error message quotes.
 [[nodiscard]] std::string_view Excerpt(std::string_view argument, std::size_t max_bytes = 128);

@@ -1,5 +1,7 @@
 #include "redis/writer.h"
 
+#include "redis/text.h"
+
 namespace neap::redis {
 
 void Writer::Error(std::string_view message) {
@@ -7,6 +9,12 @@ void Writer::Error(std::string_view message) {
   // A message may quote the client, and a line break in it would be read as another reply.
   for (const char c : message) out_.push_back(c == '\r' || c == '\n' ? ' ' : c);
   out_.append("\r\n");
+}
+
+void Writer::Double(double number) {
+  const DoubleText text(number);
+  if (!resp3_) return Bulk(text.view());
+  out_.append(",").append(text.view()).append("\r\n");
 }
 
 void Writer::Text(std::string_view text) {

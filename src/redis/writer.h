@@ -42,6 +42,7 @@ class Writer {
     Line('$', bytes.size());
     out_.append(bytes).append("\r\n");
   }
+  void Double(double number);
   // Lines meant for a person.
   void Text(std::string_view text);
   void Null() { out_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
@@ -52,6 +53,11 @@ class Writer {
   void Set(std::size_t items) { Line(resp3_ ? '~' : '*', items); }
   void Push(std::size_t items) { Line(resp3_ ? '>' : '*', items); }
   void Map(std::size_t pairs) { resp3_ ? Line('%', pairs) : Array(2 * pairs); }
+  // RESP2 has no array around each pair.
+  void Pairs(std::size_t pairs) { Array(resp3_ ? pairs : 2 * pairs); }
+  void Pair() {
+    if (resp3_) Array(2);
+  }
 
   void Bulks(const auto& items) {
     Array(std::size(items));
@@ -67,6 +73,9 @@ class Writer {
   }
 
   void Raw(std::string_view resp) { out_.append(resp); }
+  // For a header whose number was not known when its items were written.
+  void Insert(std::size_t position, std::string_view resp) { out_.insert(position, resp); }
+  [[nodiscard]] Protocol protocol() const { return resp3_ ? Protocol::kResp3 : Protocol::kResp2; }
 
   [[nodiscard]] std::size_t position() const { return out_.size(); }
   void Reserve(std::size_t more_bytes) { out_.reserve(out_.size() + more_bytes); }

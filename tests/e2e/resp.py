@@ -26,7 +26,7 @@ class Connection:
         if not line:
             raise ConnectionError("closed by the server")
         kind, rest = chr(line[0]), line[1:-2]
-        if kind in "+-_":
+        if kind in "+-_,#(":
             return kind, rest
         number = int(rest)
         if kind == ":":

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -44,7 +45,7 @@ class MemoryTransaction final : public engine::Transaction {
 
   void Commit() {
     if (!undo_.empty()) ++database_.mark.index;
-    for (const auto& [key, old] : undo_) database_.written_at[key] = database_.mark.index;
+    for (const auto& [key, old, before] : undo_) database_.written_at[key] = database_.mark.index;
     undo_.clear();
   }
 
@@ -105,17 +106,26 @@ class MemoryTransaction final : public engine::Transaction {
     return found != database_.written_at.end() && found->second > mark.index;
   }
 
+  // It can't wait with its changes in place, so its tenant pauses afterwards.
+  Task<> AwaitPut(const engine::Vigil& /*vigil*/) override {
+    waited = true;
+    co_return;
+  }
+
   void Put(FamilyIndex family, const table::Entry& entry) override {
     Key name(family, entry.key);
     engine::Value value{Bytes(std::string(entry.value)), entry.expiry, entry.typed};
     Delete(family, name.second);
     database_.values[std::move(name)] = std::move(value);
+    written_bytes_ += entry.value.size();
   }
 
   void Delete(FamilyIndex family, std::string_view key) override {
     Key name(family, key);
     auto old = database_.values.extract(name);
-    undo_.emplace_back(std::move(name), old ? std::optional(old.mapped()) : std::nullopt);
+    undo_.emplace_back(std::move(name), old ? std::optional(old.mapped()) : std::nullopt,
+                       written_bytes_);
+    written_bytes_ += key.size() + 1;
   }
 
   void DeleteRange(FamilyIndex family, engine::KeyRange range) override {
@@ -125,15 +135,17 @@ class MemoryTransaction final : public engine::Transaction {
     }
   }
 
-  // Each write counts as a byte.
-  [[nodiscard]] std::size_t written_bytes() const override { return undo_.size(); }
+  [[nodiscard]] std::size_t written_bytes() const override { return written_bytes_; }
   void Undo(std::size_t written_bytes) override {
-    for (; undo_.size() > written_bytes; undo_.pop_back()) {
-      const auto& [key, old] = undo_.back();
+    for (; !undo_.empty() && written_bytes_ > written_bytes; undo_.pop_back()) {
+      const auto& [key, old, before] = undo_.back();
+      written_bytes_ = before;
       database_.values.erase(key);
       if (old) database_.values[key] = *old;
     }
   }
+
+  bool waited = false;
 
  private:
   [[nodiscard]] bool Live(const engine::Value& value) const {
@@ -148,7 +160,8 @@ class MemoryTransaction final : public engine::Transaction {
 
   MemoryDatabase& database_;
   Instant now_;
-  std::vector<std::pair<Key, std::optional<engine::Value>>> undo_;
+  std::vector<std::tuple<Key, std::optional<engine::Value>, std::size_t>> undo_;
+  std::size_t written_bytes_ = 0;
 };
 
 // Has the databases "acme" and "other". Their time stands still until a test moves it.
@@ -204,6 +217,7 @@ class MemoryBackend final : public Backend {
       MemoryTransaction transaction(database_, backend_.now);
       NEAP_CO_TRY(co_await Execute(batch, transaction, out));
       transaction.Commit();
+      if (transaction.waited) co_await io::Sleep(backend_.runtime_, 100ms);
       co_return outcome;
     }
 

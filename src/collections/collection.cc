@@ -1,0 +1,175 @@
+#include "collections/collection.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/checksum.h"
+
+namespace neap::collections {
+namespace {
+
+constexpr char kIndexMark = 'i';
+constexpr char kPageMark = 'p';
+
+// Of a page's number and of a hash. JavaScript clients keep a cursor in a double.
+constexpr std::size_t kNumberBytes = 6;
+constexpr int kSpareBits = 64 - (8 * kNumberBytes);
+
+constexpr std::size_t kStepCost = kOperationCost / 4;
+constexpr std::size_t kPageKeys = 1024;
+
+std::uint64_t HashOf(std::string_view member) { return Checksum(member) >> kSpareBits; }
+
+std::string MemberKey(std::string_view prefix, char mark, std::uint64_t number,
+                      std::string_view rest) {
+  std::string key;
+  key.reserve(prefix.size() + 1 + kNumberBytes + rest.size());
+  key.append(prefix).append(1 + kNumberBytes, mark);
+  boost::endian::store_big_u48(reinterpret_cast<unsigned char*>(&key[prefix.size() + 1]), number);
+  return key.append(rest);
+}
+
+}  // namespace
+
+Collection::Collection(engine::Transaction& transaction, Name name, Type type)
+    : transaction_(transaction),
+      arena_(transaction.meter()),
+      name_(name),
+      type_(type),
+      written_before_(transaction.written_bytes()) {}
+
+Result<> Collection::Load(std::optional<engine::Value> value) {
+  if (!value) return {};
+  if (!value->typed) return WrongType();
+  Decoder decoder(value->bytes);
+  const auto head = decoder.Take<engine::Head>();
+  if (Type{head.type} != type_) return WrongType();
+  decoder.Get(counter_);
+  root_.Get(decoder);
+  if (decoder.failed() || (root_.height > 0 && (!head.id || root_.items.empty()))) {
+    return Incomplete();
+  }
+  id_ = head.id;
+  if (id_) prefix_ = engine::PrefixOf(*id_);
+  expiry_ = value->expiry;
+  existed_ = true;
+  arena_.Keep(std::move(value->bytes));
+  if (!arena_.Pay(root_.items.size() * sizeof(Item))) return Meter::Starved();
+  return {};
+}
+
+Task<Result<>> Collection::Pace(std::size_t cost) {
+  Meter& meter = transaction_.meter();
+  meter.Spend(kStepCost + cost);
+  if (meter.starved()) co_return Meter::Starved();
+  if (transaction_.written_bytes() > written_before_ + kMaxWrittenBytes) co_return WritesTooMuch();
+  if (meter.MustRest()) co_await meter.Rest();
+  co_return {};
+}
+
+Result<> Collection::CheckSizes(const Item& item) {
+  if (item.key.size() > kMaxMemberBytes) {
+    return Fail(ErrorKind::kInvalid, "ERR field or member is too long: the limit is {} KiB",
+                kMaxMemberBytes / kKiB);
+  }
+  if (item.value.size() <= kMaxElementBytes) return {};
+  return Fail(ErrorKind::kInvalid, "ERR element is too large: the limit is {} MiB",
+              kMaxElementBytes / kMiB);
+}
+
+Task<Result<>> Collection::Enlarge() {
+  if (id_) co_return {};
+  NEAP_CO_LET(const engine::CollectionId id, co_await ClaimId(transaction_, name_));
+  id_ = id;
+  prefix_ = engine::PrefixOf(id);
+  co_return {};
+}
+
+std::string Collection::PageKey(std::uint64_t page) const {
+  return MemberKey(prefix_, kPageMark, page, {});
+}
+
+Task<Result<std::optional<engine::Value>>> Collection::ReadPage(std::uint64_t page) {
+  const std::string key = PageKey(page);
+  co_return co_await transaction_.Get(transaction_.hidden_family(), key);
+}
+
+void Collection::WritePage(std::uint64_t page, const Node& node) {
+  std::string stored;
+  stored.reserve(node.size_bytes() + sizeof(Node));
+  Encoder encoder(stored);
+  node.Put(encoder);
+  transaction_.Put(transaction_.hidden_family(), PageKey(page), stored, std::nullopt);
+}
+
+void Collection::DeletePage(std::uint64_t page) {
+  transaction_.Delete(transaction_.hidden_family(), PageKey(page));
+}
+
+std::string Collection::IndexKey(std::uint64_t hash, std::string_view member) const {
+  return MemberKey(prefix_, kIndexMark, hash, member);
+}
+
+Task<Result<std::optional<Bytes>>> Collection::LookUp(std::string_view member) {
+  if (member.size() > kMaxMemberBytes) co_return std::nullopt;
+  const std::string key = IndexKey(HashOf(member), member);
+  NEAP_CO_LET(auto value, co_await transaction_.Get(transaction_.hidden_family(), key));
+  co_return value ? std::optional(std::move(value->bytes)) : std::nullopt;
+}
+
+void Collection::Index(const Item& item) {
+  transaction_.Put(transaction_.hidden_family(), IndexKey(HashOf(item.key), item.key), item.value,
+                   std::nullopt);
+}
+
+void Collection::Unindex(std::string_view member) {
+  transaction_.Delete(transaction_.hidden_family(), IndexKey(HashOf(member), member));
+}
+
+Task<Result<std::uint64_t>> Collection::ScanIndex(std::uint64_t cursor, std::uint64_t count,
+                                                  engine::Contents contents, Visitor visit) {
+  if (cursor > (UINT64_MAX >> kSpareBits)) co_return 0;
+  const std::size_t hash_at = prefix_.size() + 1;
+  engine::KeyRange rest{{}, prefix_ + static_cast<char>(kIndexMark + 1)};
+  for (std::optional<std::string> next = IndexKey(cursor, {}); next;) {
+    rest.start = *std::move(next);
+    NEAP_CO_LET(engine::Page page,
+                co_await transaction_.Scan(transaction_.hidden_family(), rest,
+                                           std::min(count, kPageKeys) + 1, contents));
+    for (const auto& [key, value] : page.items) {
+      if (key.size() < hash_at + kNumberBytes) co_return Incomplete();
+      const std::uint64_t hash =
+          boost::endian::load_big_u48(reinterpret_cast<const unsigned char*>(key.data() + hash_at));
+      // A cursor can't stand between two members with the same hash.
+      if (count == 0 && hash != cursor) co_return hash;
+      if (!visit({key.view().substr(hash_at + kNumberBytes), value.view()})) co_return 0;
+      count -= std::min<std::uint64_t>(count, 1);
+      cursor = hash;
+    }
+    next = std::move(page.next);
+  }
+  co_return 0;
+}
+
+std::uint64_t Collection::RandomCursor() { return transaction_.Draw() >> kSpareBits; }
+
+Result<> Collection::SaveHead(bool empty) {
+  if (!std::exchange(root_.changed, false)) return {};
+  NEAP_TRY(CheckFormat(transaction_.format(), "collections"));
+  if (empty) {
+    transaction_.Delete(name_.family, name_.key);
+    if (large()) transaction_.Delete(transaction_.hidden_family(), prefix_);
+    return {};
+  }
+  NEAP_TRY(CheckKey(name_.key));
+  std::string stored;
+  stored.reserve(root_.size_bytes() + sizeof(Node));
+  Encoder encoder(stored);
+  encoder.Put(engine::Head{static_cast<std::uint8_t>(type_), id_});
+  encoder.Put(counter_);
+  root_.Put(encoder);
+  transaction_.Put(name_.family,
+                   {.key = name_.key, .value = stored, .expiry = expiry_, .typed = true});
+  return {};
+}
+
+}  // namespace neap::collections

@@ -1,0 +1,83 @@
+// collections/collection.h: one collection, while one command has it open. See
+// docs/formats/collections.md.
+//
+// A transaction has no snapshot. One that a write overtakes may read parts that do not fit each
+// other, and is then run again. So nothing here asserts on what it has read.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "collections/arena.h"
+#include "collections/keys.h"
+#include "collections/node.h"
+
+namespace neap::collections {
+
+// The item lasts only during the call. Returns whether to go on.
+using Visitor = absl::FunctionRef<bool(const Item&)>;
+
+// What every type has: a head, and once it is large, members in the hidden family.
+class Collection {
+ public:
+  // It starts empty, and would replace whatever the key holds. The key must outlive it.
+  Collection(engine::Transaction& transaction, Name name, Type type);
+
+  // Makes it the one that the key holds, if any.
+  [[nodiscard]] Result<> Load(std::optional<engine::Value> value);
+
+  [[nodiscard]] Type type() const { return type_; }
+  [[nodiscard]] bool existed() const { return existed_; }
+  [[nodiscard]] bool large() const { return id_.has_value(); }
+
+ protected:
+  // Counts one step of work, and rests if it is time to.
+  Task<Result<>> Pace(std::size_t cost = 0);
+  [[nodiscard]] static Result<> CheckSizes(const Item& item);
+  [[nodiscard]] Item Keep(const Item& item) {
+    return {arena_.Keep(item.key), arena_.Keep(item.value)};
+  }
+
+  // Gives it an id, which all that follows needs.
+  Task<Result<>> Enlarge();
+  Task<Result<std::optional<engine::Value>>> ReadPage(std::uint64_t page);
+  void WritePage(std::uint64_t page, const Node& node);
+  void DeletePage(std::uint64_t page);
+
+  // The index finds a member by its name. It is in the order of the names' hashes, so a hash is a
+  // cursor that works anywhere, and a random one leads to a random member.
+  Task<Result<std::optional<Bytes>>> LookUp(std::string_view member);
+  void Index(const Item& item);
+  void Unindex(std::string_view member);
+  // Visits `count` members or more from the cursor on, and returns the next. Zero begins and ends.
+  Task<Result<std::uint64_t>> ScanIndex(std::uint64_t cursor, std::uint64_t count,
+                                        engine::Contents contents, Visitor visit);
+  [[nodiscard]] std::uint64_t RandomCursor();
+
+  // Writes the head if anything has changed. An empty collection, with no members left, is deleted.
+  [[nodiscard]] Result<> SaveHead(bool empty);
+
+  engine::Transaction& transaction_;
+  Arena arena_;
+  Node root_;
+  // Stored in the head: the last page number that a tree has used, or the size of a large table.
+  std::uint64_t counter_ = 0;
+
+ private:
+  [[nodiscard]] std::string PageKey(std::uint64_t page) const;
+  [[nodiscard]] std::string IndexKey(std::uint64_t hash, std::string_view member) const;
+
+  Name name_;
+  Type type_;
+  std::size_t written_before_;
+  std::optional<engine::CollectionId> id_;
+  std::string prefix_;  // Of its members' keys.
+  std::optional<engine::Expiry> expiry_;
+  bool existed_ = false;
+};
+
+}  // namespace neap::collections

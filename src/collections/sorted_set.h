@@ -1,0 +1,40 @@
+// collections/sorted_set.h: a tree whose keys are a score and then a member. A large one also has
+// an index from each member to its score.
+#pragma once
+
+#include "collections/tree.h"
+
+namespace neap::collections {
+
+struct Scored {
+  std::string_view member;
+  double score = 0;
+};
+
+class SortedSet : private Tree {
+ public:
+  using Visitor = absl::FunctionRef<bool(const Scored&)>;
+
+  using Tree::existed;
+  using Tree::Load;
+  using Tree::Save;
+  using Tree::size;
+  using Tree::Tree;
+
+  Task<Result<std::optional<double>>> ScoreOf(std::string_view member);
+  // How many come before this, which need not be there.
+  Task<Result<std::uint64_t>> RankOf(Scored scored);
+  // How many have a score up to this one.
+  Task<Result<std::uint64_t>> RankAbove(double score);
+  // It lasts as long as the set.
+  Task<Result<Scored>> At(std::uint64_t rank);
+  Task<Result<>> ForEach(Ranks ranks, Direction direction, Visitor visit);
+  // As Table::Scan.
+  Task<Result<std::uint64_t>> Scan(std::uint64_t cursor, std::uint64_t count, Visitor visit);
+
+  // `old` is what ScoreOf says.
+  Task<Result<>> Put(Scored scored, std::optional<double> old);
+  Task<Result<>> Erase(Ranks ranks);
+};
+
+}  // namespace neap::collections

@@ -1,0 +1,64 @@
+#include "redis/arguments.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/ids.h"
+#include "redis/writer.h"
+
+namespace neap::redis {
+namespace {
+
+// A scan may return fewer than COUNT asks for, so it stops here.
+constexpr std::size_t kMaxScanKeys = 16 * kKiB;
+
+}  // namespace
+
+Failure SyntaxError() { return Refusal(kSyntaxError); }
+
+Failure WrongArity(std::string_view command) {
+  return Fail(ErrorKind::kInvalid, "ERR wrong number of arguments for '{}' command",
+              absl::AsciiStrToLower(std::string(command)));
+}
+
+Result<std::int64_t> ToInteger(std::string_view text) {
+  if (const auto number = ParseInteger(text)) return *number;
+  return Refusal(kNotAnInteger);
+}
+
+Result<std::int64_t> ToAtLeast(std::int64_t least, std::string_view text, std::string_view error) {
+  const auto number = ParseInteger(text);
+  if (number && *number >= least) return *number;
+  if (!error.empty() || !number) return Refusal(error.empty() ? kNotAnInteger : error);
+  return Fail(ErrorKind::kInvalid, "ERR value is out of range, value must between {} and {}", least,
+              INT64_MAX);
+}
+
+Result<std::int64_t> ToCount(std::string_view text) {
+  return ToAtLeast(0, text, "ERR value is out of range, must be positive");
+}
+
+Result<double> ToDouble(std::string_view text, std::string_view error) {
+  if (const auto number = ParseDouble(text)) return *number;
+  return Refusal(error);
+}
+
+Result<ScanOptions> ParseScanOptions(Args words, bool takes_type) {
+  ScanOptions options;
+  for (; words.size() >= 2; words = words.subspan(2)) {
+    if (IsWord(words[0], "match")) {
+      options.pattern = words[1];
+    } else if (takes_type && IsWord(words[0], "type")) {
+      options.type = words[1];
+    } else if (IsWord(words[0], "count")) {
+      NEAP_LET(const std::int64_t count, ToInteger(words[1]));
+      if (count < 1) return SyntaxError();
+      options.count = std::min<std::size_t>(count, kMaxScanKeys);
+    } else {
+      return SyntaxError();
+    }
+  }
+  if (!words.empty()) return SyntaxError();
+  return options;
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,125 @@
+#include "redis/blocking.h"
+
+#include <cmath>
+
+#include "base/codec.h"
+#include "base/rare.h"
+#include "base/sync.h"
+#include "redis/limits.h"
+#include "redis/session_commands.h"
+
+namespace neap::redis {
+namespace {
+
+// Longer ones are as good as for ever.
+constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
+// Between tries, while the database has no primary.
+constexpr Duration kPause = 100ms;
+
+Task<Result<>> AwaitHangUp(Session& session) {
+  co_await session.pipe.AwaitHangUp();
+  session.quitting = true;
+  co_return Fail(ErrorKind::kUnavailable, "the connection is closing");
+}
+
+}  // namespace
+
+Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit) {
+  long double milliseconds = 0;
+  if (unit == kSeconds) {
+    const auto seconds = ParseFloat(text);
+    if (!seconds) return Refusal("ERR timeout is not a float or out of range");
+    milliseconds = std::ceil(*seconds * 1000);
+  } else {
+    NEAP_LET(milliseconds,
+             ToAtLeast(INT64_MIN, text, "ERR timeout is not an integer or out of range"));
+  }
+  if (milliseconds < 0) return Refusal("ERR timeout is negative");
+  if (milliseconds >= INT64_MAX / 2) return Refusal("ERR timeout is out of range");
+  return std::min(std::chrono::milliseconds(static_cast<std::int64_t>(milliseconds)),
+                  kLongestTimeout);
+}
+
+Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
+  if (!call.may_wait) co_return {};
+  Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
+  std::size_t bytes = 0;
+  for (const std::string_view key : keys) {
+    bytes += sizeof(WatchedKey) + key.size();
+    if (bytes > kMaxAwaitedBytes) {
+      co_return Fail(ErrorKind::kInvalid, "ERR too many keys to wait for: the limit is {} KiB",
+                     kMaxAwaitedBytes / kKiB);
+    }
+    NEAP_CO_LET(const auto value, co_await call.Get(key));
+    blocked.vigil.keys.emplace_back(key);
+    blocked.digests.push_back(Digest(value));
+  }
+  call.footer_bytes += bytes;
+  if (call.Fits(0)) call.footer.blocked = std::move(blocked);
+  co_return {};
+}
+
+Task<Result<>> AwaitChange(Call& call) {
+  NEAP_CO_LET(Blocked seen, Decode<Blocked>(Bytes(nullptr, call.args[1])));
+  if (!call.meter.Take(2 * call.args[1].size())) co_return Meter::Starved();
+  engine::Vigil& vigil = seen.vigil;
+  if (vigil.family > call.transaction.hidden_family() || seen.digests.size() != vigil.keys.size()) {
+    co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
+  }
+  for (std::size_t i = 0; i < vigil.keys.size(); ++i) {
+    NEAP_CO_LET(const auto value, co_await call.transaction.Get(vigil.family, vigil.keys[i]));
+    if (Digest(value) != seen.digests[i]) co_return {};
+  }
+  vigil.most = std::clamp(vigil.most, Duration::zero(), kLongestVigil);
+  co_await call.transaction.AwaitPut(vigil);
+  co_return {};
+}
+
+// It is not one of the session's batches: it has no reply, and its time is nobody's latency.
+Task<Result<>> AwaitChange(Session& session, const Blocked& seen) {
+  PendingBatch steps;
+  const std::string encoded = Encode(seen);
+  steps.Add(Access::kRead, 0, std::array<std::string_view, 2>{kAwaitStep, encoded});
+  Batch batch = steps.Seal({});
+  batch.login = session.tenant->login();
+  batch.operations = 0;
+  std::string out;
+  co_return co_await session.tenant->Run(batch, out);
+}
+
+Task<> RunBlocking(Session& session, Access access, Args args) {
+  io::Runtime& runtime = session.commons.runtime;
+  const Instant since = runtime.WallTime();
+  const Uptime began = runtime.Now();
+  std::vector<std::string> resolved;
+  for (std::vector<std::string_view> words(args.begin(), args.end());;) {
+    const std::size_t start = session.out.text().size();
+    session.batch.Add(access, session.profile.family, words);
+    std::optional<Footer> footer = co_await RunAlone(session, {.may_wait = true});
+    if (!footer || !footer->blocked) co_return;
+    Truncate(session.out.text(), start);
+
+    Blocked& blocked = *footer->blocked;
+    if (!blocked.last_words.empty() && blocked.last_words.size() < words.size()) {
+      resolved = std::exchange(blocked.last_words, {});
+      std::ranges::copy(resolved, words.end() - std::ssize(resolved));
+    }
+    const Uptime deadline = blocked.vigil.most > 0s ? began + blocked.vigil.most : Uptime::max();
+    blocked.vigil.since = since;
+    for (;;) {
+      blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
+      if (blocked.vigil.most <= 0s) co_return session.reply().NullArray();
+      const Result<> changed =
+          co_await WhenEither(AwaitChange(session, blocked), AwaitHangUp(session));
+      if (changed) break;
+      const ErrorKind kind = changed.error().kind;
+      if (session.quitting || (kind != ErrorKind::kUnavailable && kind != ErrorKind::kUnknown)) {
+        co_return session.reply().Error(NotDone(changed.error()));
+      }
+      Rare<"redis: a blocked client waits for a primary">();
+      co_await io::Sleep(runtime, kPause);
+    }
+  }
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,29 @@
+// redis/blocking.h: commands that wait for something to take, such as BLPOP.
+//
+// Such a command never waits on the primary. It finds nothing and says what it saw. The client's
+// host then waits, with a read, until one of the keys has changed, and sends the command again. So
+// each try is an ordinary write, which applies at most once, and a failover during the wait is
+// like one during any read.
+#pragma once
+
+#include "redis/data_commands.h"
+
+namespace neap::redis {
+
+struct Session;
+
+// In seconds, or in whole milliseconds. Zero is for ever. The error is a reply for the client.
+[[nodiscard]] Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit = kSeconds);
+
+// Ends a command that found nothing in these keys. Where it can't wait, its reply stands.
+Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = true);
+
+// The step that waits on the primary.
+Task<Result<>> AwaitChange(Call& call);
+
+// Returns once one of the keys may differ from what was seen, or `seen.vigil.most` has passed.
+Task<Result<>> AwaitChange(Session& session, const Blocked& seen);
+// Answers a command that may wait.
+Task<> RunBlocking(Session& session, Access access, Args args);
+
+}  // namespace neap::redis

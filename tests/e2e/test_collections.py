@@ -1,0 +1,93 @@
+"""Seeded random commands of every type get the same replies from Neap as from redis-server.
+
+NEAP_SEED picks other commands, and NEAP_ROUNDS says how many pipelines each test sends.
+"""
+
+import os
+import time
+
+import pytest
+
+from collection_commands import Commands
+from resp import Connection, log_in
+from tools.local_cluster import wait_until
+
+SEED = int(os.environ.get("NEAP_SEED", 0))
+ROUNDS = int(os.environ.get("NEAP_ROUNDS", 250))
+
+# Redis promises no order in these replies.
+UNORDERED = {"HGETALL", "HKEYS", "HVALS", "HRANDFIELD", "HSCAN", "SMEMBERS", "SUNION", "SINTER",
+             "SDIFF", "SRANDMEMBER", "SPOP", "SSCAN", "ZRANDMEMBER", "ZSCAN"}
+READ_ALL = {b"hash": ["HGETALL"], b"set": ["SMEMBERS"], b"list": ["LRANGE", 0, -1],
+            b"zset": ["ZRANGE", 0, -1, "WITHSCORES"], b"string": ["GET"],
+            b"stream": ["XRANGE", "-", "+"]}
+
+
+def canonical(command, reply):
+    kind, items = reply
+    if command[0] not in UNORDERED or not isinstance(items, list) or not items:
+        return reply
+    if command[0].endswith("SCAN"):
+        cursor, (_, items) = items
+        kind = cursor
+    paired = command[0] in ("HGETALL", "HSCAN", "ZSCAN") or str(command[-1]).startswith("WITH")
+    if paired and items and items[0][0] != "*":
+        items = list(zip(items[::2], items[1::2], strict=True))
+    return kind, sorted(items)
+
+
+def check(ours, theirs, commands):
+    replies = list(zip(commands, ours.pipeline(commands), theirs.pipeline(commands)))
+    if commands[0] == ["MULTI"] and replies[-1][1][0] == replies[-1][2][0] == "*":
+        replies[-1:] = zip(commands[1:-1], replies[-1][1][1], replies[-1][2][1], strict=True)
+    for command, got, wanted in replies:
+        assert canonical(command, got) == canonical(command, wanted), str(command)[:500]
+
+
+def check_everything(ours, theirs):
+    keys = sorted(theirs("KEYS", "*")[1])
+    assert ours("KEYS", "*")[1] == keys
+    for _, key in keys:
+        kind = theirs("TYPE", key)[1]
+        assert ("$", key) in ours("SCAN", 0, "TYPE", kind, "COUNT", 1000)[1][1][1]
+        assert bool(ours("RANGE", key, key + b"\0")[1]) == (kind == b"string")
+        name, *rest = READ_ALL[kind]
+        check(ours, theirs, [[name, key, *rest], ["PEXPIRETIME", key]])
+
+
+def connect(cluster, name, host, redis_server, protocol):
+    pair = log_in(cluster, name, host), Connection(redis_server)
+    for connection in pair:
+        connection("HELLO", protocol)
+    # So that it notices sooner when a blocked command's time is up.
+    pair[1]("CONFIG", "SET", "hz", 500)
+    return pair
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize("members, width", [(4, 4), (400, 150)])
+def test_replies_match(shared_cluster, redis_server, protocol, members, width):
+    name = f"collections-{protocol}-{members}"
+    shared_cluster.create(name, "--families", "a,b,c")
+    pairs = [connect(shared_cluster, name, host, redis_server, protocol)
+             for host in shared_cluster.names("host")]
+    commands = Commands(1000 * SEED + protocol + members, members, width)
+    for _ in range(ROUNDS):
+        check(*commands.pick(pairs), commands.pipeline())
+    check_everything(*pairs[0])
+
+
+def test_replies_match_across_rewrites_and_restarts(start_cluster, redis_server):
+    cluster = start_cluster("--interval", "2s", "--slice-size", "64KiB")
+    cluster.create("acme", "--families", "a,b,c")
+    commands = Commands(seed=1, members=1000, width=300)
+    for victims in (cluster.names("host"), []):
+        pair = connect(cluster, "acme", "host-1", redis_server, 2)
+        wait_until(lambda: pair[0]("DBSIZE")[0] == ":")
+        check_everything(*pair)
+        started = time.time()
+        for _ in range(60):
+            check(*pair, commands.pipeline())
+        wait_until(lambda: (cluster.json("db", "show", "acme")["purged_through"] or 0) > started)
+        check_everything(*pair)
+        cluster.restart(*victims)

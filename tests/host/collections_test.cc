@@ -1,0 +1,113 @@
+// Collections on a whole cluster: what is purged, and what a blocked client gets.
+#include <gmock/gmock.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using Words = std::vector<std::string>;
+using testing::IsEmpty;
+
+// The command that adds, and what it needs before each member.
+const std::array<Words, 4> kAdders{{{"HSET", "a field"}, {"SADD"}, {"RPUSH"}, {"ZADD", "1"}}};
+
+void Fill(Cluster& cluster, const Words& adder, const std::string& key, std::string_view marker,
+          int members) {
+  Words command{adder[0], key};
+  for (int member = 0; member < members; ++member) {
+    const std::string name = fmt::format("{}{}", cluster.world().random().Next(), marker);
+    if (adder.size() > 1) command.push_back(adder[0] == "HSET" ? name : adder[1]);
+    command.push_back(name);
+  }
+  ASSERT_EQ(cluster.Do(0, command), std::to_string(members));
+}
+
+class Ending : public testing::TestWithParam<Words> {};
+
+TEST_P(Ending, LeavesNoMemberAndNoNameAfterOneInterval) {
+  Cluster cluster;
+  cluster.Change([](catalog::Database& record) { record.settings.slice_bytes = 8 * kKiB; });
+  for (const Words& adder : kAdders) {
+    for (const int members : {3, 600}) {
+      Fill(cluster, adder, "secret-name", "secret-member", members);
+      cluster.world().RunFor(cluster.world().random().Between(0s, Cluster::kInterval));
+      ASSERT_THAT(cluster.Search("secret-member"), testing::Not(IsEmpty()));
+      ASSERT_THAT(cluster.Do(1, GetParam()), testing::AnyOf("1", "OK"));
+      // Its name is deleted at the same moment, however the collection ended.
+      if (GetParam()[0] == "SET") cluster.Do(1, {"DEL", "secret-name"});
+      cluster.world().RunFor(Cluster::kPurgeBound);
+      EXPECT_THAT(cluster.Search("secret-member"), IsEmpty()) << adder[0] << members;
+      EXPECT_THAT(cluster.Search("secret-name"), IsEmpty()) << adder[0] << members;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Collections, Ending,
+                         testing::Values(Words{"DEL", "secret-name"},
+                                         Words{"SET", "secret-name", "a string"},
+                                         Words{"PEXPIRE", "secret-name", "1"},
+                                         Words{"DELRANGE", "s", "t"}, Words{"FLUSHDB"}),
+                         [](const auto& test) { return test.param[0]; });
+
+TEST(Collections, WaitForTheUpgradeToFinish) {
+  Cluster cluster;
+  for (std::size_t host = 0; host < 3; ++host) {
+    cluster.machine(host).runtime().set_format(Format::kV1);
+  }
+  EXPECT_THAT(cluster.Do(1, {"HSET", "k", "f", "v"}), testing::HasSubstr("upgrade --finish"));
+  EXPECT_EQ(cluster.Do(1, {"EXISTS", "k"}), "0");
+}
+
+class Blocked : public testing::Test {
+ protected:
+  // Its reply goes to the end of `replies_`.
+  void Begin(std::size_t host, Words command) {
+    scope_.Spawn(Keep(cluster_.Send(host, std::move(command)), replies_));
+    cluster_.world().RunFor(50ms);
+  }
+  static Task<> Keep(Task<std::string> reply, Words& replies) {
+    replies.push_back(co_await std::move(reply));
+  }
+
+  Cluster cluster_;
+  Words replies_;
+  Scope scope_;
+};
+
+TEST_F(Blocked, ClientsAreServedAtOnceAndInTurn) {
+  for (const std::size_t host : {1, 0, 2})
+    Begin(host, {"BRPOPLPUSH", "jobs", std::to_string(host), "0"});
+  cluster_.world().RunFor(3s);
+  for (const char* host : {"1", "0", "2"}) {
+    ASSERT_EQ(cluster_.Do(0, {"LPUSH", "jobs", host}), "1");
+    cluster_.world().RunFor(30ms);
+    EXPECT_EQ(cluster_.Do(0, {"LINDEX", host, "0"}), host);
+  }
+  EXPECT_EQ(replies_, (Words{"1", "0", "2"}));
+}
+
+TEST_F(Blocked, AClientWaitsThroughAFailover) {
+  Begin(1, {"BRPOPLPUSH", "jobs", "taken", "0"});
+  cluster_.machine(0).LosePower();
+  cluster_.world().RunFor(5s);
+  ASSERT_THAT(replies_, IsEmpty());
+  ASSERT_EQ(cluster_.Do(2, {"LPUSH", "jobs", "job"}), "1");
+  cluster_.world().RunFor(50ms);
+  EXPECT_EQ(replies_, Words{"job"});
+}
+
+TEST_F(Blocked, AClientThatHasGoneTakesNothing) {
+  Begin(1, {"BRPOPLPUSH", "jobs", "taken", "0"});
+  scope_.Cancel();
+  cluster_.world().RunFor(50ms);
+  Begin(2, {"BRPOPLPUSH", "jobs", "taken", "0"});
+  ASSERT_EQ(cluster_.Do(0, {"LPUSH", "jobs", "a", "b"}), "2");
+  cluster_.world().RunFor(100ms);
+  EXPECT_EQ(replies_, Words{"a"});
+  cluster_.world().RunFor(5s);
+  EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "1");
+}
+
+}  // namespace
+}  // namespace neap::host
