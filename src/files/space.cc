@@ -116,7 +116,9 @@ Task<> Space::Measure() {
   measure_after_bytes_ =
       written_bytes +
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
-  const bool low = spare == 0 || measured_.short_of_inodes(low_);
+  // A moment's room, as between two files, is no recovery, and would hide the trouble from reports.
+  const std::uint64_t too_little = low_ ? kLogMargin.Of(measured_) : 0;
+  const bool low = spare <= too_little || measured_.short_of_inodes(low_);
   if (std::exchange(low_, low) != low) changed_();
 }
 

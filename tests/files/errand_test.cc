@@ -129,6 +129,18 @@ TEST_F(ErrandTest, RoomIsKeptForTheWorkThatFreesIt) {
   }
 }
 
+TEST_F(ErrandTest, AFullDiskStaysLowUntilItHasRoomWorthTaking) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;  // Margins of 1 and 2 MiB.
+  std::uint64_t slice_bytes = 0;
+  errands_->space().Watch({.largest_slice_bytes = [&] { return slice_bytes; }}, [] {});
+  for (const auto& [spare_kib, low] :
+       {std::pair(10, false), {0, true}, {10, true}, {1100, false}, {10, false}}) {
+    slice_bytes = (29 * kMiB) - (spare_kib * kKiB);
+    world_.RunFor(2s);
+    EXPECT_EQ(errands_->space().low(), low) << spare_kib;
+  }
+}
+
 TEST_F(ErrandTest, AJobWaitsAWhileForAnothersRoom) {
   disk_.conditions().capacity_bytes = 32 * kMiB;
   ErrandRef first = Begin({}, 20 * kMiB);
