@@ -9,6 +9,16 @@ void Latencies::Add(const Latencies& more) {
   samples_.insert(samples_.end(), more.samples_.begin(), more.samples_.end());
 }
 
+std::map<Duration, std::size_t> Latencies::Histogram() const {
+  std::map<Duration, std::size_t> counts;
+  for (const Sample& sample : samples_) {
+    Duration step = 1us;
+    while (sample.latency > 100 * step) step *= 10;
+    ++counts[(sample.latency + step - 1us) / step * step];
+  }
+  return counts;
+}
+
 Duration Latencies::Percentile(double share) {
   if (samples_.empty()) return {};
   const auto rank = static_cast<std::size_t>(std::ceil(share * samples_.size()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class Latencies {
   [[nodiscard]] std::size_t count() const { return samples_.size(); }
   // The least sample that `share` of them do not exceed; zero if there are none.
   [[nodiscard]] Duration Percentile(double share);
+  // How many there are of each length, rounded up to two digits. Unlike percentiles, these add up.
+  [[nodiscard]] std::map<Duration, std::size_t> Histogram() const;
   // By when they were due, counting seconds from the first.
   [[nodiscard]] std::vector<Latencies> EachSecond() const;
 

@@ -98,7 +98,10 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const ShowOptions& options) 
 
 Json BriefJson(const DatabaseView& view) {
   const catalog::Config& config = view.record.config;
+  Json phases = Json::object();
+  for (const engine::FamilyReport& family : Families(view)) phases[family.name] = family.phase;
   return {{"name", view.record.name},
+          {"phases", std::move(phases)},
           {"state", State(view)},
           {"primary", config.primary.empty() ? Json() : Json(config.primary)},
           {"replicas", Members(view.record)},

@@ -76,11 +76,15 @@ Result<> MakeRound(const Options& options) {
 // Returns how many answers were wrong.
 std::uint64_t PrintWindow(Instant end, load::Tally tally) {
   const auto ms = [](Duration latency) { return ToSeconds(latency) * 1000; };
+  Json histogram = Json::array();
+  for (const auto& [latency, count] : tally.writes.Histogram())
+    histogram.push_back({latency / 1us, count});
   Print({{"time", ToUnixSeconds(end)},
          {"reads", tally.reads.count()},
          {"writes", tally.writes.count()},
          {"write_p50_ms", ms(tally.writes.Percentile(0.5))},
          {"write_p99_ms", ms(tally.writes.Percentile(0.99))},
+         {"write_us", histogram},
          {"failed", tally.failed},
          {"wrong", tally.wrong},
          {"first_failed", tally.first_failed},

@@ -1,59 +1,112 @@
-"""The last steps of the fleet drill: the cluster's own record, beside the simulator's.
+"""What a fleet drill showed. To print it again, or draw it:
 
-    python3 -m tools.drill.fleet.report measure OUT --returned UNIX_SECONDS --within 120
-        --intervals 7
-    python3 -m tools.drill.fleet.report show OUT/measures.json TRAFFIC.jsonl... --cut UNIX_SECONDS
-
-`measure` needs the cluster, through NEAP_CLUSTER. `show` needs only the files.
+    python3 -m tools.drill.fleet.report OUT [--chart drill.svg]
 """
 
 import argparse
+import csv
+import heapq
 import json
-import statistics
-import subprocess
+import math
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from tools.drill.comparison import BINS, Measures, print_comparison, scenario_of
+from tools.drill.fleet.remote import Remote
+
+Record = dict[str, Any]
 
 BIN_S = 10
 BLUE, ORANGE = "#1f6fb2", "#e08a1e"
+# As in docs/promises.md: so many intervals, and so many seconds more.
+LATENESS, CATCH_UP, SLACK_S = 0.05, 0.6, 5
+SERVE_WITHIN_S = 20
 
 
-def neap(*arguments: object) -> Any:
-    words = ["neap", *map(str, arguments), "--json"]
-    return json.loads(subprocess.run(words, stdout=subprocess.PIPE, check=True).stdout)
-
-
-def measure(given: argparse.Namespace) -> None:
-    events, scenario_file = given.out / "rewrites.csv", given.out / "scenario.json"
-    real = neap("rewrites", "--since", given.returned, "--events", events)
-    interval_s = real["interval_s"]
-    scenario = scenario_of(events, given.returned, given.worker_rate, given.workers, interval_s,
-                           given.intervals)
+def measure(remote: Remote, out: Path, record: Record) -> None:
+    """Adds the cluster's own record of its rewrites, and the simulator's for the same fleet."""
+    first, last = record["returned"]
+    there = remote.path(remote.operator, "rewrites.csv")
+    record["real"] = remote.neap("rewrites", "--since", first, "--events", there)
+    (out / "rewrites.csv").write_bytes(remote.run(remote.operator, "cat", there))
+    interval_s = record["real"]["interval_s"]
+    scenario = scenario_of(out / "rewrites.csv", first, record["worker_rate"], record["workers"],
+                           interval_s, record["intervals"])
     scenario["events"] = [{"at": 0, "kind": "power_loss", "down": 0,
-                           "restart_within": given.within / interval_s}]
-    scenario_file.write_text(json.dumps(scenario))
-    (given.out / "measures.json").write_text(json.dumps(
-        {"returned": given.returned, "intervals": given.intervals, "real": real,
-         "simulated": neap("simulate", scenario_file)}))
+                           "restart_within": (last - first) / interval_s}]
+    there = remote.path(remote.operator, "scenario.json")
+    remote.run(remote.operator, "sh", "-c", 'cat > "$0"', there,
+               stdin=json.dumps(scenario).encode())
+    record["simulated"] = remote.neap("simulate", there)
 
 
-def write_p99s(files: list[Path], cut: float, returned: float,
-               interval_s: float) -> dict[float, float]:
-    """The median, over the clients' windows, of their write p99. It is keyed by intervals since the
-    return or, if negative, until the cut."""
-    bins: dict[int, list[float]] = {}
-    for file in files:
-        for window in map(json.loads, file.read_text().splitlines()):
-            if window["writes"] and not cut <= window["time"] < returned:
-                since_s = window["time"] - (cut if window["time"] < cut else returned)
-                bins.setdefault(int(since_s // BIN_S), []).append(window["write_p99_ms"])
-    return {number * BIN_S / interval_s: statistics.median(each)
-            for number, each in sorted(bins.items())}
+def keeps_up(jobs: list[tuple[float, float, float]], bytes_per_s: float) -> bool:
+    """Whether one worker ends each (asked, deadline, bytes) in time, earliest deadline first."""
+    waiting: list[tuple[float, float]] = []
+    now = 0.0
+    for asked, deadline, size in [*sorted(jobs), (math.inf, math.inf, 0)]:
+        while waiting and now < asked:
+            due, left_s = heapq.heappop(waiting)
+            spent_s = min(left_s, asked - now)
+            now += spent_s
+            if now > due:
+                return False
+            if spent_s < left_s:
+                heapq.heappush(waiting, (due, left_s - spent_s))
+                break
+        now = max(now, asked)
+        heapq.heappush(waiting, (deadline, size / bytes_per_s))
+    return True
 
 
-def draw(file: Path, measures: dict[str, Any], p99s: dict[float, float]) -> None:
+def smallest_pool(out: Path, record: Record) -> float | None:
+    """Over the average load. None if a rewrite was not even asked for in time."""
+    interval_s = record["real"]["interval_s"]
+    caught_up = record["returned"][1] + CATCH_UP * interval_s
+    with (out / "rewrites.csv").open(newline="") as file:
+        jobs = [(float(row["asked"]),
+                 max(float(row["purged_through"]) + (1 + LATENESS) * interval_s, caught_up)
+                 + SLACK_S, float(row["bytes"])) for row in csv.DictReader(file)]
+    average = record["simulated"]["fleet_bytes"] / interval_s
+    low, high = 0.0, 64.0
+    if not keeps_up(jobs, high * average):
+        return None
+    while high - low > 0.005:
+        middle = (low + high) / 2
+        low, high = (low, middle) if keeps_up(jobs, middle * average) else (middle, high)
+    return high
+
+
+def read_windows(out: Path) -> list[Record]:
+    return [json.loads(line) for file in out.glob("traffic-*.jsonl")
+            for line in file.read_text().splitlines()]
+
+
+def write_p99_ms(windows: list[Record], since: float, until: float) -> float:
+    """Of every write that succeeded meanwhile, on any client. Not a number if there was none."""
+    counts: Counter[float] = Counter()
+    for window in windows:
+        if since < window["time"] <= until:
+            counts.update(dict(window["write_us"]))
+    slower = counts.total() / 100
+    for latency_us, count in sorted(counts.items(), reverse=True):
+        slower -= count
+        if slower < 0:
+            return latency_us / 1000
+    return math.nan
+
+
+def p99s_to_draw(windows: list[Record], record: Record) -> dict[float, float]:
+    """Keyed by intervals since the return or, if negative, until the cut."""
+    interval_s = record["real"]["interval_s"]
+    spans = ((record["cut"], int(record["calm"][0] - record["cut"]), 0),
+             (record["returned"][0], 0, int(record["intervals"] * interval_s)))
+    return {at / interval_s: write_p99_ms(windows, zero + at, zero + at + BIN_S)
+            for zero, first, end in spans for at in range(first, end, BIN_S)}
+
+
+def draw(file: Path, measures: Record, p99s: dict[float, float]) -> None:
     from matplotlib import pyplot  # type: ignore[import]
 
     pyplot.rcParams.update({"svg.fonttype": "none", "font.size": 10, "axes.spines.top": False,
@@ -75,38 +128,54 @@ def draw(file: Path, measures: dict[str, Any], p99s: dict[float, float]) -> None
     figure.savefig(file, metadata={"Date": None, "Creator": None})
 
 
-def show(given: argparse.Namespace) -> None:
-    measures = json.loads(given.measures.read_text())
-    print_comparison(measures["real"], measures["simulated"], measures["intervals"])
-    p99s = write_p99s(given.traffic, given.cut, measures["returned"],
-                      measures["real"]["interval_s"])
-    for interval in range(-1, measures["intervals"]):
-        within = [p99 for at, p99 in p99s.items() if max(at // 1, -1) == interval]
-        print(f"write p99 {'before' if interval < 0 else f'in interval {interval}'}: "
-              f"median {statistics.median(within):.0f} ms, worst {max(within):.0f} ms")
-    if given.chart:
-        draw(given.chart, measures, p99s)
+def verdicts(record: Record) -> list[tuple[bool, str]]:
+    """A key that reads back wrong, or a history that is not linearizable, has ended the drill."""
+    interval_s = record["real"]["interval_s"]
+    before, after = record["phases_before"], record["phases_after"]
+    expected = before | {clone: before[source] for clone, source in record["clones"].items()}
+    lateness = record["real"]["lateness"][:record["intervals"]]
+    first, last = record["returned"]
+    served_s = record["served"] - last
+    return [
+        (record["traffic_right"], "every key and every answer of the live traffic was right"),
+        (record["markers_before"] > 0 and record["markers_after"] == 0,
+         f"marked values were on the disks {record['markers_before']} times before their deletion, "
+         f"and {record['markers_after']} times at the end"),
+        (after == expected, f"{len(after)} tenants have their phases, clones and moved ones too"),
+        (max(lateness) <= CATCH_UP + (last - first + SLACK_S) / interval_s,
+         f"the latest rewrite was {max(lateness):.3f} intervals late"),
+        (served_s <= SERVE_WITHIN_S,
+         f"every tenant had served {served_s:.1f} s after the last machine's return")]
+
+
+def show(out: Path) -> bool:
+    record = json.loads((out / "record.json").read_text())
+    print_comparison(record["real"], record["simulated"], record["intervals"])
+    pool = smallest_pool(out, record)
+    print("smallest pool:", "none, as a rewrite was asked for late" if pool is None
+          else f"{pool:.2f} times the average load")
+    windows = read_windows(out)
+    for name, span in (("without rewrites", record["calm"]),
+                       ("while machines returned", (record["returned"][0], record["served"])),
+                       ("during the other faults", record["faults"]),
+                       ("with rewrites, after those", (record["faults"][1], record["ended"]))):
+        print(f"write p99 {name}: {write_p99_ms(windows, *span):.1f} ms")
+    print(*record["histories"], sep="\n")
+    for kept, text in verdicts(record):
+        print(f"{'kept' if kept else 'BROKEN':7}{text}")
+    return all(kept for kept, _ in verdicts(record))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    steps = parser.add_subparsers(required=True)
-    measuring = steps.add_parser("measure")
-    measuring.set_defaults(run=measure)
-    measuring.add_argument("out", type=Path)
-    measuring.add_argument("--returned", type=float, required=True, help="the first machine")
-    measuring.add_argument("--within", type=float, required=True, help="seconds until the last")
-    for flag in ("--intervals", "--workers", "--worker-rate"):
-        measuring.add_argument(flag, type=int, required=True)
-    showing = steps.add_parser("show")
-    showing.set_defaults(run=show)
-    showing.add_argument("measures", type=Path)
-    showing.add_argument("traffic", type=Path, nargs="+")
-    showing.add_argument("--cut", type=float, required=True, help="when the power went")
-    showing.add_argument("--chart", type=Path, help="an SVG to draw, with python3-matplotlib")
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--chart", type=Path, help="an SVG to draw, with python3-matplotlib")
     given = parser.parse_args()
-    given.run(given)
+    show(given.out)
+    if given.chart:
+        record = json.loads((given.out / "record.json").read_text())
+        draw(given.chart, record, p99s_to_draw(read_windows(given.out), record))
 
 
 if __name__ == "__main__":
