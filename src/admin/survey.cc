@@ -30,6 +30,11 @@ Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views
   });
 }
 
+Task<Result<>> AskCatalogMembers(Cluster& cluster, Survey& survey) {
+  survey.catalog_members = co_await cluster.catalog().consensus().Members();
+  co_return {};
+}
+
 // Adds a host's replicas to the views, and its records where the catalog has none.
 Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
   if (!host.report) co_return {};
@@ -103,8 +108,10 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   Survey survey{.catalog = co_await cluster.Connect()};
   survey.settings = cluster.directory().settings();
   if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
+  survey.catalog_knows_every_node = cluster.directory_complete();
   survey.taken = cluster.runtime().WallTime();
   std::vector<Task<Result<>>> asking;
+  if (survey.catalog) asking.push_back(AskCatalogMembers(cluster, survey));
   asking.push_back(
       AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts, &HostView::report));
   asking.push_back(

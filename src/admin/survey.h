@@ -35,6 +35,8 @@ struct WorkerView {
 struct Survey {
   Instant taken{};
   Result<> catalog;  // Whether it could be read.
+  bool catalog_knows_every_node = true;
+  std::vector<io::Consensus::Member> catalog_members;
   catalog::ClusterSettings settings;
   Format format = kNewestFormat;
   std::vector<HostView> hosts;

@@ -8,6 +8,7 @@ namespace neap::cli {
 // A cluster.
 void AddUpCommands(CLI::App& neap);
 void AddInitCommand(CLI::App& neap);
+void AddEtcdCommands(CLI::App& neap);
 void AddServeCommands(CLI::App& neap);
 
 // Operating.

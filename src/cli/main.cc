@@ -15,6 +15,7 @@ void AddCommands(CLI::App& neap) {
   // A cluster.
   AddUpCommands(neap);
   AddInitCommand(neap);
+  AddEtcdCommands(neap);
   AddServeCommands(neap);
 
   // Operating.

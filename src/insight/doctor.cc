@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "host/descriptors.h"
 #include "host/probation.h"
+#include "insight/catalog_store.h"
 #include "insight/schedule.h"
 #include "insight/shortages.h"
 #include "replication/timing.h"
@@ -375,6 +376,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   Findings findings = FindFaults(survey, health);
   std::ranges::copy(Ailments(health), std::back_inserter(findings));
   std::ranges::copy(CheckPoolSize(survey, health.pool), std::back_inserter(findings));
+  std::ranges::move(CheckCatalogStore(survey), std::back_inserter(findings));
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);

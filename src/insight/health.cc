@@ -86,6 +86,15 @@ std::string WhyAtRisk(const Health& health) {
                                                                : "a host that is away can't purge";
 }
 
+// With fewer hosts than this silent, every database has a copy that answered.
+std::size_t FewestCopies(const admin::Survey& survey) {
+  std::size_t fewest = std::min<std::size_t>(survey.settings.replicas, survey.hosts.size());
+  for (const DatabaseView& view : survey.databases) {
+    if (!view.record.dropped) fewest = std::min(fewest, view.record.wanted.size());
+  }
+  return fewest;
+}
+
 std::string CatalogTrouble(const admin::Survey& survey) {
   if (!survey.catalog) {
     return survey.catalog.error().message + ". No database can fail over";
@@ -94,6 +103,13 @@ std::string CatalogTrouble(const admin::Survey& survey) {
     if (!host.report || !host.report->wound_back) continue;
     return fmt::format("older than {}'s replicas. Start etcd empty, and run `neap catalog rebuild`",
                        host.node.name);
+  }
+  const auto down =
+      std::ranges::count_if(survey.hosts, [](const auto& one) { return !one.report; });
+  if (!survey.catalog_knows_every_node && survey.databases.empty() &&
+      std::cmp_greater_equal(down, std::max<std::size_t>(FewestCopies(survey), 1))) {
+    return "has no databases, and does not know every host. Start them and, if it was lost, run "
+           "`neap catalog rebuild`";
   }
   const auto lacking = std::ranges::count_if(survey.databases, [](const DatabaseView& view) {
     return !view.in_catalog && !view.record.dropped;
@@ -109,15 +125,6 @@ Duration UsualInterval(const admin::Survey& survey) {
     bytes[view.record.settings.interval] += view.Bytes() + 1;
   }
   return std::ranges::max_element(bytes, {}, [](const auto& entry) { return entry.second; })->first;
-}
-
-// With fewer hosts than this silent, every database has a copy that answered.
-std::size_t FewestCopies(const admin::Survey& survey) {
-  std::size_t fewest = std::min<std::size_t>(survey.settings.replicas, survey.hosts.size());
-  for (const DatabaseView& view : survey.databases) {
-    if (!view.record.dropped) fewest = std::min(fewest, view.record.wanted.size());
-  }
-  return fewest;
 }
 
 // A call's error begins with the node's name.
@@ -167,6 +174,7 @@ std::vector<Finding> Ailments(const Health& health) {
 Health Assess(const admin::Survey& survey) {
   Health health{.time = survey.taken,
                 .catalog_trouble = CatalogTrouble(survey),
+                .catalog_members = survey.catalog_members,
                 .interval = UsualInterval(survey),
                 .pool = AssessPool(survey),
                 .hosts = survey.hosts.size()};

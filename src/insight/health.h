@@ -39,6 +39,7 @@ struct Health {
   // False if there may be databases that neither the catalog nor any host told of.
   bool complete = false;
   std::string catalog_trouble;
+  std::vector<io::Consensus::Member> catalog_members;
 
   std::size_t databases = 0;
   std::size_t degraded = 0;

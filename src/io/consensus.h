@@ -38,6 +38,15 @@ class Consensus {
     Value found;  // The guard key's value, if not applied.
   };
 
+  // One of the servers that the store runs on.
+  struct Member {
+    std::string address;
+    bool up = false;
+    std::uint64_t file_bytes = 0;
+    std::uint64_t quota_bytes = 0;
+    std::vector<std::string> alarms;
+  };
+
   virtual ~Consensus() = default;
 
   virtual Task<Result<Value>> Get(std::string key) = 0;
@@ -50,6 +59,9 @@ class Consensus {
   // lost connections, and returns only when the caller must List again.
   virtual Task<Error> Watch(std::string prefix, Revision after,
                             std::function<void(const Item&)> changed) = 0;
+
+  // Asks each by itself.
+  virtual Task<std::vector<Member>> Members() { co_return {}; }
 };
 
 }  // namespace neap::io

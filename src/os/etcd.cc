@@ -61,6 +61,7 @@ std::size_t SizeOf(const Item& item) { return item.key.size() + item.value.value
 // Reports a watch message's events, and advances `seen` past them.
 Result<> Follow(const Json& message, Revision& seen,
                 const std::function<void(const Item&)>& changed) {
+  const Revision reported = seen;
   if (Field(message, "compact_revision").is_string()) {
     return Fail(ErrorKind::kNotFound, "etcd has compacted the changes after revision {}", seen);
   }
@@ -71,9 +72,11 @@ Result<> Follow(const Json& message, Revision& seen,
   const Json& events = Field(message, "events");
   if (events.empty()) seen = std::max(seen, RevisionOf(message));
   for (const Json& event : events) {
+    const Revision revision = NumberOf(Field(Field(event, "kv"), "mod_revision"));
+    if (revision <= reported) continue;
     Item item = ItemOf(Field(event, "kv"));
     if (Field(event, "type") == "DELETE") item.value.reset();
-    seen = NumberOf(Field(Field(event, "kv"), "mod_revision"));
+    seen = revision;
     changed(item);
   }
   return {};
@@ -145,7 +148,8 @@ Task<Error> Etcd::Watch(std::string prefix, Revision after,
   };
   while (true) {
     Json request = Span(prefix, prefix);
-    request["start_revision"] = after + 1;
+    // One early, since 3.4 leaves out the deletes of a first revision that is the compacted one.
+    request["start_revision"] = std::max<Revision>(after, 1);
     request["progress_notify"] = true;
     const Error why = co_await gateway_.Stream(
         "/v3/watch", {{"create_request", std::move(request)}}, 3 * kWatchProgressInterval, receive);
@@ -153,19 +157,6 @@ Task<Error> Etcd::Watch(std::string prefix, Revision after,
     // Every node lost its watches at the same moment, so they must not all return at one.
     co_await io::Sleep(runtime_, runtime_.random().Between(100ms, 1s));
   }
-}
-
-Task<Result<>> Etcd::ReplaceMember(std::string peer_url) {
-  const Json urls = Json::array({peer_url});
-  NEAP_CO_LET(const Json list, co_await gateway_.Read("/v3/cluster/member/list", Json::object()));
-  for (const Json& member : Field(list, "members")) {
-    if (Field(member, "peerURLs") != urls) continue;
-    if (!member.contains("clientURLs")) co_return {};  // Added, and yet to start.
-    NEAP_CO_TRY(
-        co_await gateway_.Write("/v3/cluster/member/remove", {{"ID", Field(member, "ID")}}));
-  }
-  NEAP_CO_TRY(co_await gateway_.Write("/v3/cluster/member/add", {{"peerURLs", urls}}));
-  co_return {};
 }
 
 Task<Result<Json>> Etcd::Submit(Queue& queue, Operation operation) {

@@ -17,6 +17,9 @@ namespace neap::os {
 // moved to another member.
 inline constexpr std::chrono::seconds kWatchProgressInterval = 5s;
 
+// The most that etcd advises. Before 3.6 a member doesn't say what it was given.
+inline constexpr std::uint64_t kEtcdQuotaBytes = 8 * kGiB;
+
 class Etcd final : public io::Consensus {
  public:
   Etcd(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints);
@@ -27,8 +30,12 @@ class Etcd final : public io::Consensus {
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override;
 
-  // Lets the member with this peer URL rejoin with an empty folder. Safe to repeat.
-  Task<Result<>> ReplaceMember(std::string peer_url);
+  Task<std::vector<Member>> Members() override;
+
+  // These name a member by its peer address, and are safe to repeat.
+  Task<Result<>> RemoveMember(Address peer);
+  // Lets it join with an empty folder, under a new id. Returns all that are members then.
+  Task<Result<std::vector<Address>>> AdmitMember(Address peer);
 
  private:
   using Json = EtcdGateway::Json;

@@ -15,6 +15,7 @@ using Json = EtcdGateway::Json;
 
 // With a choice of members, a silent one is soon passed over. The last is given longer.
 constexpr Duration kProbeLimit = 1s;
+constexpr Duration kAskLimit = 2s;
 constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
 // nodes that had already hung up to try again.
@@ -103,6 +104,13 @@ Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
                    replaced_);
   }
   co_return co_await Call(std::move(line), path, request);
+}
+
+Task<Result<Json>> EtcdGateway::Ask(std::size_t endpoint, std::string path) {
+  const auto& [address, tls] = endpoints_[endpoint];
+  Line line{std::make_unique<HttpSocket>(network_.DialServer(address, tls)), endpoint};
+  const Json nothing = Json::object();
+  co_return co_await io::WithTimeout(runtime_, kAskLimit, Exchange(line, path, nothing));
 }
 
 Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,

@@ -43,6 +43,10 @@ class EtcdGateway {
   // Sent at most once. Fails with kUnknown if it may take effect all the same.
   Task<Result<Json>> Write(std::string path, Json request);
 
+  // Asks that very member, over a connection of its own.
+  Task<Result<Json>> Ask(std::size_t endpoint, std::string path);
+  [[nodiscard]] const std::vector<Endpoint>& endpoints() const { return endpoints_; }
+
   // Passes on each message of a streamed reply, until `receive` fails or the member does. A member
   // that says nothing for `silence` has failed.
   Task<Error> Stream(std::string path, Json request, Duration silence,

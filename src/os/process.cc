@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -38,23 +39,7 @@ std::vector<char*> Pointers(std::vector<std::string>& words) {
   return pointers;
 }
 
-}  // namespace
-
-bool Process::Running() const {
-  const std::optional<Status> status = ReadStatus(pid);
-  if (!status || status->started != started) return false;
-  if (status->exited) waitpid(pid, nullptr, WNOHANG);
-  return !status->exited;
-}
-
-void Process::Send(int signal) const {
-  if (Running()) kill(pid, signal);
-}
-
-Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::path& log) {
-  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!output) return Refused("write", log.native());
-
+Result<int> Launch(std::vector<std::string> command, const Descriptor& output) {
   // Nothing else is inherited: a pipe left open would keep whoever ran us waiting for its end.
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
@@ -80,7 +65,35 @@ Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::p
   posix_spawn_file_actions_destroy(&files);
   errno = error;
   if (error != 0) return Refused("run", command[0]);
+  return pid;
+}
+
+}  // namespace
+
+bool Process::Running() const {
+  const std::optional<Status> status = ReadStatus(pid);
+  if (!status || status->started != started) return false;
+  if (status->exited) waitpid(pid, nullptr, WNOHANG);
+  return !status->exited;
+}
+
+void Process::Send(int signal) const {
+  if (Running()) kill(pid, signal);
+}
+
+Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::path& log) {
+  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!output) return Refused("write", log.native());
+  NEAP_LET(const int pid, Launch(std::move(command), output));
   return Process{pid, ReadStatus(pid).value_or(Status{}).started};
+}
+
+Result<std::string> OutputOf(std::vector<std::string> command) {
+  const Descriptor output(memfd_create("output", MFD_CLOEXEC));
+  if (!output) return Refused("run", command[0]);
+  NEAP_LET(const int pid, Launch(std::move(command), output));
+  waitpid(pid, nullptr, 0);
+  return ReadFile(fmt::format("/proc/self/fd/{}", output.get()));
 }
 
 Failure Execute(std::vector<std::string> command) {

@@ -25,6 +25,9 @@ struct Process {
 // Its output is appended to `log`.
 Result<Process> Spawn(std::vector<std::string> command, const std::filesystem::path& log);
 
+// Runs a program to its end, and returns what it printed.
+Result<std::string> OutputOf(std::vector<std::string> command);
+
 // Turns this process into another program.
 [[nodiscard]] Failure Execute(std::vector<std::string> command);
 

@@ -4,7 +4,12 @@ import json
 import subprocess
 from pathlib import Path
 
-from harness import NEAP, PASSWORD
+import pytest
+
+from harness import NEAP, PASSWORD, ROOT
+from tools.bench.harness import BenchmarkError
+from tools.drill.fleet import report
+from tools.drill.fleet.plan import read_plan
 
 FLEET = Path(NEAP).with_name("neap-fleet")
 SHAPE = ["--tenants", "4", "--size", "200KiB"]
@@ -42,3 +47,24 @@ def test_the_steps_check_answers_and_find_what_is_on_disk(cluster):
         cluster.run("db", "purge", tenant, "--wait")
     assert step("verify").returncode == 0
     assert markers() == 0
+
+
+def test_a_plan_with_a_misspelt_key_is_refused_by_name(tmp_path):
+    shipped = ROOT / "tools/drill/fleet/one-machine.toml"
+    assert read_plan(shipped).fleet.hosts == 8
+    (tmp_path / "plan.toml").write_text(shipped.read_text().replace("hosts =", "hots ="))
+    with pytest.raises(BenchmarkError, match="hots"):
+        read_plan(tmp_path / "plan.toml")
+
+
+def test_the_smallest_pool_lets_an_urgent_job_go_first():
+    jobs = [(0, 10, 60), (1, 3, 20)]
+    assert report.keeps_up(jobs, 10)
+    assert not report.keeps_up(jobs, 9.9)
+
+
+def test_the_p99_is_of_all_windows_together():
+    calm = [{"time": time, "write_us": [[1000, 100]]} for time in range(1, 10)]
+    stall = {"time": 10, "write_us": [[1000, 80], [50_000, 20]]}
+    assert report.write_p99_ms([*calm, stall], 0, 9) == 1
+    assert report.write_p99_ms([*calm, stall], 0, 10) == 50

@@ -1,12 +1,16 @@
-"""Members of etcd that come back with empty folders."""
+"""Members of etcd that die, come back with empty folders, or are replaced."""
 
 import contextlib
+import os
 import shutil
+import ssl
 import subprocess
+import urllib.request
 
 import pytest
 
-from harness import NEAP
+from harness import NEAP, Cluster, neap, refusal
+from test_serve import MACHINES, all_ready, init, serving
 from tools.local_cluster import wait_until
 
 MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
@@ -57,3 +61,78 @@ def test_members_that_are_all_empty_begin_an_etcd_that_hosts_can_tell(cluster, s
         serve(member)
     wait_until(lambda: "its cluster id was" in cluster.log("host-0"))
     assert cluster.json("catalog", "rebuild")["databases"] == 1
+
+
+def members_up(cluster):
+    return sum(member["up"] for member in cluster.json("status")["etcd"])
+
+
+def etcd_findings(cluster):
+    return [line for line in cluster.run("doctor", check=False).stdout.splitlines()
+            if "etcd's member" in line]
+
+
+def test_a_dead_member_and_an_alarm_are_reported(cluster):
+    assert members_up(cluster) == 3 and not etcd_findings(cluster)
+    cluster.kill("etcd-1")
+    wait_until(lambda: "2 of 3 etcd members up" in cluster.neap("status"))
+    assert cluster.node("etcd-1")["client"] in "".join(etcd_findings(cluster))
+
+    cluster.up()
+    wait_until(lambda: members_up(cluster) == 3)
+    keys = cluster.dir / "credentials"
+    member = ssl.create_default_context(cafile=keys / "ca.pem")
+    member.load_cert_chain(keys / "cert.pem", keys / "key.pem")
+    urllib.request.urlopen(f"https://{cluster.node('etcd-0')['client']}/v3/maintenance/alarm",
+                           b'{"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}',
+                           context=member).close()
+    wait_until(lambda: "NOSPACE" in "".join(etcd_findings(cluster)))
+
+
+def test_two_of_five_members_come_back_empty(start_cluster):
+    cluster = start_cluster("--etcd-members", 5, "--workers", 0)
+    cluster.create("acme")
+    cluster.kill("etcd-0", "etcd-1")
+    for member in ("etcd-0", "etcd-1"):
+        shutil.rmtree(cluster.node(member)["dir"])
+    cluster.up()
+    wait_until(lambda: members_up(cluster) == 5)
+    cluster.kill("etcd-2", "etcd-3")
+    cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+def test_a_member_is_given_another_machine(tmp_path, port):
+    init(tmp_path, port)
+    cluster = Cluster(tmp_path)
+    replace = ["etcd", "replace", "--dir", tmp_path, "--port", port]
+    with contextlib.ExitStack() as running:
+        nodes = {config.stem: running.enter_context(serving(config))
+                 for config in tmp_path.glob("machines/*/*.toml")}
+        wait_until(lambda: all_ready(cluster))
+        tenant = cluster.create("acme")
+        nodes["etcd-1"].kill()
+        assert "no member named 'host-0'" in refusal(*replace, "host-0", "--to", "127.0.0.4")
+        for _ in range(2):
+            neap(*replace, "etcd-1", "--to", "127.0.0.4")
+        running.enter_context(serving(tmp_path / "machines/127.0.0.4/etcd-1.toml"))
+        wait_until(lambda: members_up(cluster) == 3)
+
+        nodes["etcd-0"].kill()
+        cluster.run("db", "set", "acme", "--interval", "1h")
+        assert tenant.incr("count") == 1
+    assert "127.0.0.4" in (tmp_path / "machines" / MACHINES[0] / "host-0.toml").read_text()
+    assert not (tmp_path / "machines" / MACHINES[1] / "etcd-1.toml").exists()
+
+
+@pytest.mark.parametrize("version, experimental", [("3.5.21", 2), ("3.6.0", 0), ("3.7.5", 0)])
+def test_each_version_of_etcd_gets_the_flags_that_it_knows(tmp_path, port, version, experimental):
+    init(tmp_path, port)
+    stand_in = tmp_path / "etcd"
+    stand_in.write_text(f'#!/bin/sh\necho "etcd Version: {version}" "$@"\n')
+    stand_in.chmod(0o700)
+    machine = tmp_path / "machines" / MACHINES[0]
+    (machine / "data/etcd-0/member/wal").mkdir(parents=True)
+    flags = neap("serve", "etcd", "--config", machine / "etcd-0.toml",
+                 env=os.environ | {"PATH": str(tmp_path)}).stdout
+    assert flags.count("--experimental-") == experimental
+    assert "watch-progress-notify-interval=" in flags

@@ -31,6 +31,14 @@ class Insight : public testing::Test {
   admin::Survey survey = WellFleet(6, 4, 20);
 };
 
+TEST_F(Insight, AnEmptiedCatalogWithEveryHostDownIsNotAnEmptyCluster) {
+  survey.databases.clear();
+  for (admin::HostView& host : survey.hosts) host.report = Fail(ErrorKind::kUnavailable, "down");
+  EXPECT_TRUE(Assess(survey).complete);
+  survey.catalog_knows_every_node = false;
+  EXPECT_FALSE(Assess(survey).complete);
+}
+
 TEST_F(Insight, AWellFleetHasNothingToReport) {
   const Health health = Assess(survey);
   EXPECT_EQ(health.purge, Purge::kKept);

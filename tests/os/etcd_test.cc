@@ -186,6 +186,19 @@ TEST_F(EtcdTest, AWatchEndsIfItsHistoryIsGone) {
   EXPECT_THAT(watch_ended->message, testing::HasSubstr("compacted"));
 }
 
+TEST_F(EtcdTest, ADeleteAtTheCompactedRevisionIsNotMissedInSilence) {
+  StartCluster(1);
+  Do(Add("a", "1"));
+  Do(etcd().Swap({"a", "1"}, {{"a", {}}}));
+  Do(Add("b", "1"));
+  EtcdGateway gateway(runtime(), environment->network(), {{members[0].client}});
+  Do(gateway.Write("/v3/kv/compaction", {{"revision", 3}, {"physical", true}}));
+  Scope watching;
+  watching.Spawn(Watch("", 2));
+  RunUntil(runtime(), [&] { return watch_ended || !watched.empty(); });
+  EXPECT_TRUE(watch_ended || watched.front() == "a=gone") << watched.front();
+}
+
 TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
   StartCluster(3);
   scope.Spawn(Watch("k", Do(etcd().List("k")).revision));

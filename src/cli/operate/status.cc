@@ -69,6 +69,30 @@ std::string PoolClause(const Health& health) {
                      FormatSize(*pool.capacity));
 }
 
+std::string CatalogClause(const Health& health) {
+  using Member = io::Consensus::Member;
+  if (!health.catalog_trouble.empty()) return health.catalog_trouble;
+  const std::vector<Member>& members = health.catalog_members;
+  if (members.empty()) return "ok";
+  const Member& largest = *std::ranges::max_element(members, {}, &Member::file_bytes);
+  return fmt::format("ok; {} of {} up, using {} of {}",
+                     std::ranges::count(members, true, &Member::up),
+                     Count(members.size(), "etcd member"), FormatSize(largest.file_bytes),
+                     FormatSize(largest.quota_bytes));
+}
+
+Json MembersJson(const Health& health) {
+  Json json = Json::array();
+  for (const auto& [address, up, file_bytes, quota_bytes, alarms] : health.catalog_members) {
+    json.push_back({{"address", address},
+                    {"up", up},
+                    {"bytes", up ? Json(file_bytes) : Json()},
+                    {"quota_bytes", up ? Json(quota_bytes) : Json()},
+                    {"alarms", alarms}});
+  }
+  return json;
+}
+
 Json TroublesJson(const std::vector<Trouble>& troubles) {
   Json json = Json::array();
   for (const auto& [name, why] : troubles) json.push_back({{"name", name}, {"why", why}});
@@ -164,7 +188,7 @@ std::vector<Table::Row> Headlines(const Health& health) {
                    health.measured() ? "; " + FormatSize(health.due_bytes) + " due" : "")});
   rows.push_back(
       {"Hosts", fmt::format("{} of {} up", health.hosts - health.hosts_down.size(), health.hosts)});
-  rows.push_back({"Catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble});
+  rows.push_back({"Catalog", CatalogClause(health)});
   return rows;
 }
 
@@ -212,6 +236,7 @@ Json HealthJson(const Health& health) {
        {{"total", health.hosts},
         {"up", health.hosts - health.hosts_down.size()},
         {"down", TroublesJson(health.hosts_down)}}},
+      {"etcd", MembersJson(health)},
       {"catalog", health.catalog_trouble.empty() ? "ok" : health.catalog_trouble}};
 }
 

@@ -24,9 +24,18 @@ std::string ListenUrl(const Address& address) {
   return "https://" + os::JoinAddress(parts);
 }
 
-// With a token it begins a new etcd.
-std::vector<std::string> Command(const fs::path& program, const NodeConfig& config,
-                                 const std::optional<std::string>& token) {
+// Two flags were experimental until 3.6, and 3.7 refuses them under those names.
+Result<std::string> PrefixOfNewFlags(const fs::path& program) {
+  NEAP_LET(const std::string text, os::OutputOf({program, "--version"}));
+  if (!text.starts_with("etcd Version: ")) {
+    return Fail(ErrorKind::kInvalid, "{} does not answer --version as etcd does", program.native());
+  }
+  const bool old = text.starts_with("etcd Version: 3.4.") || text.starts_with("etcd Version: 3.5.");
+  return old ? "experimental-" : "";
+}
+
+std::vector<std::string> Command(const fs::path& program, const std::string& new_flag,
+                                 const NodeConfig& config, const Entry& entry) {
   std::vector<std::string> words{program};
   const auto set = [&](const std::string& flag, const auto& value) {
     words.push_back(fmt::format("--{}={}", flag, value));
@@ -39,9 +48,9 @@ std::vector<std::string> Command(const fs::path& program, const NodeConfig& conf
   set("listen-peer-urls", ListenUrl(config.peer));
   set("initial-advertise-peer-urls", "https://" + config.peer);
   set("initial-cluster",
-      absl::StrReplaceAll(absl::StrJoin(config.members, ","), {{"=", "=https://"}}));
-  set("initial-cluster-state", token ? "new" : "existing");
-  if (token) set("initial-cluster-token", *token);
+      absl::StrReplaceAll(absl::StrJoin(entry.members, ","), {{"=", "=https://"}}));
+  set("initial-cluster-state", entry.token ? "new" : "existing");
+  if (entry.token) set("initial-cluster-token", *entry.token);
 
   for (const std::string link : {"", "peer-"}) {
     set(link + "cert-file", (config.access.credentials / os::kCertificateFile).native());
@@ -49,12 +58,12 @@ std::vector<std::string> Command(const fs::path& program, const NodeConfig& conf
     set(link + "trusted-ca-file", (config.access.credentials / os::kAuthorityFile).native());
     set(link + "client-cert-auth", true);
   }
-  set("experimental-peer-skip-client-san-verification", true);
+  set(new_flag + "peer-skip-client-san-verification", true);
 
   set("auto-compaction-retention", "5m");  // Longer than a watch is away, unless its node is.
-  set("quota-backend-bytes", 8 * kGiB);    // The most that etcd advises.
-  set("snapshot-count", 10'000);           // Entries are batches, and it keeps this many in memory.
-  set("experimental-watch-progress-notify-interval",
+  set("quota-backend-bytes", os::kEtcdQuotaBytes);
+  set("snapshot-count", 10'000);  // Entries are batches, and it keeps this many in memory.
+  set(new_flag + "watch-progress-notify-interval",
       fmt::format("{}s", os::kWatchProgressInterval.count()));
   set("pre-vote", true);
   if (alone) {  // It waits out an election even with nobody to ask.
@@ -70,18 +79,19 @@ std::vector<std::string> Command(const fs::path& program, const NodeConfig& conf
 
 Result<> RunEtcd(const NodeConfig& config) {
   NEAP_LET(const fs::path program, FindEtcd());
+  NEAP_LET(const std::string new_flag, PrefixOfNewFlags(program));
   NEAP_TRY(os::CheckCanListen(config.client));
   NEAP_TRY(os::CheckCanListen(config.peer));
   NEAP_TRY(os::PrepareDataFolder(config.dir));
   // Not when it has a quorum, since its members are started one after the other.
   os::NotifyStarted();
-  std::optional<std::string> token;
+  Entry entry{config.members};
   if (!HasEtcdData(config.dir)) {
-    NEAP_LET(token, AwaitEntry(config));
+    NEAP_LET(entry, AwaitEntry(config));
   }
   // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
   setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
-  return os::Execute(Command(program, config, token));
+  return os::Execute(Command(program, new_flag, config, entry));
 }
 
 Result<fs::path> FindEtcd() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 
 #include "cli/serve/layout.h"
@@ -13,8 +14,6 @@
 
 namespace neap::cli {
 namespace {
-
-using Entry = Result<std::optional<std::string>>;
 
 constexpr Duration kAskLimit = 1500ms;
 constexpr Duration kAskPause = 100ms;
@@ -50,7 +49,7 @@ class Waiting {
     });
   }
 
-  Task<Entry> Run() {
+  Task<Result<Entry>> Run() {
     NEAP_CO_TRY(server_.Listen(environment_.network(), config_.peer));
     Scope reminders;
     reminders.Spawn(Remind());
@@ -58,17 +57,27 @@ class Waiting {
   }
 
  private:
-  Task<Entry> Join() {
+  Task<Result<Entry>> Join() {
     for (;; co_await io::Sleep(runtime_, kAskPause)) {
-      Result<> taken = (co_await environment_.consensus().Get("/")).map([](const auto&) {});
-      // It refuses to change its members until they have been connected for five seconds.
-      if (taken) taken = co_await environment_.etcd().ReplaceMember("https://" + config_.peer);
-      if (taken) co_return std::nullopt;
-      obstacle_ = std::move(taken.error().message);
+      Result<Entry> entry = co_await TryToJoin();
+      if (entry) co_return entry;
+      obstacle_ = std::move(entry.error().message);
     }
   }
 
-  Task<Entry> BeginAfresh() {
+  // etcd refuses to change its members until they have been connected for five seconds.
+  Task<Result<Entry>> TryToJoin() {
+    NEAP_CO_TRY(co_await environment_.consensus().Get("/"));
+    NEAP_CO_LET(const auto peers, co_await environment_.etcd().AdmitMember(config_.peer));
+    Entry entry;
+    for (const Address& peer : peers) {
+      const auto known = std::ranges::find(addresses_, peer, [](auto& one) { return one.second; });
+      entry.members.push_back((known == addresses_.end() ? peer : known->first) + "=" + peer);
+    }
+    co_return entry;
+  }
+
+  Task<Result<Entry>> BeginAfresh() {
     for (; shares_.size() < addresses_.size(); co_await io::Sleep(runtime_, kAskPause)) {
       std::vector<Task<Result<Empty>>> calls;
       for (const auto& [member, address] : addresses_) {
@@ -81,7 +90,7 @@ class Waiting {
     co_await io::Sleep(runtime_, kLastWords);
     std::string token = config_.token;
     for (const auto& [member, share] : shares_) token += share;
-    co_return token;
+    co_return Entry{config_.members, std::move(token)};
   }
 
   void Note(const Empty& other) {
@@ -117,7 +126,7 @@ class Waiting {
 
 }  // namespace
 
-Entry AwaitEntry(const NodeConfig& config) {
+Result<Entry> AwaitEntry(const NodeConfig& config) {
   os::Access access = config.access;
   access.tls = true;  // As etcd's own links are.
   NEAP_LET(const auto environment, os::Environment::Open(access));

@@ -12,8 +12,14 @@
 
 namespace neap::cli {
 
-// Returns nothing once the others expect it. If all are to begin afresh, it returns the token that
-// they have agreed on. That is new each time, so that nodes can tell the new etcd from the old.
-Result<std::optional<std::string>> AwaitEntry(const NodeConfig& config);
+struct Entry {
+  // As in the config, but without those that have left etcd and have yet to join again.
+  std::vector<std::string> members;
+  // Set if all are to begin afresh. It is new each time, so that nodes can tell the new etcd from
+  // the old.
+  std::optional<std::string> token;
+};
+
+Result<Entry> AwaitEntry(const NodeConfig& config);
 
 }  // namespace neap::cli

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/serve/layout.h"
+#include "cli/serve/site.h"
 #include "os/address.h"
 #include "os/credentials.h"
 #include "os/files.h"
@@ -42,20 +43,18 @@ Result<> AddMachines(ClusterFile& cluster, const std::string& role,
   std::vector<std::string> machines;
   for (const std::string& entry : entries) {
     const std::string& machine = machines.emplace_back(role == kHost ? MachineIn(entry) : entry);
-    NEAP_TRY(CheckReachable(machine));
-    if ((os::IsHostName(machine) || os::IsIpAddress(machine)) && os::IsHostName(ZoneIn(entry))) {
-      continue;
+    NEAP_TRY(CheckMachine(machine));
+    if (!os::IsHostName(ZoneIn(entry))) {
+      return Fail(ErrorKind::kInvalid, "'{}' is not a machine followed by @ZONE", entry);
     }
-    return Fail(ErrorKind::kInvalid, "'{}' is not a machine's name or IP address{}", entry,
-                role == kHost ? ", or one followed by @ZONE" : "");
   }
   return AddNodes(cluster, role, machines, port);
 }
 
 Result<ClusterFile> Plan(const InitOptions& options) {
   ClusterFile cluster;
-  if (const fs::path file = fs::path(options.dir) / "cluster.json"; fs::exists(file)) {
-    NEAP_LET(cluster, ReadClusterFile(file));
+  if (const Site site(options.dir); fs::exists(site.cluster_file())) {
+    NEAP_LET(cluster, site.Read());
     if ((options.no_tls && cluster.access.tls != false) ||
         (options.no_client_tls && cluster.access.client_tls != false)) {
       return Fail(ErrorKind::kInvalid, "the cluster in {} was set up with TLS", options.dir);
@@ -63,15 +62,11 @@ Result<ClusterFile> Plan(const InitOptions& options) {
   }
   if (options.no_tls) cluster.access.tls = false;
   if (options.no_client_tls) cluster.access.client_tls = false;
-  cluster.access.credentials = "credentials";
+  cluster.access.credentials = kCredentialsFolder;
   NEAP_TRY(AddMachines(cluster, kHost, options.hosts, options.port));
   NEAP_TRY(AddMachines(cluster, kWorker, options.workers, options.port));
   NEAP_TRY(AddMachines(cluster, kEtcd, options.etcd, options.port));
   return cluster;
-}
-
-fs::path ConfigFile(const fs::path& dir, const ClusterFile::Node& node) {
-  return dir / "machines" / MachineOf(node) / (node.name + ".toml");
 }
 
 // What the files that this run writes must share with those of an earlier one.
@@ -81,14 +76,15 @@ struct Common {
 };
 
 Result<Common> FindCommon(const InitOptions& options, const ClusterFile& cluster) {
+  const Site site(options.dir);
   for (const ClusterFile::Node& node : cluster.nodes) {
-    const fs::path file = ConfigFile(options.dir, node);
+    const fs::path file = site.ConfigFile(node);
     if (node.role != kEtcd || !fs::exists(file)) continue;
     NEAP_LET(const fs::path dir, ReadSetting(file, "dir"));
     NEAP_LET(std::string token, ReadSetting(file, "token"));
     return Common{options.data.value_or(dir.parent_path()), std::move(token)};
   }
-  if (!options.data && fs::exists(fs::path(options.dir) / "cluster.json")) {
+  if (!options.data && fs::exists(site.cluster_file())) {
     return Fail(ErrorKind::kInvalid,
                 "{}/machines has lost etcd's files, which say where nodes keep their data. Give "
                 "--data as it was at first; the default is {}",
@@ -97,30 +93,18 @@ Result<Common> FindCommon(const InitOptions& options, const ClusterFile& cluster
   return Common{options.data.value_or(kUsualData), NewEtcdToken()};
 }
 
-// A folder from which commands can reach the cluster.
-Result<> WriteMember(const fs::path& authority, const fs::path& folder, const ClusterFile& cluster,
-                     const std::vector<std::string>& machine_names) {
-  const fs::path credentials = folder / cluster.access.credentials;
-  if (!fs::exists(credentials / os::kCertificateFile)) {
-    NEAP_TRY(os::IssueCredentials(authority, credentials, machine_names));
-  }
-  return WriteClusterFile(folder / "cluster.json", cluster);
-}
-
 Result<> Init(const InitOptions& options) {
   NEAP_LET(const ClusterFile cluster, Plan(options));
   NEAP_LET(const Common common, FindCommon(options, cluster));
-  const fs::path dir = options.dir;
-  const fs::path authority = dir / "authority";
-  NEAP_TRY(os::CreateAuthority(authority));
+  const Site site(options.dir);
+  NEAP_TRY(os::CreateAuthority(site.authority()));
 
   std::map<std::string, std::string> nodes_on;
   std::size_t hosts = 0;
   for (const ClusterFile::Node& node : cluster.nodes) {
     const std::string machine = MachineOf(node);
-    const fs::path file = ConfigFile(dir, node);
-    if (!nodes_on.contains(machine))
-      NEAP_TRY(WriteMember(authority, file.parent_path(), cluster, {machine}));
+    const fs::path file = site.ConfigFile(node);
+    NEAP_TRY(os::CreatePrivateFolder(file.parent_path()));
     nodes_on[machine] += node.name + " ";
 
     NodeConfig config = ConfigFor(cluster, node, common.etcd_token);
@@ -132,7 +116,7 @@ Result<> Init(const InitOptions& options) {
     }
     if (!fs::exists(file)) NEAP_TRY(WriteNodeConfig(file, config));
   }
-  NEAP_TRY(WriteMember(authority, dir, cluster, {}));
+  NEAP_TRY(site.Write(cluster));
 
   Table table({"MACHINE", "NODES"});
   for (const auto& [machine, nodes] : nodes_on) table.Add({machine, nodes});
@@ -143,7 +127,7 @@ Result<> Init(const InitOptions& options) {
       "its nodes there: for host-0, `systemctl enable --now neap-host@0`. To operate from here:\n"
       "  export NEAP_CLUSTER={0}/cluster.json\n"
       "Keep {0}/authority private. It is needed only to add machines.\n",
-      fs::canonical(dir).native());
+      fs::canonical(site.dir()).native());
   return {};
 }
 

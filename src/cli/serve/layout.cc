@@ -15,13 +15,22 @@ os::HostPort PeerOf(const ClusterFile::Node& node) {
   return os::SplitAddress(node.peer).value_or(os::HostPort{});
 }
 
-Result<> AddNode(ClusterFile& cluster, ClusterFile::Node node, const std::string& machine,
-                 int port) {
+}  // namespace
+
+Result<> CheckMachine(const std::string& machine) {
+  if (os::IsHostName(machine) || os::IsIpAddress(machine)) return CheckReachable(machine);
+  return Fail(ErrorKind::kInvalid, "'{}' is not a machine's name or IP address", machine);
+}
+
+Result<> MoveNode(ClusterFile& cluster, ClusterFile::Node& node, const std::string& machine,
+                  int first_port) {
+  int port = first_port;
   // A node's peer port is its highest.
   for (const ClusterFile::Node& other : cluster.nodes) {
     if (MachineOf(other) == machine) port = std::max(port, PeerOf(other).port + 1);
   }
   const auto next = [&] { return os::JoinAddress({machine, static_cast<std::uint16_t>(port++)}); };
+  if (node.role == kEtcd) std::erase(cluster.access.etcd, "https://" + node.client);
   if (node.role != kWorker) node.client = next();
   if (node.role != kEtcd) node.http = next();
   node.peer = next();
@@ -29,11 +38,8 @@ Result<> AddNode(ClusterFile& cluster, ClusterFile::Node node, const std::string
     return Fail(ErrorKind::kInvalid, "no ports are left for {}: lower --port", node.name);
   }
   if (node.role == kEtcd) cluster.access.etcd.push_back("https://" + node.client);
-  cluster.nodes.push_back(std::move(node));
   return {};
 }
-
-}  // namespace
 
 std::string MachineOf(const ClusterFile::Node& node) { return PeerOf(node).host; }
 
@@ -56,8 +62,8 @@ Result<> AddNodes(ClusterFile& cluster, const std::string& role,
                 node.name, MachineOf(node), machines[index - 1]);
   }
   for (; index < machines.size(); ++index) {
-    NEAP_TRY(AddNode(cluster, {.name = fmt::format("{}-{}", role, index), .role = role},
-                     machines[index], first_port));
+    cluster.nodes.push_back({.name = fmt::format("{}-{}", role, index), .role = role});
+    NEAP_TRY(MoveNode(cluster, cluster.nodes.back(), machines[index], first_port));
   }
   return {};
 }

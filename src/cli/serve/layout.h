@@ -12,7 +12,10 @@
 namespace neap::cli {
 
 inline constexpr int kFirstPort = 7400;
+inline constexpr const char* kCredentialsFolder = "credentials";
 
+// That it is a host name or an IP address, at which others can reach it.
+Result<> CheckMachine(const std::string& machine);
 [[nodiscard]] std::string MachineOf(const ClusterFile::Node& node);
 [[nodiscard]] std::size_t CountNodes(const ClusterFile& cluster, std::string_view role);
 
@@ -20,6 +23,10 @@ inline constexpr int kFirstPort = 7400;
 // New ones take the next ports on their machine, from `first_port` up.
 Result<> AddNodes(ClusterFile& cluster, const std::string& role,
                   const std::vector<std::string>& machines, int first_port);
+
+// Gives one of the cluster's nodes the next ports on `machine`.
+Result<> MoveNode(ClusterFile& cluster, ClusterFile::Node& node, const std::string& machine,
+                  int first_port);
 
 // All but its folders and its share of the machine. `etcd_token` is one from NewEtcdToken.
 [[nodiscard]] NodeConfig ConfigFor(const ClusterFile& cluster, const ClusterFile::Node& node,

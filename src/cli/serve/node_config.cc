@@ -101,6 +101,18 @@ Result<> ApplyFile(CLI::App& command, const fs::path& file) {
   return {};
 }
 
+Result<> WriteWithEtcd(const fs::path& file, toml::table table, const NodeConfig& config) {
+  for (const auto& [key, values] :
+       {std::pair("etcd", &config.access.etcd), std::pair("members", &config.members)}) {
+    toml::array array;
+    array.insert(array.end(), values->begin(), values->end());
+    if (!values->empty()) table.insert_or_assign(key, std::move(array));
+  }
+  std::ostringstream out;
+  out << toml::toml_formatter(table, toml::format_flags::indentation) << '\n';
+  return os::WritePrivateFile(file, out.view());
+}
+
 }  // namespace
 
 Result<> CheckReachable(std::string_view machine) {
@@ -194,11 +206,6 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   const auto text = [&](const char* key, const std::string& value) {
     if (!value.empty()) table.insert(key, value);
   };
-  const auto list = [&](const char* key, const std::vector<std::string>& values) {
-    toml::array array;
-    array.insert(array.end(), values.begin(), values.end());
-    if (!values.empty()) table.insert(key, std::move(array));
-  };
   const auto size = [&](const char* key, std::optional<std::uint64_t> bytes) {
     if (!bytes) return;
     const std::string rounded = FormatSize(*bytes);
@@ -212,8 +219,6 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   text("http", config.http);
   text("credentials", config.access.credentials);
   text("token", config.token);
-  list("etcd", config.access.etcd);
-  list("members", config.members);
   if (config.access.tls) table.insert("tls", *config.access.tls);
   if (config.access.client_tls) table.insert("client_tls", *config.access.client_tls);
   if (config.first_format > Format::kV1)
@@ -221,10 +226,12 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   size("memory", config.memory_bytes);
   size("cache", config.cache_bytes);
   if (config.slots) table.insert("slots", static_cast<std::int64_t>(*config.slots));
+  return WriteWithEtcd(file, std::move(table), config);
+}
 
-  std::ostringstream out;
-  out << toml::toml_formatter(table, toml::format_flags::indentation) << '\n';
-  return os::WritePrivateFile(file, out.view());
+Result<> RenewEtcdSettings(const fs::path& file, const NodeConfig& config) {
+  NEAP_LET(toml::table table, ReadTable(file));
+  return WriteWithEtcd(file, std::move(table), config);
 }
 
 }  // namespace neap::cli

@@ -65,5 +65,7 @@ Result<> CompleteNodeFlags(CLI::App& command, const std::optional<std::filesyste
 Result<std::string> ReadSetting(const std::filesystem::path& file, std::string_view key);
 
 Result<> WriteNodeConfig(const std::filesystem::path& file, const NodeConfig& config);
+// Changes only where the file says that etcd is.
+Result<> RenewEtcdSettings(const std::filesystem::path& file, const NodeConfig& config);
 
 }  // namespace neap::cli

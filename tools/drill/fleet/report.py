@@ -156,7 +156,8 @@ def show(out: Path) -> bool:
           else f"{pool:.2f} times the average load")
     windows = read_windows(out)
     for name, span in (("without rewrites", record["calm"]),
-                       ("while machines returned", (record["returned"][0], record["served"])),
+                       ("while machines returned",
+                        (record["returned"][0], record["served"] + BIN_S)),
                        ("during the other faults", record["faults"]),
                        ("with rewrites, after those", (record["faults"][1], record["ended"]))):
         print(f"write p99 {name}: {write_p99_ms(windows, *span):.1f} ms")

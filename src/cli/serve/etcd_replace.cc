@@ -1,0 +1,91 @@
+// cli/serve/etcd_replace.cc: `neap etcd replace`, which gives a member of etcd another machine.
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/serve/layout.h"
+#include "cli/serve/site.h"
+#include "os/address.h"
+#include "os/environment.h"
+#include "os/etcd.h"
+#include "os/files.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcd refuses to change its members until they have been connected for five seconds.
+constexpr Duration kPatience = 15s;
+constexpr Duration kRetryPause = 500ms;
+
+struct ReplaceOptions {
+  std::string dir;
+  NodeName member;
+  std::string machine;
+  int port = kFirstPort;
+};
+
+Task<Result<>> Dismiss(os::Environment& environment, Address peer) {
+  io::Runtime& runtime = environment.runtime();
+  for (const Uptime end = runtime.Now() + kPatience;; co_await io::Sleep(runtime, kRetryPause)) {
+    Result<> removed = co_await environment.etcd().RemoveMember(peer);
+    if (removed || runtime.Now() >= end) co_return removed;
+  }
+}
+
+Result<> Replace(const ReplaceOptions& options) {
+  const Site site(options.dir);
+  NEAP_LET(ClusterFile cluster, site.Read());
+  const auto member = std::ranges::find(cluster.nodes, options.member, &ClusterFile::Node::name);
+  if (member == cluster.nodes.end() || member->role != kEtcd) {
+    return Fail(ErrorKind::kNotFound, "etcd has no member named '{}'", options.member);
+  }
+  if (CountNodes(cluster, kEtcd) < 3) {
+    return Fail(ErrorKind::kInvalid, "with fewer than three members, etcd can't spare one");
+  }
+  NEAP_TRY(CheckMachine(options.machine));
+  if (MachineOf(*member) != options.machine) {
+    const Address old_peer = member->peer;
+    const fs::path old_file = site.ConfigFile(*member);
+    NEAP_TRY(MoveNode(cluster, *member, options.machine, options.port));
+    NEAP_LET(const ClusterFile before, ReadClusterFile(site.cluster_file()));
+    NEAP_LET(const auto environment, os::Environment::Open(before.access));
+    NEAP_TRY(environment->runtime().Run(Dismiss(*environment, old_peer)));
+
+    // Until the site's own cluster file is written, a repeat does all of this again.
+    NodeConfig moved = ConfigFor(cluster, *member, "");
+    NEAP_LET(moved.token, ReadSetting(old_file, "token"));
+    NEAP_LET(moved.dir, ReadSetting(old_file, "dir"));
+    NEAP_TRY(os::CreatePrivateFolder(site.FolderOf(options.machine)));
+    NEAP_TRY(WriteNodeConfig(site.ConfigFile(*member), moved));
+    for (const ClusterFile::Node& node : cluster.nodes) {
+      NEAP_TRY(RenewEtcdSettings(site.ConfigFile(node), ConfigFor(cluster, node, "")));
+    }
+    NEAP_TRY(site.Write(cluster));
+    fs::remove(old_file);
+  }
+  fmt::print(
+      "{0} now belongs on {1}.\n"
+      "1. Copy {2} to /etc/neap there, and start {0} with an empty data folder. It joins by "
+      "itself.\n"
+      "2. Copy every other machine's folder to it again. A node uses the new member once it has "
+      "restarted,\n   so restart them one at a time before you replace another member.\n",
+      options.member, options.machine, site.FolderOf(options.machine).native());
+  return {};
+}
+
+}  // namespace
+
+void AddEtcdCommands(CLI::App& neap) {
+  CLI::App& etcd = AddGroup(neap, "etcd", "Look after the members of etcd");
+  auto [command, options] = AddCommand(etcd, "replace", "Give a member another machine", Replace);
+  command.add_option("MEMBER", options.member, "Such as etcd-1")->required();
+  command.add_option("--to", options.machine, "Its host name or IP address")
+      ->type_name("MACHINE")
+      ->required();
+  AddPath(command, "--dir", options.dir, "The folder that `neap init` made")->required();
+  AddCount(command, "--port", options.port, 1, UINT16_MAX,
+           "The first port on that machine (default: 7400)");
+}
+
+}  // namespace neap::cli

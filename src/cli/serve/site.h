@@ -1,0 +1,33 @@
+// cli/serve/site.h: the folder that `neap init` makes, with a subfolder for each machine.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_file.h"
+
+namespace neap::cli {
+
+class Site {
+ public:
+  explicit Site(std::filesystem::path dir) : dir_(std::move(dir)) {}
+
+  [[nodiscard]] const std::filesystem::path& dir() const { return dir_; }
+  [[nodiscard]] std::filesystem::path authority() const { return dir_ / "authority"; }
+  [[nodiscard]] std::filesystem::path cluster_file() const { return dir_ / "cluster.json"; }
+  [[nodiscard]] std::filesystem::path FolderOf(const std::string& machine) const {
+    return dir_ / "machines" / machine;
+  }
+  [[nodiscard]] std::filesystem::path ConfigFile(const ClusterFile::Node& node) const;
+
+  // Its cluster file, as it is to be written again.
+  Result<ClusterFile> Read() const;
+  // Gives the cluster file to each machine and to the operator, and credentials to any without.
+  Result<> Write(const ClusterFile& cluster) const;
+
+ private:
+  std::filesystem::path dir_;
+};
+
+}  // namespace neap::cli
