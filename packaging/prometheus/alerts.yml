@@ -165,6 +165,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has had to fetch damaged or missing files again."}
 
+      - alert: NeapCertificateEnding
+        expr: (neap_host_certificate_end_seconds or neap_worker_certificate_end_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of {{ $labels.instance }} ends within 30 days."}
+
       - alert: NeapMixedVersions
         expr: count(count by (version) (neap_host_info or neap_worker_info)) > 1
         for: 6h

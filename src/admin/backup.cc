@@ -9,6 +9,7 @@
 #include "admin/waiting.h"
 #include "base/checksum.h"
 #include "base/units.h"
+#include "catalog/backups.h"
 #include "catalog/password.h"
 #include "files/fetcher.h"
 
@@ -190,7 +191,8 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
 
 }  // namespace
 
-Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder) {
+Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
+                                   std::string place) {
   NEAP_CO_LET(const Database record, co_await cluster.Find(name));
   BackupFolder backup(folder);
   // An index that can't be read may be someone else's file, so it is not overwritten either.
@@ -208,6 +210,10 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
           FormatTime(earlier->image.time));
     }
   }
+  const catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
+                             cluster.runtime().WallTime()};
+  NEAP_CO_TRY(
+      co_await cluster.Persevere([&] { return NoteBackup(cluster.catalog().consensus(), note); }));
   NEAP_CO_TRY(co_await backup.SetOwner(record.id));
   Download download(cluster, backup, record.id);
   co_return co_await download.Run();

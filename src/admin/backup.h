@@ -18,8 +18,10 @@ struct BackupSummary {
 };
 
 // Replaces the folder's backup of that database, if any, copying only the files that it lacks.
-// It refuses a folder that holds any other database's, even one of the same name.
-Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder);
+// It refuses a folder that holds any other database's, even one of the same name. `place` says
+// where that is, for purges to name.
+Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
+                                   std::string place = "a folder");
 
 enum class PasswordFrom : std::uint8_t {
   kOperator,

@@ -120,7 +120,11 @@ Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& r
   NEAP_CO_LET(const std::vector<Database> all, co_await ListAll(cluster));
   purge::Kinship kinship;
   for (const Database& other : all) kinship.Add(other);
-  co_return kinship.Of(record);
+  NEAP_CO_LET(auto backups, co_await cluster.Persevere([&] {
+    return catalog::ListBackups(cluster.catalog().consensus(), record.settings.identity.phase_seed);
+  }));
+  for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));
+  co_return kinship.Of(record, SIZE_MAX);
 }
 
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {

@@ -21,6 +21,7 @@ inline constexpr const char* kEdition = "neap/directory/edition";
 inline constexpr const char* kFormat = "neap/directory/format";
 inline constexpr const char* kPoolResumed = "neap/directory/pool-resumed";
 inline constexpr const char* kController = "neap/directory/controller";
+inline constexpr const char* kBackups = "neap/backup/";
 inline constexpr const char* kClones = "neap/clones/";
 inline constexpr const char* kSidelines = "neap/sidelines";
 inline constexpr const char* kStarts = "neap/start/";

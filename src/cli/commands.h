@@ -8,6 +8,7 @@ namespace neap::cli {
 // A cluster.
 void AddUpCommands(CLI::App& neap);
 void AddInitCommand(CLI::App& neap);
+void AddCredentialsCommands(CLI::App& neap);
 void AddEtcdCommands(CLI::App& neap);
 void AddServeCommands(CLI::App& neap);
 
@@ -23,6 +24,7 @@ void AddForecastCommand(CLI::App& neap);
 void AddDashboardCommand(CLI::App& neap);
 void AddRewritesCommand(CLI::App& neap);
 void AddPurgesCommand(CLI::App& neap);
+void AddReceiptCommands(CLI::App& neap);
 void AddClusterCommands(CLI::App& neap);
 void AddUpgradeCommand(CLI::App& neap);
 

@@ -15,6 +15,7 @@ void AddCommands(CLI::App& neap) {
   // A cluster.
   AddUpCommands(neap);
   AddInitCommand(neap);
+  AddCredentialsCommands(neap);
   AddEtcdCommands(neap);
   AddServeCommands(neap);
 
@@ -28,6 +29,7 @@ void AddCommands(CLI::App& neap) {
   AddDashboardCommand(neap);
   AddRewritesCommand(neap);
   AddPurgesCommand(neap);
+  AddReceiptCommands(neap);
   AddClusterCommands(neap);
   AddUpgradeCommand(neap);
 

@@ -11,6 +11,7 @@
 #include "engine/manifest.h"
 #include "engine/report.h"
 #include "engine/shared.h"
+#include "io/credentials.h"
 #include "io/disk.h"
 #include "log/sync_times.h"
 #include "purge/places.h"
@@ -55,6 +56,7 @@ struct HostReport {
   std::string log_trouble;  // Why it can't free its log, if it can't.
   pool::Spending spending;
   double nominal_bytes_per_s = 0;  // The bytes of each database that it leads, over its interval.
+  io::CredentialsReport credentials;
 };
 
 struct DescribeHost {

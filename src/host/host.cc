@@ -277,6 +277,7 @@ HostReport Host::Report() {
                     .slowness = gait_.trouble()};
   if (const Result<> freeing = context.log.freeing(); !freeing)
     report.log_trouble = freeing.error().message;
+  if (options_.credentials) report.credentials = options_.credentials();
   report.verified_bytes = files_.verified_bytes();
   if (controller_) report.unreachable_databases = controller_->CountUnreachable();
   report.shortages = shares_.Shortages();

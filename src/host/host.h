@@ -31,6 +31,7 @@ struct Options {
   std::size_t request_bytes = tenancy::Shares::kDefaultMemoryBytes;  // And for replies.
   std::optional<std::uint64_t> open_file_limit;                      // The process's.
   catalog::ClusterId cluster{};
+  std::function<io::CredentialsReport()> credentials;
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
   bool restless = false;  // See redis::Server::Options.

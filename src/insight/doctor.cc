@@ -12,8 +12,10 @@
 #include "host/descriptors.h"
 #include "host/probation.h"
 #include "insight/catalog_store.h"
+#include "insight/credentials.h"
 #include "insight/schedule.h"
 #include "insight/shortages.h"
+#include "insight/suspects.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
 
@@ -28,34 +30,6 @@ using Findings = std::vector<Finding>;
 constexpr Duration kSlowSync = 50ms;
 constexpr double kLowDiskShare = 0.1;
 constexpr std::size_t kLeastHerd = 5;
-
-// Those that failed one check. The finding tells of the worst, and names them all.
-class Suspects {
- public:
-  void Add(std::string name, double badness, Severity severity, std::string what) {
-    all_.push_back({std::move(name), badness, severity, std::move(what)});
-  }
-
-  void Report(Findings& findings, std::string topic, std::string remedy) {
-    if (all_.empty()) return;
-    std::ranges::sort(all_, [](const Suspect& a, const Suspect& b) {
-      return std::tie(b.severity, b.badness, a.name) < std::tie(a.severity, a.badness, b.name);
-    });
-    Finding finding{all_.front().severity, std::move(topic), all_.front().what, std::move(remedy)};
-    for (const Suspect& suspect : all_) finding.names.push_back(suspect.name);
-    findings.push_back(std::move(finding));
-  }
-
- private:
-  struct Suspect {
-    std::string name;
-    double badness;
-    Severity severity;
-    std::string what;
-  };
-
-  std::vector<Suspect> all_;
-};
 
 void CheckReach(const Survey& survey, const Health& health, Findings& findings) {
   if (!health.catalog_trouble.empty()) {
@@ -376,6 +350,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   Findings findings = FindFaults(survey, health);
   std::ranges::copy(Ailments(health), std::back_inserter(findings));
   std::ranges::copy(CheckPoolSize(survey, health.pool), std::back_inserter(findings));
+  std::ranges::move(CheckCredentials(survey), std::back_inserter(findings));
   std::ranges::move(CheckCatalogStore(survey), std::back_inserter(findings));
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);

@@ -2,39 +2,31 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/pem.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
 #include "os/address.h"
 #include "os/files.h"
-#include "os/openssl.h"
+#include "os/identity.h"
 
 namespace neap::os {
 namespace {
 
 namespace fs = std::filesystem;
 
-using Bio = Owned<BIO, BIO_free>;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Certificate = Owned<X509, X509_free>;
-
-constexpr const char* kAuthorityKeyFile = "ca-key.pem";
 constexpr std::size_t kSecretBytes = 32;
 
 // A machine that boots with a wrong clock must still be able to join, so that it can be reported.
 constexpr const char* kValidFrom = "19700101000000Z";
 constexpr const char* kNeverExpires = "99991231235959Z";  // RFC 5280, 4.1.2.5.
-
-struct Identity {
-  Key key;
-  Certificate certificate;
-};
 
 struct Extension {
   int id;
@@ -43,7 +35,7 @@ struct Extension {
 
 // Signs it with `issuer`, or with its own key if that is null.
 Result<Identity> MakeIdentity(const std::string& name, const std::vector<Extension>& extensions,
-                              const Identity* issuer) {
+                              const Identity* issuer, std::optional<Duration> lifetime = {}) {
   Identity made{Key(EVP_EC_gen("P-256")), Certificate(X509_new())};
   if (issuer == nullptr) issuer = &made;
   X509* certificate = made.certificate.get();
@@ -54,7 +46,8 @@ Result<Identity> MakeIdentity(const std::string& name, const std::vector<Extensi
       X509_set_version(certificate, X509_VERSION_3) == 1 &&
       X509_set_pubkey(certificate, made.key.get()) == 1 &&
       ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidFrom) == 1 &&
-      ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kNeverExpires) == 1 &&
+      (lifetime ? X509_gmtime_adj(X509_getm_notAfter(certificate), *lifetime / 1s) != nullptr
+                : ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kNeverExpires) == 1) &&
       X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                                  reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
                                  0) == 1 &&
@@ -74,9 +67,7 @@ Result<Identity> MakeIdentity(const std::string& name, const std::vector<Extensi
 Result<> WritePem(const fs::path& path, const auto& print) {
   const Bio memory(BIO_new(BIO_s_mem()));
   NEAP_CHECK(print(memory.get()) == 1);
-  char* text = nullptr;
-  const std::size_t size = BIO_get_mem_data(memory.get(), &text);
-  return WritePrivateFile(path, {text, size});
+  return WritePrivateFile(path, TextOf(memory));
 }
 
 Result<> Save(const Identity& identity, const fs::path& key, const fs::path& certificate) {
@@ -85,18 +76,6 @@ Result<> Save(const Identity& identity, const fs::path& key, const fs::path& cer
   }));
   return WritePem(certificate,
                   [&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
-}
-
-Result<Identity> LoadAuthority(const fs::path& folder) {
-  const Bio key(BIO_new_file((folder / kAuthorityKeyFile).c_str(), "r"));
-  const Bio certificate(BIO_new_file((folder / kAuthorityFile).c_str(), "r"));
-  if (key && certificate) {
-    Identity loaded{Key(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                    Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
-    if (loaded.key && loaded.certificate) return loaded;
-  }
-  return Fail(ErrorKind::kInvalid, "cannot read the certificate authority in {}: {}",
-              folder.native(), TakeOpenSslError());
 }
 
 }  // namespace
@@ -117,37 +96,48 @@ Result<> CreateAuthority(const fs::path& folder) {
 }
 
 Result<> IssueCredentials(const fs::path& authority, const fs::path& folder,
-                          const std::vector<std::string>& machine_names) {
+                          const std::vector<std::string>& machine_names,
+                          std::optional<Duration> lifetime) {
   std::string names = "DNS:localhost,IP:127.0.0.1";
   for (const std::string& name : machine_names) {
     names += fmt::format(",{}:{}", IsIpAddress(name) ? "IP" : "DNS", name);
   }
-  NEAP_LET(const Identity issuer, LoadAuthority(authority));
+  NEAP_LET(const Identity issuer,
+           LoadIdentity(authority / kAuthorityKeyFile, authority / kAuthorityFile));
   NEAP_LET(const Identity member, MakeIdentity("Neap member",
                                                {{NID_basic_constraints, "critical,CA:FALSE"},
                                                 {NID_key_usage, "critical,digitalSignature"},
                                                 {NID_ext_key_usage, "serverAuth,clientAuth"},
                                                 {NID_authority_key_identifier, "keyid"},
                                                 {NID_subject_alt_name, names}},
-                                               &issuer));
+                                               &issuer, lifetime));
   NEAP_TRY(CreatePrivateFolder(folder));
-  for (const char* shared : {kAuthorityFile, kSecretFile}) {
+  for (const char* shared : {kClusterIdFile, kAuthorityFile, kSecretFile}) {
+    if (shared == kClusterIdFile && !fs::exists(authority / shared)) continue;
     NEAP_LET(const std::string text, ReadFile(authority / shared));
     NEAP_TRY(WritePrivateFile(folder / shared, text));
   }
   return Save(member, folder / kKeyFile, folder / kCertificateFile);
 }
 
-Result<std::string> ReadSecret(const fs::path& folder) {
-  NEAP_LET(std::string secret, ReadFile(folder / kSecretFile));
-  absl::StripAsciiWhitespace(&secret);
-  if (secret.size() >= kSecretBytes) return secret;
+Result<std::vector<std::string>> ReadSecrets(const fs::path& folder) {
+  NEAP_LET(const std::string text, ReadFile(folder / kSecretFile));
+  std::vector<std::string> secrets = absl::StrSplit(text, '\n', absl::SkipWhitespace());
+  for (std::string& secret : secrets) absl::StripAsciiWhitespace(&secret);
+  const auto sound = [](const std::string& secret) { return secret.size() >= kSecretBytes; };
+  if (!secrets.empty() && std::ranges::all_of(secrets, sound)) return secrets;
   return Fail(ErrorKind::kInvalid, "{} is too short to be the cluster's secret",
               (folder / kSecretFile).native());
 }
 
-Result<std::uint64_t> ReadFingerprint(const fs::path& folder) {
-  NEAP_LET(const std::string secret, ReadSecret(folder));
+Result<std::uint64_t> ReadClusterId(const fs::path& folder) {
+  if (const fs::path file = folder / kClusterIdFile; fs::exists(file)) {
+    NEAP_LET(const std::string text, ReadFile(file));
+    if (std::uint64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
+    return Fail(ErrorKind::kInvalid, "{} does not hold a number", file.native());
+  }
+  NEAP_LET(const std::vector<std::string> secrets, ReadSecrets(folder));
+  const std::string& secret = secrets.front();
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), digest.data());
   return boost::endian::load_big_u64(digest.data());

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "os/annex.h"
-#include "os/credentials.h"
-#include "os/proof.h"
 
 namespace neap::os {
 namespace {
@@ -56,7 +54,7 @@ class Network::Listener final : public io::Listener {
       if (!socket) return errno == EAGAIN || errno == ECONNABORTED ? void() : Pause();
       failing_ = false;
       (*accept)(Connection::Accept(network_.shared_, std::move(socket),
-                                   network_.MakeGuard(tls_, audience_, Side::kListener)));
+                                   network_.keyring_.MakeGuard(tls_, audience_, Side::kListener)));
       RunReady();
     }
   }
@@ -80,16 +78,12 @@ class Network::Listener final : public io::Listener {
 };
 
 Result<std::unique_ptr<Network>> Network::Open(Runtime& runtime, const Access& access) {
-  NEAP_LET(std::string secret, ReadSecret(access.credentials));
-  NEAP_LET(Tls tls, Tls::Load(access.credentials));
-  return std::make_unique<Network>(runtime, access, std::move(tls), std::move(secret));
+  NEAP_LET(Keyring keyring, Keyring::Open(access.credentials));
+  return std::make_unique<Network>(runtime, access, std::move(keyring));
 }
 
-Network::Network(Runtime& runtime, Access access, Tls tls, std::string secret)
-    : access_(std::move(access)),
-      tls_(std::move(tls)),
-      secret_(std::move(secret)),
-      shared_(runtime) {}
+Network::Network(Runtime& runtime, Access access, Keyring keyring)
+    : access_(std::move(access)), keyring_(std::move(keyring)), shared_(runtime) {}
 
 Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
                                                       Accept accept) {
@@ -100,7 +94,7 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
   return Connection::Dial(shared_, address, audience,
-                          MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
+                          keyring_.MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
 }
 
 Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
@@ -111,17 +105,12 @@ Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
 std::unique_ptr<io::Stream> Network::DialServer(const Address& address, bool tls) {
   constexpr auto kMember = io::Audience::kMembers;
   return Connection::Dial(shared_, address, kMember,
-                          tls ? tls_.MakeGuard(Side::kDialer, kMember) : nullptr);
+                          tls ? keyring_.MakeGuard(true, kMember, Side::kDialer) : nullptr);
 }
 
 bool Network::UsesTls(const Address& address, io::Audience audience) const {
   const auto setting = audience == io::Audience::kMembers ? access_.tls : access_.client_tls;
   return setting.value_or(!IsLoopback(address));
-}
-
-std::unique_ptr<Guard> Network::MakeGuard(bool tls, io::Audience audience, Side side) const {
-  if (tls) return tls_.MakeGuard(side, audience);
-  return audience == io::Audience::kMembers ? MakeProofGuard(secret_, side) : nullptr;
 }
 
 Result<> CheckCanListen(const Address& address) {

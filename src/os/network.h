@@ -7,7 +7,7 @@
 #include "io/network.h"
 #include "os/access.h"
 #include "os/connection.h"
-#include "os/tls.h"
+#include "os/keyring.h"
 
 namespace neap::os {
 
@@ -15,7 +15,9 @@ namespace neap::os {
 class Network final : public io::Network {
  public:
   static Result<std::unique_ptr<Network>> Open(Runtime& runtime, const Access& access);
-  Network(Runtime& runtime, Access access, Tls tls, std::string secret);
+  Network(Runtime& runtime, Access access, Keyring keyring);
+
+  [[nodiscard]] Keyring& keyring() { return keyring_; }
 
   // Given a host name, it listens on all interfaces: a machine's own name often means loopback.
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
@@ -30,11 +32,9 @@ class Network final : public io::Network {
   class Listener;
 
   [[nodiscard]] bool UsesTls(const Address& address, io::Audience audience) const;
-  [[nodiscard]] std::unique_ptr<Guard> MakeGuard(bool tls, io::Audience audience, Side side) const;
 
   const Access access_;
-  const Tls tls_;
-  const std::string secret_;
+  Keyring keyring_;
   Connection::Shared shared_;
 };
 

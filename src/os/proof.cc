@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "os/credentials.h"
 
@@ -17,7 +19,8 @@ constexpr std::size_t kProofBytes = 32;
 // Each side sends a hello, and answers the other's with a proof that covers both.
 class ProofGuard final : public Guard {
  public:
-  ProofGuard(std::string secret, Side side) : secret_(std::move(secret)), side_(side) {}
+  ProofGuard(std::vector<std::string> secrets, Side side)
+      : secrets_(std::move(secrets)), side_(side) {}
 
   Result<std::string_view> Unwrap(std::string_view wire, std::span<char> /*scratch*/,
                                   std::string& reply) override {
@@ -31,11 +34,15 @@ class ProofGuard final : public Guard {
       return Fail(ErrorKind::kInvalid,
                   "the other side is not a node's peer port, or its `tls` setting differs");
     }
-    if (!had_hello && received_.size() >= kHelloBytes) reply += ProofBy(side_);
+    if (!had_hello && received_.size() >= kHelloBytes) reply += ProofBy(side_, secrets_.front());
     if (received_.size() < kHelloBytes + kProofBytes) return std::string_view();
 
-    const std::string expected = ProofBy(side_ == Side::kDialer ? Side::kListener : Side::kDialer);
-    if (CRYPTO_memcmp(expected.data(), &received_[kHelloBytes], kProofBytes) != 0) {
+    const Side other = side_ == Side::kDialer ? Side::kListener : Side::kDialer;
+    const auto proven = [&](const std::string& secret) {
+      return CRYPTO_memcmp(ProofBy(other, secret).data(), &received_[kHelloBytes], kProofBytes) ==
+             0;
+    };
+    if (std::ranges::none_of(secrets_, proven)) {
       return Fail(ErrorKind::kInvalid, "the other side has another cluster's credentials");
     }
     established_ = true;
@@ -48,18 +55,18 @@ class ProofGuard final : public Guard {
 
  private:
   // It names the prover's side, so that one side's proof can't be played back as the other's.
-  [[nodiscard]] std::string ProofBy(Side prover) const {
+  [[nodiscard]] std::string ProofBy(Side prover, const std::string& secret) const {
     const std::string theirs = received_.substr(0, kHelloBytes);
     const std::string message = (prover == Side::kDialer ? "dialer" : "listener") +
                                 (side_ == Side::kDialer ? hello_ + theirs : theirs + hello_);
     std::string proof(kProofBytes, '\0');
-    NEAP_CHECK(HMAC(EVP_sha256(), secret_.data(), secret_.size(),
+    NEAP_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
                     reinterpret_cast<const unsigned char*>(message.data()), message.size(),
                     reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr);
     return proof;
   }
 
-  const std::string secret_;
+  const std::vector<std::string> secrets_;
   const Side side_;
   std::string hello_;
   std::string received_;
@@ -68,8 +75,8 @@ class ProofGuard final : public Guard {
 
 }  // namespace
 
-std::unique_ptr<Guard> MakeProofGuard(std::string secret, Side side) {
-  return std::make_unique<ProofGuard>(std::move(secret), side);
+std::unique_ptr<Guard> MakeProofGuard(std::vector<std::string> secrets, Side side) {
+  return std::make_unique<ProofGuard>(std::move(secrets), side);
 }
 
 }  // namespace neap::os

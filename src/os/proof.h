@@ -4,11 +4,13 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "os/guard.h"
 
 namespace neap::os {
 
-std::unique_ptr<Guard> MakeProofGuard(std::string secret, Side side);
+// It proves itself with the first, and accepts any.
+std::unique_ptr<Guard> MakeProofGuard(std::vector<std::string> secrets, Side side);
 
 }  // namespace neap::os

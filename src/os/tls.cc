@@ -95,7 +95,11 @@ class TlsGuard final : public Guard {
 
   [[nodiscard]] Failure Failed() const {
     const std::string reason = TakeOpenSslError();
-    if (SSL_get_verify_result(session_.get()) != X509_V_OK) {
+    const long verified = SSL_get_verify_result(session_.get());
+    if (verified == X509_V_ERR_CERT_HAS_EXPIRED) {
+      return Fail(ErrorKind::kInvalid, "the other side's certificate has ended, by this clock");
+    }
+    if (verified != X509_V_OK) {
       return Fail(ErrorKind::kInvalid, "the other side has another cluster's credentials");
     }
     return Fail(ErrorKind::kInvalid, "TLS failed: {}", reason);
@@ -108,7 +112,8 @@ class TlsGuard final : public Guard {
 
 }  // namespace
 
-Result<Tls> Tls::Load(const std::filesystem::path& credentials) {
+Result<Tls> Tls::Load(const std::filesystem::path& credentials, const char* certificate_file,
+                      const char* key_file) {
   Tls tls;
   tls.context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = tls.context_.get();
@@ -128,9 +133,29 @@ Result<Tls> Tls::Load(const std::filesystem::path& credentials) {
     return Fail(ErrorKind::kInvalid, "cannot use {}: {}", path.native(), TakeOpenSslError());
   };
   NEAP_TRY(load(kAuthorityFile, SSL_CTX_load_verify_file));
-  NEAP_TRY(load(kCertificateFile, SSL_CTX_use_certificate_chain_file));
-  NEAP_TRY(load(kKeyFile, SSL_CTX_use_PrivateKey_file, SSL_FILETYPE_PEM));
-  return tls;
+  NEAP_TRY(load(certificate_file, SSL_CTX_use_certificate_chain_file));
+  NEAP_TRY(load(key_file, SSL_CTX_use_PrivateKey_file, SSL_FILETYPE_PEM));
+  if (SSL_CTX_check_private_key(context) == 1) return tls;
+  return Fail(ErrorKind::kInvalid, "cannot use {} with {}: {}", (credentials / key_file).native(),
+              certificate_file, TakeOpenSslError());
+}
+
+// Whatever the time, since this machine's clock may be wrong.
+Result<> Tls::CheckSignedByAuthority() const {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  NEAP_CHECK(X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context_.get()),
+                                 SSL_CTX_get0_certificate(context_.get()), nullptr) == 1);
+  X509_STORE_CTX_set_flags(check.get(), X509_V_FLAG_NO_CHECK_TIME);
+  if (X509_verify_cert(check.get()) == 1) return {};
+  ERR_clear_error();
+  return Fail(ErrorKind::kInvalid, "{} is not from an authority in {}", kCertificateFile,
+              kAuthorityFile);
+}
+
+Instant Tls::ends() const {
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &end);
+  return Instant(std::chrono::seconds(timegm(&end)));
 }
 
 std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/time.h"
 #include "io/network.h"
 #include "os/guard.h"
 #include "os/openssl.h"
@@ -15,7 +16,12 @@ namespace neap::os {
 
 class Tls {
  public:
-  static Result<Tls> Load(const std::filesystem::path& credentials);
+  static Result<Tls> Load(const std::filesystem::path& credentials, const char* certificate_file,
+                          const char* key_file);
+
+  [[nodiscard]] Result<> CheckSignedByAuthority() const;
+  // Of its own certificate.
+  [[nodiscard]] Instant ends() const;
 
   // A listener always shows its certificate. A dialer is asked for one only as a member.
   [[nodiscard]] std::unique_ptr<Guard> MakeGuard(Side side, io::Audience audience) const;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/histogram.h"
+#include "io/credentials.h"
 #include "pool/ledger.h"
 #include "rpc/channel.h"
 #include "schedule/load.h"
@@ -44,6 +45,7 @@ struct WorkerStats {
   std::optional<double> slots_in_use;
   std::optional<double> job_bytes_per_s;  // As `capacity_bytes_per_s`, for one job alone.
   std::optional<Spending> spending;
+  io::CredentialsReport credentials;
 };
 
 // Any member may call this at a worker's peer address.

@@ -250,6 +250,7 @@ WorkerStats Worker::stats() const {
   stats.capacity_bytes_per_s = speed_.Capacity(stats.slots, stats.rate_bytes_per_s);
   stats.job_bytes_per_s = speed_.Capacity(1, stats.rate_bytes_per_s);
   stats.spending = ledger_.Report();
+  if (options_.credentials) stats.credentials = options_.credentials();
   stats.version = Version();
   stats.wall_time = runtime_.WallTime();
   return stats;

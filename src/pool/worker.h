@@ -27,6 +27,7 @@ class Worker {
     schedule::Admission::Limits limits;
     std::uint64_t rate_bytes_per_s = 0;
     std::size_t memory_bytes = kGiB;
+    std::function<io::CredentialsReport()> credentials;
   };
 
   Worker(io::Runtime& runtime, io::Network& network, Options options);

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "base/units.h"
+
 namespace neap::purge {
 namespace {
-
-constexpr std::size_t kMostCopiesNamed = 20;
 
 void AddHosts(std::vector<NodeName>& hosts, const std::vector<catalog::Holder>& holders) {
   for (const catalog::Holder& holder : holders) {
@@ -31,6 +31,10 @@ std::vector<std::string> Elsewhere::Clauses() const {
   for (const NodeName& host : namesake_hosts) {
     clauses.push_back(fmt::format("{} has yet to erase an earlier database of this name", host));
   }
+  for (const catalog::Backup& backup : backups) {
+    clauses.push_back(fmt::format("{} was backed up to {}, last at {}", backup.database,
+                                  backup.place, FormatTime(backup.begun)));
+  }
   return clauses;
 }
 
@@ -47,8 +51,12 @@ void Kinship::Add(const catalog::Database& record) {
   if (record.dropped) dropped_by_name_[record.name].push_back(&record);
 }
 
-Elsewhere Kinship::Of(const catalog::Database& record) const {
+Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) const {
   Elsewhere elsewhere;
+  if (const auto made = backups_.find(record.settings.identity.phase_seed);
+      made != backups_.end()) {
+    elsewhere.backups = made->second;
+  }
   AddHosts(elsewhere.removed_hosts, record.removed);
   if (const auto named = dropped_by_name_.find(record.name); named != dropped_by_name_.end()) {
     for (const catalog::Database* namesake : named->second) {
@@ -60,7 +68,7 @@ Elsewhere Kinship::Of(const catalog::Database& record) const {
   const auto kin = by_seed_.find(record.settings.identity.phase_seed);
   if (kin == by_seed_.end()) return elsewhere;
   for (const catalog::Database* copy : kin->second) {
-    if (elsewhere.copies.size() == kMostCopiesNamed) {
+    if (elsewhere.copies.size() == most_copies) {
       elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
     } else if (copy->name != record.name) {
       elsewhere.copies.push_back(copy->name);

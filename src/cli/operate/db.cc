@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
 #include "cli/operate/pool_load.h"
+#include "cli/operate/receipt.h"
 
 namespace neap::cli {
 namespace {
@@ -138,11 +139,14 @@ Task<Result<Outcome>> Move(admin::Cluster& cluster, const MoveOptions& options) 
 
 struct PurgeOptions : NamedOptions {
   bool wait = false;
+  ReceiptFile receipt;
 };
 
 Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options) {
-  NEAP_CO_LET(const admin::Purge purge,
-              co_await admin::PurgeDatabase(cluster, options.name, options.wait));
+  NEAP_CO_TRY(CheckCanWrite(options.receipt));
+  NEAP_CO_LET(
+      const admin::Purge purge,
+      co_await admin::PurgeDatabase(cluster, options.name, options.wait || options.receipt));
   const std::string time = FormatTime(purge.requested);
   std::string text =
       purge.done()
@@ -157,12 +161,14 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
                      {"purged_through", TimeJson(purge.view.PurgedThrough())},
                      {"done", purge.done()},
                      {"elsewhere", ElsewhereJson(purge.elsewhere)}},
-                    std::move(text)};
+                    std::move(text),
+                    WritePurgeReceipt(options, options.receipt, purge)};
 }
 
 struct DropOptions : NamedOptions {
   bool yes = false;
   bool set_aside = false;
+  ReceiptFile receipt;
 };
 
 Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& options) {
@@ -185,8 +191,10 @@ Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& o
 }
 
 Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) {
+  NEAP_CO_TRY(CheckCanWrite(options.receipt));
   const Result<catalog::Database> latest = co_await cluster.FindLatest(options.name);
-  if (options.set_aside || (!latest && latest.error().kind == ErrorKind::kNotFound)) {
+  if (options.set_aside ||
+      (!options.receipt && !latest && latest.error().kind == ErrorKind::kNotFound)) {
     co_return co_await DropSetAside(cluster, options);
   }
   NEAP_CO_LET(const catalog::Database record, latest);
@@ -207,7 +215,8 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
   co_return Outcome{{{"name", options.name},
                      {"still_held_by", view.away},
                      {"elsewhere", ElsewhereJson(elsewhere)}},
-                    text};
+                    text,
+                    WriteDropReceipt(options, options.receipt, record, view, elsewhere)};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {
@@ -303,10 +312,12 @@ void AddDbCommands(CLI::App& neap) {
   auto purge = AddNamed(db, "purge", "Rewrite now, for an erasure request", Purge);
   purge.command.add_flag("--wait", purge.options.wait,
                          "Return when deleted data has left every disk, logs included");
+  AddReceiptFlag(purge.command, purge.options.receipt);
 
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
   drop.command.add_flag("--set-aside", drop.options.set_aside,
                         "Erase only an earlier database of this name, which the catalog lacks");
+  AddReceiptFlag(drop.command, drop.options.receipt)->excludes("--set-aside");
   AddYesFlag(drop.command, drop.options.yes);
 
   auto salvage = AddNamed(db, "salvage",

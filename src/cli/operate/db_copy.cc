@@ -1,4 +1,8 @@
 // cli/operate/db_copy.cc: `neap db clone`, `backup` and `restore`.
+#include <unistd.h>
+
+#include <array>
+#include <climits>
 #include <filesystem>
 
 #include "admin/backup.h"
@@ -44,11 +48,17 @@ Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std:
   return os::OpenDisk(dynamic_cast<os::Runtime&>(cluster.runtime()), folder);
 }
 
+std::string PlaceOf(const std::string& folder) {
+  std::array<char, HOST_NAME_MAX + 1> machine{};
+  gethostname(machine.data(), machine.size() - 1);
+  return fmt::format("{:?} on {}", std::filesystem::canonical(folder).native(), machine.data());
+}
+
 Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& options) {
   NEAP_CO_TRY(co_await cluster.Find(options.name));  // So that a mistyped name leaves no folder.
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
   NEAP_CO_LET(const admin::BackupSummary backup,
-              co_await admin::BackUp(cluster, options.name, *folder));
+              co_await admin::BackUp(cluster, options.name, *folder, PlaceOf(options.folder)));
   co_return Outcome{
       {{"name", options.name},
        {"moment", TimeJson(backup.moment)},

@@ -116,7 +116,13 @@ std::string PurgedText(const admin::DatabaseView& view) {
 }
 
 Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
+  Json backups = Json::array();
+  for (const catalog::Backup& backup : elsewhere.backups) {
+    backups.push_back(
+        {{"database", backup.database}, {"place", backup.place}, {"time", TimeJson(backup.begun)}});
+  }
   return {{"copies", elsewhere.copies},
+          {"backups", std::move(backups)},
           {"more_copies", elsewhere.more_copies},
           {"removed_hosts", elsewhere.removed_hosts},
           {"namesake_hosts", elsewhere.namesake_hosts}};

@@ -100,6 +100,10 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
   purge::Kinship kinship;
   for (const DatabaseView& view : survey.databases) kinship.Add(view.record);
+  if (survey.catalog) {
+    NEAP_CO_LET(auto backups, co_await catalog::ListBackups(cluster.catalog().consensus(), {}));
+    for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));
+  }
   std::vector<Row> rows;
   for (const DatabaseView& view : survey.databases) {
     Row row = RowOf(view, kinship, survey.catalog.has_value());

@@ -71,11 +71,12 @@ class HostService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
-  NEAP_LET(const std::uint64_t fingerprint, os::ReadFingerprint(config.access.credentials));
+  NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
   NEAP_TRY(os::PrepareDataFolder(config.dir));
   NEAP_LET(auto disk, os::OpenDisk(environment.runtime(), config.dir));
-  return std::make_unique<HostService>(environment, std::move(disk),
-                                       OptionsFor(config, catalog::ClusterId{fingerprint}));
+  host::Options options = OptionsFor(config, catalog::ClusterId{id});
+  options.credentials = [&environment] { return environment.network().keyring().Report(); };
+  return std::make_unique<HostService>(environment, std::move(disk), std::move(options));
 }
 
 }  // namespace neap::cli

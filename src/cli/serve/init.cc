@@ -126,7 +126,7 @@ Result<> Init(const InitOptions& options) {
       "of\n"
       "its nodes there: for host-0, `systemctl enable --now neap-host@0`. To operate from here:\n"
       "  export NEAP_CLUSTER={0}/cluster.json\n"
-      "Keep {0}/authority private. It is needed only to add machines.\n",
+      "Keep {0}/authority private. It is needed to add machines, and to renew certificates.\n",
       fs::canonical(site.dir()).native());
   return {};
 }

@@ -61,12 +61,15 @@ std::shared_ptr<os::LogSink> StartLogging(const NodeConfig& config) {
 }
 
 Task<os::HttpResponse> Answer(std::string_view role, Service& service, const os::LogSink& log,
-                              const os::Runtime& runtime, os::HttpRequest request) {
+                              os::Environment& environment, os::HttpRequest request) {
   if (request.path == "/metrics") {
     Metrics common(fmt::format("neap_{}_", role));
     common.Count("dropped_log_lines", "Lines of its log that nobody read in time.",
                  log.dropped_lines());
-    common.Times("loop_turn_duration", "Turns of its event loop.", runtime.turn_times());
+    common.Times("loop_turn_duration", "Turns of its event loop.",
+                 environment.runtime().turn_times());
+    common.Gauge("certificate_end_seconds", "When the first of its certificates ends.",
+                 ToUnixSeconds(*environment.network().keyring().Report().ends));
     co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
                .body = co_await service.ReportMetrics() + common.Text()};
   }
@@ -110,13 +113,15 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
   NEAP_LET(const std::unique_ptr<Service> service,
            (role == kHost ? MakeHost : MakeWorker)(*environment, config));
   os::HttpServer http(runtime, [&](os::HttpRequest request) {
-    return Answer(role, *service, *log, runtime, std::move(request));
+    return Answer(role, *service, *log, *environment, std::move(request));
   });
   NEAP_TRY(http.Listen(environment->network(), config.http));
   spdlog::info("started; peer address {}", config.peer);
 
   Scope starting;
   starting.Spawn(AnnounceStart(*service));
+  Scope following;
+  following.Spawn(environment->network().keyring().Follow(runtime));
   Scope trimming;
   trimming.Spawn(GiveBackFreedMemory(runtime));
   return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));

@@ -1,7 +1,5 @@
 #include "cli/serve/site.h"
 
-#include <set>
-
 #include "cli/serve/layout.h"
 #include "os/credentials.h"
 
@@ -19,19 +17,32 @@ Result<ClusterFile> Site::Read() const {
   return cluster;
 }
 
+std::map<fs::path, std::vector<std::string>> Site::Members(const ClusterFile& cluster) const {
+  std::map<fs::path, std::vector<std::string>> members = {{dir_, {}}};
+  for (const ClusterFile::Node& node : cluster.nodes) {
+    members[FolderOf(MachineOf(node))] = {MachineOf(node)};
+  }
+  return members;
+}
+
+// The site's own cluster file comes last, so a command that was cut off finds its work still to do.
 Result<> Site::Write(const ClusterFile& cluster) const {
-  const auto write = [&](const fs::path& folder,
-                         const std::vector<std::string>& names) -> Result<> {
+  for (const auto& [folder, names] : Members(cluster)) {
     const fs::path credentials = folder / kCredentialsFolder;
     if (!fs::exists(credentials / os::kCertificateFile)) {
-      NEAP_TRY(os::IssueCredentials(authority(), credentials, names));
+      NEAP_TRY(os::IssueCredentials(authority(), credentials, names, kCertificateLifetime));
     }
-    return WriteClusterFile(folder / cluster_file().filename(), cluster);
-  };
-  std::set<std::string> machines;
-  for (const ClusterFile::Node& node : cluster.nodes) machines.insert(MachineOf(node));
-  for (const std::string& machine : machines) NEAP_TRY(write(FolderOf(machine), {machine}));
-  return write(dir_, {});
+    if (folder != dir_) NEAP_TRY(WriteClusterFile(folder / cluster_file().filename(), cluster));
+  }
+  return WriteClusterFile(cluster_file(), cluster);
+}
+
+Result<> Site::Reissue(const ClusterFile& cluster, const fs::path& issuer,
+                       Duration lifetime) const {
+  for (const auto& [folder, names] : Members(cluster)) {
+    NEAP_TRY(os::IssueCredentials(issuer, folder / kCredentialsFolder, names, lifetime));
+  }
+  return {};
 }
 
 }  // namespace neap::cli

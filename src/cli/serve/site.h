@@ -2,12 +2,16 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "cli/cluster_file.h"
 
 namespace neap::cli {
+
+inline constexpr Duration kCertificateLifetime = std::chrono::days(730);
 
 class Site {
  public:
@@ -25,8 +29,15 @@ class Site {
   Result<ClusterFile> Read() const;
   // Gives the cluster file to each machine and to the operator, and credentials to any without.
   Result<> Write(const ClusterFile& cluster) const;
+  // Gives them all new credentials.
+  Result<> Reissue(const ClusterFile& cluster, const std::filesystem::path& issuer,
+                   Duration lifetime) const;
 
  private:
+  // Each machine's folder and the operator's, with the names that its certificate bears.
+  [[nodiscard]] std::map<std::filesystem::path, std::vector<std::string>> Members(
+      const ClusterFile& cluster) const;
+
   std::filesystem::path dir_;
 };
 

@@ -15,11 +15,12 @@ namespace {
 
 constexpr Duration kDrainLimit = 10s;
 
-pool::Worker::Options OptionsFor(const NodeConfig& config) {
+pool::Worker::Options OptionsFor(os::Network& network, const NodeConfig& config) {
   // Merges and rewrites each have a slot of their own only if there are two.
   const std::size_t slots = config.slots.value_or(std::max<std::size_t>(os::CoreCount(), 2));
   pool::Worker::Options options{
       .address = config.peer, .memory_bytes = config.memory_bytes.value_or(os::MemoryBytes() / 2)};
+  options.credentials = [&network] { return network.keyring().Report(); };
   options.limits.slots = slots;
   options.limits.queue = std::max(options.limits.queue, slots);
   return options;
@@ -64,7 +65,7 @@ class WorkerService final : public Service {
               .http = config.http},
         catalog_(runtime_, environment.consensus()),
         directory_(runtime_, environment.consensus(), config.name),
-        worker_(runtime_, environment.network(), OptionsFor(config)) {}
+        worker_(runtime_, environment.network(), OptionsFor(environment.network(), config)) {}
 
   // It takes jobs at once, even with etcd down: hosts may know it from before.
   Task<Result<>> Run() override {

@@ -1,0 +1,127 @@
+#include "cli/operate/receipt.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "cli/cluster_file.h"
+#include "cli/commands.h"
+#include "os/files.h"
+#include "os/signing.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kTitle = "Neap erasure receipt\n\n";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+struct Receipt {
+  const admin::DatabaseView& view;
+  std::string claim;
+  std::vector<NodeName> hosts;
+  std::vector<std::string> unreached;
+};
+
+std::string Listed(const std::vector<std::string>& lines) {
+  return lines.empty() ? "  none\n" : fmt::format("  {}\n", fmt::join(lines, "\n  "));
+}
+
+Result<> Write(const OperatingOptions& options, const std::string& file, const Receipt& receipt) {
+  const catalog::Database& record = receipt.view.record;
+  const std::string text = fmt::format(
+      "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
+      "Places that this did not reach, which may still hold that data:\n{}"
+      "The cluster knows of backups since version 0.2, or since its catalog was last rebuilt.\n",
+      kTitle, record.name, static_cast<std::uint64_t>(record.id), FormatTime(record.created),
+      FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
+      Listed(receipt.unreached));
+  NEAP_LET(const ClusterFile cluster, ReadClusterFile(options.cluster_file));
+  NEAP_LET(const std::string message, os::SignText(cluster.access.credentials, text));
+  return os::WritePrivateFile(fs::absolute(file), message);
+}
+
+struct VerifyOptions {
+  std::string file;
+  std::string authority;
+};
+
+Result<> Verify(const VerifyOptions& options) {
+  NEAP_LET(std::string message, os::ReadFile(options.file));
+  if (message.starts_with(kByteOrderMark)) message.erase(0, kByteOrderMark.size());
+  const Result<std::string> text = os::VerifyText(options.authority, message);
+  if (!text || !text->starts_with(kTitle)) {
+    return Fail(ErrorKind::kInvalid, "{} is not a sound receipt: {}", options.file,
+                text ? "it is some other signed text" : text.error().message);
+  }
+  fmt::print("{}\nThe signature is sound: a member of the cluster wrote the lines above.\n", *text);
+  return {};
+}
+
+}  // namespace
+
+CLI::Option* AddReceiptFlag(CLI::App& command, ReceiptFile& file) {
+  return AddPath(command, "--receipt", file, "Write a signed record of it, for an auditor")
+      ->type_name("FILE");
+}
+
+Result<> CheckCanWrite(const ReceiptFile& file) {
+  if (!file) return {};
+  if (fs::exists(*file)) {
+    return Fail(ErrorKind::kInvalid, "{} exists. Give the receipt another name", *file);
+  }
+  if (access(fs::absolute(*file).parent_path().c_str(), W_OK) == 0) return {};
+  return os::Refused("write", *file);
+}
+
+Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& file,
+                           const admin::Purge& purge) {
+  if (!file) return {};
+  if (!purge.done()) {
+    return Fail(ErrorKind::kUnavailable, "the purge can't be confirmed, so there is no receipt");
+  }
+  Receipt receipt{purge.view,
+                  fmt::format("Whatever was deleted, overwritten or expired in it before {} has "
+                              "left every file on these hosts:",
+                              FormatTime(purge.requested)),
+                  {},
+                  purge.elsewhere.Clauses()};
+  for (const catalog::Holder& holder : purge.view.record.holders) {
+    receipt.hosts.push_back(holder.host);
+  }
+  return Write(options, *file, receipt);
+}
+
+Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& file,
+                          const catalog::Database& before, const admin::DatabaseView& after,
+                          const purge::Elsewhere& elsewhere) {
+  if (!file) return {};
+  Receipt receipt{after,
+                  "It has been dropped, and no host of the cluster holds any of it, but as listed "
+                  "at the end. These have just erased it:",
+                  {},
+                  elsewhere.Clauses()};
+  for (const catalog::Holder& holder : before.holders) {
+    if (!Holds(after.record, holder.host) &&
+        std::ranges::count(elsewhere.removed_hosts, holder.host) == 0) {
+      receipt.hosts.push_back(holder.host);
+    }
+  }
+  for (const catalog::Holder& holder : after.record.holders) {
+    receipt.unreached.push_back(holder.host + " is away, and holds it until it returns");
+  }
+  return Write(options, *file, receipt);
+}
+
+void AddReceiptCommands(CLI::App& neap) {
+  CLI::App& group = AddGroup(neap, "receipt", "Check the record of an erasure");
+  auto [command, options] =
+      AddCommand(group, "verify", "Check a receipt's signature, with no cluster", Verify);
+  AddPath(command, "FILE", options.file, "The receipt")->required();
+  AddPath(command, "--ca", options.authority, "The cluster's ca.pem")
+      ->type_name("FILE")
+      ->required();
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,111 @@
+// cli/serve/credentials.cc: `neap credentials`, which replaces them while the cluster runs.
+#include <array>
+
+#include "admin/survey.h"
+#include "cli/commands.h"
+#include "cli/serve/layout.h"
+#include "cli/serve/site.h"
+#include "os/credentials.h"
+#include "os/environment.h"
+#include "os/rotation.h"
+#include "os/temporary_folder.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CredentialsOptions {
+  std::string dir;
+  Duration lifetime = kCertificateLifetime;
+};
+
+Task<std::vector<std::string>> FindDeaf(admin::Cluster& cluster) {
+  const admin::Survey survey = co_await admin::SurveyNodes(cluster);
+  if (!survey.catalog) co_return {"etcd"};
+  std::vector<std::string> deaf;
+  for (const io::Consensus::Member& member : survey.catalog_members) {
+    if (!member.up) deaf.push_back("etcd at " + member.address);
+  }
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report || !host.report->credentials.ends) deaf.push_back(host.node.name);
+  }
+  for (const admin::WorkerView& worker : survey.workers) {
+    if (!worker.stats || !worker.stats->credentials.ends) deaf.push_back(worker.node.name);
+  }
+  co_return deaf;
+}
+
+// A node that has the last step's files talks to one that has the next's, and no other does.
+Result<> CheckAllAccept(const fs::path& authority, os::Access access) {
+  NEAP_LET(const auto trial, os::TemporaryFolder::Create("neap-credentials"));
+  access.credentials = trial.path();
+  NEAP_TRY(os::IssueCredentials(authority, access.credentials, {}));
+  NEAP_LET(const auto environment, os::Environment::Open(access));
+  admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
+                         {});
+  const std::vector<std::string> deaf = environment->runtime().Run(FindDeaf(cluster));
+  if (deaf.empty()) return {};
+  return Fail(ErrorKind::kUnavailable,
+              "the next step would cut off {}. Each must be running this version, with the files "
+              "of the last step, and etcd must have restarted since it got them",
+              fmt::join(deaf, ", "));
+}
+
+void PrintCopyAdvice(const Site& site) {
+  fmt::print(
+      "Copy {}/credentials to /etc/neap on each machine, at any pace. Nodes take them up within "
+      "seconds.\n",
+      site.FolderOf("MACHINE").native());
+}
+
+Result<> Renew(const CredentialsOptions& options) {
+  const Site site(options.dir);
+  NEAP_LET(const ClusterFile cluster, site.Read());
+  NEAP_TRY(site.Reissue(cluster, site.authority(), options.lifetime));
+  fmt::print("Every machine has a new certificate, for {}.\n", FormatDuration(options.lifetime));
+  PrintCopyAdvice(site);
+  return {};
+}
+
+Result<> Rotate(const CredentialsOptions& options) {
+  // What the step does, and what to do after copying the files.
+  constexpr std::array<std::pair<const char*, const char*>, 3> kSteps = {
+      {{"a new authority and secret are accepted beside the old",
+        "give tenants the new ca.pem, which holds both; restart etcd's members one at a time; and "
+        "run this again"},
+       {"the new authority and secret are in use, and the old still accepted", "run this again"},
+       {"the old authority and secret are no longer accepted. Keep the old ca.pem with any "
+        "receipts",
+        "restart etcd's members one at a time"}}};
+  const Site site(options.dir);
+  const fs::path next = site.dir() / "next-authority";
+  NEAP_LET(const ClusterFile cluster, site.Read());
+  NEAP_LET(const os::Rotation step, os::RotationOf(site.authority()));
+  NEAP_TRY(os::PrepareNextStep(site.authority(), next));
+  NEAP_TRY(CheckAllAccept(next, cluster.access));
+  NEAP_TRY(site.Reissue(cluster, next, options.lifetime));
+  NEAP_TRY(os::TakeNextStep(site.authority(), next));
+  const auto done = static_cast<std::size_t>(step);
+  fmt::print("Step {} of {}: {}.\n", done + 1, kSteps.size(), kSteps.at(done).first);
+  PrintCopyAdvice(site);
+  fmt::print("Then {}.\n", kSteps.at(done).second);
+  return {};
+}
+
+}  // namespace
+
+void AddCredentialsCommands(CLI::App& neap) {
+  CLI::App& group = AddGroup(neap, "credentials", "Replace credentials, with no outage");
+  for (const auto& [name, summary, run] :
+       {std::tuple("renew", "Give every machine a new certificate", &Renew),
+        std::tuple("rotate", "Take the next of three steps to a new authority and secret",
+                   &Rotate)}) {
+    auto [command, options] = AddCommand(group, name, summary, run);
+    AddPath(command, "--dir", options.dir, "The folder that `neap init` made")->required();
+    AddDuration(command, "--valid-for", options.lifetime, "How long the certificates last")
+        ->default_str(FormatDuration(kCertificateLifetime));
+  }
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,151 @@
+"""Credentials that are replaced while the cluster serves."""
+
+import contextlib
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+
+from harness import Cluster, neap, refusal, split_address
+from test_serve import MACHINES, all_ready, init, serving
+from tools.local_cluster import wait_until
+
+TOOK_UP = "took up its new credentials"
+
+
+class Deployment:
+    """Machines that have copies of their folders, as real ones do."""
+
+    def __init__(self, folder, port, running, tls):
+        self.site, self.machines, self.running = folder / "site", folder / "machines", running
+        init(self.site, port)
+        shutil.copytree(self.site / "machines", self.machines)
+        self.cluster = Cluster(self.site)
+        self.flags = ["--tls", "true"] if tls else []
+        if tls:
+            self.cluster.file.write_text(
+                self.cluster.file.read_text().replace('"etcd": [', '"tls": true, "etcd": [', 1))
+        self.configs = {config.stem: config for config in self.machines.glob("*/*.toml")}
+        self.nodes = {}
+        for name in self.configs:
+            self.start(name)
+        wait_until(lambda: all_ready(self.cluster))
+
+    def start(self, name, *flags):
+        log = self.running.enter_context(self.configs[name].with_suffix(".log").open("a"))
+        flags = [] if name.startswith("etcd") else [*self.flags, *flags]
+        self.nodes[name] = self.running.enter_context(
+            serving(self.configs[name], *flags, stderr=log))
+
+    def restart(self, name, *flags):
+        self.nodes[name].terminate()
+        self.nodes[name].wait()
+        self.start(name, *flags)
+
+    def said(self, name, words):
+        return self.configs[name].with_suffix(".log").read_text().count(words)
+
+    def copy_out(self, *machines):
+        for machine in machines or MACHINES:
+            nodes = [name for name, config in self.configs.items()
+                     if config.parent.name == machine and not name.startswith("etcd")]
+            before = {name: self.said(name, TOOK_UP) for name in nodes}
+            fresh = self.site / "machines" / machine / "credentials"
+            shutil.copytree(fresh, self.machines / machine / "credentials", dirs_exist_ok=True)
+            wait_until(lambda: all(self.said(name, TOOK_UP) > before[name] for name in nodes))
+
+    def restart_etcd(self):
+        for member in self.cluster.names("etcd"):
+            self.restart(member)
+            wait_until(lambda: [one["up"] and not one["alarms"]
+                                for one in self.cluster.json("status")["etcd"]] == [True] * 3)
+
+    def doctor(self):
+        return self.cluster.run("doctor", check=False).stdout
+
+
+@pytest.fixture
+def deploy(tmp_path, port):
+    with contextlib.ExitStack() as running:
+        yield lambda tls: Deployment(tmp_path, port, running, tls)
+
+
+@pytest.mark.parametrize("tls", [True, False])
+def test_the_authority_and_secret_are_replaced_and_no_step_comes_too_soon(deploy, tmp_path, tls):
+    fleet = deploy(tls)
+    cluster, rotate = fleet.cluster, ["credentials", "rotate", "--dir", fleet.site]
+    tenant = cluster.create("acme")
+    shutil.copytree(fleet.site, tmp_path / "leaked")
+
+    assert "Step 1 of 3" in neap(*rotate).stdout
+    fleet.copy_out(*MACHINES[:2])
+    assert "cut off etcd" in refusal(*rotate)
+    fleet.restart_etcd()
+    assert "host-2" in refusal(*rotate)
+    assert tenant.incr("count") == 1
+    fleet.copy_out(MACHINES[2])
+    fleet.restart_etcd()
+
+    assert "Step 2 of 3" in neap(*rotate).stdout
+    fleet.copy_out(MACHINES[0])
+    assert "cut off" in refusal(*rotate)
+    cluster.run("db", "purge", "acme", "--wait")
+    fleet.copy_out(*MACHINES[1:])
+
+    assert "Step 3 of 3" in neap(*rotate).stdout
+    fleet.copy_out()
+    fleet.restart_etcd()
+    assert tenant.incr("count") == 2
+    assert "no host answers" in Cluster(tmp_path / "leaked").run("status", check=False).stderr
+
+    fleet.restart("host-0")
+    wait_until(lambda: all_ready(cluster))
+    cluster.run("db", "move", "acme", "--to", "host-0")
+    assert cluster.redis("acme", "host-0").incr("count") == 3
+
+
+def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):
+    fleet = deploy(True)
+    assert "certificate" not in fleet.doctor()
+    neap("credentials", "renew", "--dir", fleet.site, "--valid-for", "20d")
+    fleet.copy_out(MACHINES[1])
+    assert "A certificate of host-1 ends" in fleet.doctor()
+
+    neap("credentials", "renew", "--dir", fleet.site)
+    half = f"{MACHINES[1]}/credentials/key.pem"
+    shutil.copy(fleet.site / "machines" / half, fleet.machines / half)
+    wait_until(lambda: "host-1 can't use its credentials" in fleet.doctor())
+    fleet.copy_out(MACHINES[1])
+    assert "certificate" not in fleet.doctor() and "credentials" not in fleet.doctor()
+
+
+def test_tenants_are_shown_the_operators_own_certificate_which_makes_no_member(deploy):
+    fleet = deploy(True)
+    fleet.restart("host-0", "--client-tls", "true")
+    host, keys = fleet.cluster.node("host-0"), fleet.machines / MACHINES[0] / "credentials"
+
+    def issue():
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "90",
+                        "-subj", "/CN=kv.example", "-addext", "subjectAltName=DNS:kv.example",
+                        "-keyout", keys / "tenants-key.pem", "-out", keys / "tenants-cert.pem"],
+                       check=True, capture_output=True)
+        return ssl.create_default_context(cafile=keys / "tenants-cert.pem")
+
+    def answer(context, address):
+        try:
+            with context.wrap_socket(socket.create_connection(split_address(address), 10),
+                                     server_hostname="kv.example") as link:
+                link.sendall(b"PING\r\n")
+                return link.recv(100).decode()
+        except OSError as error:
+            return str(error)
+
+    for _ in range(2):
+        tenant = issue()
+        wait_until(lambda: "NOAUTH" in answer(tenant, host["client"]))
+
+    tenant.check_hostname, tenant.verify_mode = False, ssl.CERT_NONE
+    tenant.load_cert_chain(keys / "tenants-cert.pem", keys / "tenants-key.pem")
+    assert "unknown ca" in answer(tenant, host["peer"])

@@ -1,0 +1,49 @@
+"""Receipts for erasures, as an auditor gets them."""
+
+import subprocess
+
+from harness import neap, refusal
+from test_serve import init
+
+
+def verify(receipt, authority, run=neap):
+    return run("receipt", "verify", receipt, "--ca", authority)
+
+
+def test_a_receipt_names_what_was_not_reached_and_is_checked_with_no_cluster(
+        cluster, tmp_path, port):
+    tenant, receipt = cluster.create("acme"), tmp_path / "receipt.txt"
+    tenant.set("secret", "x")
+    cluster.run("db", "clone", "acme", "staging")
+    cluster.run("db", "backup", "acme", "--to", tmp_path / "nightly")
+    tenant.delete("secret")
+    cluster.run("db", "purge", "acme", "--wait", "--receipt", receipt)
+    assert "exists" in cluster.run("db", "drop", "acme", "--yes", "--receipt", receipt,
+                                   check=False).stderr
+    assert tenant.ping() and "nightly" in cluster.neap("purges", "--json")
+    cluster.down()
+
+    written = receipt.read_text()
+    reached, _, unreached = verify(receipt, cluster.authority).stdout.partition("did not reach")
+    assert all(host in reached and host in written for host in cluster.names("host"))
+    assert "staging" in unreached and str(tmp_path / "nightly") in unreached
+    subprocess.run(["openssl", "cms", "-verify", "-in", receipt, "-CAfile", cluster.authority,
+                    "-purpose", "any"], check=True, capture_output=True)
+
+    receipt.write_text(written, encoding="utf-8-sig", newline="\r\n")
+    verify(receipt, cluster.authority)
+    init(tmp_path / "other", port)
+    assert "did not vouch" in verify(receipt, tmp_path / "other/credentials/ca.pem", refusal)
+    receipt.write_text(written.replace("staging", "nothing"))
+    assert "has been changed" in verify(receipt, cluster.authority, refusal)
+    receipt.write_text(written[:len(written) // 2])
+    assert "no whole signature" in verify(receipt, cluster.authority, refusal)
+
+
+def test_the_receipt_for_a_drop_names_a_host_that_is_away(cluster, tmp_path):
+    cluster.create("acme").set("secret", "x")
+    cluster.kill("host-2")
+    cluster.run("db", "drop", "acme", "--yes", "--receipt", tmp_path / "receipt.txt")
+    text = verify(tmp_path / "receipt.txt", cluster.authority).stdout
+    reached, _, unreached = text.partition("did not reach")
+    assert "host-0" in reached and "host-2" not in reached and "host-2 is away" in unreached
