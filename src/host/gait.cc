@@ -17,6 +17,8 @@ constexpr Duration kLeastPause = 50ms;
 constexpr Duration kMostPause = 150ms;
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kAskPause = 50ms;
+// After a slow answer. At the usual pace, a link that loses one packet in five often seems sound.
+constexpr Duration kDoubtfulAskPause = 15ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kWantedFor = 3s;
 constexpr std::size_t kMostPeers = 4;
@@ -127,7 +129,8 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
   while (Measuring()) {
     const std::shared_ptr<replication::Link> link = context_.links.To(name);
     const std::uint64_t carried_before = link->carried_bytes();
-    co_await io::Sleep(runtime, kAskPause);
+    const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag;
+    co_await io::Sleep(runtime, doubtful ? kDoubtfulAskPause : kAskPause);
     if (link->channel() == nullptr) {
       peer.said.reset();
       continue;
