@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import time
 import urllib.error
 
@@ -11,6 +12,8 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
 
 from harness import refusal
 from tenants import fill, in_background
@@ -122,3 +125,61 @@ def test_it_shows_a_skewed_fleet_through_a_power_loss(start_cluster, port, brows
         assert loaded and all(entry["name"].startswith(link) for entry in loaded)
         assert browser.get_log("browser") == []
     wait_until(lambda: "has stopped" in text(browser, "error"))
+
+
+def listed(browser):
+    return browser.execute_script(
+        "return [...document.querySelectorAll('#databases button')].map(one => one.textContent)")
+
+
+def test_every_database_of_a_dead_host_can_be_found_also_on_a_phone(start_cluster, port, browser):
+    cluster = start_cluster("--hosts", 4)
+    cluster.run("db", "create", *(f"t{number}" for number in range(48)))
+    affected = {one["name"] for one in cluster.json("db", "list") if "host-3" in one["replicas"]}
+    cluster.kill("host-3")
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 390, "height": 700, "deviceScaleFactor": 1, "mobile": True})
+    with dashboard(cluster, port) as link:
+        browser.get(link.removesuffix("/"))
+        wait_until(lambda: text(browser, "matches").startswith("1 to 20 of 48:"))
+        for menu, choice in (("state", "in trouble"), ("host", "host-3")):
+            Select(browser.find_element(By.ID, menu)).select_by_visible_text(choice)
+            wait_until(lambda: text(browser, "matches").startswith(f"1 to 20 of {len(affected)}:"))
+        browser.find_element(By.ID, "next").send_keys(Keys.ENTER)
+        wait_until(lambda: text(browser, "matches").startswith(f"21 to {len(affected)} "))
+        assert len(listed(browser)) == len(affected) - 20 and set(listed(browser)) < affected
+
+        browser.find_element(By.ID, "search").send_keys("t1", Keys.ENTER)
+        wait_until(lambda: text(browser, "why").split("\n")[0] == "t1")
+        wait_until(lambda: browser.execute_script("""
+            const box = document.getElementById("why").getBoundingClientRect();
+            return box.top >= 0 && box.top < innerHeight && box.right <= 390;"""))
+        assert browser.execute_script("""
+            const why = document.getElementById("why");
+            return why.scrollWidth <= why.clientWidth && document.body.scrollWidth <= 390;""")
+
+
+def test_it_keeps_the_focus_and_says_why_its_figures_are_old(start_cluster, port, browser):
+    cluster = start_cluster("--interval", "2s")
+    cluster.create("acme").set("key", "value")
+    cluster.run("pool", "pause")
+    with in_background(cluster, "dashboard", "--listen", f"127.0.0.1:{port}", "--json") as server:
+        browser.get(json.loads(server.stdout.readline())["url"])
+        wait_until(lambda: listed(browser))
+        browser.execute_script("document.querySelector('#databases button').focus()")
+        row = text(browser, "databases")
+        wait_until(lambda: text(browser, "databases") != row)
+        assert browser.switch_to.active_element.text == "acme"
+        wait_until(lambda: (plotted(browser, "lateness")["overdue now"] or 0) > 0)
+
+        server.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: "does not answer" in text(browser, "error"))
+            assert browser.execute_script("""
+                scrollTo(0, document.body.scrollHeight);
+                return document.getElementById("error").getBoundingClientRect().top >= 0;""")
+        finally:
+            server.send_signal(signal.SIGCONT)
+        wait_until(lambda: not text(browser, "error"))
+        browser.set_network_conditions(offline=True, latency=0, throughput=0)
+        wait_until(lambda: "this browser is offline" in text(browser, "error"))

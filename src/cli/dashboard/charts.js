@@ -1,5 +1,5 @@
 // The charts. Their time axes count intervals from now.
-import { SIZES, count, duration, fromNow, percent, size, unitFor } from "./units.js";
+import { SIZES, count, duration, fromNow, percent, roundDuration, roundStep, size, unitFor } from "./units.js";
 
 const PAST_INTERVALS = 4;
 const color = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
@@ -21,7 +21,7 @@ function draw(id, note, { type, data, options }) {
 }
 
 function overTime(interval, until, format, y) {
-  const label = (x) => (x === 0 ? "now" : `${x < 0 ? "−" : "+"}${duration(Math.abs(x) * interval)}`);
+  const label = (x) => (x === 0 ? "now" : `${x < 0 ? "−" : "+"}${roundDuration(Math.abs(x) * interval)}`);
   return {
     interaction: { mode: "nearest", axis: "x", intersect: false },
     scales: {
@@ -46,7 +46,8 @@ function drawDemand({ status, past, forecast }) {
   const peak = Math.max(...past.demand, ...forecast.demand) / bin;
   // A pool far above the demand would leave nothing of it to see.
   const showPool = capacity !== null && capacity < 5 * Math.max(peak, load);
-  const [, unit] = unitFor(SIZES, Math.max(peak, load));
+  // With room for the top tick, which would otherwise read 1000KiB/s.
+  const [unitName, unit] = unitFor(SIZES, 2 * Math.max(peak, load, showPool ? capacity : 0));
 
   const area = (label, { start, demand }, shade) => ({
     label, backgroundColor: color(shade), borderWidth: 0, fill: true, stepped: true, order: 1, pointStyle: "rect",
@@ -64,7 +65,7 @@ function drawDemand({ status, past, forecast }) {
   if (forecast.bytes > 0) notes.push(`The coming peak is ${forecast.peak_over_average.toFixed(2)}× the average.`);
   if (!showPool && capacity !== null) notes.push(`The pool's ${size(capacity)}/s is off the scale.`);
   if (past.missing_hosts.length > 0) notes.push(`Hosts left out: ${count(past.missing_hosts.length)}.`);
-  const options = overTime(interval, 1, (rate) => `${size(rate * unit)}/s`);
+  const options = overTime(interval, 1, (rate) => `${Number(rate.toPrecision(3))}${unitName}/s`);
   draw("demand", notes.join(" "), { type: "line", data: { datasets }, options });
 }
 
@@ -89,24 +90,29 @@ function drawPhases({ forecast }) {
     },
     plugins: { tooltip: { callbacks: { label: (item) => `${item.dataset.label}: ${item.parsed.r.toFixed(2)}× even` } } },
   };
-  draw("phases", null, { type: "radar", data: { labels: spokes.map((i) => String(i / SPOKES)), datasets }, options });
+  draw("phases", null, { type: "radar", data: { labels: spokes.map((i) => percent(i / SPOKES)), datasets }, options });
 }
 
 function drawSteps({ status, past, forecast }) {
   const interval = forecast.interval_s;
   const last = past.steps.slice(-Math.round(interval / past.step_s));
   const lately = (text) => (last.some((step) => step.rewrites > 0) ? `${text} in the last ${duration(interval)}.` : `No rewrite finished in the last ${duration(interval)}.`);
-  const bars = (id, field, shade, format, y, note) => {
+  const bars = (id, field, shade, format, y, note, more = []) => {
     const data = past.steps.map((step, i) => ({ x: (past.start + (i + 0.5) * past.step_s - status.time) / interval, y: step[field] }));
-    const datasets = [{ label: id, data, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85 }];
-    draw(id, lately(note), { type: "bar", data: { datasets }, options: overTime(interval, 0, format, y) });
+    const datasets = [{ label: id, data, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85 }, ...more];
+    draw(id, note, { type: "bar", data: { datasets }, options: overTime(interval, 0, format, y) });
   };
   const waste = sum(last.map((step) => step.waste * step.bytes)) / (sum(last.map((step) => step.bytes)) || 1);
-  bars("waste", "waste", "past", percent, { suggestedMax: 0.02 }, `Rewrites came ${percent(waste)} of an interval early`);
-  bars("lateness", "lateness_s", "warning", duration, { suggestedMax: interval / 20 },
-       `The latest was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`);
+  bars("waste", "waste", "past", percent, { suggestedMax: 0.02 }, lately(`Rewrites came ${percent(waste)} of an interval early`));
+  // A rewrite that is still waiting is in no step.
+  const overdue = status.purge.most_late_s;
+  const waiting = { type: "line", label: "overdue now", data: overdue > 0 ? [{ x: 0, y: overdue }] : [], pointRadius: 5, clip: false, backgroundColor: color("problem") };
+  const stepSize = roundStep(Math.max(interval / 20, overdue, ...past.steps.map((step) => step.lateness_s)) / 4);
+  bars("lateness", "lateness_s", "warning", roundDuration, { suggestedMax: interval / 20, ticks: { stepSize } },
+       lately(`The latest was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`) +
+       (overdue > 0 ? ` A purge that is still waiting is ${duration(overdue)} overdue.` : ""), [waiting]);
   bars("refusals", "refusals", "problem", count, { suggestedMax: 4, ticks: { precision: 0 } },
-       `${count(sum(last.map((step) => step.refusals)))} retries for ${count(sum(last.map((step) => step.rewrites)))} rewrites`);
+       lately(`${count(sum(last.map((step) => step.refusals)))} retries for ${count(sum(last.map((step) => step.rewrites)))} rewrites`));
 }
 
 export function drawCharts(fleet) {

@@ -5,9 +5,11 @@
 // is never sent to another port of the same machine.
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <span>
 
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
@@ -24,7 +26,7 @@ namespace {
 using admin::DatabaseView;
 
 constexpr std::size_t kTokenBytes = 16;
-constexpr std::size_t kMostListed = 12;
+constexpr std::size_t kListedOnAPage = 20;
 // However many pages are open, the fleet is left alone for four fifths of the time.
 constexpr int kRestPerLook = 4;
 constexpr Duration kLeastRest = 1s;
@@ -86,18 +88,23 @@ State StateOf(const DatabaseView& view) {
   return purge == insight::Purge::kCatchingUp ? State::kCatchingUp : State::kServing;
 }
 
+using Query = std::map<std::string, std::string>;
+
 class Dashboard {
  public:
   Dashboard(admin::Cluster& cluster, std::string root)
       : cluster_(cluster), root_(std::move(root)) {}
 
   Task<os::HttpResponse> Answer(os::HttpRequest request) {
-    const bool allowed = request.path.size() >= root_.size() &&
-                         CRYPTO_memcmp(request.path.data(), root_.data(), root_.size()) == 0;
+    const std::string path = request.path + "/";
+    const bool allowed =
+        path.size() >= root_.size() && CRYPTO_memcmp(path.data(), root_.data(), root_.size()) == 0;
     if (!allowed)
       co_return {.status = 403, .body = "Open the link that `neap dashboard` printed.\n"};
+    // The page names its files relative to that last slash.
+    if (path == root_) co_return {.status = 307, .headers = {{"Location", root_}}};
     os::HttpResponse response =
-        co_await Route(request.path.substr(root_.size()), request.query["name"]);
+        co_await Route(request.path.substr(root_.size()), std::move(request.query));
     response.headers = {
         {"Cache-Control", "no-store"},
         {"Referrer-Policy", "no-referrer"},
@@ -106,7 +113,7 @@ class Dashboard {
   }
 
  private:
-  Task<os::HttpResponse> Route(std::string path, std::string name) {
+  Task<os::HttpResponse> Route(std::string path, Query query) {
     for (const dashboard::File& file : dashboard::Files()) {
       if (file.path == path)
         co_return {.content_type = std::string(file.type), .body = std::string(file.text)};
@@ -116,7 +123,7 @@ class Dashboard {
     // A search is answered from the last look, so that typing never waits for the fleet.
     if (path == "fleet" || !looked_) co_await Look();
     if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
-    co_return AsResponse(path == "search" ? Search(name) : Why(name));
+    co_return AsResponse(path == "search" ? Search(query) : Why(query["name"]));
   }
 
   Task<> Look() {
@@ -146,19 +153,32 @@ class Dashboard {
   }
 
   // An exact match comes first, then those in trouble, then the largest.
-  [[nodiscard]] Result<Json> Search(const std::string& text) const {
-    const std::string part = absl::AsciiStrToLower(text);
+  [[nodiscard]] Result<Json> Search(Query& query) const {
+    const std::string part = absl::AsciiStrToLower(query["name"]);
+    const std::string& host = query["host"];
+    const auto in_state = [&wanted = query["state"]](State state) {
+      return wanted.empty() || wanted == kStateNames.at(static_cast<std::size_t>(state)) ||
+             (wanted == "in trouble" && state != State::kServing);
+    };
     std::vector<std::tuple<bool, State, std::int64_t, const DatabaseView*>> matches;
     for (const DatabaseView& view : survey_.databases) {
       const std::string name = absl::AsciiStrToLower(view.record.name);
       if (view.record.dropped || name.find(part) == std::string::npos) continue;
-      matches.emplace_back(name != part, StateOf(view), -static_cast<std::int64_t>(view.Bytes()),
-                           &view);
+      const State state = StateOf(view);
+      if (!in_state(state) || (!host.empty() && !Holds(view.record, host))) continue;
+      matches.emplace_back(name != part, state, -static_cast<std::int64_t>(view.Bytes()), &view);
     }
-    Json json = {{"matches", matches.size()}, {"databases", Json::array()}};
     std::ranges::sort(matches);
-    matches.resize(std::min(matches.size(), kMostListed));
-    for (const auto& [inexact, state, order, view] : matches) {
+    const std::size_t last_page = (std::max<std::size_t>(matches.size(), 1) - 1) / kListedOnAPage;
+    std::size_t page = 0;
+    page = absl::SimpleAtoi(query["page"], &page) ? std::min(page, last_page) : 0;
+    const std::size_t first = page * kListedOnAPage;
+    Json json = {{"matches", matches.size()},
+                 {"page", page},
+                 {"first", first},
+                 {"databases", Json::array()}};
+    for (const auto& [inexact, state, order, view] :
+         std::span(matches).subspan(first, std::min(kListedOnAPage, matches.size() - first))) {
       const purge::Account account = view->Account();
       json["databases"].push_back(
           {{"name", view->record.name},

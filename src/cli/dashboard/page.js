@@ -1,8 +1,12 @@
-// Fills in the page and keeps it current. Whatever comes from the fleet becomes text, never markup.
+// Fills in the page and keeps it current.
 import { drawCharts } from "./charts.js";
+import { element, fill, rows } from "./elements.js";
 import { count, duration, fromNow, percent, size } from "./units.js";
 
 const REFRESH_MS = 2000;
+// A server that takes longer is called silent, and in the end asked again.
+const SILENCE_MS = 8000;
+const GIVE_UP_MS = 60000;
 const TONES = {
   serving: "ok", up: "ok", kept: "ok",
   degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning",
@@ -11,30 +15,18 @@ const TONES = {
 
 const byId = (id) => document.getElementById(id);
 let chosen = null;  // The database being explained.
-
-function element(tag, properties, ...children) {
-  const made = Object.assign(document.createElement(tag), properties);
-  made.append(...children);
-  return made;
-}
+let page = 0;
 
 const known = (figure, format) => (figure === null ? "unknown" : format(figure));
 const badge = (state) => element("span", { className: `state ${TONES[state]}` }, state);
 
-function rows(heading, body) {
-  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
-  return [row("th", heading), ...body.map((cells) => row("td", cells))];
-}
-
-// Leaves alone what has not changed, so that it keeps the focus and the selection.
-function fill(parent, children) {
-  const same = children.length === parent.children.length && children.every((child, i) => child.isEqualNode(parent.children[i]));
-  if (!same) parent.replaceChildren(...children);
-}
-
-async function get(path, name = "") {
-  const response = await fetch(`${path}?${new URLSearchParams({ name })}`).catch(() => null);
-  if (!response || response.status === 403) throw new Error("`neap dashboard` has stopped; run it again for a new link");
+async function get(path, query = {}) {
+  const signal = AbortSignal.timeout(GIVE_UP_MS);
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, { signal }).catch(() => {
+    if (signal.aborted) throw new Error("`neap dashboard` does not answer");
+    throw new Error(navigator.onLine ? "`neap dashboard` has stopped, or the way to it is cut" : "this browser is offline");
+  });
+  if (response.status === 403) throw new Error("`neap dashboard` has been started again; open its new link");
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;
@@ -74,38 +66,65 @@ function showHosts(hosts) {
   byId("hosts-note").textContent = `${count(hosts.length)} in all; any that are down come first.`;
   fill(byId("hosts"), rows(["Host", "State", "Zone", "Leads", "Holds", "Disk used", "fsync", "Up for"], hosts.sort(order).map((host) =>
     [host.name, badge(!host.up ? "down" : host.draining ? "draining" : "up"), host.zone || "–", ...(host.up ? figures(host) : Array(5).fill("–"))])));
+  const option = (value, label) => element("option", { value, data: { key: value } }, label);
+  const picked = byId("host").value;
+  fill(byId("host"), [option("", "On any host"), ...hosts.map((host) => option(host.name, host.name))]);
+  byId("host").value = hosts.some((host) => host.name === picked) ? picked : "";
 }
 
 async function showWhy() {
   const name = chosen;
   byId("why").hidden = name === null;
   if (name === null) return;
-  const why = await get("why", name).catch((error) => ({ findings: [{ severity: "problem", what: error.message, remedy: "", names: [] }], families: [] }));
+  const why = await get("why", { name }).catch((error) => ({ findings: [{ severity: "problem", what: error.message, remedy: "", names: [] }], families: [] }));
   if (name !== chosen) return;
   const families = why.families.map((family) =>
     [family.name, size(family.bytes), family.phase.toFixed(3), family.next_rewrite ? fromNow(family.next_rewrite - why.time) : "–", family.why]);
   fill(byId("why"), [
-    element("div", { className: "heading" }, element("h3", {}, name), element("button", { onclick: () => choose(null) }, "Close")),
+    element("div", { className: "heading" }, element("h3", {}, name), element("button", {}, "Close")),
     element("ul", { className: "findings" }, ...findingItems(why.findings)),
     element("table", { hidden: families.length === 0 }, ...rows(["Family", "Size", "Phase", "Next rewrite", "Why then"], families)),
   ]);
 }
 
-function choose(name) {
+async function choose(name) {
   chosen = name;
-  showWhy();
+  await showWhy();
+  if (name === null) return;
+  byId("why").focus({ preventScroll: true });
+  byId("why").scrollIntoView({ block: "nearest" });
 }
 
+const filters = () => ({ name: byId("search").value.trim(), state: byId("state").value, host: byId("host").value, page });
+
 async function showDatabases() {
-  const text = byId("search").value;
-  const { matches, databases } = await get("search", text.trim());
-  if (text !== byId("search").value) return;
-  byId("matches").textContent = matches === 0 ? `No database's name contains “${text}”.`
-    : `${count(databases.length)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
+  const asked = filters();
+  const found = await get("search", asked);
+  if (JSON.stringify(asked) !== JSON.stringify(filters())) return;
+  const { matches, first, databases } = found;
+  const last = first + databases.length;
+  page = found.page;
+  byId("previous").disabled = first === 0;
+  byId("next").disabled = last === matches;
+  byId("matches").textContent = matches === 0 ? `No database matches${asked.name && ` “${asked.name}”`}.`
+    : `${matches > databases.length ? `${count(first + 1)} to ` : ""}${count(last)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
   fill(byId("databases"), rows(["Database", "State", "Primary", "Size", "Purged through"], databases.map((database) => [
-    element("button", { onclick: () => choose(database.name) }, database.name),
+    element("button", {}, database.name),
     badge(database.state), database.primary, known(database.bytes, size), known(database.purge_age_s, (age) => fromNow(-age)),
   ])));
+}
+
+function turnTo(number) {
+  page = number;
+  showDatabases().catch(showError);
+}
+
+async function openMatch() {
+  const { name } = filters();
+  const { matches, databases } = await get("search", { name });
+  const same = (database) => database.name.toLowerCase() === name.toLowerCase();
+  const match = databases.find((database) => database.name === name) ?? databases.find((database) => matches === 1 || same(database));
+  if (match) await choose(match.name);
 }
 
 // Old figures must not pass for current ones.
@@ -124,8 +143,15 @@ async function refresh() {
   byId("updated").textContent = `As of ${new Date(1000 * fleet.status.time).toLocaleString()}`;
 }
 
-byId("search").addEventListener("input", () => showDatabases().catch(showError));
+for (const id of ["search", "state", "host"]) byId(id).addEventListener("input", () => turnTo(0));
+byId("search").addEventListener("keydown", ({ key }) => key === "Enter" && openMatch().catch(showError));
+byId("previous").addEventListener("click", () => turnTo(page - 1));
+byId("next").addEventListener("click", () => turnTo(page + 1));
+byId("databases").addEventListener("click", ({ target }) => target.matches("button") && choose(target.textContent));
+byId("why").addEventListener("click", ({ target }) => target.matches("button") && choose(null));
 for (;;) {
+  const silence = setTimeout(() => showError(new Error("`neap dashboard` does not answer")), SILENCE_MS);
   if (!document.hidden) await refresh().then(() => showError(null), showError);
+  clearTimeout(silence);
   await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
 }

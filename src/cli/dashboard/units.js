@@ -12,6 +12,18 @@ function inUnits(units, value) {
   return value === 0 ? "0" : brief(value / unit) + name;
 }
 
+// For an axis, where "1m40s" reads better than "1.67m".
+export function roundDuration(seconds) {
+  const [name, unit] = unitFor(DURATIONS, seconds);
+  const whole = Math.floor(seconds / unit + 1e-9);
+  const rest = seconds - whole * unit;
+  return unit < 60 || rest < 0.5 ? duration(seconds) : whole + name + duration(rest);
+}
+
+const ROUND_SECONDS = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 10800, 21600, 43200];
+// A step between ticks that is at least so long.
+export const roundStep = (seconds) => ROUND_SECONDS.find((step) => step >= seconds) ?? 86400 * Math.ceil(seconds / 86400);
+
 export const size = (bytes) => inUnits(SIZES, bytes);
 export const duration = (seconds) => inUnits(DURATIONS, seconds);
 export const percent = (share) => `${brief(100 * share)}%`;
