@@ -1,7 +1,9 @@
 """Seeded random commands get the same replies from Neap as from redis-server."""
 
 import random
+import re
 import time
+from datetime import datetime
 
 import pytest
 
@@ -184,6 +186,14 @@ def test_replies_match_through_every_host(shared_cluster, redis_server, seed, pr
     pairs[0].check_everything()
 
 
+def wait_out_probation(cluster):
+    """Its end changes the primary, and then a WATCH of an absent key aborts, as the manual says."""
+    ends = [datetime.fromisoformat(at).timestamp() + int(seconds) for host in cluster.names("host")
+            for at, seconds in re.findall(r'"time":"(.*?)".* lead for (\d+) s', cluster.log(host))]
+    time.sleep(max(0, max(ends, default=0) + 1 - time.time()))
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+
+
 def test_replies_match_across_flushes_rewrites_splits_and_restarts(start_cluster, redis_server):
     cluster = start_cluster("--interval", "2s", "--slice-size", "64KiB")
     cluster.create("acme", "--families", "a,b,c")
@@ -203,6 +213,7 @@ def test_replies_match_across_flushes_rewrites_splits_and_restarts(start_cluster
         most_slices = max(most_slices, *(family["slices"] for family in families))
         pairs[1].check_everything()
         cluster.restart(*victims)
+        wait_out_probation(cluster)
     assert most_slices > 2
 
 
