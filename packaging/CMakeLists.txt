@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 install(TARGETS neap)
 install(FILES neap.bash RENAME neap DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES ../README.md ../LICENSE ../CHANGELOG.md TYPE DOC OPTIONAL)
-install(DIRECTORY ../docs examples prometheus TYPE DOC)
+install(DIRECTORY ../docs ../examples examples prometheus TYPE DOC)
 # The dashboard has Chart.js in it.
 install(FILES /usr/share/doc/libjs-chart.js/copyright RENAME LICENSE.chart.js TYPE DOC OPTIONAL)
 

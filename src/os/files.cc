@@ -57,7 +57,11 @@ Result<> CreatePrivateFolder(const fs::path& path) {
     return Refused("create the folder", folder.native());
   }
   // Even if it exists: whoever made it may have died before syncing.
-  return SyncFolder(parent);
+  if (access(parent.c_str(), R_OK) == 0) return SyncFolder(parent);
+  // A parent that may only be passed through can't be opened, but its file system can be synced.
+  const Descriptor own(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!own || syncfs(own.get()) != 0) return Refused("sync the folder", folder.native());
+  return {};
 }
 
 Result<> PrepareDataFolder(const fs::path& path) {

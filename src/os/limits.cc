@@ -1,14 +1,13 @@
 #include "os/limits.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 
-#include "os/files.h"
+#include "os/cgroup.h"
+#include "os/descriptor.h"
 
 namespace neap::os {
 
@@ -29,12 +28,7 @@ std::uint64_t OpenFileLimit() { return sysconf(_SC_OPEN_MAX); }
 
 std::uint64_t MemoryBytes() {
   const std::uint64_t machine = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  // The last line is "0::/path" under cgroup v2.
-  std::string group = ReadFile("/proc/self/cgroup").value_or("");
-  absl::StripAsciiWhitespace(&group);
-  const std::string path = "/sys/fs/cgroup" + group.substr(group.rfind(':') + 1) + "/memory.max";
-  std::uint64_t limit = 0;
-  return absl::SimpleAtoi(ReadFile(path).value_or(""), &limit) ? std::min(machine, limit) : machine;
+  return std::min(machine, ReadCgroupLimits().memory_bytes);
 }
 
 // The flag stops dumps to a pipe, which ignore the limit. The limit stops those that a machine with

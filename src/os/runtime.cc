@@ -6,6 +6,7 @@
 #include <sys/timerfd.h>
 
 #include "base/check.h"
+#include "os/cgroup.h"
 
 namespace neap::os {
 namespace {
@@ -39,7 +40,8 @@ std::uint64_t Seed() {
 std::size_t CoreCount() {
   cpu_set_t allowed;
   NEAP_CHECK(sched_getaffinity(0, sizeof(allowed), &allowed) == 0);
-  return CPU_COUNT(&allowed);
+  static const std::uint64_t quota = ReadCgroupLimits().cores;
+  return std::min<std::uint64_t>(CPU_COUNT(&allowed), quota);
 }
 
 Result<Runtime::Descriptors> Runtime::Descriptors::Open() {

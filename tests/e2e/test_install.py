@@ -56,7 +56,8 @@ def test_the_package_has_its_files_and_dependencies(tmp_path):
     [package] = tmp_path.glob("neap_*.deb")
     files = output("dpkg-deb", "--contents", package)
     for path in ("bin/neap", "lib/systemd/system/neap-host@.service", "share/man/man1/neap.1",
-                 "share/doc/neap/examples/host.toml", "share/doc/neap/LICENSE",
+                 "share/doc/neap/examples/host.toml", "share/doc/neap/examples/harbor.json",
+                 "share/doc/neap/LICENSE",
                  "share/doc/neap/README.md", "share/doc/neap/docs/commands.md"):
         assert f"./usr/{path}" in files
     assert "libssl3" in output("dpkg-deb", "--field", package, "Depends")

@@ -1,5 +1,6 @@
 #include "cli/operate/receipt.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>

@@ -1,4 +1,6 @@
 // cli/serve/credentials.cc: `neap credentials`, which replaces them while the cluster runs.
+#include <fmt/format.h>
+
 #include <array>
 
 #include "admin/survey.h"
