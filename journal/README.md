@@ -61,6 +61,7 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [Operators' commands](operations.md) | A command stores its wish, and then only watches | Any command can be killed and run again |
+| [Rotation](rotation.md) | Try the next credentials on every node before handing them out | A new authority with no outage |
 | [Formats](formats.md) | One number for the cluster's formats, raised by the operator | Nodes upgrade one at a time, and can go back until then |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
@@ -71,6 +72,7 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [The simulation](simulation.md) | Simulate beneath the logic that ships | Whole clusters' lives by the hundred thousand, each replayable |
+| [Long sweeps](long-sweeps.md) | Trace every failing seed to its cause | Six faults in reports and repair that 100 seeds never met |
 | [The checker](linearizability-checker.md) | One search for every kind of key | 180,000 operations checked in a second |
 | [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |

@@ -374,7 +374,7 @@ claims of purging even after its host has started, though the promise no longer 
 | 200488 | A primary's folder was emptied, and then every replica restarted. Each log ended in an edit whose file nobody had, so the database waited for an operator | fixed in e4b0c66: two in-sync replicas that lack the file show that the edit never committed |
 | 200995 | A key expired late after a failover, so `purged_through` claimed too much | not seen in 8,000 seeds since 68f3984, which repeats a late heartbeat |
 | 208473, 210033 | etcd was emptied during or just after a drop, and the name was used again. The catalog never got the old database back, and the simulated operator waits for that | open. It looks like a replica that is set aside, as documented, which that operator never drops. No tenant's data is involved |
-| 211197 | `host drain` went ahead while another host's `undrain` was under way, which left two hosts open of the three needed | open. No data was lost |
+| 211197 | `host drain` went ahead while another host's `undrain` was under way, which left two hosts open of the three needed | [fixed](long-sweeps.md). No data was lost |
 
 Three other seeds ended with the checker giving up. In the one that was run again, it had tried a write before a slow read, and found
 out too late to back up. It now tries reads first, and that history is linearizable.

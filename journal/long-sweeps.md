@@ -1,0 +1,14 @@
+# What tens of thousands of seeds found
+
+CI runs 100 seeds. In 11,000 new ones 7 failed, and after those fixes 2 in the next 20,000. None lost data or gave a wrong answer.
+
+| the check that failed | cause | fix |
+| --- | --- | --- |
+| drains left too few hosts | A drain was granted under one key, and marked under another. An `undrain` withdrew the grant of a drain that was still on its way. The first guess, a swap that found an old value come back, was wrong | the directory's edition guards the one swap, and the grants are gone |
+| `host remove` made no progress | A ping that was under way when its host was removed counted that host as silent for ever. With one more down, "most hosts are silent" stopped all repair | ignore the answer |
+| a cluster of two copies wanted three | etcd was emptied and every host restarted, so the settings fell back to the defaults. The manual had this as a caveat | a host keeps them in its copy of the directory |
+| a late purge went unreported | Lateness used the earliest clock, which is right for claims and wrong for lateness. The one live host's was a year slow | lateness goes by the second latest clock, and two that disagree are a doubt |
+| refused writes went unreported | A full disk had room for a third of a second between two files, and `status` asked just then | it stays low until it has room worth taking |
+| `status` called an emptied catalog whole | Every host was down too, so none could contradict it | it counts the hosts that the cluster file names |
+| the catalog lacked a database | The simulated operator never dropped a replica that was set aside | it does, as the manual says |
+| `doctor` blamed a sound disk, twice | Its files had been removed under a host that could not put them back. `doctor` was right | the check knows of that fault |
