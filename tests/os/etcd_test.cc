@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "os/files.h"
 #include "os/process.h"
 #include "tests/os/fixture.h"
 
@@ -266,9 +267,11 @@ TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
 
 TEST_F(EtcdTest, AnotherClustersCredentialsAreRefused) {
   StartCluster(1);
-  // It trusts our authority, so it is etcd that has to refuse.
+  // It trusts our authority too, so it is etcd that has to refuse.
   const fs::path other = CredentialsOf("other");
-  fs::copy(CredentialsOf("ours") / kAuthorityFile, other, fs::copy_options::overwrite_existing);
+  Must(WritePrivateFile(other / kAuthorityFile,
+                        Must(ReadFile(other / kAuthorityFile)) +
+                            Must(ReadFile(CredentialsOf("ours") / kAuthorityFile))));
   const auto stranger =
       Must(Environment::Open({.etcd = {"https://" + members[0].client}, .credentials = other}));
   EXPECT_THAT(stranger->runtime().Run(stranger->consensus().Get("a")),
