@@ -66,10 +66,7 @@ Result<std::shared_ptr<const Block>> Block::Decode(const Child& line, const Byte
   auto block = std::make_shared<Block>();
   if (style.loose()) {
     NEAP_LET(const std::string_view skeleton, VerifyLoose(line.extent, stored.view()));
-    block->form_ = Form::kLoose;
-    if (block->TakeSkeleton(line, skeleton) && block->DecodeValues(stored.view(), style)) {
-      return block;
-    }
+    if (block->TakeSkeleton<Form::kLoose>(line, skeleton, {stored.view(), &style})) return block;
   } else {
     NEAP_TRY(Verify(line.extent, stored.view()));
     if (block->Unpack(line, stored)) return block;
@@ -81,8 +78,7 @@ Result<std::shared_ptr<const Block>> Block::DecodeSkeleton(const Child& line,
                                                            std::string_view skeleton) {
   NEAP_TRY(Verify(line.extent, skeleton));
   auto block = std::make_shared<Block>();
-  block->form_ = Form::kSkeleton;
-  if (block->TakeSkeleton(line, skeleton)) return block;
+  if (block->TakeSkeleton<Form::kSkeleton>(line, skeleton, {})) return block;
   return Damaged("a malformed block", line.extent.offset);
 }
 
@@ -94,29 +90,16 @@ bool Block::Unpack(const Child& line, const Bytes& stored) {
   return Allocate(line.entries, totals, keys.raw_bytes) &&
          Decompress(keys.compression, keys.stored, {coded_keys_, keys.raw_bytes}) &&
          Decompress(values.compression, values.stored, {values_, values.raw_bytes}) &&
-         ExpandKeys<false>(line, totals, keys.raw_bytes);
+         Expand<Form::kPacked>(line, totals, keys.raw_bytes, {});
 }
 
-bool Block::TakeSkeleton(const Child& line, std::string_view skeleton) {
+template <Block::Form Into>
+bool Block::TakeSkeleton(const Child& line, std::string_view skeleton, LooseValues loose) {
+  form_ = Into;
   const std::optional<Totals> totals = Totals::TakeFrom(skeleton);
   if (!totals || !Allocate(line.entries, *totals, skeleton.size())) return false;
   skeleton.copy(coded_keys_, skeleton.size());
-  stored_offsets_ = std::make_unique_for_overwrite<std::uint32_t[]>(size_ + 1);  // NOLINT(*-arrays)
-  return ExpandKeys<true>(line, *totals, skeleton.size());
-}
-
-bool Block::DecodeValues(std::string_view stored, const Style& style) {
-  stored_offsets_.reset();
-  const Bytes entries(nullptr, stored);
-  Decoder decoder(entries);
-  for (std::size_t at = 0; at < size_; ++at) {
-    const CodedKey key = CodedKey::Take(decoder);
-    if (key.kind == EntryKind::kTombstone) continue;
-    if (!StoredValue::Take(decoder).Decode(style, {values_ + items_[at].value, key.value_bytes})) {
-      return false;
-    }
-  }
-  return true;
+  return Expand<Into>(line, *totals, skeleton.size(), loose);
 }
 
 bool Block::Allocate(std::size_t entries, const Totals& totals, std::size_t coded_bytes) {
@@ -131,14 +114,18 @@ bool Block::Allocate(std::size_t entries, const Totals& totals, std::size_t code
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)
   bytes_ = std::make_unique_for_overwrite<char[]>(bytes);        // NOLINT(*-c-arrays)
+  if (form_ == Form::kSkeleton) {
+    stored_offsets_ = std::make_unique_for_overwrite<std::uint32_t[]>(entries + 1);  // NOLINT
+  }
   keys_ = bytes_.get();
   coded_keys_ = keys_ + totals.whole_key_bytes + kMarginBytes;
   values_ = coded_keys_ + coded_bytes + kMarginBytes;
   return true;
 }
 
-template <bool IsSkeleton>
-bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t coded_bytes) {
+template <Block::Form Into>
+bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_bytes,
+                   LooseValues loose) {
   const Bytes column(nullptr, {coded_keys_, coded_bytes});
   Decoder decoder(column);
   char* const keys = keys_;
@@ -148,21 +135,28 @@ bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t code
   std::size_t key_end = 0;
   std::size_t value_end = 0;
   std::uint64_t left_out_bytes = 0;  // By the skeleton so far, less its digests.
+  const auto decoded_bytes = [&] { return coded_bytes - decoder.rest().size(); };
   const auto start_item = [&](std::size_t at) {
-    items[at] = {static_cast<std::uint32_t>(key_end),
-                 static_cast<std::uint32_t>(column.size() - decoder.rest().size()),
+    items[at] = {static_cast<std::uint32_t>(key_end), static_cast<std::uint32_t>(decoded_bytes()),
                  static_cast<std::uint32_t>(value_end), EntryKind::kValue, false};
-    if constexpr (IsSkeleton) stored_offsets_[at] = items[at].coded_key + left_out_bytes;
+    if constexpr (Into == Form::kSkeleton) stored_offsets_[at] = decoded_bytes() + left_out_bytes;
   };
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     start_item(at);
     const auto [shared, kind, expiry, value_bytes, typed, suffix] = CodedKey::Take(decoder);
-    value_end += value_bytes;
-    if (IsSkeleton && kind != EntryKind::kTombstone) {
-      left_out_bytes += std::uint64_t{Coding::Take(decoder).stored_bytes} - kDigestBytes;
+    if (Into != Form::kPacked && kind != EntryKind::kTombstone) {
+      const Coding coding = Coding::Take(decoder);
+      if constexpr (Into == Form::kLoose) {
+        // This skeleton was made from that block, so both sizes are in bounds.
+        const char* const stored = loose.block.data() + decoded_bytes() + left_out_bytes;
+        const StoredValue value{{stored, coding.stored_bytes}, coding.symbols};
+        if (!value.Decode(*loose.style, {values_ + value_end, value_bytes})) return false;
+      }
+      left_out_bytes += std::uint64_t{coding.stored_bytes} - kDigestBytes;
       decoder.TakeBytes(kDigestBytes);
     }
+    value_end += value_bytes;
 
     const std::size_t key_size = shared + suffix.size();
     if (decoder.failed() || shared > previous.size() || key_size > kMaxKeyBytes ||
@@ -179,7 +173,7 @@ bool Block::ExpandKeys(const Child& line, const Totals& totals, std::size_t code
   prefix_bytes_ = CommonPrefix(key(0), previous);
   return decoder.rest().empty() && value_end == totals.value_bytes && key(0) == line.first_key &&
          previous == line.last_key &&
-         (!IsSkeleton || coded_bytes + left_out_bytes == line.extent.size_bytes);
+         (Into == Form::kPacked || coded_bytes + left_out_bytes == line.extent.size_bytes);
 }
 
 Entry Block::entry(std::size_t at) const {

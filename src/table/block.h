@@ -68,12 +68,19 @@ class Block {
     bool typed;
   };
 
+  // Where the values are that a skeleton leaves out.
+  struct LooseValues {
+    std::string_view block;
+    const Style* style = nullptr;
+  };
+
   [[nodiscard]] bool Unpack(const Child& line, const Bytes& stored);
-  [[nodiscard]] bool TakeSkeleton(const Child& line, std::string_view skeleton);
-  [[nodiscard]] bool DecodeValues(std::string_view stored, const Style& style);
+  template <Form Into>
+  [[nodiscard]] bool TakeSkeleton(const Child& line, std::string_view skeleton, LooseValues loose);
   [[nodiscard]] bool Allocate(std::size_t entries, const Totals& totals, std::size_t coded_bytes);
-  template <bool IsSkeleton>
-  [[nodiscard]] bool ExpandKeys(const Child& line, const Totals& totals, std::size_t coded_bytes);
+  template <Form Into>
+  [[nodiscard]] bool Expand(const Child& line, const Totals& totals, std::size_t coded_bytes,
+                            LooseValues loose);
 
   Form form_ = Form::kPacked;
   std::size_t size_ = 0;

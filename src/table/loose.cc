@@ -1,8 +1,11 @@
 #include "table/loose.h"
 
+// A call into the shared library costs more than a short value's digest does.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 
-#include "table/filter.h"
 #include "table/keys.h"
 
 namespace neap::table {
@@ -16,18 +19,19 @@ constexpr std::size_t kShortValueBytes = 4 * kKiB;
 unsigned char* Unsigned(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
 
 // Both are XXH3-64. One is quicker to call, and the other has wider registers.
-void StoreDigest(char* to, std::string_view stored) {
+[[gnu::always_inline]] inline void StoreDigest(char* to, std::string_view stored) {
   constexpr std::size_t kShortInputBytes = 240;
-  boost::endian::store_little_u32(
-      Unsigned(to), stored.size() <= kShortInputBytes ? HashKey(stored) : Checksum(stored));
+  boost::endian::store_little_u32(Unsigned(to), stored.size() <= kShortInputBytes
+                                                    ? XXH3_64bits(stored.data(), stored.size())
+                                                    : Checksum(stored));
 }
 
 }  // namespace
 
 bool StoredValue::Decode(const Style& style, std::span<char> raw) const {
   if (symbols) return style.symbols && style.symbols->Decode(bytes, raw);
-  return Decompress(bytes.size() == raw.size() ? Compression::kNone : Compression::kLz4, bytes,
-                    raw);
+  if (bytes.size() == raw.size()) return Decompress(Compression::kNone, bytes, raw);
+  return SmallLz4::Decompress(bytes, raw);
 }
 
 std::optional<Totals> Totals::TakeFrom(std::string_view& skeleton) {
@@ -48,7 +52,8 @@ void AppendDigest(std::string& skeleton, std::string_view stored_value) {
 }
 
 std::optional<std::string_view> SkeletonOf(std::string_view block, SymbolTally* tally) {
-  thread_local std::string scratch(kMaxKeyColumnBytes + kDigestBytes + Totals::kBytes, '\0');
+  thread_local std::string scratch(kMaxKeyColumnBytes + kStrideBytes, '\0');
+  static_assert(kDigestBytes + Totals::kBytes <= kStrideBytes);
   char* const start = scratch.data();
   std::size_t size = 0;
   std::uint64_t key_bytes = 0;
@@ -62,7 +67,12 @@ std::optional<std::string_view> SkeletonOf(std::string_view block, SymbolTally* 
     const StoredValue value = has_value ? StoredValue::Take(decoder) : StoredValue{};
     const std::size_t head_bytes = entry.size() - decoder.rest().size() - value.bytes.size();
     if (decoder.failed() || size + head_bytes > kMaxKeyColumnBytes) return std::nullopt;
-    size += entry.copy(start + size, head_bytes);
+    if (head_bytes <= kStrideBytes && entry.size() >= kStrideBytes) {
+      std::memcpy(start + size, entry.data(), kStrideBytes);
+    } else {
+      entry.copy(start + size, head_bytes);
+    }
+    size += head_bytes;
     key_bytes += key.shared + key.suffix.size();
     if (!has_value) continue;
     StoreDigest(start + size, value.bytes);

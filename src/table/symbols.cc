@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 #include <map>
+#include <memory>
 #include <utility>
 
 namespace neap::table {
@@ -84,9 +85,9 @@ Symbols Symbols::Train(std::span<const std::string_view> values) {
   Symbols symbols;
   std::string scratch;
   for (int round = 0; round < kTrainingRounds; ++round) {
-    const SymbolCoder coder(symbols);
+    const auto coder = std::make_unique<SymbolCoder>(symbols);
     Uses uses(symbols);
-    for (const std::string_view value : values) uses.Add(coder.Code(value, scratch));
+    for (const std::string_view value : values) uses.Add(coder->Code(value, scratch));
     const std::map<std::string, std::size_t> gains = uses.Gains();
     std::vector<std::pair<std::size_t, std::string_view>> ranked;
     ranked.reserve(gains.size());
@@ -136,7 +137,6 @@ bool Symbols::Decode(std::string_view codes, std::span<char> raw) const {
 
 SymbolCoder::SymbolCoder(const Symbols& symbols) {
   buckets_.fill(Symbols::kEscape);
-  singles_.fill(Symbols::kEscape);
   SymbolSet codes = symbols.all();
   std::ranges::sort(codes, {}, [&](std::uint8_t code) { return symbols.text(code).size(); });
   for (const std::uint8_t code : codes) {
@@ -145,25 +145,30 @@ SymbolCoder::SymbolCoder(const Symbols& symbols) {
     candidate.size = text.size();
     std::memcpy(&candidate.text, text.data(), text.size());
     std::memset(&candidate.mask, 0xff, text.size());
-    if (text.size() == 1) {
-      singles_[static_cast<std::uint8_t>(text[0])] = code;
-    } else {
-      candidate.next = std::exchange(buckets_[Bucket(candidate.text)], code);
-    }
+    if (text.size() == 1) singles_[static_cast<std::uint8_t>(text[0])] = {code, 1};
+    if (text.size() > 2) candidate.next = std::exchange(buckets_[Bucket(candidate.text)], code);
+  }
+  for (auto* row = pairs_.begin(); row != pairs_.end();) row = std::ranges::copy(singles_, row).out;
+  for (const std::uint8_t code : codes) {
+    const Candidate& candidate = candidates_[code];
+    if (candidate.size == 2) pairs_[static_cast<std::uint16_t>(candidate.text)] = {code, 2};
   }
 }
 
 std::size_t SymbolCoder::Bucket(Wide text) {
-  return (static_cast<std::uint16_t>(text) * 2654435761U) >> 20;
+  return (static_cast<std::uint32_t>(text) * (2654435761U << 8)) >> 19;
 }
 
-std::uint8_t SymbolCoder::Longest(Wide text, std::size_t size) const {
+SymbolCoder::Match SymbolCoder::Longest(Wide text, std::size_t size) const {
   for (std::uint8_t code = buckets_[Bucket(text)]; code != Symbols::kEscape;) {
     const Candidate& candidate = candidates_[code];
-    if ((text & candidate.mask) == candidate.text && candidate.size <= size) return code;
+    if ((text & candidate.mask) == candidate.text && candidate.size <= size) return {code, candidate.size};
     code = candidate.next;
   }
-  return singles_[static_cast<std::uint8_t>(text)];
+  if (size == 1) [[unlikely]] {
+    return singles_[static_cast<std::uint8_t>(text)];
+  }
+  return pairs_[static_cast<std::uint16_t>(text)];
 }
 
 std::string_view SymbolCoder::Code(std::string_view raw, std::string& scratch) const {
@@ -175,19 +180,20 @@ std::string_view SymbolCoder::Code(std::string_view raw, std::string& scratch) c
   for (const char* const end = in + raw.size(); in < end;) {
     Wide text = 0;
     std::memcpy(&text, in, sizeof(text));
-    const std::uint8_t code = Longest(text, end - in);
-    *out++ = static_cast<char>(code);
-    if (code == Symbols::kEscape) *out++ = *in++;
-    in += candidates_[code].size;
+    const Match match = Longest(text, end - in);
+    out[0] = static_cast<char>(match.code);
+    out[1] = *in;
+    out += match.code == Symbols::kEscape ? 2 : 1;
+    in += match.size;
   }
   return {scratch.data(), out};
 }
 
 void SymbolTally::Add(std::string_view codes) {
-  for (std::size_t at = 0; at < codes.size(); ++at) {
-    const auto code = static_cast<std::uint8_t>(codes[at]);
-    used_[code] = true;
-    if (code == Symbols::kEscape) ++at;
+  while (!codes.empty()) {
+    const std::string_view plain = codes.substr(0, codes.find(static_cast<char>(Symbols::kEscape)));
+    for (const std::uint8_t code : plain) used_[code] = true;
+    codes.remove_prefix(std::min(plain.size() + 2, codes.size()));
   }
 }
 

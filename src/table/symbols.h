@@ -68,14 +68,23 @@ class SymbolCoder {
     std::uint8_t next = Symbols::kEscape;
   };
 
+  // A symbol, or else the escape, which stands for one byte.
+  struct Match {
+    std::uint8_t code = Symbols::kEscape;
+    std::uint8_t size = 1;
+  };
+
   [[nodiscard]] static std::size_t Bucket(Wide text);
-  // Of the first `size` bytes of `text`. It is the escape if none fits.
-  [[nodiscard]] std::uint8_t Longest(Wide text, std::size_t size) const;
+  // Of the first `size` bytes of `text`.
+  [[nodiscard]] Match Longest(Wide text, std::size_t size) const;
 
   std::array<Candidate, 256> candidates_{};
-  // Symbols of two bytes or more are chained, the longest first, by their first two.
-  std::array<std::uint8_t, 4096> buckets_{};
-  std::array<std::uint8_t, 256> singles_{};
+  // Symbols of three bytes or more are chained, the longest first, by their first three.
+  std::array<std::uint8_t, 8192> buckets_{};
+  // The longest of the rest for any two bytes. Ids and numbers are spelt with these, and a branch
+  // on their digits could not be predicted.
+  std::array<Match, 1 << 16> pairs_;
+  std::array<Match, 256> singles_;
 };
 
 // Notes which symbols coded values use.
