@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdint>
-#include <cstdlib>
 #include <mutex>
 #include <vector>
 
@@ -12,38 +12,37 @@
 namespace neap {
 namespace {
 
-constexpr std::size_t kMostSpares = 32;
-
-char* Allocate(std::size_t alignment, std::size_t size_bytes) {
-  void* const memory = std::aligned_alloc(alignment, (size_bytes / alignment + 1) * alignment);
-  NEAP_CHECK(memory != nullptr);
-  return static_cast<char*>(memory);
-}
+constexpr std::size_t kMostSpares = 16;
 
 class HugePages {
  public:
   char* Take() {
-    {
-      const std::scoped_lock lock(mutex_);
-      ++taken_;
-      if (!spares_.empty()) {
-        char* const page = spares_.back();
-        spares_.pop_back();
-        return page;
-      }
+    std::unique_lock lock(mutex_);
+    if (spares_.empty()) {
+      lock.unlock();
+      return Map();
     }
-    return Map();
+    char* const page = spares_.back();
+    spares_.pop_back();
+    unused_ = std::min(unused_, spares_.size());
+    return page;
   }
 
   void Return(char* page) {
-    std::vector<char*> unwanted;
-    {
-      const std::scoped_lock lock(mutex_);
-      (spares_.size() < kMostSpares ? spares_ : unwanted).push_back(page);
-      if (--taken_ == 0) unwanted.insert(unwanted.end(), spares_.begin(), spares_.end());
-      if (taken_ == 0) spares_.clear();
-    }
-    for (char* const one : unwanted) munmap(one, kHugePageBytes);
+    std::unique_lock lock(mutex_);
+    if (spares_.size() < kMostSpares) return spares_.push_back(page);
+    lock.unlock();
+    munmap(page, kHugePageBytes);
+  }
+
+  void ReleaseUnused() {
+    std::unique_lock lock(mutex_);
+    const auto end = spares_.begin() + static_cast<std::ptrdiff_t>(unused_);
+    const std::vector<char*> unwanted(spares_.begin(), end);
+    spares_.erase(spares_.begin(), end);
+    unused_ = spares_.size();
+    lock.unlock();
+    for (char* const page : unwanted) munmap(page, kHugePageBytes);
   }
 
  private:
@@ -61,19 +60,27 @@ class HugePages {
   }
 
   std::mutex mutex_;
-  std::size_t taken_ = 0;
   std::vector<char*> spares_;
+  std::size_t unused_ = 0;  // So many at the front have lain there since the last release.
 };
+
+// Never destroyed, since a thread may return a page while the process exits.
+HugePages& Pool() {
+  static auto* const pages = new HugePages;
+  return *pages;
+}
 
 }  // namespace
 
 std::shared_ptr<char> AllocatePages(std::size_t size_bytes) {
-  if (size_bytes <= kHugePageBytes / 4 || size_bytes > kHugePageBytes) {
-    return {Allocate(kPageBytes, size_bytes), std::free};
+  if (size_bytes > kHugePageBytes / 4 && size_bytes <= kHugePageBytes) {
+    return {Pool().Take(), [](char* page) { Pool().Return(page); }};
   }
-  // Never destroyed, since a thread may return a page while the process exits.
-  static auto* const pages = new HugePages;
-  return {pages->Take(), [](char* page) { pages->Return(page); }};
+  auto block = std::make_shared_for_overwrite<char[]>(size_bytes + kPageBytes);  // NOLINT(*-arrays)
+  char* const start = block.get() + (-reinterpret_cast<std::uintptr_t>(block.get()) % kPageBytes);
+  return {std::move(block), start};
 }
+
+void ReleaseUnusedPages() { Pool().ReleaseUnused(); }
 
 }  // namespace neap

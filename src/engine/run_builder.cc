@@ -4,7 +4,9 @@
 #include <span>
 #include <utility>
 
+#include "base/rare.h"
 #include "engine/writes.h"
+#include "table/styling.h"
 #include "table/writer.h"
 
 namespace neap::engine {
@@ -66,6 +68,8 @@ class RunBuilder::Packer {
         reach_(std::move(older)),
         now_(ToExpiry(context.Horizon())) {}
 
+  void Use(table::Style style) { writer_ = table::Writer(std::move(style)); }
+
   void Add(std::span<const Excerpt::Item> items) {
     for (; !items.empty(); items = items.subspan(1)) {
       PrefetchAhead(items);
@@ -107,6 +111,24 @@ RunBuilder::RunBuilder(const Context& context, Reach older, Instant floor)
       packer_(std::make_shared<Packer>(context, std::move(older))) {}
 
 RunBuilder::~RunBuilder() = default;
+
+Task<> RunBuilder::ChooseSymbols(const Excerpt& excerpt, RunSpan older) {
+  io::Runtime& runtime = context_.shared.runtime;
+  if (runtime.format() < Format::kV2 || (!older.empty() && !older.back()->is_open())) co_return;
+  std::optional<table::Style> below;
+  if (!older.empty()) below = older.back()->reader().style();
+  const table::FlushStyling styling(context_.settings.compression, context_.settings.slice_bytes,
+                                    std::move(below));
+  if (!styling.least_bytes() || !excerpt.Holds(*styling.least_bytes())) co_return;
+
+  auto sample = styling.TakeSample(
+      excerpt.items.size(), [&](std::size_t at) { return EntryOf(excerpt.items[at].write); });
+  std::optional<table::Style> style = co_await io::Offload(
+      runtime, [styling, sample = std::move(sample)] { return styling.Choose(sample); });
+  if (!style) co_return;
+  Rare<"engine: a flush was spelt in symbols">();
+  packer_->Use(*std::move(style));
+}
 
 void RunBuilder::Add(const table::Entry& entry) { AppendWrite(copied_, 0, entry); }
 

@@ -43,6 +43,9 @@ class RunBuilder {
   RunBuilder(const Context& context, Reach older, Instant floor);
   ~RunBuilder();
 
+  // Before anything is added. Spells values in symbols if those suit the excerpt, which is to lie
+  // on top of `older`.
+  Task<> ChooseSymbols(const Excerpt& excerpt, RunSpan older);
   // Keys must increase. This copies the entry; call Spill whenever it is full.
   void Add(const table::Entry& entry);
   [[nodiscard]] bool full() const;

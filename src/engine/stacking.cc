@@ -46,6 +46,7 @@ Runs Uncovered(Runs runs, std::size_t count, const table::RangeSet& deleted) {
 
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor) {
   RunBuilder builder(context, Reach(older), floor);
+  co_await builder.ChooseSymbols(newer.excerpt, older);
   table::RangeSet deleted = newer.excerpt.DeletedRanges();
   NEAP_CO_TRY(co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt)
                                            : AddMerged(builder, newer, deleted)));

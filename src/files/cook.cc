@@ -20,8 +20,10 @@ struct Kitchen {
 Task<Result<Bytes>> Read(Kitchen& kitchen, FileId input, Excerpt excerpt) {
   const FileRef file = kitchen.folder.Find(kitchen.db, input);
   if (!file) co_return Fail(ErrorKind::kNotFound, "an input is not here");
-  co_await kitchen.errand.TurnToRead(excerpt.size_bytes);
-  co_return co_await file->Read(excerpt.offset, excerpt.size_bytes, io::Lane::kCold);
+  co_return co_await kitchen.errand.ReadInTurns(excerpt.offset, excerpt.size_bytes,
+                                                [&](std::uint64_t offset, std::size_t size) {
+                                                  return file->Read(offset, size, io::Lane::kCold);
+                                                });
 }
 
 Task<Result<Bytes>> MakeStep(Kitchen& kitchen, std::uint64_t number) {

@@ -10,6 +10,8 @@ namespace neap::files {
 namespace {
 
 constexpr std::size_t kHurriedPieceBytes = kMiB;
+// A device reads faster than it writes.
+constexpr std::size_t kPiecesPerRead = 2;
 
 // Enough that the pace is never idle between two jobs, and too little to make one late.
 constexpr Duration kComfortableBacklog = 5s;
@@ -77,6 +79,25 @@ std::size_t Errand::piece_bytes() const {
 
 Task<> Errand::TurnToRead(std::size_t bytes) {
   return Turn(errands_.pace_.EasyTime(Work::kRead, bytes));
+}
+
+Task<Result<Bytes>> Errand::ReadInTurns(std::uint64_t offset, std::size_t size, Reader read) {
+  const std::size_t turns = (size + piece_bytes()) / (kPiecesPerRead * piece_bytes());
+  if (turns <= 1) {
+    co_await TurnToRead(size);
+    co_return co_await read(offset, size);
+  }
+  std::shared_ptr<char> whole = AllocatePages(size);
+  std::size_t filled = 0;
+  for (std::size_t left = turns; left > 0; --left) {
+    const std::size_t wanted = (size - filled) / left;
+    co_await TurnToRead(wanted);
+    NEAP_CO_LET(const Bytes part, co_await read(offset + filled, wanted));
+    filled += part.view().copy(whole.get() + filled, wanted);
+    if (part.size() < wanted) break;
+  }
+  const std::string_view bytes(whole.get(), filled);
+  co_return Bytes(std::move(whole), bytes);
 }
 
 Task<Result<>> Errand::TurnToWrite(std::size_t bytes) {

@@ -15,6 +15,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "files/pace.h"
@@ -68,6 +69,9 @@ class Errand : public internal::Linked {
   // The most that should be done in one turn, as things are now.
   [[nodiscard]] std::size_t piece_bytes() const;
   Task<> TurnToRead(std::size_t bytes);
+  // Reads a stretch of any size, with a call of `read` for each turn that it takes.
+  using Reader = std::function<Task<Result<Bytes>>(std::uint64_t offset, std::size_t size)>;
+  Task<Result<Bytes>> ReadInTurns(std::uint64_t offset, std::size_t size, Reader read);
   // Draws on its room, and reserves more if that has run out.
   Task<Result<>> TurnToWrite(std::size_t bytes);
 

@@ -19,7 +19,10 @@ Task<Result<Appender*>> FileWriter::Output() {
 
 Task<Result<>> FileWriter::Append(Bytes bytes) {
   for (std::string_view left = bytes.view(); !left.empty();) {
-    const std::string_view piece = left.substr(0, errand_->piece_bytes());
+    // Pieces that end on a multiple of their size go to the disk with no copy.
+    const std::size_t most_bytes = errand_->piece_bytes();
+    const std::string_view piece =
+        left.size() <= most_bytes ? left : left.substr(0, most_bytes - (size_bytes_ % most_bytes));
     left.remove_prefix(piece.size());
     NEAP_CO_TRY(co_await errand_->TurnToWrite(piece.size()));
     size_bytes_ += piece.size();

@@ -59,7 +59,9 @@ class PatchBuilder {
 
   void Reserve(std::size_t fresh_bytes) { fresh_.reserve(fresh_bytes); }
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
+  // What must be read in order to make those, and what must be sent.
   [[nodiscard]] std::size_t excerpt_bytes() const { return excerpt_bytes_; }
+  [[nodiscard]] std::size_t sent_bytes() const { return fresh_.size() + steps_.size(); }
 
  private:
   // An input's latest excerpt.

@@ -149,9 +149,13 @@ Task<Result<Offer::Reply>> Attempt::Call(Offer offer) {
   const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
   if (format_ >= Format::kV2) {
     offer.plan.format = format_;
-    // A piece is sent when it is nearly full, and the host does not write it all in one turn.
-    offer.plan.piece_bytes =
-        std::clamp(2 * errand_->piece_bytes(), table::Plan::kLeastPieceBytes, kLargestPieceBytes);
+    const auto pieces = [this](std::size_t count) {
+      return std::clamp(count * errand_->piece_bytes(), table::Plan::kLeastPieceBytes,
+                        kLargestPieceBytes);
+    };
+    // The host reads and writes in turns of its own, but its loop takes a message in one go.
+    offer.plan.piece_bytes = pieces(16);
+    offer.plan.message_bytes = pieces(2);
   }
   co_return co_await line_.channel->Call(offer, kForever);
 }

@@ -81,9 +81,10 @@ Result<> Inputs::CheckInside(const files::Excerpt& excerpt) const {
 }
 
 Task<Result<Bytes>> Inputs::Read(files::Excerpt excerpt, io::Lane lane) {
-  co_await errand_->TurnToRead(excerpt.size_bytes);
   table::Source& source = *files_[excerpt.input]->input.source;
-  const Result<Bytes> bytes = co_await source.Read(excerpt.offset, excerpt.size_bytes, lane);
+  const Result<Bytes> bytes = co_await errand_->ReadInTurns(
+      excerpt.offset, excerpt.size_bytes,
+      [&](std::uint64_t offset, std::size_t size) { return source.Read(offset, size, lane); });
   if (!bytes) error_ = bytes.error();
   co_return bytes;
 }

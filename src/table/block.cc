@@ -74,6 +74,14 @@ Result<std::shared_ptr<const Block>> Block::Decode(const Child& line, const Byte
   return Damaged("a malformed block", line.extent.offset);
 }
 
+Result<std::shared_ptr<const Block>> Block::DecodeKeys(const Child& line, const Bytes& stored,
+                                                       const Style& style) {
+  if (!style.loose()) return Decode(line, stored, style);
+  const std::optional<std::string_view> skeleton = SkeletonOf(stored.view());
+  if (!skeleton) return Damaged("a malformed block", line.extent.offset);
+  return DecodeSkeleton(line, *skeleton);
+}
+
 Result<std::shared_ptr<const Block>> Block::DecodeSkeleton(const Child& line,
                                                            std::string_view skeleton) {
   NEAP_TRY(Verify(line.extent, skeleton));
@@ -114,9 +122,6 @@ bool Block::Allocate(std::size_t entries, const Totals& totals, std::size_t code
   memory_bytes_ = sizeof(Block) + bytes + ((entries + 1) * sizeof(Item));
   items_ = std::make_unique_for_overwrite<Item[]>(entries + 1);  // NOLINT(*-c-arrays)
   bytes_ = std::make_unique_for_overwrite<char[]>(bytes);        // NOLINT(*-c-arrays)
-  if (form_ == Form::kSkeleton) {
-    stored_offsets_ = std::make_unique_for_overwrite<std::uint32_t[]>(entries + 1);  // NOLINT
-  }
   keys_ = bytes_.get();
   coded_keys_ = keys_ + totals.whole_key_bytes + kMarginBytes;
   values_ = coded_keys_ + coded_bytes + kMarginBytes;
@@ -136,14 +141,15 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
   std::size_t value_end = 0;
   std::uint64_t left_out_bytes = 0;  // By the skeleton so far, less its digests.
   const auto decoded_bytes = [&] { return coded_bytes - decoder.rest().size(); };
-  const auto start_item = [&](std::size_t at) {
-    items[at] = {static_cast<std::uint32_t>(key_end), static_cast<std::uint32_t>(decoded_bytes()),
-                 static_cast<std::uint32_t>(value_end), EntryKind::kValue, false};
-    if constexpr (Into == Form::kSkeleton) stored_offsets_[at] = decoded_bytes() + left_out_bytes;
+  const auto item_here = [&] {
+    return Item{.key = static_cast<std::uint32_t>(key_end),
+                .value = static_cast<std::uint32_t>(value_end),
+                .stored = static_cast<std::uint32_t>(decoded_bytes() + left_out_bytes),
+                .coded_key = static_cast<std::uint32_t>(decoded_bytes())};
   };
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
-    start_item(at);
+    Item item = item_here();
     const auto [shared, kind, expiry, value_bytes, typed, suffix] = CodedKey::Take(decoder);
     if (Into != Form::kPacked && kind != EntryKind::kTombstone) {
       const Coding coding = Coding::Take(decoder);
@@ -164,12 +170,13 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
         (at > 0 && !Increases(previous, shared, suffix))) {
       return false;
     }
-    items[at].kind = kind;
-    items[at].typed = typed;
+    item.kind = kind;
+    item.typed = typed;
+    items[at] = item;
     previous = joiner.Join(previous, shared, suffix, keys + key_end);
     key_end += key_size;
   }
-  start_item(size_);
+  items[size_] = item_here();
   prefix_bytes_ = CommonPrefix(key(0), previous);
   return decoder.rest().empty() && value_end == totals.value_bytes && key(0) == line.first_key &&
          previous == line.last_key &&

@@ -22,6 +22,9 @@ class Block {
   // of them.
   static Result<std::shared_ptr<const Block>> Decode(const Child& line, const Bytes& stored,
                                                      const Style& style);
+  // As Decode, but it may leave the values out.
+  static Result<std::shared_ptr<const Block>> DecodeKeys(const Child& line, const Bytes& stored,
+                                                         const Style& style);
   static Result<std::shared_ptr<const Block>> DecodeSkeleton(const Child& line,
                                                              std::string_view skeleton);
 
@@ -54,7 +57,7 @@ class Block {
     return {items_[to].key - items_[from].key, items_[to].value - items_[from].value};
   }
   // Where a skeleton's entry starts in the stored block.
-  [[nodiscard]] std::size_t stored_offset(std::size_t at) const { return stored_offsets_[at]; }
+  [[nodiscard]] std::size_t stored_offset(std::size_t at) const { return items_[at].stored; }
 
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
@@ -62,11 +65,13 @@ class Block {
   // Where an entry starts in each column. One more marks their ends.
   struct Item {
     std::uint32_t key;
-    std::uint32_t coded_key;
     std::uint32_t value;
-    EntryKind kind;
-    bool typed;
+    std::uint32_t stored;  // In a skeleton.
+    std::uint32_t coded_key : 24;
+    EntryKind kind : 7;
+    bool typed : 1;
   };
+  static_assert(sizeof(Item) == 16 && kMaxKeyColumnBytes < (1 << 24));
 
   // Where the values are that a skeleton leaves out.
   struct LooseValues {
@@ -91,7 +96,6 @@ class Block {
   char* keys_ = nullptr;
   char* coded_keys_ = nullptr;
   char* values_ = nullptr;
-  std::unique_ptr<std::uint32_t[]> stored_offsets_;  // NOLINT(*-c-arrays): likewise
 };
 
 }  // namespace neap::table

@@ -51,6 +51,7 @@ void BlockBuilder::Add(const Entry& entry) {
     Coding{static_cast<std::uint32_t>(value.bytes.size()), value.symbols}.Put(encoder);
     values_.append(keys_, start).append(value.bytes);
     AppendDigest(keys_, value.bytes);
+    if (value.symbols) spelt_.Add(value.bytes);
   }
   Tally(entry);
   hashes_.push_back(HashKey(entry.key));
@@ -169,6 +170,12 @@ Child BlockBuilder::Seal(files::PatchBuilder& out) {
   hashes_.clear();
   totals_ = {};
   return std::exchange(line_, {});
+}
+
+std::shared_ptr<const Block> BlockBuilder::SealDecoded() {
+  files::PatchBuilder out;
+  const Child line = Seal(out);
+  return Block::Decode(line, out.Take().fresh, style_).value();
 }
 
 }  // namespace neap::table

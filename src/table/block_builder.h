@@ -34,8 +34,12 @@ class BlockBuilder {
   // Appends the block to `out`, and returns its line, without the offset. The line is valid until
   // the next call. The builder is then empty.
   Child Seal(files::PatchBuilder& out);
+  // The block as a reader would have it. It must have borrowed nothing.
+  [[nodiscard]] std::shared_ptr<const Block> SealDecoded();
 
   [[nodiscard]] const Style& style() const { return style_; }
+  // The symbols of the values that it has coded itself, in any block.
+  [[nodiscard]] const SymbolTally& spelt() const { return spelt_; }
   [[nodiscard]] bool empty() const { return hashes_.empty(); }
   [[nodiscard]] std::size_t weight() const { return Weight(totals_, hashes_.size()); }
 
@@ -69,6 +73,7 @@ class BlockBuilder {
   std::string filter_;
 
   std::optional<ValueCoder> coder_;  // If it is loose.
+  SymbolTally spelt_;
   std::string keys_scratch_;
   std::string values_scratch_;
   std::string block_scratch_;

@@ -1,6 +1,7 @@
 #include "table/compaction.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <string_view>
 #include <utility>
@@ -15,12 +16,11 @@ namespace {
 
 // A worker holds three windows of each run, and these have all of their bytes.
 constexpr std::size_t kWholeWindowBytes = 512 * kKiB;
+// One window of each run has this many pieces in all, if only its keys travel.
+constexpr double kSkimmedPieces = 1.5;
+constexpr double kUsualSkeletonBytes = 24;  // Of an entry.
 // Of large sections, over all of them.
 constexpr std::size_t kLargeAheadBytes = 12 * kMiB;
-
-// Choosing a style takes some milliseconds, so a smaller job keeps that of its largest input.
-constexpr std::uint64_t kLeastRestyledBytes = 16 * kMiB;
-constexpr std::size_t kSampleBlocks = 12;
 
 using Sweeps = std::vector<std::unique_ptr<Sweep>>;
 
@@ -34,8 +34,9 @@ Result<> CheckPlan(const Plan& plan, std::size_t slices) {
   if (plan.kind > Plan::Kind::kRewrite || plan.compression > Compression::kZstd) {
     return Fail(ErrorKind::kInvalid, "a job is of a kind, or has a compression, that is unknown");
   }
-  if (plan.format > kNewestFormat || plan.piece_bytes < Plan::kLeastPieceBytes ||
-      plan.piece_bytes > Plan::kMostPieceBytes) {
+  const auto [least, most] = std::minmax(plan.piece_bytes, plan.message_bytes);
+  if (plan.format > kNewestFormat || least < Plan::kLeastPieceBytes ||
+      most > Plan::kMostPieceBytes) {
     return Fail(ErrorKind::kInvalid, "a job has a format, or a size of piece, that is unknown");
   }
   if (plan.slice_bytes == 0) return Fail(ErrorKind::kInvalid, "a job has a slice size of zero");
@@ -76,7 +77,7 @@ Task<Result<Style>> StyleFor(io::Runtime& runtime, const Plan& plan,
   if (largest == nullptr || plan.format == Format::kV1) co_return Style{plan.compression};
   const Style& present = largest->outline().style;
   if (present.compression == plan.compression &&
-      largest_bytes < std::min(kLeastRestyledBytes, plan.slice_bytes / 4)) {
+      largest_bytes < LeastRestyledBytes(plan.slice_bytes)) {
     co_return present;
   }
   NEAP_CO_LET(auto sample, co_await largest->TakeSample(kSampleBlocks));
@@ -86,22 +87,32 @@ Task<Result<Style>> StyleFor(io::Runtime& runtime, const Plan& plan,
   });
 }
 
-// A slice's runs share a window's worth in proportion to their sizes, so that they run dry about as
-// often. A window is never less than a section.
+// A job stops whenever a window runs dry. For the memory, that is rarest if windows go by the
+// square root of their runs' sizes. A window is never less than a section.
+std::size_t WindowBytes(const Plan& plan, const Sweep& run, const Sweeps& runs, Depth depth) {
+  const auto size = static_cast<double>(run.source().size_bytes());
+  double roots = 0;
+  for (const auto& other : runs) roots += std::sqrt(other->source().size_bytes());
+  const double share = std::sqrt(size) / roots;
+  if (depth == Depth::kAll) {
+    return share * std::min({plan.piece_bytes, plan.message_bytes, kWholeWindowBytes});
+  }
+  const double skeletons = 1 + (kUsualSkeletonBytes * run.outline().summary.counts.entries);
+  return std::min(std::min(kSkimmedPieces * share, 1.0) * plan.piece_bytes,
+                  size / skeletons * plan.message_bytes);
+}
+
 Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs,
                      std::size_t& spare_bytes) {
   for (const auto& run : runs) {
-    const bool lends = plan.format >= Format::kV2 && run->outline().style.Matches(style);
+    const bool lends = plan.format >= Format::kV2 && style.Takes(run->outline().style);
     const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
     std::vector<Depth> depths(run->sections().size(), touched);
     if (lends) {
       std::ranges::transform(UntouchedSections(plan, *run, runs), depths.begin(),
                              [&](bool untouched) { return untouched ? Depth::kIndex : touched; });
     }
-    const std::size_t shared_bytes =
-        touched == Depth::kAll ? std::min(plan.piece_bytes, kWholeWindowBytes) : plan.piece_bytes;
-    const std::uint64_t windows = 1 + (SizeBytes(runs) / shared_bytes);
-    NEAP_TRY(run->Start(1 + (run->source().size_bytes() / windows), depths, spare_bytes));
+    NEAP_TRY(run->Start(WindowBytes(plan, *run, runs, touched), depths, spare_bytes));
   }
   return {};
 }
@@ -150,7 +161,10 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   NEAP_CO_TRY(co_await AllSucceed(std::move(opening)));
   NEAP_CO_TRY(CheckOrder(sweeps));
 
-  NEAP_CO_LET(const Style style, co_await StyleFor(runtime, plan, sweeps));
+  NEAP_CO_LET(Style style, co_await StyleFor(runtime, plan, sweeps));
+  for (const Sweeps& runs : sweeps) {
+    for (const auto& run : runs) style.Adopt(run->outline().style);
+  }
   const auto compactor = std::make_shared<Compactor>(plan, style, input_bytes);
   std::size_t spare_bytes = kLargeAheadBytes;
   for (const Sweeps& runs : sweeps) {

@@ -32,7 +32,7 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
   for (std::size_t i = 0; i < runs.size(); ++i) {
     const Outline& outline = runs[i]->outline();
     auto cursor = std::make_unique<SweepCursor>(*runs[i]);
-    runs_[i] = {cursor.get(), outline.summary.deleted, outline.style.Matches(style_),
+    runs_[i] = {cursor.get(), outline.summary.deleted, style_.Takes(outline.style),
                 begun_inputs_++};
     layers.push_back({std::move(cursor), &runs_[i].deleted});
     begun_input_bytes_ += runs[i]->source().size_bytes();
@@ -46,13 +46,10 @@ std::vector<Piece> Compactor::Step() {
   const bool rewrite = plan_.kind == Plan::Kind::kRewrite;
   // The last block may overshoot, but the output is seldom longer than the input.
   const auto most_bytes = std::min({input_bytes_, plan_.slice_bytes, plan_.piece_bytes});
-  writer_->Reserve((style_.loose() ? most_bytes / 16 : most_bytes) + (2 * kBlockBytes));
-  const auto worth_sending = [&](std::size_t bytes) {
-    return writer_->untaken_bytes() >= bytes || writer_->excerpt_bytes() >= 2 * bytes;
-  };
+  writer_->Reserve(std::min(style_.loose() ? most_bytes / 16 : most_bytes, plan_.message_bytes) +
+                   (2 * kBlockBytes));
   std::uint64_t made_bytes = 0;
-  while (merge_->ready() && !awaits_symbols_ && made_bytes < plan_.piece_bytes &&
-         !worth_sending(plan_.piece_bytes)) {
+  while (merge_->ready() && !awaits_symbols_ && made_bytes < plan_.piece_bytes && !PieceFills(4)) {
     const std::uint64_t before = writer_->size_bytes();
     TakeFromLeader();
     const std::uint64_t added = writer_->size_bytes() - before;
@@ -62,7 +59,7 @@ std::vector<Piece> Compactor::Step() {
   if (awaits_symbols_) return std::exchange(pieces_, {});
   if (merge_->done() && last_slice_) {
     if (!rewrite || !writer_->empty()) CloseOutput();
-  } else if (worth_sending(plan_.piece_bytes * 3 / 4)) {
+  } else if (PieceFills(3)) {
     pieces_.push_back(TakePiece());
   }
   return std::exchange(pieces_, {});
@@ -174,6 +171,13 @@ Piece Compactor::EndOutput(const SymbolSet& used) {
   awaits_symbols_ = false;
   StartOutput();
   return last;
+}
+
+bool Compactor::PieceFills(std::size_t quarters) const {
+  const files::PatchBuilder& patch = writer_->untaken();
+  const std::size_t handled_bytes = std::max(patch.size_bytes(), patch.excerpt_bytes() / 2);
+  return 4 * handled_bytes >= quarters * plan_.piece_bytes ||
+         4 * patch.sent_bytes() >= quarters * plan_.message_bytes;
 }
 
 Piece Compactor::TakePiece() {

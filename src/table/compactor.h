@@ -53,6 +53,8 @@ class Compactor {
   [[nodiscard]] bool SliceIsFull(std::uint64_t block_bytes) const;
   void StartOutput();
   void CloseOutput();
+  // Whether the output that is waiting is so many quarters of what may be sent at once.
+  [[nodiscard]] bool PieceFills(std::size_t quarters) const;
   [[nodiscard]] Piece TakePiece();
 
   Plan plan_;

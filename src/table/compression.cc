@@ -88,7 +88,8 @@ bool SmallLz4::Decompress(std::string_view packed, std::span<char> raw) {
     out += literals;
     if (packed.end() - in < 2) return in == packed.end() && out == end;
 
-    const std::size_t back = boost::endian::load_little_u16(reinterpret_cast<const unsigned char*>(in));
+    const std::size_t back =
+        boost::endian::load_little_u16(reinterpret_cast<const unsigned char*>(in));
     in += 2;
     const std::size_t match = kLeastMatchBytes + TakeLength(token % 16, in, packed.end());
     if (back == 0 || back > std::size_t(out - raw.data()) || match > std::size_t(end - out)) break;

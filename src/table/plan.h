@@ -41,8 +41,10 @@ struct Plan {
 
   // From format 2, inputs are skimmed, outputs come as patches, and their blocks may be loose.
   Format format = Format::kV1;
-  // About how much of the files the host is asked to read or to write at a time.
+  // About how much of the files the host is asked to read or to write at a time,
   std::size_t piece_bytes = kMiB;
+  // unless more than this would have to travel.
+  std::size_t message_bytes = kMiB;
 };
 
 }  // namespace neap::table

@@ -249,8 +249,8 @@ class Run::Scanner final : public Cursor {
     } else if (block_ = run_->cache_.Get<Block>(index_->slot(line)); !block_) {
       NEAP_CO_LET(const Bytes stored, co_await ReadAhead(line.extent));
       if (meter_.MustRest()) co_await meter_.Rest();
-      NEAP_CO_LET(block_,
-                  Reported(*run_->source_, Block::Decode(line, stored, run_->outline_.style)));
+      const auto decode = contents_ == Contents::kKeys ? Block::DecodeKeys : Block::Decode;
+      NEAP_CO_LET(block_, Reported(*run_->source_, decode(line, stored, run_->style())));
     }
     meter_.Spend(block_->memory_bytes());
     NEAP_CO_TRY(loan_.Resize(ahead_.size() + block_->memory_bytes()));

@@ -37,6 +37,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Run(std::shared_ptr<Source> source, Cache& cache, Outline outline);
 
   [[nodiscard]] const Summary& summary() const { return outline_.summary; }
+  [[nodiscard]] const Style& style() const { return outline_.style; }
 
   // The answer, if it can be had without waiting. Otherwise, and on any failure, call Get.
   [[nodiscard]] std::optional<Found> GetCached(const Probe& probe);

@@ -18,10 +18,16 @@ enum class Layout : std::uint8_t {
 
 struct Style {
   [[nodiscard]] bool loose() const { return layout == Layout::kLoose; }
-  // Whether what was coded in one can be copied into a file of the other.
-  [[nodiscard]] bool Matches(const Style& other) const {
+  // Whether what was coded in the other can be copied into a file of this style.
+  [[nodiscard]] bool Takes(const Style& other) const {
     return compression == other.compression && layout == other.layout &&
-           (symbols && other.symbols ? *symbols == *other.symbols : symbols == other.symbols);
+           (symbols && other.symbols ? symbols->With(*other.symbols) == *symbols
+                                     : symbols == other.symbols);
+  }
+  // Gains the other's symbols, if both are parts of one table.
+  void Adopt(const Style& other) {
+    if (!symbols || !other.symbols) return;
+    if (auto both = symbols->With(*other.symbols)) symbols = std::make_shared<Symbols>(*both);
   }
 
   Compression compression = Compression::kNone;

@@ -17,6 +17,8 @@ constexpr std::size_t kLeastMeanValueBytes = 4 * kDigestBytes;
 constexpr std::size_t kTrainingBytes = 32 * kKiB;
 constexpr std::size_t kMostBytesOfOneValue = 2 * kKiB;
 
+constexpr std::uint64_t kCheaperThanTraining = 16;
+
 double SizeIn(const Style& style, Sample sample) {
   BlockBuilder builder(style);
   files::PatchBuilder out;
@@ -86,6 +88,41 @@ Style ChooseStyle(Sample sample, Compression compression, const Style& present,
   if (SizeIn(loose, sample) * (1 + table_share) > limit) return packed;
   Rare<"table: a file was given new symbols">();
   return loose;
+}
+
+std::optional<std::uint64_t> FlushStyling::least_bytes() const {
+  if (compression_ != Compression::kLz4) return std::nullopt;
+  if (!below_) return LeastRestyledBytes(slice_bytes_);
+  if (!below_->symbols || below_->compression != compression_) return std::nullopt;
+  // It stores the table again, and holds it in memory.
+  return LeastRestyledBytes(slice_bytes_) / kCheaperThanTraining;
+}
+
+FlushStyling::Blocks FlushStyling::TakeSample(std::size_t entries, const EntryAt& entry_at) const {
+  const std::size_t count = below_ ? kSampleBlocks / 3 : kSampleBlocks;
+  Blocks sample;
+  BlockBuilder builder({});
+  for (std::size_t part = 0; part < count; ++part) {
+    const std::size_t end = entries * (part + 1) / count;
+    for (std::size_t at = entries * part / count; at < end && builder.weight() < kBlockBytes;
+         ++at) {
+      Entry entry = entry_at(at);
+      entry.value = entry.value.substr(0, kBlockBytes);
+      builder.Add(entry);
+    }
+    if (!builder.empty()) sample.push_back(builder.SealDecoded());
+  }
+  return sample;
+}
+
+std::optional<Style> FlushStyling::Choose(Sample sample) const {
+  if (!MayBeLoose(sample, compression_)) return std::nullopt;
+  if (below_) {
+    const bool suits = SizeIn(*below_, sample) <= kMostGrowth * SizeIn({compression_}, sample);
+    return suits ? below_ : std::nullopt;
+  }
+  Style style = ChooseStyle(sample, compression_, {}, *least_bytes());
+  return style.symbols ? std::optional(std::move(style)) : std::nullopt;
 }
 
 }  // namespace neap::table

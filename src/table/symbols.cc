@@ -108,6 +108,16 @@ SymbolSet Symbols::all() const {
   return codes;
 }
 
+std::optional<Symbols> Symbols::With(const Symbols& other) const {
+  Symbols both = *this;
+  for (const std::uint8_t code : other.all()) {
+    if (sizes_[code] > 0 && text(code) != other.text(code)) return std::nullopt;
+    both.texts_[code] = other.texts_[code];
+    both.sizes_[code] = other.sizes_[code];
+  }
+  return both;
+}
+
 std::vector<std::string_view> Symbols::Texts(const SymbolSet& kept) const {
   std::vector<std::string_view> texts;
   for (const std::uint8_t code : kept) {
@@ -162,7 +172,8 @@ std::size_t SymbolCoder::Bucket(Wide text) {
 SymbolCoder::Match SymbolCoder::Longest(Wide text, std::size_t size) const {
   for (std::uint8_t code = buckets_[Bucket(text)]; code != Symbols::kEscape;) {
     const Candidate& candidate = candidates_[code];
-    if ((text & candidate.mask) == candidate.text && candidate.size <= size) return {code, candidate.size};
+    if ((text & candidate.mask) == candidate.text && candidate.size <= size)
+      return {code, candidate.size};
     code = candidate.next;
   }
   if (size == 1) [[unlikely]] {

@@ -35,6 +35,8 @@ class Symbols {
     return {texts_[code].data(), sizes_[code]};
   }
   [[nodiscard]] SymbolSet all() const;
+  // Those of both. Absent if some code stands for different strings in the two.
+  [[nodiscard]] std::optional<Symbols> With(const Symbols& other) const;
   // For Of, with gaps for all that are not `kept`.
   [[nodiscard]] std::vector<std::string_view> Texts(const SymbolSet& kept) const;
 

@@ -39,11 +39,8 @@ void Writer::Add(const Entry& entry) {
 }
 
 void Writer::ChooseStyleByBlock() {
-  const Style packed = block_.style();
-  files::PatchBuilder scratch;
-  const Child line = block_.Seal(scratch);
-  const auto first = Block::Decode(line, scratch.Take().fresh, packed).value();
-  block_ = BlockBuilder(ChooseStyle({&first, 1}, packed.compression));
+  const std::shared_ptr<const Block> first = block_.SealDecoded();
+  block_ = BlockBuilder(ChooseStyle({&first, 1}, block_.style().compression));
   block_.Copy(*first, 0, first->size());
 }
 
@@ -125,13 +122,16 @@ void Writer::EndSection() {
   section_block_bytes_ = 0;
 }
 
-Counts Writer::Finish(const RangeSet& deleted, const SymbolSet& used) {
+Counts Writer::Finish(const RangeSet& deleted, const SymbolSet& borrowed) {
   EndBlock();
   EndSection();
   counts_.deleted_ranges = deleted.ranges().size();
   const Style& style = block_.style();
   Trailer trailer{style.compression, counts_, first_key_, last_key_, Write(root_), style.layout};
-  if (style.symbols) trailer.symbols = style.symbols->Texts(used);
+  if (style.symbols) {
+    const SymbolSet used = borrowed + block_.spelt().FoundAmong(style.symbols->all());
+    trailer.symbols = style.symbols->Texts(used);
+  }
 
   std::string bytes = Encode(trailer);
   for (const KeyRange& range : deleted.ranges()) Encoder(bytes).Put(range);

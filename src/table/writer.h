@@ -47,17 +47,17 @@ class Writer {
   }
   void Reserve(std::size_t fresh_bytes) { out_.Reserve(fresh_bytes); }
 
-  // Ends the file, which may have no entries. Of its style's symbols it keeps only the `used`,
-  // which must be exactly those that its values use: any other could be a deleted value's bytes.
-  Counts Finish(const RangeSet& deleted = {}, const SymbolSet& used = {});
+  // Ends the file, which may have no entries. Of its style's symbols it keeps only those that its
+  // values use: any other could be a deleted value's bytes. `borrowed` has those of the values that
+  // it never saw.
+  Counts Finish(const RangeSet& deleted = {}, const SymbolSet& borrowed = {});
 
   // The file's next bytes, which become ready a block at a time. Take is for a file that borrows
   // nothing.
   [[nodiscard]] Bytes Take();
   [[nodiscard]] Piece TakePiece();
   [[nodiscard]] std::size_t untaken_bytes() const { return out_.size_bytes(); }
-  // What must be read in order to make those.
-  [[nodiscard]] std::size_t excerpt_bytes() const { return out_.excerpt_bytes(); }
+  [[nodiscard]] const files::PatchBuilder& untaken() const { return out_; }
   // The file so far, taken or not, without the block being filled.
   [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + untaken_bytes(); }
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }

@@ -69,6 +69,26 @@ class ErrandTest : public testing::Test {
   Scope removals_;
 };
 
+TEST_F(ErrandTest, ALongReadGoesInPiecesOnlyWhileTenantsAreActive) {
+  std::string file;
+  while (file.size() < 50 * kSmallPieceBytes) file += std::to_string(file.size());
+  std::size_t longest = 0;
+  const auto read = [&](std::uint64_t offset, std::size_t size) -> Task<Result<Bytes>> {
+    longest = std::max(longest, size);
+    co_return Bytes(file.substr(offset, size));
+  };
+  const auto read_from = [&](std::uint64_t offset, std::size_t size) {
+    longest = 0;
+    return std::string(world_.Run(Begin(1h, 0)->ReadInTurns(offset, size, read))->view());
+  };
+  EXPECT_EQ(read_from(7, 40'000), file.substr(7, 40'000));
+  EXPECT_EQ(longest, 40'000);
+  StartTenants();
+  EXPECT_EQ(read_from(7, 40'000), file.substr(7, 40'000));
+  EXPECT_LT(longest, 3 * kSmallPieceBytes);
+  EXPECT_EQ(read_from(30'000, 40'000), file.substr(30'000));
+}
+
 TEST_F(ErrandTest, NothingWaitsOnAnIdleHostOrWhenItIsDueNow) {
   EXPECT_LT(world_.Run(Do(Begin(1h, kMiB))), 0.01);
   StartTenants();

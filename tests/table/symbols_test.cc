@@ -127,5 +127,45 @@ TEST_F(SymbolPurgeTest, AMergeDropsThoseOfValuesThatExpireOrAreRangeDeleted) {
   ExpectOnlyLiveSymbols(file);
 }
 
+TEST_F(SymbolPurgeTest, AFlushKeepsOnlyTheSymbolsThatItUses) {
+  Model flush;
+  for (std::uint64_t i = 0; i < kKeys; i += 10) flush.cells[Key(i)] = {Record(random_)};
+  const Bytes file = Build(flush, Writer(bench_.StyleOf(file_)));
+  EXPECT_GT(SymbolsOf(file).size(), 100);
+  EXPECT_EQ(file.view().find(kSecret), std::string_view::npos);
+  ExpectOnlyLiveSymbols(file);
+}
+
+// It was spelt while a rewrite was dropping a symbol from the run below.
+TEST_F(SymbolPurgeTest, AFlushInItsSlicesSymbolsStaysAtHomeThoughTheSliceHasLostSome) {
+  Model flush;
+  for (std::uint64_t i = 0; i < kKeys; i += 2) {
+    flush.cells[Key(i)] = {Record(random_) + std::string(kSecret)};
+  }
+  const Bytes newer = Build(flush, Writer(bench_.StyleOf(file_)));
+  const Model deletes = DeleteSecretsBelow(kKeys);
+  file_ = bench_.Compact(kPlan, {{AsInput(Build(deletes)), AsInput(file_)}}).value().at(0);
+  ASSERT_EQ(file_.view().find(kSecret), std::string_view::npos);
+
+  const Bytes file = bench_.Compact(kPlan, {{AsInput(newer), AsInput(file_)}}).value().at(0);
+  EXPECT_EQ(bench_.Read(file).cells, Live(Merged({flush, deletes, model_})));
+  EXPECT_LT(bench_.sent_bytes, file.size() / 2);
+  ExpectOnlyLiveSymbols(file);
+}
+
+TEST_F(SymbolPurgeTest, ARunInOtherSymbolsIsSpeltAgain) {
+  Model flush;
+  std::vector<std::string_view> values;
+  for (std::uint64_t i = 0; i < kKeys; i += 10) {
+    values.push_back((flush.cells[Key(i)] = {Prose(random_, 100)}).value);
+  }
+  const Style other{Compression::kLz4, Layout::kLoose,
+                    std::make_shared<Symbols>(Symbols::Train(values))};
+  const Bytes newer = Build(flush, Writer(other));
+  const Bytes file = bench_.Compact(kPlan, {{AsInput(newer), AsInput(file_)}}).value().at(0);
+  EXPECT_EQ(bench_.Read(file).cells, Merged({flush, model_}));
+  ExpectOnlyLiveSymbols(file);
+}
+
 }  // namespace
 }  // namespace neap::table

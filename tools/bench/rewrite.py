@@ -24,6 +24,7 @@ class Round:
     rewriter_cpu_s: float
     hosts_cpu_s: float
     wall_s: float
+    packing_cpu_s: float
 
 
 def measure(setting: Setting, program: str, flags: list[str]) -> list[Round]:
@@ -45,6 +46,8 @@ def case(about: str, shape: str, jobs: int = 3) -> Case:
                 1000 * statistics.median(one.wall_s for one in ours),
             "worker's CPU for a job, ms": 1000 * worker_s,
             "all nodes' CPU for a job, ms": 1000 * all_s,
+            "CPU to pack the flush before it, ms":
+                1000 * statistics.median(one.packing_cpu_s for one in ours),
             "bytes on the network for each byte stored":
                 sum(one.network_bytes for one in ours) / sum(one.output_bytes for one in ours)}
         if not ROCKSDB:

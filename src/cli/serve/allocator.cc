@@ -120,7 +120,12 @@ Task<> GiveBackFreedMemory(io::Runtime& runtime) {
   while (true) {
     co_await io::Sleep(runtime, kPause);
     // It also goes through all of the calling thread's heap, which on the loop would be a pause.
-    runtime.Compute([] { mi_collect(/*force=*/false); }, [] {});
+    runtime.Compute(
+        [] {
+          mi_collect(/*force=*/false);
+          ReleaseUnusedPages();
+        },
+        [] {});
   }
 }
 

@@ -9,7 +9,9 @@
 #include <csignal>
 #include <deque>
 
+#include "cli/serve/allocator.h"
 #include "counting_network.h"
+#include "engine/writes.h"
 #include "os/credentials.h"
 #include "os/disk.h"
 #include "os/network.h"
@@ -18,6 +20,7 @@
 #include "pool/worker.h"
 #include "rpc/dialer.h"
 #include "table/run.h"
+#include "table/styling.h"
 #include "table/writer.h"
 #include "workload.h"
 
@@ -45,11 +48,14 @@ Address FreeAddress() {
 }
 
 struct Process {
-  explicit Process(const os::Access& access) : sockets(Must(os::Network::Open(runtime, access))) {}
+  explicit Process(const os::Access& access) : sockets(Must(os::Network::Open(runtime, access))) {
+    scope.Spawn(cli::GiveBackFreedMemory(runtime));
+  }
 
   os::Runtime runtime;
   std::unique_ptr<os::Network> sockets;
   CountingNetwork network{*sockets};
+  Scope scope;
 };
 
 // Call it before any thread starts. The worker ends when this process does.
@@ -94,10 +100,11 @@ class Hosts {
   Task<Result<>> Measure(clockid_t worker_clock) {
     pool::Client client(process_.runtime, process_.network, store(),
                         [this]() -> const std::vector<Address>& { return workers_; });
-    NEAP_CO_LET(files::WrittenFile base, co_await Flush(0));
+    NEAP_CO_LET(files::WrittenFile base, co_await Flush(0, std::nullopt));
     NEAP_CO_TRY(co_await WaitForWorker());
     for (int round = 1; round <= workload_.rounds; ++round) {
-      NEAP_CO_LET(files::WrittenFile changes, co_await Flush(round));
+      NEAP_CO_LET(const table::Style below, co_await StyleOf(base));
+      NEAP_CO_LET(files::WrittenFile changes, co_await Flush(round, below));
       const std::uint64_t input_bytes = changes.info.size_bytes + base.info.size_bytes;
       const std::uint64_t network_start_bytes = process_.network.bytes();
       const double worker_start_s = Seconds(worker_clock);
@@ -112,7 +119,8 @@ class Hosts {
             process_.network.bytes() - network_start_bytes,
             Seconds(worker_clock) - worker_start_s,
             Seconds() - hosts_start_s,
-            Seconds(CLOCK_MONOTONIC) - wall_start_s}
+            Seconds(CLOCK_MONOTONIC) - wall_start_s,
+            packing_s_}
           .Print();
     }
     co_return co_await Check(replicas_.back(), base.info);
@@ -138,15 +146,46 @@ class Hosts {
     }
   }
 
-  Task<Result<files::WrittenFile>> Flush(int round) {
-    table::Writer writer(workload_.compression, kNewestFormat);
-    std::vector<Bytes> pieces;
+  // As the engine does it. `below` is the style of the slice's oldest run.
+  std::vector<Bytes> Pack(int round, std::optional<table::Style> below) {
+    std::string writes;
+    std::vector<std::size_t> starts;
     workload_.Changes(round, [&](std::string_view key, std::optional<std::string_view> value) {
-      writer.Add(value ? table::Entry{key, *value} : table::Entry::Tombstone(key));
-      if (writer.untaken_bytes() >= kMiB) pieces.emplace_back(writer.Take());
+      starts.push_back(writes.size());
+      engine::AppendWrite(writes, 0,
+                          value ? table::Entry{key, *value} : table::Entry::Tombstone(key));
     });
+    const auto entry_at = [&](std::size_t at) {
+      std::string_view rest = std::string_view(writes).substr(starts[at]);
+      return engine::TakeWrite(rest).entry;
+    };
+
+    const double start_s = Seconds();
+    table::Writer writer(workload_.compression, kNewestFormat);
+    const table::FlushStyling styling(workload_.compression, kGiB, std::move(below));
+    if (writes.size() >= styling.least_bytes().value_or(UINT64_MAX)) {
+      const auto style = styling.Choose(styling.TakeSample(starts.size(), entry_at));
+      if (style) writer = table::Writer(*style);
+    }
+    std::vector<Bytes> pieces;
+    for (std::size_t at = 0; at < starts.size(); ++at) {
+      writer.Add(entry_at(at));
+      if (writer.untaken_bytes() >= kMiB) pieces.emplace_back(writer.Take());
+    }
     writer.Finish();
     pieces.emplace_back(writer.Take());
+    packing_s_ = Seconds() - start_s;
+    return pieces;
+  }
+
+  Task<Result<table::Style>> StyleOf(files::WrittenFile run) {
+    pool::StoredSource source(store(), kDb, run.file, run.info);
+    NEAP_CO_LET(const table::Outline outline, co_await table::ReadOutline(source));
+    co_return outline.style;
+  }
+
+  Task<Result<files::WrittenFile>> Flush(int round, std::optional<table::Style> below) {
+    const std::vector<Bytes> pieces = Pack(round, std::move(below));
     NEAP_CO_LET(const auto file,
                 co_await store().Create(kDb, {}, nullptr,
                                         workload_.warm ? io::Lane::kBulk : io::Lane::kCold));
@@ -212,6 +251,7 @@ class Hosts {
   Process& process_;
   std::vector<Address> workers_;
   std::deque<Replica> replicas_;
+  double packing_s_ = 0;  // Of the latest flush.
 };
 
 void Measure(const Workload& workload) {

@@ -112,9 +112,11 @@ void Workload::Live(int round, const Visit& visit) const {
 
 void Round::Print() const {
   fmt::print(R"({{"input_bytes": {}, "output_bytes": {}, "network_bytes": {}, )"
-             R"("rewriter_cpu_s": {:.6f}, "hosts_cpu_s": {:.6f}, "wall_s": {:.6f}}})"
+             R"("rewriter_cpu_s": {:.6f}, "hosts_cpu_s": {:.6f}, "wall_s": {:.6f}, )"
+             R"("packing_cpu_s": {:.6f}}})"
              "\n",
-             input_bytes, output_bytes, network_bytes, rewriter_cpu_s, hosts_cpu_s, wall_s);
+             input_bytes, output_bytes, network_bytes, rewriter_cpu_s, hosts_cpu_s, wall_s,
+             packing_cpu_s);
 }
 
 void Digest::Add(std::string_view key, std::string_view value) {

@@ -50,6 +50,7 @@ struct Round {
   double rewriter_cpu_s = 0;
   double hosts_cpu_s = 0;  // Of all three. RocksDB has none besides its rewriter.
   double wall_s = 0;
+  double packing_cpu_s = 0;  // Of the flush before it, on Neap's primary.
 };
 
 // Tells whether two sequences of keys and values are the same.
