@@ -48,7 +48,7 @@ test: configure
 
 faults: configure
 	@$(NEED) test
-	cmake --build $(BUILD) -j $(JOBS) --target neap audit
+	cmake --build $(BUILD) -j $(JOBS) --target neap neap-garbling audit
 	$(PYTHON) -m tools.check.faults --build $(BUILD) $(FAULTS)
 
 bench: configure

@@ -16,6 +16,7 @@ from .cluster import HOSTS, MORTAL, NODES, PASSWORD, Cluster, CommandFailed
 from .ledger import Ledger
 from .markers import Marker, Markers, session, word
 from .nemesis import Nemesis
+from .patches import Letters, PatchNemesis, garbled
 from .record import Broken, Record
 
 # Once the faults stop, as in docs/promises.md.
@@ -61,12 +62,13 @@ class Trial:
         self.plan = plan
         self.cluster = cluster
         self.record = record
-        self.nemesis = Nemesis(cluster, record, plan.seed)
+        self.nemesis = (PatchNemesis if plan.large else Nemesis)(cluster, record, plan.seed)
         self.markers = Markers(cluster, record)
         self.operator = Operator(cluster, record, self.markers, self.nemesis.rolled_back,
                                  plan.slice_kib)
         self.ledgers = [Ledger(cluster, record, self.markers, name)
                         for name in NOT_COPIED[:2] if plan.large]
+        self.letters = Letters(cluster, record, self.markers, NOT_COPIED[2])
         self.history = cluster.folder / "history.jsonl"
         self.copies = cluster.folder / "copies.json"
         self.phases: dict[str, list[float]] = {}
@@ -104,6 +106,9 @@ class Trial:
                           "--compression", "lz4" if self.plan.large else "none")
         self.cluster.neap("db", "create", *TENANTS, "--families", "a,b,c", "--password", PASSWORD)
         self.phases = {name: self.phases_of(name) for name in TENANTS}
+        if self.plan.large:
+            self.letters.load()
+            self.ledgers.append(self.letters)
 
     def start_recorder(self) -> subprocess.Popen[str]:
         self.copies.write_text("[]")
@@ -251,6 +256,10 @@ class Trial:
         """A run in which these never happened would prove nothing about them."""
         self.record.count("periodic rewrites", self.cluster.neap("rewrites")["rewrites"])
         self.record.count("merges, at least", self.merges)
-        for what in ("periodic rewrites", "markers seen on disk before their deletion"):
+        needed = ["periodic rewrites", "markers seen on disk before their deletion"]
+        if self.plan.large and self.cluster.earlier_program == self.cluster.program:
+            needed.append("secrets learnt as symbols")
+            self.record.count("patches garbled", garbled(self.cluster))
+        for what in needed:
             if self.record.counts[what] == 0:
                 raise Broken(f"the run had no {what}")
