@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
 from .cores import CORE_CASES
-from .full_size import LATENCY_CASES
+from .full_size import LATENCY_CASES, idle_purge
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
 from .large_tenants import LARGE_TENANT_CASES
@@ -41,6 +41,7 @@ CASES: dict[str, Case] = {
     "write-amp": write_amp,
     **CORE_CASES,
     **LATENCY_CASES,
+    "idle-purge": idle_purge,
     **LARGE_TENANT_CASES,
     **LOG_CASES,
     **METRICS_FLEET_CASES,
@@ -54,7 +55,8 @@ CASES: dict[str, Case] = {
     **OPERATOR_CASES,
 }
 
-GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "full-size": [*LATENCY_CASES]}
+GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES],
+          "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9)

@@ -267,6 +267,19 @@ def measure(setting: Setting, kind: type[Work]) -> Figures:
     return figures
 
 
+def idle_purge(setting: Setting) -> Figures:
+    """`db purge` of that slice, on hosts with no requests to pace for."""
+    with staged(setting, Purge) as scene:
+        time.sleep(WARM_UP_S)
+        start, cpu_before_s = time.monotonic(), scene.cluster.cpu_seconds("host", "worker")
+        Purge(scene).do()
+        figures = {"the purge took (s)": time.monotonic() - start,
+                   "hosts' and workers' CPU (s)":
+                       scene.cluster.cpu_seconds("host", "worker") - cpu_before_s}
+        scene.load.take("read_back")
+    return figures
+
+
 def case(kind: type[Work]) -> Case:
     def run(setting: Setting) -> Figures:
         if setting.cluster and kind not in [Purge, Twice, Clone, Backup, Drop, Scrub]:
