@@ -17,6 +17,7 @@ HOSTS = [f"host-{i}" for i in range(5)]
 WORKERS = [f"worker-{i}" for i in range(2)]
 ETCD = [f"etcd-{i}" for i in range(3)]
 NODES = HOSTS + WORKERS + ETCD
+RESTLESS = HOSTS[::2]  # Their connections keep moving between threads, however light the load.
 
 PASSWORD = "fault-run"
 # So little memory that flushes pile up runs, and the pool has merges to do.
@@ -45,7 +46,7 @@ class Cluster:
         (folder / "logs").mkdir()
         self.library = folder / "ailing_disk.so"
         subprocess.run(["clang-19", "-shared", "-fPIC", "-o", self.library,
-                        Path(__file__).with_name("ailing_disk.c")], check=True)
+                        *Path(__file__).parent.glob("*.c")], check=True)
         subprocess.run([self.earlier_program, "init", "--dir", str(self.file.parent),
                         "--port", str(port),
                         "--hosts", ",".join(f"{self.machines[host]}@{host}" for host in HOSTS),
@@ -66,8 +67,14 @@ class Cluster:
         """See ailing_disk.c."""
         return self.folder / f"{node}.ailment"
 
+    def stick(self, node: str) -> Path:
+        """See stuck_desk.c."""
+        return self.folder / f"{node}.stick"
+
     def environment(self, node: str) -> dict[str, str]:
-        return os.environ | {
+        restless = {"NEAP_RESTLESS": "true", "NEAP_CORES": "2"} if node in RESTLESS else {}
+        return os.environ | restless | {
+            "NEAP_STICK": str(self.stick(node)),
             "NEAP_DUMPABLE": "true",  # To look at its open files.
             "NEAP_AILMENT": str(self.ailment(node)), "LD_PRELOAD": str(self.library),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from . import limps
-from .cluster import ETCD, HOSTS, NODES, WORKERS, Cluster, CommandFailed
+from .cluster import ETCD, HOSTS, NODES, RESTLESS, WORKERS, Cluster, CommandFailed
 from .network import Namespaces
 from .record import Record
 
@@ -38,7 +38,7 @@ class Nemesis:
             self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host, self.harm_worker,
             self.harm_etcd, self.kill_etcd_majority, self.kill_all, self.empty_disk,
             self.roll_back_disk, self.roll_back_in_outage, self.flip_bit,
-            self.slow_disk, self.slow_processor]
+            self.slow_disk, self.slow_processor, self.stick_desk]
         if isinstance(cluster.network, Namespaces):
             self.faults += [self.isolate_host, self.cut_from_hosts, self.cut_one_way,
                             self.cut_from_etcd, self.split_cluster, self.isolate_other,
@@ -111,6 +111,13 @@ class Nemesis:
 
     def pause_host(self) -> None:
         self.strike("host paused", signal.SIGSTOP, [self.any_host()])
+
+    def stick_desk(self) -> None:
+        """The rest of the host goes on, and keeps its leases."""
+        host = self.random.choice(RESTLESS)
+        if not (stick := self.cluster.stick(host)).exists():
+            stick.touch()
+            self.inflict("desk stuck", host, stick.unlink)
 
     def limp(self, kind: str, begin: Callable[[Cluster, str], limps.Cure]) -> None:
         if (host := self.any_host()) in self.lame | self.held:
