@@ -42,10 +42,11 @@ def started_on(chosen: list[int]) -> Iterator[None]:
 
 
 def give_each_its_own(pids: list[int], count: int) -> None:
+    """Deals the processes onto three machines of `count` cores."""
     for number, pid in enumerate(pids):
         for thread in os.listdir(f"/proc/{pid}/task"):
             with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), cores(number * CORES, count))
+                os.sched_setaffinity(int(thread), cores(number % 3 * CORES, count))
 
 
 def fleet(tenants: int, client_cores: list[int]) -> list[object]:
@@ -62,7 +63,7 @@ def for_each_tenant(cluster: Cluster, tenants: int, verb: str, *flags: str) -> N
 @contextlib.contextmanager
 def neap(setting: Setting, count: int, tenants: int, *flags: object,
          spread: bool = False) -> Iterator[Cluster]:
-    """Three hosts that were started on `count` cores. One leads every database, unless `spread`."""
+    """Hosts that were started on `count` cores. One leads every database, unless `spread`."""
     with started_on(cores(0, count)), running_cluster(setting, *flags) as cluster, \
             started_on(ALLOWED):
         cluster.neap("db", "create", *tenant_names(tenants), "--password", PASSWORD)
@@ -144,9 +145,9 @@ def hot_database(setting: Setting) -> Figures:
     return neap_gets(setting, CORES, 1, write_shares=(0.05, 0.5, 1))
 
 
-def neap_sets(setting: Setting, count: int, spread: bool) -> Figures:
+def neap_sets(setting: Setting, count: int, *flags: object, spread: bool = True) -> Figures:
     clients = cores(3 * CORES, CORES)
-    with neap(setting, count, TENANTS, spread=spread) as cluster:
+    with neap(setting, count, TENANTS, *flags, spread=spread) as cluster:
         give_each_its_own([host["pid"] for host in cluster.nodes("host")], count)
         with started_on(clients), load_on(setting, cluster, *fleet(TENANTS, clients)) as load:
             figures = rates(load, 1)
@@ -164,10 +165,12 @@ def peer_sets(setting: Setting, master: Peer, *flags: object) -> Figures:
 
 def sets(setting: Setting) -> Figures:
     """SETs a second synced on three hosts of 8 cores, against one core, Kvrocks and Valkey."""
-    ours = neap_sets(setting, CORES, spread=True)
+    ours = neap_sets(setting, CORES)
     one_leader = neap_sets(setting, CORES, spread=False)
     figures = labelled("Neap", ours) | labelled("Neap, all led by one host", one_leader)
-    figures |= compared("one core", ours, neap_sets(setting, 1, spread=True))
+    figures |= compared("one core", ours, neap_sets(setting, 1))
+    figures |= labelled("four hosts on each machine",
+                        neap_sets(setting, CORES, "--hosts", 12, "--zones", 3))
     if KVROCKS:
         with running_kvrocks(setting, 2, {"workers": 128}) as master, master.trickle():
             figures |= compared("Kvrocks", ours, peer_sets(setting, master))
