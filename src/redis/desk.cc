@@ -9,6 +9,8 @@ namespace {
 // Both bound one visit, for which the host's loop may be waiting.
 constexpr std::size_t kQuestionsAtOnce = 32;
 constexpr std::size_t kCommandsAtOnce = 64;
+// Of reads, to be worth cutting from a pipeline that has other commands.
+constexpr std::size_t kLeastStretch = 4;
 // A visit that holds up the loop may last as long as the desk waited for it, or else this long.
 constexpr Duration kLeastVisit = 50us;
 
@@ -72,7 +74,10 @@ void Desk::On(Lend& note) {
 void Desk::On(Invite& note) {
   Client& client = *clients_.at(note.id);
   client.heard_bytes = note.heard_bytes;
-  client.pass = client.heard_bytes == client.passed_on_bytes ? note.pass : std::nullopt;
+  if (client.heard_bytes == client.passed_on_bytes) {
+    client.pass = note.pass;
+    client.withholding = false;
+  }
   OnInput(client);
 }
 
@@ -114,8 +119,8 @@ std::unique_ptr<Desk::Client> Desk::Remove(LoanId id) {
 
 void Desk::OnInput(Client& client) {
   client.PauseIfFull();
-  if (client.input.empty() || client.given_up) return;
-  if (!client.pass) return PassOn(client);
+  if (client.input.empty() || client.withholding || client.given_up) return;
+  if (!client.pass) return PassOn(client, client.input.size());
   if (!client.is_linked()) queue_.push_back(client);
   AnswerSoon();
 }
@@ -130,7 +135,7 @@ void Desk::AnswerSome() {
   while (!queue_.empty() && count < questions_.size()) {
     Client& client = queue_.front();
     queue_.pop_front();
-    Parse(client, questions_[count]) ? void(++count) : PassOn(client);
+    if (Parse(client, questions_[count])) ++count;
   }
   outbox_.Send();  // The loop can work on these while this waits for it.
   if (count == 0) return;
@@ -143,24 +148,37 @@ void Desk::AnswerSome() {
   AnswerSoon();
 }
 
-// A pipeline with anything else in it goes to the session whole, to be one transaction there.
+// Makes a question of the reads at the start of the client's input, or else passes that on. Cutting
+// a pipeline costs a reply of its own, so it is done only for a stretch of reads at either end.
 bool Desk::Parse(Client& client, Question& question) {
   question.client = &client;
   question.batch.Clear();
   question.answered.reset();
+  std::size_t others_end = 0;  // Just after the last request that is not a simple read.
+  std::size_t reads = 0;       // Since then.
   parser_.Feed(client.input);
-  bool simple = true;
-  while (simple && question.batch.size() < kCommandsAtOnce) {
+  while (question.batch.size() < kCommandsAtOnce) {
     const RequestParser::Status status = parser_.Next(/*logged_in=*/true);
     if (status == RequestParser::Status::kIncomplete) break;
-    simple = status == RequestParser::Status::kRequest && IsSimpleRead(parser_.args());
-    if (!simple) break;
-    question.batch.Add(Access::kRead, client.pass->family, parser_.args());
-    question.input_bytes = client.input.size() - parser_.unparsed_bytes();
+    const std::size_t end = client.input.size() - parser_.unparsed_bytes();
+    if (status == RequestParser::Status::kRequest && IsSimpleRead(parser_.args())) {
+      ++reads;
+      if (others_end > 0) continue;
+      question.batch.Add(Access::kRead, client.pass->family, parser_.args());
+      question.input_bytes = end;
+    } else if (others_end == 0 && reads >= kLeastStretch) {
+      break;
+    } else {
+      others_end = status == RequestParser::Status::kRequest ? end : client.input.size();
+      reads = 0;
+      if (status != RequestParser::Status::kRequest) break;
+    }
   }
-  if (!simple || !parser_.empty()) parser_ = {};
+  parser_.Reset();
   question.commands = question.batch.size();
-  return simple && question.commands > 0;
+  if (others_end == 0 && reads > 0) return true;
+  PassOn(client, reads >= kLeastStretch ? others_end : client.input.size());
+  return false;
 }
 
 void Desk::Look(std::span<Question> questions, Uptime knocked) {
@@ -200,16 +218,17 @@ void Desk::Settle(Question& question, Duration taken) {
     Write(client, question.answer);
   } else {
     Rare<"redis: a desk left a read to the loop">();
-    PassOn(client);
+    PassOn(client, client.input.size());
   }
   OnInput(client);
 }
 
-void Desk::PassOn(Client& client) {
+void Desk::PassOn(Client& client, std::size_t bytes) {
   client.unlink();
   client.pass.reset();
-  client.passed_on_bytes += client.input.size();
-  outbox_.Add(Input{client.id, std::exchange(client.input, {})});
+  client.passed_on_bytes += bytes;
+  outbox_.Add(Input{client.id, client.input.substr(0, bytes)});
+  client.withholding = !client.input.erase(0, bytes).empty();
 }
 
 void Desk::Write(Client& client, std::string bytes) {

@@ -39,6 +39,7 @@ class Desk {
     std::uint64_t passed_on_bytes = 0;
     std::uint64_t heard_bytes = 0;
     std::uint64_t answered_commands = 0;  // Since the last report.
+    bool withholding = false;  // Its input waits for the session to answer what came before.
     bool paused = false;
     bool given_up = false;
     std::optional<Error> closed;
@@ -69,7 +70,7 @@ class Desk {
   void Look(std::span<Question> questions, Uptime knocked);
   [[nodiscard]] bool Try(Question& question);
   void Settle(Question& question, Duration taken);
-  void PassOn(Client& client);
+  void PassOn(Client& client, std::size_t bytes);
   void Write(Client& client, std::string bytes);
   void GiveUp(Client& client);
 

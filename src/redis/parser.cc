@@ -74,6 +74,15 @@ RequestParser::Status RequestParser::Next(bool logged_in) {
   }
 }
 
+void RequestParser::Reset() {
+  fed_.clear();
+  buffer_.clear();
+  extents_.clear();
+  start_ = position_ = arguments_left_ = 0;
+  skipping_ = false;
+  bulk_bytes_.reset();
+}
+
 bool RequestParser::Abandon() {
   if (arguments_left_ == 0 || skipping_) return false;
   skipping_ = true;

@@ -27,6 +27,8 @@ class RequestParser {
   // Frees and skips the incomplete request. Returns false if it is not one that can be skipped.
   bool Abandon();
 
+  // Forgets all input, and keeps its buffers.
+  void Reset();
   // Frees a large request that has been dealt with, rather than in the next call of Next().
   void Release();
   // Takes wanted_bytes() at once, so that a large value is not moved again and again as it comes.

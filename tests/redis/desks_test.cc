@@ -44,9 +44,10 @@ std::string Converse(Rig& rig, std::uint64_t seed) {
   Wire wire(rig, "acme");
   std::string pending;
   for (int i = 0; i < 1000; ++i) {
-    const std::size_t commands = random.Chance(0.02) ? random.Below(2000) : 1 + random.Below(3);
+    const bool deep = random.Chance(0.02);
+    const std::size_t commands = 1 + random.Below(deep ? 2000 : random.Chance(0.5) ? 20 : 3);
     for (std::size_t j = 0; j < commands; ++j)
-      pending += (commands > 3 ? "STRLEN k0" : AnyCommand(random)) + "\r\n";
+      pending += (deep ? "STRLEN k0" : AnyCommand(random)) + "\r\n";
     const std::size_t cut = random.Chance(0.1) ? random.Below(pending.size()) : pending.size();
     wire.Send(pending.substr(0, cut));
     pending.erase(0, cut);
@@ -157,6 +158,24 @@ TEST(Desks, TheyOpenUnderLoadForTheBusyTenantAloneAndCloseAfterIt) {
   rig.world.RunFor(2s);
   EXPECT_EQ(rig.server.desk_counters().open, 0);
   EXPECT_EQ(rig.server.desk_counters().connections, 0);
+}
+
+TEST(Desks, TheReadsAtBothEndsOfAPipelineStayAtTheDesk) {
+  Rig rig({.max_desks = 1});
+  rig.laptop.network().conditions().split_chance = 0;
+  rig.host.runtime().SetLoad(0.9);
+  const Readers crowd(rig, "other", 8);
+  Wire wire(rig, "acme");
+  const std::string reads = "STRLEN k\r\nSTRLEN k\r\nSTRLEN k\r\nSTRLEN k\r\n";
+  while (rig.server.desk_counters().connections < 9) {
+    wire.Send(reads);
+    rig.world.RunFor(1ms);
+  }
+  rig.world.RunFor(10ms);
+  const std::size_t reads_on_loop = rig.acme().reads;
+  wire.Send(reads + "SET k 1\r\nGET k\r\nSET k 22\r\n" + reads);
+  EXPECT_TRUE(wire.Take().ends_with(":0\r\n+OK\r\n$1\r\n1\r\n+OK\r\n:2\r\n:2\r\n:2\r\n:2\r\n"));
+  EXPECT_EQ(rig.acme().reads, reads_on_loop + 1);
 }
 
 TEST(Desks, OneThatIsStuckGetsNoMoreConnections) {

@@ -20,7 +20,7 @@ ALLOWED = sorted(os.sched_getaffinity(0))
 CORES = 8
 TENANTS = 64
 DATA_MIB = 256
-SECONDS = 3
+SECONDS = 2
 QUIET_RATE = 2000
 
 
@@ -193,7 +193,7 @@ def quiet(setting: Setting) -> Figures:
             progress("at 2,000 a second")
             load.take("run", seconds=SECONDS, rate=QUIET_RATE)
             start = cluster.cpu_seconds("host-0"), time.monotonic()
-            outcome = load.take("run", seconds=4 * SECONDS, rate=QUIET_RATE)
+            outcome = load.take("run", seconds=5 * SECONDS, rate=QUIET_RATE)
             working = cpu_ms_per_s(cluster, *start)
             start = cluster.cpu_seconds("host-0"), time.monotonic()
             time.sleep(SECONDS)
