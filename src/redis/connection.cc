@@ -155,7 +155,8 @@ void Connection::OfferToDesks() {
                     session_.seat.replies.TryHold(kDeskOutputBytes);
   std::optional<Pass> pass;
   if (lent && parser_.empty() && !session_.block) {
-    pass = {tenant->id(), tenant->login(), session_.profile.protocol, session_.profile.family};
+    pass = {tenant->id(), tenant->login(), session_.profile.protocol, session_.profile.family,
+            commons_.runtime.format()};
   }
   stream_->Await(lent, pass);
 }

@@ -94,6 +94,21 @@ TEST_F(GlanceTest, ALimitOnOperationsHolds) {
   EXPECT_EQ(Glances([&] { Read("k"); }), 0);
 }
 
+TEST_F(GlanceTest, AFieldIsReadAtTheDeskAndAWalkOfALargeHashOnTheLoop) {
+  const std::string value(100, 'v');
+  for (int i = 0; i < 200; ++i) reader->Send({"HSET", "h", std::to_string(i), value});
+  for (int i = 0; i < 200; ++i) ASSERT_EQ(world.Run(reader->Receive(kLimit))->integer, 1);
+  ReadUntilGlanced("k");
+  const auto field = [&] {
+    EXPECT_EQ(world.Run(reader->Call({"HGET", "h", "7"}, kLimit))->text, value);
+  };
+  const auto walk = [&] {
+    EXPECT_EQ(world.Run(reader->Call({"HKEYS", "h"}, kLimit))->items.size(), 200);
+  };
+  EXPECT_EQ(Glances(field), 1);
+  EXPECT_EQ(Glances(walk), 0);
+}
+
 // They come to more than the cache holds.
 TEST_F(GlanceTest, FilesAreReadFromThePageCache) {
   constexpr std::size_t kKeys = 1500;

@@ -17,16 +17,18 @@ constexpr Duration kLimit = 20s;
 std::string AnyCommand(Random& random) {
   const std::string key = fmt::format("k{}", random.Below(6));
   if (random.Chance(0.8)) {
-    const std::array<std::string, 5> reads = {"GET " + key, "GET " + key, "STRLEN " + key,
-                                              "MGET k0 " + key, "TTL " + key};
+    const std::array<std::string, 6> reads = {"GET " + key,    "HGETALL " + key, "LLEN list",
+                                              "STRLEN " + key, "MGET k0 " + key, "TTL " + key};
     return reads[random.Below(reads.size())];
   }
   const std::size_t size = random.Chance(0.1) ? random.Below(50'000) : random.Below(20);
-  const std::array<std::string, 12> others = {
+  const std::array<std::string, 14> others = {
       fmt::format("SET {} {}{}", key, random.Next(), std::string(size, 'v')),
       fmt::format("SET {} {}", key, random.Next()),
       fmt::format("SELECT {}", random.Below(3)),
       fmt::format("MULTI\r\nGET {}\r\nINCR n\r\nEXEC", key),
+      fmt::format("HSET {} field {}", key, random.Next()),
+      "RPUSH list item\r\nBLPOP list 1",
       "MULTI",
       "EXEC",
       "DISCARD",
@@ -60,6 +62,9 @@ TEST(Desks, RepliesAreThoseOfTheLoopAlone) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Rig plain;
     Rig restless({.max_desks = 3, .restless = true, .seed = seed});
+    for (Rig* rig : {&plain, &restless}) {
+      if (seed % 4 == 0) rig->host.runtime().set_format(Format::kV1);
+    }
     ASSERT_TRUE(Converse(restless, seed) == Converse(plain, seed)) << seed;
     restless.world.RunFor(3s);
     EXPECT_GT(restless.server.desk_counters().commands, 0) << seed;
