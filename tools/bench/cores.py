@@ -7,11 +7,11 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .cluster import Cluster, running_cluster
+from .cluster import Cluster, cpu_seconds, running_cluster
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 from .load import PASSWORD, Load, load_on, running_load, tenant_names
 from .peers import KVROCKS, VALKEY, Peer, Running, running_kvrocks, running_valkey
@@ -72,11 +72,18 @@ def neap(setting: Setting, count: int, tenants: int, *flags: object,
         yield cluster
 
 
-def rates(load: Load, write_share: float) -> Figures:
+def rates(load: Load, write_share: float, cpu_s: Callable[[], float] | None = None) -> Figures:
+    """Operations a second, and for each second of the server's `cpu_s` if that is given."""
     load.take("run", seconds=1, write_share=write_share, pipeline=16)
-    return {f"pipeline {pipeline}": load.take("run", seconds=SECONDS, write_share=write_share,
-                                              pipeline=pipeline)["operations_per_s"]
-            for pipeline in [1, 16]}
+    figures: Figures = {}
+    for pipeline in [1, 16]:
+        before_s = cpu_s() if cpu_s else 0
+        outcome = load.take("run", seconds=SECONDS, write_share=write_share, pipeline=pipeline)
+        figures[f"pipeline {pipeline}"] = rate = outcome["operations_per_s"]
+        if cpu_s:
+            figures[f"pipeline {pipeline}, a CPU-second"] = \
+                rate * outcome["seconds"] / (cpu_s() - before_s)
+    return figures
 
 
 def labelled(label: str, figures: Figures) -> Figures:
@@ -97,7 +104,7 @@ def neap_gets(setting: Setting, count: int, tenants: int, cache_mib: int = 2 * D
         load.take("fill")
         for_each_tenant(cluster, tenants, "purge", "--wait")
         load.take("read_back")
-        figures = rates(load, 0)
+        figures = rates(load, 0, lambda: cluster.cpu_seconds("host"))
         for share in write_shares:
             figures |= labelled(f"{share:.0%} SETs", rates(load, share))
         return figures
@@ -110,7 +117,7 @@ def peer_gets(setting: Setting, server: Running) -> Figures:
         load.take("fill")
         peer.compact()
         load.take("read_back")
-        return rates(load, 0)
+        return rates(load, 0, lambda: cpu_seconds(peer.pid))
 
 
 def kvrocks_gets(setting: Setting, cache_mib: int) -> Figures:
@@ -141,7 +148,7 @@ def cold_gets(setting: Setting) -> Figures:
 
 
 def hot_database(setting: Setting) -> Figures:
-    """One database on 8 cores: GETs, then with more and more SETs among them."""
+    """One database on 8 cores, with more and more SETs. NEAP_CORES=1 turns the desks off."""
     return neap_gets(setting, CORES, 1, write_shares=(0.05, 0.5, 1))
 
 
