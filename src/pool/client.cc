@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kJobsAtAGate = 32;
 constexpr Duration kHold = 500ms;
+constexpr Duration kWaitForAGap = 30s;
 
 // Up to 1 MiB, 16 MiB, 256 MiB and so on.
 int OrderOfSize(std::uint64_t bytes) {
@@ -29,18 +30,20 @@ Task<Result<Outcome>> Client::Run(Job job) {
   const std::tuple gate(claim.share, claim.erasure, OrderOfSize(job.InputBytes()));
   const Semaphore::Permit turn =
       co_await gates_.try_emplace(gate, kJobsAtAGate).first->second.Acquire();
-  while (held_until_.contains(claim.tenant) && commons_.runtime.Now() < held_until_[claim.tenant]) {
+  const std::pair hold(claim.tenant, job.reason.purpose == Purpose::kPeriodic);
+  while (held_until_.contains(hold) && commons_.runtime.Now() < held_until_[hold]) {
     co_await io::Sleep(commons_.runtime, kHold);
   }
   Placement placement(commons_, job, claimed);
   co_return co_await placement.Run();
 }
 
-bool Client::WindDown(DbId db) {
+bool Client::WindDown(DbId db, Duration waited) {
   const Uptime now = commons_.runtime.Now();
   std::erase_if(held_until_, [now](const auto& held) { return held.second <= now; });
   if (!commons_.ledger.AtStake(db)) return true;
-  held_until_[db] = now + kHold;
+  held_until_[{db, false}] = now + kHold;
+  if (waited >= kWaitForAGap) held_until_[{db, true}] = now + kHold;
   return false;
 }
 

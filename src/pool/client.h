@@ -23,8 +23,9 @@ class Client {
   Task<Result<Outcome>> Run(Job job);
 
   // Whether the database has no job that has started. While it has, each call holds back its new
-  // jobs for a moment, so repeat it until it says yes.
-  [[nodiscard]] bool WindDown(DbId db);
+  // jobs for a moment, so repeat it until it says yes. Those with deadlines are held back only once
+  // it has `waited` in vain for a gap between them.
+  [[nodiscard]] bool WindDown(DbId db, Duration waited);
 
   [[nodiscard]] Spending spending() const { return commons_.ledger.Report(); }
 
@@ -33,7 +34,7 @@ class Client {
   // However many jobs are due, these bound the connections and the offers in memory. There is one
   // for each share, for erasures and for each order of size, so that none waits behind another.
   std::map<std::tuple<schedule::Share, bool, int>, Semaphore> gates_;
-  std::map<DbId, Uptime> held_until_;
+  std::map<std::pair<DbId, bool>, Uptime> held_until_;  // For periodic rewrites, and the rest.
 };
 
 }  // namespace neap::pool

@@ -19,6 +19,7 @@ constexpr Duration kChoreLimit = 1min;
 constexpr std::size_t kLightShare = 16;
 constexpr Duration kLightenLimit = 1s;
 constexpr Duration kLightenAgain = 10s;
+constexpr Duration kCalledOff = 1min;  // A handover that has not asked again for this long.
 
 // New jobs are held back meanwhile, so it is only a part of the lateness that is allowed. But it is
 // always longer than a paced job takes.
@@ -243,9 +244,10 @@ bool Primary::FinishJobs() {
   const bool suffering = own.leaving || own.failing || own.unproven || store_.stripped() ||
                          !serving() || engine_.throttled();
   const Uptime now = context_.runtime.Now();
+  if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
   if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
     return true;
-  if (context_.engines.pool.WindDown(store_.id())) {
+  if (context_.engines.pool.WindDown(store_.id(), now - finishing_.value_or(now))) {
     finishing_.reset();
     return true;
   }

@@ -102,6 +102,7 @@ class Primary final : engine::Journal, Membership::Leader {
   Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
   std::optional<Uptime> lightened_;  // When Lighten last began a flush.
   std::optional<Uptime> finishing_;  // Since when a handover has waited for jobs.
+  Uptime asked_to_finish_;
 
   Signal committed_;
   Signal readiness_;

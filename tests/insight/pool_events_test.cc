@@ -196,6 +196,19 @@ TEST_F(PoolEvents, AMoveWaitsForAJobOfSeveralMinutes) {
   EXPECT_EQ(worker.stats().jobs_failed, 0);
 }
 
+TEST_F(PoolEvents, AMoveWaitsForAGapBetweenRewritesAndSoHoldsNoneBack) {
+  Set(64 * kKiB);
+  Load(kMiB);
+  world_.RunFor(6 * kN);
+  SlowTheWorker(TwiceTheLoad(kMiB));
+  const Duration usual = WorstLateness(kN);
+  for (int move = 0; move < 20; ++move) {
+    rig_.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+    EXPECT_LT(WorstLateness(37s), usual + 2s);
+    EXPECT_EQ(rig_.Record().config.primary, rig_.Record().wanted[0]);
+  }
+}
+
 // Were they to keep their common deadline, the last would be half an interval late.
 class BornTogether : public PoolEvents {
  protected:
