@@ -11,10 +11,11 @@ groups:
            and on () sum(neap_worker_pool_load_bytes_per_second) > 1.02 * sum(neap_host_pool_load_bytes_per_second))
           or sum by (kind) (neap_host_pool_load_bytes_per_second)
 
+      - record: neap:pool_spared:bytes_per_second
+        expr: max(sum by (__name__) ({__name__=~"neap_(host|worker)_spared_load_bytes_per_second"})) or vector(0)
+
       - record: neap:pool_periodic_floor:bytes_per_second
-        expr: >
-          sum(neap_host_rewrite_load_bytes_per_second)
-          - (max(sum by (__name__) ({__name__=~"neap_(host|worker)_spared_load_bytes_per_second"})) or vector(0))
+        expr: sum(neap_host_rewrite_load_bytes_per_second) - neap:pool_spared:bytes_per_second
 
       - record: neap:pool_load:bytes_per_second
         # Periodic rewrites count for no less than they are about to need.
@@ -37,7 +38,9 @@ groups:
       - record: neap:pool_workers:catch_up
         expr: >
           ceil(
-            (1.8 * max(sum(neap_host_rewrite_load_bytes_per_second) or neap:pool_load:bytes_per_second{kind="periodic"})
+            (1.8 * (max(sum(neap_host_rewrite_load_bytes_per_second) or neap:pool_load:bytes_per_second{kind="periodic"})
+                    + 1.5 * clamp_min(sum(neap:pool_load:bytes_per_second{kind="periodic"})
+                                      - sum(neap_host_rewrite_load_bytes_per_second) - neap:pool_spared:bytes_per_second, 0))
              + (sum(neap:pool_load:bytes_per_second{kind!="periodic"}) or vector(0)))
             / avg(neap_worker_capacity_bytes_per_second))
           > neap:pool_workers:steady or neap:pool_workers:steady

@@ -18,6 +18,9 @@ using admin::DatabaseView;
 // docs/pool.md#sizing has the runs behind these two.
 constexpr double kSteadyHeadroom = 1.2;
 constexpr double kCatchUpHeadroom = 1.8;
+// `growth` is that of half an interval. If tenants write through the outage, a slice is on average
+// three quarters of an interval past its deadline when its turn comes.
+constexpr double kGrowthInAnOutage = 1.5;
 constexpr double kBooksAgree = 1.02;
 // A slice is split at twice the slice size, and its job may have to share a worker.
 constexpr double kSlicesInUsualLateness = 4;
@@ -64,8 +67,9 @@ Load LoadOf(const admin::Survey& survey) {
   }
   // The survey may have only one database, and the hosts leave out those that nobody leads.
   load.nominal = std::max(load.nominal, led);
-  load.work.periodic =
-      std::max(load.work.periodic, load.nominal - std::max(hosts.spared, workers.spared));
+  const double spared = std::max(hosts.spared, workers.spared);
+  load.growth = std::max(load.work.periodic - load.nominal - spared, 0.0);
+  load.work.periodic = std::max(load.work.periodic, load.nominal - spared);
   return load;
 }
 
@@ -142,7 +146,8 @@ double Load::Steady() const { return kSteadyHeadroom * Total(); }
 
 double Load::CatchUp() const {
   const double by_writes = Total() - work.periodic;
-  return std::max(Steady(), (kCatchUpHeadroom * std::max(nominal, work.periodic)) + by_writes);
+  const double overdue = std::max(nominal, work.periodic) + (kGrowthInAnOutage * growth);
+  return std::max(Steady(), (kCatchUpHeadroom * overdue) + by_writes);
 }
 
 std::string PoolHealth::WhyStopped() const {

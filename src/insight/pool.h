@@ -22,6 +22,8 @@ struct Load {
   // As it was booked. Periodic rewrites count for no less than they are about to need.
   pool::Work work;
   double nominal = 0;  // Each database's bytes over its interval.
+  // By how much periodic rewrites exceed that, because slices grow until their turn.
+  double growth = 0;
 };
 
 // Of the workers that answered.

@@ -64,6 +64,12 @@ TEST_F(PoolFigures, PeriodicRewritesCountAsMeasuredIfThatIsMore) {
   EXPECT_NEAR(*Assess(survey_).fullness(), 0.65, 1e-9);
 }
 
+TEST_F(PoolFigures, ACatchUpAllowsForSlicesThatGrowMeanwhile) {
+  EXPECT_NEAR(AssessPool(survey_).load.CatchUp() / nominal_, 1.8, 1e-9);
+  spending_.bytes_per_s.periodic = 1.2 * nominal_;
+  EXPECT_NEAR(AssessPool(survey_).load.CatchUp() / nominal_, 1.8 * 1.5, 1e-9);
+}
+
 TEST_F(PoolFigures, AJobThatTakesTooLongIsNotCuredByMoreWorkers) {
   EXPECT_EQ(DoctorOn("jobs").topic, "");
   for (admin::WorkerView& worker : survey_.workers) worker.stats->job_bytes_per_s = 100 * kKiB;

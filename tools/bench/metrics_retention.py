@@ -25,9 +25,12 @@ def time_reads(addresses: list[str], seed: int, origin: float) -> list[float]:
     end = time.time() + SHAPE.intervals * SHAPE.interval_s
     while (now := time.time()) < end:
         age = tenant.random.randint(tenant.ticks_kept // 2, tenant.ticks_kept - 2)
-        point = tenant.random.randrange(tenant.series), int((now - origin) / tenant.tick_s) - age
-        tenant.exchange([], [point])
-        taken.append(time.time() - now)
+        tick = int((now - origin) / tenant.tick_s) - age
+        # The writer may have fallen behind.
+        if tenant.client.exists(tenant.key((tenant.series - 1, tick))):
+            asked = time.time()
+            tenant.exchange([], [(tenant.random.randrange(tenant.series), tick)])
+            taken.append(time.time() - asked)
         time.sleep(READ_GAP_S)
     return taken
 

@@ -14,7 +14,9 @@ from .metrics_fleet import HEADROOM, LOOKS, Fleet, Shape, running_fleet
 SETTLING_INTERVALS = 4
 SHORTFALL = 0.8
 CATCH_UP_LATENESS = 0.6  # In intervals, from the return.
-SHAPE = Shape(interval_s=120, slice_bytes=64 << 20, bytes_an_interval=100_000_000, intervals=12)
+SMALL = Shape(interval_s=120, slice_bytes=64 << 20, bytes_an_interval=100_000_000, intervals=12)
+# A small tenant that keeps so little would have it all in one memtable.
+SHAPES = [SMALL, replace(SMALL, retention=1), Shape(interval_s=150, retention=0.15, intervals=6)]
 
 
 def take_advice(fleet: Fleet, field: str) -> float:
@@ -56,6 +58,7 @@ def try_pool(shape: Shape, outage: bool, share: float, setting: Setting) -> Figu
             # The simulator counts lateness from the return only after this kind of outage.
             events = [{"at": 2 * SETTLING_INTERVALS, "kind": "power_loss", "down": 1,
                        "restart_within": 0.001}]
+            time.sleep(3 * shape.interval_s)  # The new cap has slices cut anew.
             fleet.cluster.neap("pool", "pause")
             time.sleep(shape.interval_s)
             fleet.cluster.neap("pool", "resume")
@@ -71,12 +74,12 @@ def try_pool(shape: Shape, outage: bool, share: float, setting: Setting) -> Figu
 
 def cases() -> dict[str, Case]:
     made: dict[str, Case] = {}
-    for retention in 4, 1, 0.15:
+    for shape in SHAPES:
         for goal, outage in ("steady", False), ("catch-up", True):
             for suffix, share in ("", 1), ("-short", SHORTFALL):
-                run = partial(try_pool, replace(SHAPE, retention=retention), outage, share)
-                run.__doc__ = f"{share} of the advised pool, keeping {retention} intervals."
-                made[f"metrics-{goal}-{retention}{suffix}"] = run
+                run = partial(try_pool, shape, outage, share)
+                run.__doc__ = f"{share} of the advised pool, keeping {shape.retention} intervals."
+                made[f"metrics-{goal}-{shape.retention}{suffix}"] = run
     return made
 
 
