@@ -91,8 +91,9 @@ def test_prometheus_scrapes_the_fleet_and_its_alerts_fire(start_cluster, tmp_pat
             return wait_until(lambda: query(f'ALERTS{{alertname="{alert}",alertstate="firing"}}'))
 
         wait_until(lambda: query("sum(up)") == [5] and query("neap:pool_fullness:ratio > 0"))
+        # One scrape that times out hides a node's series until the next.
         for metric in set(re.findall(r"neap_\w+", RULES)):
-            assert query(metric), metric
+            wait_until(lambda: query(metric))
         for latency in "host_request_duration", "host_fsync_duration", "worker_job_duration":
             wait_until(lambda: query(
                 f"histogram_quantile(0.99, sum by (le) (neap_{latency}_seconds_bucket)) > 0"))
