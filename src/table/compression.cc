@@ -4,11 +4,9 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <memory>
 
 #include "base/check.h"
-#include "table/keys.h"
 
 namespace neap::table {
 namespace {
@@ -22,26 +20,6 @@ thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> zstd_dec
 template <class Buffer>
 int IntSize(const Buffer& buffer) {
   return static_cast<int>(buffer.size());
-}
-
-// A length in LZ4's block format: four bits, which go on in whole bytes if they are all set.
-std::size_t TakeLength(std::size_t length, const char*& in, const char* end) {
-  for (bool more = length == 15; more && in != end;) {
-    const auto byte = static_cast<std::uint8_t>(*in++);
-    length += byte;
-    more = byte == 255;
-  }
-  return length;
-}
-
-void CopyExactly(char* to, const char* from, std::size_t size) {
-  if (size < kStrideBytes) {
-    std::memcpy(to, from, size);
-    return;
-  }
-  const std::size_t last = size - kStrideBytes;
-  CopyStrides(to, from, last);
-  std::memcpy(to + last, from + last, kStrideBytes);
 }
 
 }  // namespace
@@ -69,38 +47,6 @@ std::string_view SmallLz4::Compress(std::string_view raw) {
                                               IntSize(raw), IntSize(scratch_), 1);
   NEAP_CHECK(size > 0);
   return {scratch_.data(), static_cast<std::size_t>(size)};
-}
-
-// The library spends most of a short input on its careful path, which takes twice as long.
-bool SmallLz4::Decompress(std::string_view packed, std::span<char> raw) {
-  constexpr std::size_t kMostBytes = 512;
-  constexpr std::size_t kLeastMatchBytes = 4;
-  if (raw.size() > kMostBytes) return table::Decompress(Compression::kLz4, packed, raw);
-  const char* in = packed.begin();
-  char* out = raw.data();
-  char* const end = out + raw.size();
-  while (in != packed.end()) {
-    const auto token = static_cast<std::uint8_t>(*in++);
-    const std::size_t literals = TakeLength(token / 16, in, packed.end());
-    if (literals > std::size_t(std::min(packed.end() - in, end - out))) return false;
-    CopyExactly(out, in, literals);
-    in += literals;
-    out += literals;
-    if (packed.end() - in < 2) return in == packed.end() && out == end;
-
-    const std::size_t back =
-        boost::endian::load_little_u16(reinterpret_cast<const unsigned char*>(in));
-    in += 2;
-    const std::size_t match = kLeastMatchBytes + TakeLength(token % 16, in, packed.end());
-    if (back == 0 || back > std::size_t(out - raw.data()) || match > std::size_t(end - out)) break;
-    if (back >= std::min(match, kStrideBytes)) {
-      CopyStrides(out, out - back, match);
-    } else {
-      for (std::size_t at = 0; at < match; ++at) out[at] = out[at - back];
-    }
-    out += match;
-  }
-  return false;
 }
 
 bool Decompress(Compression compression, std::string_view packed, std::span<char> raw) {

@@ -22,8 +22,6 @@ class SmallLz4 {
 
   // The result is valid until the next call.
   std::string_view Compress(std::string_view raw);
-  // As below, but it may overwrite 16 bytes after `raw`.
-  [[nodiscard]] static bool Decompress(std::string_view packed, std::span<char> raw);
 
  private:
   std::shared_ptr<LZ4_stream_u> stream_;

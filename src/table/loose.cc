@@ -30,8 +30,8 @@ unsigned char* Unsigned(char* bytes) { return reinterpret_cast<unsigned char*>(b
 
 bool StoredValue::Decode(const Style& style, std::span<char> raw) const {
   if (symbols) return style.symbols && style.symbols->Decode(bytes, raw);
-  if (bytes.size() == raw.size()) return Decompress(Compression::kNone, bytes, raw);
-  return SmallLz4::Decompress(bytes, raw);
+  return Decompress(bytes.size() == raw.size() ? Compression::kNone : Compression::kLz4, bytes,
+                    raw);
 }
 
 std::optional<Totals> Totals::TakeFrom(std::string_view& skeleton) {
