@@ -38,7 +38,11 @@ Failure WritesTooMuch() {
 }
 
 Result<> CheckKey(std::string_view key) {
-  if (key.size() <= engine::kMaxKeyBytes) return {};
+  if (key.size() > engine::kMaxKeyBytes) return KeyTooLong();
+  return {};
+}
+
+Failure KeyTooLong() {
   return Fail(ErrorKind::kInvalid, "ERR key is too long: the limit is {} KiB",
               engine::kMaxKeyBytes / kKiB);
 }

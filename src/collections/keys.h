@@ -34,6 +34,7 @@ struct Name {
 // A command meets this when a write overtakes it, and is then run again. Or else after a salvage.
 [[nodiscard]] Failure Incomplete();
 [[nodiscard]] Failure WritesTooMuch();
+[[nodiscard]] Failure KeyTooLong();
 [[nodiscard]] Result<> CheckKey(std::string_view key);
 [[nodiscard]] Result<> CheckFormat(Format format, std::string_view what);
 

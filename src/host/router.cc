@@ -246,7 +246,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     const std::size_t start = out.size();
     const auto body = [&](engine::Transaction& transaction) {
       out.resize(start);
-      return redis::Execute(batch, transaction, out);
+      return redis::Execute(batch, transaction, out, {&sandboxes_, id});
     };
     const Result<replication::Served> served =
         co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);

@@ -11,6 +11,7 @@
 #include "host/logins.h"
 #include "io/patience.h"
 #include "redis/backend.h"
+#include "redis/script/sandboxes.h"
 #include "tenancy/rations.h"
 #include "tenancy/tab.h"
 
@@ -80,6 +81,7 @@ class Router final : public redis::Backend {
   catalog::PasswordChecker passwords_;
   tenancy::Shares& shares_;
   tenancy::Rations rations_;
+  redis::script::Sandboxes sandboxes_;
 };
 
 }  // namespace neap::host

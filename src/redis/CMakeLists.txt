@@ -1,2 +1,6 @@
 find_package(absl REQUIRED GLOBAL)
-neap_part(redis USES neap_tenancy neap_collections absl::strings TESTS_USE neap_sim)
+find_package(Boost REQUIRED GLOBAL COMPONENTS context)
+find_package(OpenSSL REQUIRED GLOBAL)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(lua REQUIRED IMPORTED_TARGET GLOBAL lua5.1 lua5.1-bitop)
+neap_part(redis USES Boost::context OpenSSL::Crypto PkgConfig::lua neap_tenancy neap_collections absl::strings TESTS_USE neap_sim)

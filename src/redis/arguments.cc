@@ -20,6 +20,26 @@ Failure WrongArity(std::string_view command) {
               absl::AsciiStrToLower(std::string(command)));
 }
 
+Failure UnknownSubcommand(Args args, std::string_view offered) {
+  return Fail(ErrorKind::kInvalid,
+              "ERR unknown subcommand '{}', or wrong number of arguments. Neap has {}",
+              Excerpt(args[1]), offered);
+}
+
+bool IsFlushMode(Args words) {
+  return words.empty() ||
+         (words.size() == 1 && (IsWord(words[0], "sync") || IsWord(words[0], "async")));
+}
+
+Result<std::int64_t> ToFamilyNumber(std::string_view text) {
+  NEAP_LET(const std::int64_t number, ToInteger(text));
+  if (std::in_range<std::int32_t>(number)) return number;
+  return Fail(ErrorKind::kInvalid, "ERR value is out of range, value must between {} and {}",
+              INT32_MIN, INT32_MAX);
+}
+
+Failure NoSuchFamily() { return Refusal("ERR DB index is out of range"); }
+
 Result<std::int64_t> ToInteger(std::string_view text) {
   if (const auto number = ParseInteger(text)) return *number;
   return Refusal(kNotAnInteger);

@@ -15,6 +15,13 @@ namespace neap::redis {
 }
 [[nodiscard]] Failure SyntaxError();
 [[nodiscard]] Failure WrongArity(std::string_view command);
+[[nodiscard]] Failure UnknownSubcommand(Args args, std::string_view offered);
+
+// Nothing, SYNC or ASYNC.
+[[nodiscard]] bool IsFlushMode(Args words);
+// What SELECT takes. Whether there is such a family is for the caller to say.
+[[nodiscard]] Result<std::int64_t> ToFamilyNumber(std::string_view text);
+[[nodiscard]] Failure NoSuchFamily();
 
 [[nodiscard]] Result<std::int64_t> ToInteger(std::string_view text);
 // With `error` in place of both usual ones, if it is given.

@@ -35,9 +35,20 @@ struct Batch {
   std::uint64_t room_bytes = 0;  // The most that its replies may take.
 };
 
+namespace script {
+class Sandboxes;
+}  // namespace script
+
+// Where a batch's scripts find what was compiled before. Without it, each starts afresh.
+struct Venue {
+  script::Sandboxes* sandboxes = nullptr;
+  DbId db{};
+};
+
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
 // that result. A failure means that the transaction must be discarded.
-Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out);
+Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out,
+                       Venue venue = {});
 
 // One connection's way to its database.
 class Tenant {

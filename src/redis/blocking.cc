@@ -54,6 +54,7 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
     blocked.vigil.keys.emplace_back(key);
     blocked.digests.push_back(Digest(value));
   }
+  call.reply.Rewind(call.reply_start);
   call.footer_bytes += bytes;
   if (call.Fits(0)) call.footer.blocked = std::move(blocked);
   co_return {};
@@ -75,16 +76,21 @@ Task<Result<>> AwaitChange(Call& call) {
   co_return {};
 }
 
-// It is not one of the session's batches: it has no reply, and its time is nobody's latency.
-Task<Result<>> AwaitChange(Session& session, const Blocked& seen) {
+Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
+                             std::string argument) {
   PendingBatch steps;
-  const std::string encoded = Encode(seen);
-  steps.Add(Access::kRead, 0, std::array<std::string_view, 2>{kAwaitStep, encoded});
-  Batch batch = steps.Seal({});
-  batch.login = session.tenant->login();
-  batch.operations = 0;
+  steps.Add(access, 0, std::array<std::string_view, 2>{step, argument});
+  Batch batch = steps.Seal({.room_bytes = kMaxMessageBytes});
+  batch.operations = batch.room_bytes = 0;
   std::string out;
-  co_return co_await session.tenant->Run(batch, out);
+  NEAP_CO_TRY(co_await tenant.Run(batch, out));
+  NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
+  co_return Aside{Bytes(std::move(out)), std::move(footer)};
+}
+
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {
+  NEAP_CO_TRY(co_await RunAside(tenant, Access::kRead, kAwaitStep, Encode(seen)));
+  co_return {};
 }
 
 Task<> RunBlocking(Session& session, Access access, Args args) {
@@ -93,11 +99,9 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
   const Uptime began = runtime.Now();
   std::vector<std::string> resolved;
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
-    const std::size_t start = session.out.text().size();
     session.batch.Add(access, session.profile.family, words);
     std::optional<Footer> footer = co_await RunAlone(session, {.may_wait = true});
     if (!footer || !footer->blocked) co_return;
-    Truncate(session.out.text(), start);
 
     Blocked& blocked = *footer->blocked;
     if (!blocked.last_words.empty() && blocked.last_words.size() < words.size()) {
@@ -110,7 +114,7 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
       blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
       if (blocked.vigil.most <= 0s) co_return session.reply().NullArray();
       const Result<> changed =
-          co_await WhenEither(AwaitChange(session, blocked), AwaitHangUp(session));
+          co_await WhenEither(AwaitChange(*session.tenant, blocked), AwaitHangUp(session));
       if (changed) break;
       const ErrorKind kind = changed.error().kind;
       if (session.quitting || (kind != ErrorKind::kUnavailable && kind != ErrorKind::kUnknown)) {

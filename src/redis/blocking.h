@@ -21,8 +21,17 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = tru
 // The step that waits on the primary.
 Task<Result<>> AwaitChange(Call& call);
 
+struct Aside {
+  Bytes reply;
+  Footer footer;
+};
+
+// Runs a step that the host makes up for itself. It is no client's batch, so it does not count as
+// an operation, and its time is nobody's latency.
+Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
+                             std::string argument);
 // Returns once one of the keys may differ from what was seen, or `seen.vigil.most` has passed.
-Task<Result<>> AwaitChange(Session& session, const Blocked& seen);
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen);
 // Answers a command that may wait.
 Task<> RunBlocking(Session& session, Access access, Args args);
 

@@ -12,6 +12,7 @@
 #include "redis/cursors.h"
 #include "redis/desks.h"
 #include "redis/limits.h"
+#include "redis/pubsub/listener.h"
 #include "redis/server.h"
 #include "tenancy/shares.h"
 
@@ -40,6 +41,7 @@ struct Commons {
   Counters counters;
   Desks desks{runtime, backend, counters, options};
   Cursors cursors{runtime, shares};
+  pubsub::Listeners listeners{runtime};
   std::map<std::string, Presence> present;
   std::set<ConnectionId> guests;  // Those that have not logged in, oldest first.
 };

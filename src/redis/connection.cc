@@ -134,7 +134,8 @@ Task<> Connection::AwaitInput() {
     Flush();
     if (stream_->unsent_bytes() > max_unsent_bytes()) co_await AwaitReader(max_unsent_bytes());
     if (parser_.fed_bytes() > 0 || abandoned_) co_return;
-    if (input_ended_ || (commons_.draining && parser_.empty() && !session_.block)) {
+    if (input_ended_ || session_.quitting ||
+        (commons_.draining && parser_.empty() && !session_.block)) {
       session_.quitting = true;
       co_return;
     }

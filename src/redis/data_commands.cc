@@ -4,8 +4,35 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/limits.h"
+#include "redis/pubsub/board.h"
 
 namespace neap::redis {
+namespace {
+
+// Other names for commands of the first format.
+std::span<const DataCommand> Aliases(const CommandTable<DataCommand>& first) {
+  const auto alias = [&first](std::string_view name, std::string_view of) {
+    DataCommand command = *first.Find(of);
+    command.signature.name = name;
+    return command;
+  };
+  static const std::array kAliases{alias("substr", "getrange"), alias("touch", "exists")};
+  return kAliases;
+}
+
+}  // namespace
+
+std::optional<FamilyIndex> Call::FamilyNumbered(std::int64_t number) const {
+  if (number < 0 || number >= transaction.hidden_family()) return std::nullopt;
+  return number;
+}
+
+Result<FamilyIndex> Call::ToFamily(std::string_view number) const {
+  NEAP_LET(const auto found,
+           ToFamilyNumber(number).map([this](auto each) { return FamilyNumbered(each); }));
+  if (found) return *found;
+  return NoSuchFamily();
+}
 
 Result<engine::Expiry> Call::LifeStart() const {
   const Duration lag = transaction.Lag();
@@ -64,6 +91,11 @@ bool Call::ReplyBytes(std::string_view bytes) {
   return true;
 }
 
+bool Call::ReplyText(std::optional<std::string_view> text) {
+  if (!text) reply.Null();
+  return !text || ReplyBytes(*text);
+}
+
 bool Call::ReplyValue(const std::optional<engine::Value>& value) {
   if (value) return ReplyBytes(value->bytes.view());
   reply.Null();
@@ -74,8 +106,11 @@ const CommandTable<DataCommand>& DataCommands(Format format) {
   static const CommandTable<DataCommand> first{SetCommands(), StringCommands(), KeyCommands(),
                                                RangeCommands()};
   static const CommandTable<DataCommand> all{
-      SetCommands(),  StringCommands(),    KeyCommands(),         RangeCommands(),  TableCommands(),
-      ListCommands(), SortedSetCommands(), SortedRangeCommands(), AlgebraCommands()};
+      SetCommands(),         StringCommands(),      KeyCommands(),       RangeCommands(),
+      TableCommands(),       ListCommands(),        SortedSetCommands(), SortedRangeCommands(),
+      AlgebraCommands(),     MovingCommands(),      SortCommands(),      BitCommands(),
+      SubsequenceCommands(), ScriptCommands(),      StreamCommands(),    StreamReadCommands(),
+      StreamGroupCommands(), StreamClaimCommands(), pubsub::Commands(),  Aliases(first)};
   return format == Format::kV1 ? first : all;
 }
 

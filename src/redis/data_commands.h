@@ -14,6 +14,7 @@
 #include "collections/keys.h"
 #include "engine/transaction.h"
 #include "redis/arguments.h"
+#include "redis/backend.h"
 #include "redis/batch_format.h"
 #include "redis/signature.h"
 #include "redis/writer.h"
@@ -26,6 +27,10 @@ struct Call {
   [[nodiscard]] engine::Expiry now() const {
     return std::chrono::floor<std::chrono::milliseconds>(transaction.now());
   }
+
+  // The family that SELECT would pick. The error is a reply for the client.
+  [[nodiscard]] Result<FamilyIndex> ToFamily(std::string_view number) const;
+  [[nodiscard]] std::optional<FamilyIndex> FamilyNumbered(std::int64_t number) const;
 
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<engine::Expiry> LifeStart() const;
@@ -45,6 +50,7 @@ struct Call {
   // These return false if the reply would grow too large. The command should then stop.
   [[nodiscard]] bool Fits(std::size_t more_bytes);
   bool ReplyBytes(std::string_view bytes);
+  bool ReplyText(std::optional<std::string_view> text);
   bool ReplyValue(const std::optional<engine::Value>& value);
 
   [[nodiscard]] std::size_t room_bytes() const {
@@ -72,6 +78,7 @@ struct Call {
   Writer reply;
   FamilyIndex family = 0;
   Args args;
+  Venue venue;
 
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
@@ -121,6 +128,15 @@ std::span<const DataCommand> ListCommands();
 std::span<const DataCommand> SortedSetCommands();
 std::span<const DataCommand> SortedRangeCommands();
 std::span<const DataCommand> AlgebraCommands();
+std::span<const DataCommand> MovingCommands();
+std::span<const DataCommand> SortCommands();
+std::span<const DataCommand> BitCommands();
+std::span<const DataCommand> SubsequenceCommands();
+std::span<const DataCommand> ScriptCommands();
+std::span<const DataCommand> StreamCommands();
+std::span<const DataCommand> StreamReadCommands();
+std::span<const DataCommand> StreamGroupCommands();
+std::span<const DataCommand> StreamClaimCommands();
 
 // How a command gives a time.
 struct TimeUnit {

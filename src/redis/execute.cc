@@ -6,6 +6,7 @@
 #include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
+#include "redis/pubsub/board.h"
 
 namespace neap::redis {
 namespace {
@@ -107,15 +108,16 @@ const CommandTable<DataCommand>& InternalSteps() {
       DataCommand{{kMarkStep, -2, Access::kRead, Keys::kAll}, Mark},
       DataCommand{{kAwaitStep, 2, Access::kRead}, AwaitChange},
   };
-  static const CommandTable<DataCommand> table{kSteps, RangeSteps()};
+  static const CommandTable<DataCommand> table{kSteps, RangeSteps(), pubsub::Steps()};
   return table;
 }
 
-Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out) {
+Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out,
+                       Venue venue) {
   Decoder decoder(batch.commands);
   const auto header = decoder.Take<Header>();
   if (decoder.failed()) co_return Malformed();
-  Call call{.transaction = transaction, .reply = Writer(out, header.protocol)};
+  Call call{.transaction = transaction, .reply = Writer(out, header.protocol), .venue = venue};
 
   if (!header.watched.empty()) {
     const std::size_t header_bytes = batch.commands.size() - decoder.rest().size();

@@ -1,4 +1,5 @@
 // The commands that set a connection up, test it and end it.
+#include "redis/arguments.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -51,6 +52,7 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     session.seat.Join(name);
   } else if (session.tenant->id() != (*tenant)->id()) {
     // It was dropped and created again, perhaps with fewer families. Every watched key is gone.
+    UnsubscribeFromAll(session);
     session.watches = {.failed = session.watches.failed || !session.watches.keys.empty()};
     if (session.profile.family >= (*tenant)->families()) session.profile.family = 0;
   }
@@ -134,14 +136,10 @@ Task<> Hello(Session& session, Args args) {
 }
 
 void Select(Session& session, Args args) {
-  const auto family = ParseInteger(args[1]);
-  if (!family) return session.reply().Error(kNotAnInteger);
-  if (!std::in_range<std::int32_t>(*family)) {
-    return session.reply().Error("ERR value is out of range, value must between {} and {}",
-                                 INT32_MIN, INT32_MAX);
-  }
+  const auto family = ToFamilyNumber(args[1]);
+  if (!family) return session.reply().Error(family.error().message);
   if (*family < 0 || std::cmp_greater_equal(*family, session.tenant->families())) {
-    return session.reply().Error("ERR DB index is out of range");
+    return session.reply().Error(NoSuchFamily().value().message);
   }
   session.profile.family = static_cast<FamilyIndex>(*family);
   session.reply().Ok();
@@ -158,12 +156,13 @@ void Client(Session& session, Args args) {
     if (SetName(session, args[2])) reply.Ok();
   } else if (IsWord(args[1], "setinfo") && args.size() == 4) {
     reply.Ok();
-  } else if (IsWord(args[1], "info") && args.size() == 2) {
-    reply.Text(fmt::format("id={} name={} db={} user={} resp={}\n", session.seat.id(), profile.name,
-                           profile.family, session.tenant->name(),
+  } else if ((IsWord(args[1], "info") || IsWord(args[1], "list")) && args.size() == 2) {
+    // RQ looks for its own connection in the list, and needs some address.
+    reply.Text(fmt::format("id={} addr=?:0 name={} db={} user={} resp={}\n", session.seat.id(),
+                           profile.name, profile.family, session.tenant->name(),
                            profile.protocol == Protocol::kResp3 ? 3 : 2));
   } else {
-    UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO and INFO");
+    UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO, INFO and LIST");
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/version.h"
+#include "redis/blocking.h"
 #include "redis/data_commands.h"
 #include "redis/glob.h"
 #include "redis/session_commands.h"
@@ -17,7 +18,7 @@ bool Names(Args words, std::string_view name) {
   return std::ranges::any_of(words, [name](std::string_view word) { return IsWord(word, name); });
 }
 
-void Info(Session& session, Args args) {
+Task<> Info(Session& session, Args args) {
   const std::vector<std::pair<std::string_view, Fields>> sections{
       {"Server",
        {{"redis_version", std::string(kRedisVersion)},
@@ -39,7 +40,26 @@ void Info(Session& session, Args args) {
     text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", title);
     for (const auto& [name, value] : fields) text += fmt::format("{}:{}\r\n", name, value);
   }
+  // Counting takes time, so it has to be asked for.
+  if (Names(wanted, "keyspace") && !session.block) {
+    text += fmt::format("{}# Keyspace\r\n", text.empty() ? "" : "\r\n");
+    for (FamilyIndex family = 0; family < session.tenant->families(); ++family) {
+      const auto keys = co_await CountKeys(session, family);
+      if (!keys) co_return;
+      if (*keys > 0) text += fmt::format("db{}:keys={}\r\n", family, *keys);
+    }
+  }
   session.reply().Text(text);
+}
+
+// A write is on every copy that is in sync before it is answered, so there is nothing to wait for.
+Task<> Wait(Session& session, Args args) {
+  const Result<Duration> timeout =
+      ToInteger(args[1]).and_then([args](auto) { return ToTimeout(args[2], kMilliseconds); });
+  if (!timeout) co_return session.reply().Error(timeout.error().message);
+  const auto where = co_await session.commons.backend.Locate(session.tenant->name());
+  where ? session.reply().Integer(where->backups.size())
+        : session.reply().Error(NotDone(where.error()));
 }
 
 void Config(Session& session, Args args) {
@@ -118,8 +138,7 @@ void Role(Session& session, Args /*args*/) {
 }
 
 void Time(Session& session, Args /*args*/) {
-  const Duration now = session.commons.runtime.WallTime().time_since_epoch();
-  session.reply().Bulks(std::array{std::to_string(now / 1s), std::to_string((now % 1s).count())});
+  session.reply().Bulks(TimeWords(session.commons.runtime.WallTime()));
 }
 
 }  // namespace
@@ -131,6 +150,7 @@ std::span<const SessionCommand> InfoCommands() {
       {{"command", -1}, Command},
       {{"role", 1}, Role},
       {{"time", 1}, Time},
+      {{"wait", 3}, Wait},
   });
   return kCommands;
 }

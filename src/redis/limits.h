@@ -29,9 +29,14 @@ inline constexpr Duration kRevocationTime = 5s;
 // They are checked this often for that, and for clients that have gone.
 inline constexpr Duration kPatrolPause = 1s;
 
-// Of client names and pub/sub channels.
-inline constexpr std::size_t kMaxNameBytes = 256;
-inline constexpr std::size_t kMaxSubscriptions = 32;
+inline constexpr std::size_t kMaxNameBytes = 256;  // Of a client.
+inline constexpr std::size_t kMaxScriptBytes = kMiB;
+
+inline constexpr std::size_t kMaxChannelBytes = kKiB;
+inline constexpr std::size_t kMaxPublishedBytes = 8 * kMiB;
+inline constexpr std::size_t kMaxSubscriptions = 16 * kKiB;  // On a connection.
+// In a database: hosts that listen to one channel, or patterns times the hosts that have them.
+inline constexpr std::size_t kMaxInterests = 1024;
 
 // What a connection may always buffer in each direction, however much the others hold.
 inline constexpr std::size_t kGuaranteedBytes = 8 * kKiB;

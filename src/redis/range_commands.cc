@@ -84,10 +84,7 @@ Task<Result<>> DelRange(Call& call) {
 }
 
 Task<Result<>> FlushDb(Call& call) {
-  const Args mode = call.args.subspan(1);
-  if (mode.size() > 1 || (!mode.empty() && !IsWord(mode[0], "sync") && !IsWord(mode[0], "async"))) {
-    co_return call.Refuse(kSyntaxError);
-  }
+  if (!IsFlushMode(call.args.subspan(1))) co_return SyntaxError();
   call.transaction.DeleteRange(call.family, {});
   call.reply.Ok();
   co_return {};

@@ -23,21 +23,26 @@ void Scan(Session& session, Args args) {
   AddRead(session, {kScanStep, std::to_string(cursors.Draw()), *start}, args.subspan(2));
 }
 
-// One batch for each page, so that writers get in between. Keys that exist throughout count once.
 Task<> DbSize(Session& session, Args args) {
   if (session.block) co_return AddRead(session, {}, args);
-  std::uint64_t keys = 0;
-  for (std::optional<std::string> next = ""; next;) {
-    AddRead(session, {kCountStep, *next});
-    auto footer = co_await RunAlone(session, {});
-    if (!footer) co_return;
-    keys += footer->tally.keys;
-    next = std::move(footer->tally.next);
-  }
-  session.reply().Integer(keys);
+  if (const auto keys = co_await CountKeys(session, session.profile.family))
+    session.reply().Integer(*keys);
 }
 
 }  // namespace
+
+// One batch for each page, so that writers get in between. Keys that exist throughout count once.
+Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family) {
+  std::uint64_t keys = 0;
+  for (std::optional<std::string> next = ""; next;) {
+    session.batch.Add(Access::kRead, family, std::array<std::string_view, 2>{kCountStep, *next});
+    auto footer = co_await RunAlone(session, {});
+    if (!footer) co_return std::nullopt;
+    keys += footer->tally.keys;
+    next = std::move(footer->tally.next);
+  }
+  co_return keys;
+}
 
 std::span<const SessionCommand> ScanCommands() {
   static constexpr auto kCommands = std::to_array<SessionCommand>({

@@ -37,7 +37,7 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   }
   if (!signature.KeysFit(args)) {
     ++session.commons.counters.limit_refusals;
-    return fmt::format("ERR key is too long: the limit is {} KiB", engine::kMaxKeyBytes / kKiB);
+    return collections::KeyTooLong().value().message;
   }
   return std::nullopt;
 }

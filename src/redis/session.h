@@ -45,13 +45,12 @@ struct Block {
 };
 
 struct Subscriptions {
-  [[nodiscard]] std::size_t size() const { return channels.size() + patterns.size(); }
+  [[nodiscard]] std::size_t size() const { return topics.size(); }
 
-  // Each name, with the announced channels that it matches.
-  using Names = std::map<std::string, std::vector<std::string_view>>;
-
-  Names channels;
-  Names patterns;
+  std::set<pubsub::Topic> topics;
+  std::size_t size_bytes = 0;
+  // Those that match a channel on which a sentinel announces, with that channel.
+  std::multimap<pubsub::Topic, std::string_view> announced;
   std::string messages;  // They wait here while a reply is being written.
 };
 
@@ -104,20 +103,21 @@ struct Session {
   }
   // What stays buffered for as long as the client likes.
   [[nodiscard]] std::size_t held_bytes() const {
-    return batch.size_bytes() + 2 * watches.size_bytes;  // EXEC sends a copy of them.
+    // EXEC sends a copy of the watched keys.
+    return batch.size_bytes() + 2 * watches.size_bytes + subscriptions.size_bytes;
   }
   // Claims that, and `more_bytes`, without waiting. The error is a reply for the client.
   Result<> TryHold(std::size_t more_bytes = 0);
   // The reply for a claim that was refused.
   [[nodiscard]] std::string OutOfMemory(const Error& refusal) const;
   [[nodiscard]] std::size_t unread_bytes() const {
-    return pipe.written_bytes() + out.view().size();
+    return pipe.written_bytes() + out.view().size() + subscriptions.messages.size();
   }
 
   Commons& commons;
   Seat seat;
   Pipe& pipe;
-  std::unique_ptr<Tenant> tenant;  // Null until it logs in.
+  std::shared_ptr<Tenant> tenant;  // Null until it logs in.
   Profile profile;
   PendingBatch batch;
   std::optional<tenancy::Window::Place> intake;

@@ -50,8 +50,7 @@ std::string UnknownCommand(Args args) {
 }
 
 void UnknownSubcommand(Session& session, Args args, std::string_view offered) {
-  session.reply().Error("ERR unknown subcommand '{}', or wrong number of arguments. Neap has {}",
-                        Excerpt(args[1]), offered);
+  session.reply().Error(UnknownSubcommand(args, offered).value().message);
 }
 
 Task<std::optional<Footer>> RunAlone(Session& session, Header header) {
@@ -60,6 +59,11 @@ Task<std::optional<Footer>> RunAlone(Session& session, Header header) {
   if (footer) co_return std::move(*footer);
   session.reply().Error(footer.error().message);
   co_return std::nullopt;
+}
+
+std::array<std::string, 2> TimeWords(Instant time) {
+  const Duration since = time.time_since_epoch();
+  return {std::to_string(since / 1s), std::to_string((since % 1s).count())};
 }
 
 void AddRead(Session& session, std::vector<std::string_view> first, Args rest) {

@@ -35,6 +35,10 @@ std::span<const SessionCommand> SubscriptionCommands();
 
 // The Redis whose replies these follow.
 inline constexpr std::string_view kRedisVersion = "7.0.15";
+inline constexpr int kRedisVersionNumber = 0x07000f;
+
+// As TIME gives it.
+[[nodiscard]] std::array<std::string, 2> TimeWords(Instant time);
 
 // Null if there is no such command, here or on the primary.
 [[nodiscard]] const Signature* FindSignature(std::string_view name);
@@ -45,6 +49,9 @@ void UnknownSubcommand(Session& session, Args args, std::string_view offered);
 Task<std::optional<Footer>> RunAlone(Session& session, Header header);
 // Adds a step whose arguments are `first` and then `rest`.
 void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {});
+
+// The keys of a family, counted in batches of their own. Replies with the error if it fails.
+Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family);
 
 void UnsubscribeFromAll(Session& session);
 

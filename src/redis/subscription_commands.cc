@@ -1,4 +1,5 @@
-// SUBSCRIBE and its kin. The only messages are a sentinel's announcements of a new primary.
+// SUBSCRIBE and its kin. Messages come from PUBLISH, and from the host as a sentinel that announces
+// a new primary.
 #include "base/rare.h"
 #include "redis/endpoint.h"
 #include "redis/glob.h"
@@ -14,6 +15,15 @@ constexpr Duration kPrimaryPollPeriod = 200ms;
 constexpr std::string_view kSwitchChannel = "+switch-master";
 // A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
 constexpr std::string_view kReplicaChannel = "+slave";
+// What stock clients ask a sentinel for.
+constexpr std::array<std::string_view, 8> kSentinelNames{
+    kSwitchChannel, kReplicaChannel, "switch-master",      "+sentinel",
+    "[-+]sdown",    "[-+]odown",     "+slave-reconf-done", "+replica-reconf-done"};
+
+// In the session and in its host's listener, beside the name.
+constexpr std::size_t kTopicBytes = 384;
+
+using pubsub::Topic;
 
 void Announce(const Presence& presence, const std::string& name, const Address& old_primary,
               const Whereabouts& where) {
@@ -40,32 +50,41 @@ Task<> WatchPrimary(Commons& commons, const Presence& presence, std::string name
   }
 }
 
-void Deliver(Session& session, std::string_view channel, std::string_view message) {
-  Subscriptions& subscriptions = session.subscriptions;
-  // A client this far behind is not reading, and is about to be disconnected.
-  if (subscriptions.messages.size() > kGuaranteedBytes) return;
-  const auto push = [&](std::initializer_list<std::string_view> items) {
-    Writer writer(subscriptions.messages, session.profile.protocol);
-    writer.Push(items.size());
-    for (const std::string_view item : items) writer.Bulk(item);
-  };
-  for (const auto& [name, matches] : subscriptions.channels) {
-    if (std::ranges::count(matches, channel) > 0) push({"message", channel, message});
-  }
-  for (const auto& [name, matches] : subscriptions.patterns) {
-    if (std::ranges::count(matches, channel) > 0) push({"pmessage", name, channel, message});
+// A client that is too far behind is disconnected, as in Redis.
+void Deliver(Session& session, const Topic& topic, std::string_view channel,
+             std::string_view text) {
+  if (session.quitting) return;
+  const std::size_t unread =
+      session.unread_bytes() + topic.name.size() + channel.size() + text.size();
+  if (unread > kMaxMessageBytes || !session.seat.replies.TryHold(unread)) {
+    Rare<"redis: a subscriber fell behind">();
+    ++session.commons.counters.limit_refusals;
+    session.quitting = true;
+  } else {
+    Writer writer(session.subscriptions.messages, session.profile.protocol);
+    writer.Push(topic.is_pattern ? 4 : 3);
+    writer.Bulk(topic.is_pattern ? "pmessage" : "message");
+    if (topic.is_pattern) writer.Bulk(topic.name);
+    writer.Bulk(channel);
+    writer.Bulk(text);
   }
   session.wake.NotifyAll();
+}
+
+void DeliverNews(Session& session, std::string_view channel, std::string_view text) {
+  for (const auto& [topic, matched] : session.subscriptions.announced) {
+    if (matched == channel) Deliver(session, topic, channel, text);
+  }
 }
 
 // Tells the tenant's presence whether this session listens. The primary is polled only if one does.
 void UpdatePresence(Session& session) {
   Presence& presence = session.seat.presence();
-  if (session.subscriptions.size() == 0) {
+  if (session.subscriptions.announced.empty()) {
     presence.subscribers.erase(session.seat.id());
   } else {
     presence.subscribers.try_emplace(session.seat.id(),
-                                     std::bind_front(Deliver, std::ref(session)));
+                                     std::bind_front(DeliverNews, std::ref(session)));
   }
   if (presence.subscribers.empty()) {
     presence.primary_watch.Cancel();
@@ -74,70 +93,139 @@ void UpdatePresence(Session& session) {
   }
 }
 
-void Confirm(Session& session, std::string_view command, std::optional<std::string_view> name) {
+void Confirm(Session& session, std::string_view command, std::optional<std::string_view> name,
+             std::size_t count) {
   Writer reply = session.reply();
   reply.Push(3);
   reply.Bulk(FindSignature(command)->name);
   name ? reply.Bulk(*name) : reply.Null();
-  reply.Integer(session.subscriptions.size());
+  reply.Integer(count);
 }
 
-// Worked out now, so that an announcement costs little however many listen.
-std::vector<std::string_view> Matches(std::string_view name, bool is_pattern) {
-  std::vector channels{kSwitchChannel, kReplicaChannel};
-  const Result<Glob> glob = Glob::Compile(name);
-  std::erase_if(channels, [&](std::string_view channel) {
-    return is_pattern ? !glob || !glob->Matches(channel) : name != channel;
-  });
-  return channels;
+// Whether the database is told of it. A sentinel must answer while there is no primary.
+bool IsRegistered(const Session& session, const Topic& topic) {
+  return session.commons.runtime.format() >= Format::kV2 &&
+         std::ranges::count(kSentinelNames, topic.name) == 0;
 }
 
-// `Names` is the session's channels or its patterns.
-template <auto Names>
-void Subscribe(Session& session, Args args) {
+std::size_t BytesOf(std::string_view name) { return kTopicBytes + (4 * name.size()); }
+
+void Add(Session& session, const Topic& topic) {
+  Subscriptions& subscriptions = session.subscriptions;
+  if (!subscriptions.topics.insert(topic).second) return;
+  subscriptions.size_bytes += BytesOf(topic.name);
+  // Worked out now, so that an announcement costs little however many listen.
+  const auto glob = topic.is_pattern ? std::optional(Glob::Compile(topic.name)) : std::nullopt;
+  for (const std::string_view channel : {kSwitchChannel, kReplicaChannel}) {
+    if (glob ? *glob && (*glob)->Matches(channel) : topic.name == channel)
+      subscriptions.announced.emplace(topic, channel);
+  }
+  if (!IsRegistered(session, topic)) return;
+  session.commons.listeners.Of(session.tenant)
+      .Subscribe(topic, session.seat.id(),
+                 [&session](const Topic& matched, const pubsub::Delivery::Message& message) {
+                   Deliver(session, matched, message.channel, message.text);
+                 });
+}
+
+void Remove(Session& session, const Topic& topic) {
+  Subscriptions& subscriptions = session.subscriptions;
+  if (!subscriptions.topics.contains(topic)) return;
+  if (IsRegistered(session, topic))
+    session.commons.listeners.Of(session.tenant).Unsubscribe(topic, session.seat.id());
+  subscriptions.size_bytes -= BytesOf(topic.name);
+  subscriptions.announced.erase(topic);
+  subscriptions.topics.erase(topic);
+}
+
+Result<> CheckRoom(Session& session, Args names, bool are_patterns) {
+  std::size_t bytes = 0;
+  for (const std::string_view name : names) bytes += BytesOf(name);
+  if (session.subscriptions.size() + names.size() <= kMaxSubscriptions &&
+      (!are_patterns || names.size() <= kMaxInterests) &&
+      std::ranges::all_of(names, [](auto name) { return name.size() <= kMaxChannelBytes; })) {
+    return session.TryHold(bytes);
+  }
+  ++session.commons.counters.limit_refusals;
+  return Fail(ErrorKind::kInvalid,
+              "ERR the limits are {} subscriptions and {} patterns, with names of {} bytes",
+              kMaxSubscriptions, kMaxInterests, kMaxChannelBytes);
+}
+
+// It confirms only once a PUBLISH through any host would reach the client.
+template <bool Patterns>
+Task<> Subscribe(Session& session, Args args) {
   const Args names = args.subspan(1);
-  if (session.subscriptions.size() + names.size() > kMaxSubscriptions ||
-      std::ranges::any_of(names, [](auto name) { return name.size() > kMaxNameBytes; })) {
-    ++session.commons.counters.limit_refusals;
-    return session.reply().Error("ERR the limit is {} subscriptions, with names of {} bytes",
-                                 kMaxSubscriptions, kMaxNameBytes);
-  }
+  if (const Result<> room = CheckRoom(session, names, Patterns); !room)
+    co_return session.reply().Error(room.error().message);
+  std::vector<Topic> added;
+  std::vector<std::size_t> counts;
   for (const std::string_view name : names) {
-    (session.subscriptions.*Names).emplace(name, Matches(name, Names == &Subscriptions::patterns));
-    Confirm(session, args[0], name);
+    Topic topic{Patterns, std::string(name)};
+    const bool fresh = !session.subscriptions.topics.contains(topic);
+    Add(session, topic);
+    counts.push_back(session.subscriptions.size());
+    if (fresh) added.push_back(std::move(topic));
+  }
+  Result<> registered;
+  if (std::ranges::any_of(added, std::bind_front(IsRegistered, std::ref(session)))) {
+    registered = co_await session.commons.listeners.Of(session.tenant).AwaitRegistered();
+  }
+  if (registered) {
+    for (std::size_t i = 0; i < names.size(); ++i) Confirm(session, args[0], names[i], counts[i]);
+  } else {
+    for (const Topic& topic : added) Remove(session, topic);
+    session.reply().Error(NotDone(registered.error()));
   }
   UpdatePresence(session);
 }
 
-template <auto Names>
-void Unsubscribe(Session& session, Args args) {
-  auto& subscribed = session.subscriptions.*Names;
-  std::vector<std::string> names(args.begin() + 1, args.end());
-  if (names.empty()) {
-    for (const auto& [name, matches] : subscribed) names.push_back(name);
+template <bool Patterns>
+Task<> Unsubscribe(Session& session, Args args) {
+  const Args names = args.subspan(1);
+  if (names.size() > kMaxSubscriptions ||
+      std::ranges::any_of(names, [](auto name) { return name.size() > kMaxChannelBytes; })) {
+    co_return session.reply().Error(CheckRoom(session, names, Patterns).error().message);
   }
-  if (names.empty()) Confirm(session, args[0], std::nullopt);
-  for (const std::string& name : names) {
-    subscribed.erase(name);
-    Confirm(session, args[0], name);
+  std::vector<Topic> topics;
+  for (const std::string_view name : names) topics.push_back({Patterns, std::string(name)});
+  if (names.empty()) {
+    std::ranges::copy_if(session.subscriptions.topics, std::back_inserter(topics),
+                         [](const Topic& topic) { return topic.is_pattern == Patterns; });
+  }
+  // No message for a topic may follow its confirmation.
+  session.out.text().append(std::exchange(session.subscriptions.messages, {}));
+  if (topics.empty()) Confirm(session, args[0], std::nullopt, session.subscriptions.size());
+  bool registered = false;
+  for (const Topic& topic : topics) {
+    registered = registered ||
+                 (session.subscriptions.topics.contains(topic) && IsRegistered(session, topic));
+    Remove(session, topic);
+    Confirm(session, args[0], topic.name, session.subscriptions.size());
   }
   UpdatePresence(session);
+  // Only so that PUBLISH no longer counts it.
+  if (registered)
+    std::ignore = co_await session.commons.listeners.Of(session.tenant).AwaitRegistered();
 }
 
 }  // namespace
 
 void UnsubscribeFromAll(Session& session) {
-  if (std::exchange(session.subscriptions, {}).size() > 0) UpdatePresence(session);
+  if (session.subscriptions.size() == 0) return;
+  for (const Topic& topic : std::set(session.subscriptions.topics)) Remove(session, topic);
+  session.subscriptions = {};
+  UpdatePresence(session);
 }
 
 std::span<const SessionCommand> SubscriptionCommands() {
   using enum SessionCommand::Flags;
   constexpr unsigned kPubSub = kWhileSubscribed | kNotInBlock;
   static constexpr auto kCommands = std::to_array<SessionCommand>({
-      {{"subscribe", -2}, Subscribe<&Subscriptions::channels>, kPubSub},
-      {{"psubscribe", -2}, Subscribe<&Subscriptions::patterns>, kPubSub},
-      {{"unsubscribe", -1}, Unsubscribe<&Subscriptions::channels>, kPubSub},
-      {{"punsubscribe", -1}, Unsubscribe<&Subscriptions::patterns>, kPubSub},
+      {{"subscribe", -2}, Subscribe<false>, kPubSub},
+      {{"psubscribe", -2}, Subscribe<true>, kPubSub},
+      {{"unsubscribe", -1}, Unsubscribe<false>, kPubSub},
+      {{"punsubscribe", -1}, Unsubscribe<true>, kPubSub},
   });
   return kCommands;
 }

@@ -49,6 +49,13 @@ std::optional<double> ParseDouble(std::string_view text) {
   return ParseReal(text, std::strtod);
 }
 
+std::optional<double> ParseLooseDouble(std::string_view text) {
+  const std::string terminated(text.substr(0, kMaxFloatChars));
+  char* end = nullptr;
+  const double number = std::strtod(terminated.c_str(), &end);
+  return *end != '\0' || std::isnan(number) ? std::nullopt : std::optional(number);
+}
+
 DoubleText::DoubleText(double number) {
   constexpr int kDigits = 17;
   constexpr double kExact = 1e15;

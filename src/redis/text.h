@@ -27,6 +27,9 @@ using Args = std::span<const std::string_view>;
 
 // Scores are doubles, written with 17 digits.
 [[nodiscard]] std::optional<double> ParseDouble(std::string_view text);
+// It may also be empty, start with spaces, or be too large for a double.
+[[nodiscard]] std::optional<double> ParseLooseDouble(std::string_view text);
+
 class DoubleText {
  public:
   explicit DoubleText(double number);

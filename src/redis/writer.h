@@ -30,6 +30,12 @@ class Writer {
   void Error(fmt::format_string<First, Rest...> format, First&& first, Rest&&... rest) {
     Error(fmt::format(format, std::forward<First>(first), std::forward<Rest>(rest)...));
   }
+  // A status or an error, of any text.
+  void Words(char type, std::string_view text) {
+    const std::size_t start = position();
+    Error(text);
+    out_[start] = type;
+  }
   void WrongArity(std::string_view command) {
     Error("ERR wrong number of arguments for '{}' command", command);
   }
@@ -47,6 +53,7 @@ class Writer {
   void Text(std::string_view text);
   void Null() { out_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
   void NullArray() { out_.append(resp3_ ? "_\r\n" : "*-1\r\n"); }
+  void Boolean(bool truth) { resp3_ ? Raw(truth ? "#t\r\n" : "#f\r\n") : Integer(truth ? 1 : 0); }
 
   // Each of these is followed by its items.
   void Array(std::size_t items) { Line('*', items); }

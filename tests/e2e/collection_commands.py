@@ -4,7 +4,7 @@ import random
 
 INT_MAX = 2**63 - 1
 ODD = [INT_MAX, -INT_MAX, -INT_MAX - 1, INT_MAX + 1, "", "x", "01", "1.0", " 1"]
-ODD_SCORES = ["inf", "-inf", "+inf", "nan", "1e400", "1e-400", "", " 1", "x", "0x10", "1e17",
+ODD_SCORES = ["inf", "-inf", "+inf", "nan", "1e400", "1e-400", "", " 1", "x", "0x10", "1e30",
               "0.1", "1e-7", str(2**53 + 1)]
 JUNK = ["junk", "COUNT", "LIMIT", "WITHSCORES", "NX", "1"]
 
@@ -18,7 +18,9 @@ class Commands:
         self.members = [b"", b"\xff\r\n\0", b"7", b"-3", b"2.5"] + [
             b"%d:" % i + b"m" * self.pick([0, 3, 20, 20, 20, 900]) for i in range(members)]
         self.width = width
-        self.kinds = [self.hash, self.set, self.list, self.sorted_set, self.any_type]
+        self.kinds = [self.hash, self.set, self.list, self.sorted_set, self.any_type, self.moving,
+                      self.bits, self.stream]
+        self.clock = 0
 
     def key(self, kind):
         """Usually one that has the type, and now and then any."""
@@ -179,9 +181,83 @@ class Commands:
             ["SET", self.key("string"), self.member()],
         ])
 
+    def moving(self):
+        kind = self.pick(["hash", "set", "list", "zset", "string", "stream"])
+        key, other = self.key(kind), self.key(kind)
+        family = self.usually(self.pick([0, 1]), [3, -1, "x", 2**31])
+        return self.pick([
+            [self.pick(["RENAME", "RENAMENX", "TOUCH"]), key, other],
+            ["COPY", key, other, *self.maybe("REPLACE", ["DB", family])],
+            self.usually(["SELECT", self.pick([0, 0, 0, 1])], [["MOVE", key, family]]),
+            ["SORT", "lex", "BY", "nosort",
+             *self.maybe("DESC", ["LIMIT", self.number(), self.number()])],
+            ["SORT", self.key(self.pick(["list", "set"])), *self.usually(["ALPHA"], [[]]),
+             *self.maybe("DESC", ["GET", "#"], ["GET", "hash:*->7"], ["STORE", self.key("list")])],
+            self.usually(["SUBSTR", key, 1, self.number()], [["FLUSHALL", "x"]]),
+        ])
+
+    def bits(self):
+        key = self.key("string")
+        offset = self.usually(self.random.randrange(99), ODD + [-1, 2**32])
+        stretch = [self.number(), self.number(), self.pick(["BIT", "byte"])][:self.pick([0, 2, 3])]
+        field = [self.usually(self.pick(["u1", "i5", "u16", "i64"]), ["u64", "i0", "x"]),
+                 self.pick([offset, "#2"])]
+        amount = self.pick([self.random.randint(0, 99), 70_000, 2**62])
+        return self.pick([
+            ["SETBIT", key, offset, self.usually(self.pick([0, 1]), [2, "x"])],
+            ["GETBIT", key, offset],
+            ["BITCOUNT", key, *stretch],
+            ["BITPOS", key, self.usually(self.pick([0, 1]), [2, "x"]),
+             *stretch[:self.pick([1, 3])]],
+            ["BITOP", self.pick(["AND", "or", "XOR", "NOT"]), key, *self.keys("string")],
+            [self.usually("BITFIELD", ["BITFIELD_RO"]), key, *self.maybe(
+                ["GET", *field], ["SET", *field, amount], ["INCRBY", *field, amount],
+                ["INCRBY", *field, -amount], ["OVERFLOW", self.pick(["SAT", "fail", "WRAP"])])],
+            ["LCS", key, self.key("string"),
+             *self.maybe("LEN", "IDX", "WITHMATCHLEN", ["MINMATCHLEN", 2])],
+        ])
+
+    def stream(self):
+        key = self.key("stream")
+        group, consumer = self.pick(["g", "g", "h"]), self.pick(["ann", "bob"])
+
+        def some_id():
+            recent = max(self.clock - self.random.randrange(self.pick([3, 30])), 0)
+            return self.usually(self.pick([recent, f"{recent}-0", f"{recent}-1"]), ["x", "1-", "-"])
+
+        ids = [self.pick(["-", some_id(), f"({some_id()}"]), self.pick(["+", "+", some_id()])]
+        count = ["COUNT", self.number()]
+        trimming = self.pick([["MAXLEN", self.usually(self.width, [0, -1, "x"])],
+                              ["MINID", "=", some_id()], ["LIMIT", 1]])
+        self.clock += self.random.random() < 0.3
+        adding = [self.pick([f"{self.clock}-*", self.clock, "0-0"][:self.usually(2, [3])]),
+                  self.member(), self.member()]
+        return self.pick([
+            ["XADD", key, *adding], ["XADD", key, *adding], ["XADD", key, *adding],
+            self.usually(["XLEN", key], [["XADD", key, "NOMKSTREAM", *trimming, *adding],
+                                         ["XTRIM", key, *trimming], ["XSETID", key, some_id()]]),
+            self.pick([["XRANGE", key, *ids], ["XREVRANGE", key, *ids[::-1]]]) + self.maybe(count),
+            self.pick([["XDEL", key, some_id()], ["XACK", key, group, some_id(), some_id()]]),
+            ["XREAD", *self.maybe(count), "STREAMS", key, self.key("stream"), some_id(),
+             self.pick(["$", 0])],
+            ["XREADGROUP", "GROUP", group, consumer, *self.maybe(["COUNT", 2], "NOACK"), "STREAMS",
+             key, self.pick([">", ">", 0, some_id()])],
+            self.usually(["XGROUP", "CREATE", key, group, self.pick(["$", 0]),
+                          *self.maybe("MKSTREAM")],
+                         [["XGROUP", "DESTROY", key, group], ["XGROUP", "SETID", key, group, 0],
+                          ["XGROUP", "CREATECONSUMER", key, group, consumer],
+                          ["XGROUP", "DELCONSUMER", key, group, consumer]]),
+            self.pick([["XPENDING", key, group], ["XINFO", "GROUPS", key], ["XINFO", "STREAM", key],
+                       ["XPENDING", key, group, *ids, self.number(), *self.maybe(consumer)]]),
+            self.pick([["XCLAIM", key, group, consumer, self.pick([0, 0, 10**9]), some_id(),
+                        *self.maybe("FORCE", "JUSTID", ["RETRYCOUNT", 5])],
+                       ["XAUTOCLAIM", key, group, consumer, 0, ids[0],
+                        *self.maybe(["COUNT", 2], "JUSTID")]]),
+        ])
+
     def command(self):
         command = self.pick(self.kinds)()
-        if self.random.random() < 0.03 and not command[0].startswith(("B", "SPOP")):
+        if self.random.random() < 0.03 and not command[0].startswith(("B", "SPOP", "XG", "XI")):
             return self.pick([command[:1], command + [self.pick(JUNK[:-1])]])
         return command
 

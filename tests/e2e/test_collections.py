@@ -25,12 +25,17 @@ READ_ALL = {b"hash": ["HGETALL"], b"set": ["SMEMBERS"], b"list": ["LRANGE", 0, -
 
 def canonical(command, reply):
     kind, items = reply
+    if command[0] == "XPENDING" and len(command) > 3 and kind == "*":
+        return [entry[:2] + entry[3:] for _, entry in items]  # Not how long each has been idle.
+    if command[:2] == ["XINFO", "STREAM"] and kind != "-":
+        return kind, items[:2] + items[6:]  # Not the size of Redis's radix tree.
     if command[0] not in UNORDERED or not isinstance(items, list) or not items:
         return reply
     if command[0].endswith("SCAN"):
         cursor, (_, items) = items
         kind = cursor
-    paired = command[0] in ("HGETALL", "HSCAN", "ZSCAN") or str(command[-1]).startswith("WITH")
+    paired = command[0] in ("HGETALL", "HSCAN", "ZSCAN") or (
+        "RAND" in command[0] and str(command[-1]).startswith("WITH"))
     if paired and items and items[0][0] != "*":
         items = list(zip(items[::2], items[1::2], strict=True))
     return kind, sorted(items)
@@ -45,6 +50,7 @@ def check(ours, theirs, commands):
 
 
 def check_everything(ours, theirs):
+    check(ours, theirs, [["SELECT", 0]])
     keys = sorted(theirs("KEYS", "*")[1])
     assert ours("KEYS", "*")[1] == keys
     for _, key in keys:

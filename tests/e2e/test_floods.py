@@ -12,7 +12,8 @@ from pathlib import Path
 import pytest
 
 from floods import KIB, MIB, NOISE, Flood, Neighbour, invent, learn_commands, pour, stock
-from resp import encode
+from resp import encode, log_in
+from tools.local_cluster import wait_until
 
 SEED = int(os.environ.get("NEAP_FLOOD_SEED", 1))
 SECONDS = float(os.environ.get("NEAP_FLOOD_SECONDS", 0.4))
@@ -88,6 +89,21 @@ def test_the_floods_that_once_stopped_a_host(bench):
     ]:
         for host in ("host-0", "host-1"):
             bench.withstand(flood, host, 4 * SECONDS)
+
+
+@pytest.mark.release_only
+def test_floods_on_large_collections_and_of_scripts(bench):
+    members = [b"%d" % n + NOISE[:100] for n in range(50_000)]
+    client = log_in(bench.cluster, "greedy")
+    for command in (["SADD", "set", *members], ["RPUSH", "list", *members],
+                    ["ZADD", "zset", *(word for member in members for word in (1, member))]):
+        wait_until(lambda: client(*command)[0] == ":")
+    for command in (["ZUNIONSTORE", "sum", 2, "set", "zset"], ["SORT", "list", "ALPHA"],
+                    ["SRANDMEMBER", "set", -10**9], ["COPY", "zset", "copy", "REPLACE"],
+                    ["EVAL", "while true do end", 0],
+                    ["EVAL", "local t = {} while true do t[#t + 1] = {} end", 0]):
+        flood = Flood(command[0], encode(*command), 300, reads=True, repeats=True)
+        bench.withstand(flood, "host-0", 2 * SECONDS)
 
 
 @pytest.mark.release_only

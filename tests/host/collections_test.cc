@@ -1,6 +1,8 @@
 // Collections on a whole cluster: what is purged, and what a blocked client gets.
 #include <gmock/gmock.h>
 
+#include "redis/client.h"
+#include "redis/pubsub/board.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -59,6 +61,52 @@ TEST(Collections, WaitForTheUpgradeToFinish) {
   EXPECT_EQ(cluster.Do(1, {"EXISTS", "k"}), "0");
 }
 
+TEST(Collections, ARenamedOneKeepsItsMembersAndLosesItsOldName) {
+  Cluster cluster;
+  Fill(cluster, kAdders[3], "secret-name", "member", 600);
+  cluster.world().RunFor(Cluster::kInterval);
+  ASSERT_EQ(cluster.Do(1, {"RENAME", "secret-name", "new"}), "OK");
+  ASSERT_EQ(cluster.Do(1, {"COPY", "new", "copy"}), "1");
+  cluster.world().RunFor(Cluster::kPurgeBound);
+  EXPECT_THAT(cluster.Search("secret-name"), IsEmpty());
+  EXPECT_EQ(cluster.Do(1, {"ZINTERCARD", "2", "new", "copy"}), "600");
+}
+
+TEST(Scripts, OutlastAFailoverAndArePurgedWhenFlushed) {
+  Cluster cluster;
+  const std::string sha = cluster.Do(0, {"SCRIPT", "LOAD", "return #'secret-text'"});
+  cluster.machine(0).LosePower();
+  cluster.world().RunFor(5s);
+  EXPECT_EQ(cluster.Do(1, {"EVALSHA", sha, "0"}), "11");
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.Settle());
+  ASSERT_EQ(cluster.Do(1, {"SCRIPT", "FLUSH"}), "OK");
+  cluster.world().RunFor(Cluster::kPurgeBound);
+  EXPECT_THAT(cluster.Search("secret-text"), IsEmpty());
+}
+
+TEST(Channels, ASubscriberMissesNothingInAFailoverAndNothingStays) {
+  Cluster cluster;
+  sim::Machine& laptop = cluster.world().AddMachine("laptop");
+  auto subscriber = std::make_unique<redis::Client>(laptop.runtime(), laptop.network(),
+                                                    cluster.OptionsOf(1).self.client);
+  ASSERT_TRUE(cluster.world().Run(subscriber->LogIn("acme", "secret", 1s)));
+  ASSERT_TRUE(cluster.world().Run(subscriber->Call({"SUBSCRIBE", "secret-channel"}, 1s)));
+  ASSERT_EQ(cluster.Do(0, {"PUBLISH", "secret-channel", "secret-1"}), "1");
+  cluster.machine(0).LosePower();
+  cluster.world().RunFor(2 * redis::pubsub::kRegistrationLife);
+  ASSERT_EQ(cluster.Do(2, {"PUBLISH", "secret-channel", "secret-2"}), "1");
+  for (const char* text : {"secret-1", "secret-2"}) {
+    EXPECT_EQ(cluster.world().Run(subscriber->Receive(50ms)).value().items.at(2).text, text);
+  }
+  subscriber.reset();
+  cluster.Start(0);
+  ASSERT_TRUE(cluster.Settle());
+  EXPECT_EQ(cluster.Do(2, {"PUBLISH", "secret-channel", "secret-3"}), "0");
+  cluster.world().RunFor(redis::pubsub::kMessageLife + Cluster::kPurgeBound);
+  EXPECT_THAT(cluster.Search("secret-"), IsEmpty());
+}
+
 class Blocked : public testing::Test {
  protected:
   // Its reply goes to the end of `replies_`.
@@ -95,6 +143,17 @@ TEST_F(Blocked, AClientWaitsThroughAFailover) {
   ASSERT_EQ(cluster_.Do(2, {"LPUSH", "jobs", "job"}), "1");
   cluster_.world().RunFor(50ms);
   EXPECT_EQ(replies_, Words{"job"});
+}
+
+TEST_F(Blocked, EveryReaderOfAStreamGetsWhatComesAfterItBegan) {
+  cluster_.Do(0, {"XADD", "log", "1", "f", "v"});
+  for (const std::size_t host : {0, 1, 2})
+    Begin(host, {"XREAD", "BLOCK", "0", "STREAMS", "log", "$"});
+  cluster_.world().RunFor(3s);
+  ASSERT_THAT(replies_, IsEmpty());
+  cluster_.Do(0, {"XADD", "log", "2", "f", "v"});
+  cluster_.world().RunFor(30ms);
+  EXPECT_EQ(replies_, Words(3));
 }
 
 TEST_F(Blocked, AClientThatHasGoneTakesNothing) {

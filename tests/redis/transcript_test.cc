@@ -81,8 +81,8 @@ TEST_P(Transcript, Matches) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Redis, Transcript,
-                         testing::Values("expiry", "faults", "handshake", "ranges", "sentinel",
-                                         "strings", "transactions"),
+                         testing::Values("expiry", "faults", "handshake", "ranges", "scripts",
+                                         "sentinel", "strings", "transactions"),
                          [](const auto& test) { return std::string(test.param); });
 
 }  // namespace

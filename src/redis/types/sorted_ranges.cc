@@ -1,6 +1,4 @@
 // The commands for a stretch of a sorted set. Each first turns its bounds into ranks.
-#include <cmath>
-
 #include "redis/types/common.h"
 
 namespace neap::redis {
@@ -18,11 +16,8 @@ struct Cut {
 Result<Cut> ToScoreCut(std::string_view text, bool is_end) {
   const bool excluded = text.starts_with('(');
   text.remove_prefix(excluded ? 1 : 0);
-  // Unlike a score, a bound may be empty, start with spaces, or be too large for a double.
-  const std::string terminated(text.substr(0, collections::kMaxMemberBytes));
-  char* end = nullptr;
-  const double score = std::strtod(terminated.c_str(), &end);
-  if (*end != '\0' || std::isnan(score)) return Refusal("ERR min or max is not a float");
+  const std::optional<double> score = ParseLooseDouble(text);
+  if (!score) return Refusal("ERR min or max is not a float");
   return Cut{.after = excluded != is_end, .score = score};
 }
 

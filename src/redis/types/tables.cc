@@ -8,11 +8,6 @@
 namespace neap::redis {
 namespace {
 
-bool ReplyField(Call& call, const std::optional<Bytes>& value) {
-  if (!value) call.reply.Null();
-  return !value || call.ReplyBytes(value->view());
-}
-
 Task<Result<>> PutField(Call& call, Table& hash, std::string_view value) {
   NEAP_CO_TRY(co_await hash.Put({call.args[2], value}));
   co_return hash.Save();
@@ -43,7 +38,7 @@ Task<Result<>> Get(Call& call) {
   if (Several) call.reply.Array(call.args.size() - 2);
   for (const std::string_view field : call.args.subspan(2)) {
     NEAP_CO_LET(const auto value, co_await hash.Find(field));
-    if (!ReplyField(call, value)) break;
+    if (!call.ReplyText(value ? std::optional(value->view()) : std::nullopt)) break;
   }
   co_return {};
 }

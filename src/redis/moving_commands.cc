@@ -1,0 +1,153 @@
+// The commands that move, copy or describe a key of any type.
+#include "base/random.h"
+#include "redis/types/common.h"
+
+namespace neap::redis {
+namespace {
+
+using collections::Name;
+
+constexpr std::string_view kSameObject = "ERR source and destination objects are the same";
+
+// Makes way at `to`, and returns whether it could.
+Task<Result<bool>> Clear(Call& call, Name to, bool replaces) {
+  NEAP_CO_LET(const Found old, co_await call.transaction.Get(to.family, to.key));
+  if (old && replaces) collections::Remove(call.transaction, to, *old);
+  co_return !old || replaces;
+}
+
+template <bool Replaces>
+Task<Result<>> Rename(Call& call) {
+  const Name from{call.family, call.args[1]};
+  const Name to{call.family, call.args[2]};
+  NEAP_CO_LET(const Found value, co_await call.Get(from.key));
+  if (!value) co_return Refusal("ERR no such key");
+  NEAP_CO_LET(const bool clear, from != to ? co_await Clear(call, to, Replaces) : false);
+  if (clear) collections::Move(call.transaction, from, *value, to);
+  Replaces ? call.reply.Ok() : call.reply.Integer(clear ? 1 : 0);
+  co_return {};
+}
+
+Task<Result<>> Move(Call& call) {
+  NEAP_CO_LET(const FamilyIndex family, call.ToFamily(call.args[2]));
+  if (family == call.family) co_return Refusal(kSameObject);
+  const Name to{family, call.key()};
+  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const bool clear, value ? co_await Clear(call, to, /*replaces=*/false) : false);
+  if (value && clear) collections::Move(call.transaction, {call.family, call.key()}, *value, to);
+  co_return call.Answer(clear ? 1 : 0);
+}
+
+Task<Result<>> Copy(Call& call) {
+  Name to{call.family, call.args[2]};
+  bool replaces = false;
+  for (std::size_t i = 3; i < call.args.size(); ++i) {
+    if (IsWord(call.args[i], "replace")) {
+      replaces = true;
+    } else if (IsWord(call.args[i], "db") && i + 1 < call.args.size()) {
+      NEAP_CO_LET(to.family, call.ToFamily(call.args[++i]));
+    } else {
+      co_return SyntaxError();
+    }
+  }
+  if (to == Name{call.family, call.key()}) co_return Refusal(kSameObject);
+  NEAP_CO_LET(const Found value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const bool clear, value ? co_await Clear(call, to, replaces) : false);
+  if (value && clear) NEAP_CO_TRY(co_await collections::Copy(call.transaction, *value, to));
+  co_return call.Answer(clear ? 1 : 0);
+}
+
+// Up to `count` keys from `start` on.
+Task<Result<std::vector<std::string>>> KeysFrom(Call& call, std::string start, std::size_t count) {
+  std::vector<std::string> keys;
+  for (std::optional<std::string> next = std::move(start); next && keys.size() < count;) {
+    NEAP_CO_LET(engine::Page page,
+                co_await call.transaction.Scan(call.family, {*std::move(next)}, count - keys.size(),
+                                               Contents::kKeys));
+    for (const auto& item : page.items) keys.emplace_back(item.key.view());
+    if (!call.meter.Take(page.items.empty() ? 0 : count * keys.back().size()))
+      co_return Meter::Starved();
+    next = std::move(page.next);
+  }
+  co_return keys;
+}
+
+// Keys have no ranks. So it hops forward a few times, by raising one byte of the key that it is at.
+Task<Result<>> RandomKey(Call& call) {
+  constexpr std::size_t kChoices = 32;
+  constexpr int kHops = 16;
+  constexpr std::uint64_t kLongestHop = 8;
+  Random random(call.transaction.Draw());
+  NEAP_CO_LET(std::vector<std::string> keys, co_await KeysFrom(call, "", kChoices));
+  if (keys.size() == kChoices) {
+    std::string at = keys[1];
+    for (int hop = 0; hop < kHops; ++hop) {
+      std::string start = at.substr(0, 1 + random.Below(at.size()));
+      start.back() = static_cast<char>(start.back() + 1 + random.Below(kLongestHop));
+      NEAP_CO_LET(const auto found, co_await KeysFrom(call, std::move(start), 1));
+      if (!found.empty()) at = found.front();
+    }
+    NEAP_CO_LET(auto later, co_await KeysFrom(call, at, kChoices));
+    if (!later.empty() && !random.Chance(1.0 / kHops)) keys = std::move(later);
+  }
+  keys.empty() ? call.reply.Null() : void(call.ReplyBytes(keys[random.Below(keys.size())]));
+  co_return {};
+}
+
+// The name that Redis would give to the nearest of its forms.
+std::string_view EncodingOf(const engine::Value& value) {
+  constexpr std::size_t kEmbeddedBytes = 44;
+  const bool large = collections::IdOf(value).has_value();
+  switch (collections::TypeOf(value)) {
+    case Type::kString:
+      if (ParseInteger(value.bytes.view())) return "int";
+      return value.bytes.size() <= kEmbeddedBytes ? "embstr" : "raw";
+    case Type::kHash:
+      return large ? "hashtable" : "listpack";
+    case Type::kSet:
+      return "hashtable";
+    case Type::kList:
+      return "quicklist";
+    case Type::kSortedSet:
+      return large ? "skiplist" : "listpack";
+    default:
+      return "stream";
+  }
+}
+
+Task<Result<>> Object(Call& call) {
+  if (!IsWord(call.args[1], "encoding") || call.args.size() != 3) {
+    co_return UnknownSubcommand(call.args, "OBJECT ENCODING");
+  }
+  NEAP_CO_LET(const Found value, co_await call.Get(call.args[2]));
+  value ? call.reply.Bulk(EncodingOf(*value)) : call.reply.Null();
+  co_return {};
+}
+
+Task<Result<>> FlushAll(Call& call) {
+  if (!IsFlushMode(call.args.subspan(1))) co_return SyntaxError();
+  engine::Transaction& transaction = call.transaction;
+  for (std::int64_t number = 0; const auto family = call.FamilyNumbered(number); ++number) {
+    transaction.DeleteRange(*family, {});
+  }
+  transaction.DeleteRange(transaction.hidden_family(), engine::AllMembers());
+  call.reply.Ok();
+  co_return {};
+}
+
+}  // namespace
+
+std::span<const DataCommand> MovingCommands() {
+  static constexpr auto kCommands = std::to_array<DataCommand>({
+      {{"rename", 3, Access::kRestate, Keys::kFirstTwo}, Rename<true>},
+      {{"renamenx", 3, Access::kRestate, Keys::kFirstTwo}, Rename<false>},
+      {{"move", 3, Access::kRestate, Keys::kFirst}, Move},
+      {{"copy", -3, Access::kGrow, Keys::kFirstTwo}, Copy},
+      {{"randomkey", 1, Access::kRead}, RandomKey},
+      {{"object", -2, Access::kRead}, Object},
+      {{"flushall", -1, Access::kShrink}, FlushAll},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,139 @@
+// EVAL, its kin, and SCRIPT. A database keeps its scripts in its hidden family, so they outlast a
+// failover and are purged like any value.
+#include <absl/strings/ascii.h>
+
+#include "redis/limits.h"
+#include "redis/script/job.h"
+#include "redis/script/sandbox.h"
+#include "redis/script/sandboxes.h"
+
+namespace neap::redis {
+namespace {
+
+constexpr char kScriptMark = 's';
+// For one that only EVAL has sent. Some programs put their data in the text.
+constexpr std::chrono::milliseconds kUnloadedLife = 24h;
+
+std::string KeyOf(std::string_view sha) {
+  return kScriptMark + absl::AsciiStrToLower(std::string(sha.substr(0, sizeof(script::Sha) + 1)));
+}
+
+Result<std::string> KeyOfText(Call& call, std::string_view text) {
+  if (text.size() > kMaxScriptBytes) {
+    return Fail(ErrorKind::kInvalid, "ERR script is too long: the limit is {} MiB",
+                kMaxScriptBytes / kMiB);
+  }
+  call.meter.Spend(text.size());
+  const script::Sha sha = script::ShaOf(text);
+  return KeyOf({sha.data(), sha.size()});
+}
+
+// A first line such as "#!lua flags=no-writes". The line break stays, for the lines' numbers.
+Result<> TakeShebang(script::Job& job) {
+  if (!job.text.starts_with("#!")) return {};
+  const std::string_view line = job.text.substr(0, job.text.find('\n'));
+  if (line == job.text) return Refusal("ERR Invalid script shebang");
+  const std::string_view engine = line.substr(0, line.find(' '));
+  if (engine != "#!lua") {
+    return Fail(ErrorKind::kInvalid, "ERR Unexpected engine in script shebang: {}",
+                Excerpt(engine));
+  }
+  job.read_only = job.read_only || line.find("no-writes") != std::string_view::npos;
+  job.text.remove_prefix(line.size());
+  return {};
+}
+
+Task<Result<>> Perform(script::Job& job) {
+  Call& call = job.call;
+  NEAP_CO_TRY(collections::CheckFormat(call.transaction.format(), "scripts"));
+  NEAP_CO_TRY(TakeShebang(job));
+  const auto [sandboxes, db] = call.venue;
+  auto sandbox = sandboxes != nullptr ? sandboxes->Take(db) : std::make_unique<script::Sandbox>();
+  NEAP_CO_TRY(co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job));
+  call.meter.Give(job.paid_bytes);
+  if (sandboxes != nullptr) sandboxes->Keep(db, std::move(sandbox));
+  co_return {};
+}
+
+template <bool BySha, bool ReadOnly>
+Task<Result<>> Eval(Call& call) {
+  const Failure no_script = Refusal("NOSCRIPT No matching script. Please use EVAL.");
+  if (BySha && call.args[1].size() != sizeof(script::Sha)) co_return no_script;
+  NEAP_CO_LET(const std::int64_t keys, ToInteger(call.args[2]));
+  const Args words = call.args.subspan(3);
+  if (keys > std::ssize(words))
+    co_return Refusal("ERR Number of keys can't be greater than number of args");
+  if (keys < 0) co_return Refusal("ERR Number of keys can't be negative");
+
+  engine::Transaction& transaction = call.transaction;
+  NEAP_CO_LET(const std::string key, BySha ? KeyOf(call.args[1]) : KeyOfText(call, call.args[1]));
+  NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
+  if (BySha && !stored) co_return no_script;
+  script::Job job{.call = call,
+                  .sha = std::string_view(key).substr(1),
+                  .text = stored ? stored->bytes.view() : call.args[1],
+                  .keys = words.first(keys),
+                  .arguments = words.subspan(keys),
+                  .read_only = ReadOnly};
+  NEAP_CO_TRY(co_await Perform(job));
+  if (!stored && job.compiled && !ReadOnly) {
+    transaction.Put(transaction.hidden_family(), key, call.args[1], call.now() + kUnloadedLife);
+  }
+  co_return {};
+}
+
+Task<Result<>> Load(Call& call) {
+  engine::Transaction& transaction = call.transaction;
+  NEAP_CO_LET(const std::string key, KeyOfText(call, call.args[2]));
+  script::Job job{.call = call,
+                  .sha = std::string_view(key).substr(1),
+                  .text = call.args[2],
+                  .only_compiles = true};
+  NEAP_CO_TRY(co_await Perform(job));
+  if (!job.compiled) co_return {};
+  NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
+  if (!stored || stored->expiry)
+    transaction.Put(transaction.hidden_family(), key, call.args[2], std::nullopt);
+  call.reply.Bulk(job.sha);
+  co_return {};
+}
+
+Task<Result<>> Script(Call& call) {
+  engine::Transaction& transaction = call.transaction;
+  const Args rest = call.args.subspan(2);
+  if (IsWord(call.args[1], "load") && rest.size() == 1) co_return co_await Load(call);
+  if (IsWord(call.args[1], "kill")) co_return Refusal("NOTBUSY No scripts in execution right now.");
+  if (IsWord(call.args[1], "exists") && !rest.empty()) {
+    call.reply.Array(rest.size());
+    for (const std::string_view sha : rest) {
+      const std::string key = KeyOf(sha);
+      NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
+      call.reply.Integer(stored ? 1 : 0);
+    }
+    co_return {};
+  }
+  if (!IsWord(call.args[1], "flush"))
+    co_return UnknownSubcommand(call.args, "SCRIPT LOAD, EXISTS, FLUSH and KILL");
+  if (!IsFlushMode(rest)) co_return Refusal("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+  NEAP_CO_TRY(collections::CheckFormat(transaction.format(), "scripts"));
+  transaction.DeleteRange(transaction.hidden_family(),
+                          {std::string(1, kScriptMark), std::string(1, kScriptMark + 1)});
+  call.reply.Ok();
+  co_return {};
+}
+
+}  // namespace
+
+std::span<const DataCommand> ScriptCommands() {
+  constexpr unsigned kOuter = DataCommand::kNotInScript;
+  static constexpr auto kCommands = std::to_array<DataCommand>({
+      {{"eval", -3, Access::kGrow}, Eval<false, false>, kOuter},
+      {{"evalsha", -3, Access::kGrow}, Eval<true, false>, kOuter},
+      {{"eval_ro", -3, Access::kRead}, Eval<false, true>, kOuter},
+      {{"evalsha_ro", -3, Access::kRead}, Eval<true, true>, kOuter},
+      {{"script", -2, Access::kRestate}, Script, kOuter},
+  });
+  return kCommands;
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,87 @@
+// redis/script/sandbox.h: a Lua state that pays for its time and memory, and can wait.
+//
+// Lua runs on a fiber. It leaves that to rest, to have a command run, or because it is past a
+// limit. Then it is simply never resumed, so no script can catch being stopped. For that reason,
+// and because Lua raises errors by longjmp, code that Lua calls must hold nothing with a
+// destructor.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <lua.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/meter.h"
+#include "base/random.h"
+#include "base/time.h"
+#include "redis/script/fiber.h"
+
+namespace neap::redis::script {
+
+inline constexpr Duration kMostTime = 1s;
+inline constexpr std::size_t kMostMemoryBytes = 64 * kMiB;
+
+class Sandbox {
+ public:
+  using Errand = absl::FunctionRef<Task<Result<>>()>;
+
+  Sandbox() = default;
+  Sandbox(const Sandbox&) = delete;
+  Sandbox& operator=(const Sandbox&) = delete;
+  ~Sandbox();
+
+  // Calls `body`, for which job() is then `job`. If it fails or is cancelled, the sandbox can only
+  // be destroyed. A kInvalid error is a reply for the client.
+  Task<Result<>> Run(Meter& meter, std::uint64_t seed, lua_CFunction body, void* job);
+  [[nodiscard]] std::size_t memory_bytes() const { return heap_bytes_ + text_.capacity(); }
+
+  // The rest is for the functions that Lua calls.
+
+  [[nodiscard]] static Sandbox& Of(lua_State* lua);
+  [[nodiscard]] void* job() const { return job_; }
+  [[nodiscard]] Random& random() { return random_; }
+  // For work that is about to be done, in nanoseconds. It may rest, or never return.
+  void Spend(std::uint64_t cost);
+  // Returns only if the errand succeeds.
+  void Await(Errand errand);
+
+  // Builds a string. No Lua code may run between the first and the last of these.
+  void BeginText() { text_.clear(); }
+  void Append(std::string_view text);
+  void Append(char byte) { Append({&byte, 1}); }
+  [[nodiscard]] std::string_view text() const { return text_; }
+  void PushText() { lua_pushlstring(lua_, text_.data(), text_.size()); }
+
+ private:
+  enum class Pause : std::uint8_t { kDone, kFailed, kRest, kErrand, kStarved, kTime, kMemory };
+
+  static void Main(void* self);
+  static void* Allocate(void* self, void* block, std::size_t old_bytes, std::size_t new_bytes);
+  static void Hook(lua_State* lua, lua_Debug* event);
+  void Grow(std::size_t bytes);
+  void SetHook();
+  void Suspend(Pause why);
+
+  lua_State* lua_ = nullptr;
+  std::size_t heap_bytes_ = 0;
+  std::string text_;
+  int hook_period_ = 0;
+
+  // Of the present run.
+  Meter* meter_ = nullptr;
+  Meter::Loan* loan_ = nullptr;
+  std::size_t paid_bytes_ = 0;
+  std::uint64_t estimate_ = 0;
+  std::size_t spent_before_ = 0;
+  lua_CFunction body_ = nullptr;
+  void* job_ = nullptr;
+  Random random_{0};
+  Pause pause_ = Pause::kDone;
+  const Errand* errand_ = nullptr;
+
+  Fiber fiber_{Main, this};
+};
+
+}  // namespace neap::redis::script
