@@ -1,15 +1,8 @@
 #include "audit/plan.h"
 
+#include <absl/strings/ascii.h>
+
 namespace neap::audit {
-namespace {
-
-enum class Role : std::uint8_t { kRegister, kCounter, kList, kPair };
-constexpr std::size_t kRoles = 4;
-constexpr std::size_t kListTokenBytes = 10;
-
-Role RoleOf(std::size_t index) { return static_cast<Role>(index % kRoles); }
-
-}  // namespace
 
 KeyPath KeyPath::Of(std::string_view key) {
   key.remove_prefix(key.find('/') + 1);
@@ -22,8 +15,9 @@ std::size_t Skewed(Random& random, std::size_t count) {
   return static_cast<std::size_t>(x * x * x * static_cast<double>(count));
 }
 
-std::vector<Step> Planner::Read(const Tenant& tenant, std::size_t index) {
+std::vector<Step> Planner::Read(const Tenant& tenant, std::size_t index) const {
   const auto get = [&](std::size_t family, char letter) {
+    if (collected_) letter = absl::ascii_toupper(letter);
     return Step{Verb::kGet,
                 fmt::format("{}/{}/{}{}", tenant.name, family % tenant.families, letter, index)};
   };

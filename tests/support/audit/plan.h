@@ -27,17 +27,24 @@ struct KeyPath {
 // In [0, count). The first 1% is drawn about a fifth of the time.
 [[nodiscard]] std::size_t Skewed(Random& random, std::size_t count);
 
+enum class Role : std::uint8_t { kRegister, kCounter, kList, kPair };
+inline constexpr std::size_t kRoles = 4;
+inline constexpr std::size_t kListTokenBytes = 10;
+
+[[nodiscard]] inline Role RoleOf(std::size_t index) { return static_cast<Role>(index % kRoles); }
+
 // Keys take four roles in turn: a register that is set and deleted, a counter, a list that grows by
 // appends, and a pair across families that transactions write and read together.
 class Planner {
  public:
-  // Registers hold tokens of `value_bytes`.
-  Planner(std::size_t keys, std::size_t value_bytes) : keys_(keys), value_bytes_(value_bytes) {}
+  // Registers hold tokens of `value_bytes`. For `collected` keys, see forms.h.
+  Planner(std::size_t keys, std::size_t value_bytes, bool collected = false)
+      : keys_(keys), value_bytes_(value_bytes), collected_(collected) {}
 
   // A few operations on one key or pair, each given as its steps, to be sent together.
   [[nodiscard]] std::vector<std::vector<Step>> Draw(const Tenant& tenant, Random& random);
   // Reads all that is at `index`, which is below keys().
-  [[nodiscard]] static std::vector<Step> Read(const Tenant& tenant, std::size_t index);
+  [[nodiscard]] std::vector<Step> Read(const Tenant& tenant, std::size_t index) const;
   [[nodiscard]] Step ReadAnyCounter(const Tenant& tenant, Random& random) const;
   [[nodiscard]] std::size_t keys() const { return keys_; }
 
@@ -47,6 +54,7 @@ class Planner {
 
   std::size_t keys_;
   std::size_t value_bytes_;
+  bool collected_;
   std::uint64_t tokens_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/forms.h"
 #include "redis/client.h"
 
 namespace neap::audit {
@@ -11,10 +12,13 @@ using redis::Reply;
 
 constexpr Duration kRetryGap = 50ms;
 constexpr Duration kLongestIdle = 2s;
+// Enough for each role to take each form.
+constexpr std::size_t kCollectedKeys = 8 * kRoles;
 // Far longer than any run, so a key that expires was lost to a wrong clock.
 constexpr std::string_view kThirtyDays = "2592000";
 
-std::string ResultOf(const Reply& reply) {
+std::string ResultOf(const Step& step, const Reply& reply) {
+  if (IsCollected(step)) return CollectedResult(step, reply);
   return reply.kind == Reply::Kind::kInteger ? std::to_string(reply.integer)
          : reply.kind == Reply::Kind::kBulk  ? reply.text
                                              : "";
@@ -76,7 +80,7 @@ class Workload::Connection {
       }
       client_.Send({"EXEC"});
       family_.clear();
-    } else if (steps[0].verb == Verb::kDel && random_.Chance(0.3)) {
+    } else if (steps[0].verb == Verb::kDel && !IsCollected(steps[0]) && random_.Chance(0.3)) {
       const std::string key(KeyPath::Of(steps[0].key).name);
       client_.Send({"DELRANGE", key, key + '\0'});
       return true;
@@ -87,6 +91,10 @@ class Workload::Connection {
   }
 
   void Send(const Step& step) {
+    if (IsCollected(step)) {
+      const std::vector<std::string> command = CommandFor(step);
+      return client_.Send(std::vector<std::string_view>(command.begin(), command.end()));
+    }
     const std::string_view key = KeyPath::Of(step.key).name;
     switch (step.verb) {
       case Verb::kGet:
@@ -130,7 +138,8 @@ class Workload::Connection {
     }
     operation.outcome = Outcome::kOk;
     for (std::size_t i = 0; i < steps && !by_range; ++i) {
-      operation.steps[i].result = ResultOf(steps > 1 ? reply->items[2 * i + 1] : *reply);
+      operation.steps[i].result =
+          ResultOf(operation.steps[i], steps > 1 ? reply->items[2 * i + 1] : *reply);
     }
     co_return {};
   }
@@ -149,11 +158,19 @@ Workload::Workload(io::Runtime& runtime, io::Network& network, Options options)
       network_(network),
       options_(std::move(options)),
       planner_(options_.keys, options_.value_bytes),
+      collected_(options_.format >= Format::kV2 && options_.collectors > 0 ? kCollectedKeys : 0,
+                 options_.value_bytes, /*collected=*/true),
       began_(runtime.Now()) {}
 
 void Workload::Start() {
-  for (std::size_t i = 0; i < options_.clients; ++i) clients_.Spawn(RunClient());
+  for (std::size_t i = 0; i < options_.clients; ++i) clients_.Spawn(RunClient(planner_));
   for (std::size_t i = 0; i < options_.chasers; ++i) clients_.Spawn(RunChaser());
+  if (collected_.keys() == 0) return;
+  for (std::size_t i = 0; i < options_.collectors; ++i) clients_.Spawn(RunClient(collected_));
+  if (!queues_)
+    queues_.emplace(runtime_, network_, options_.hosts, options_.tenants.front(),
+                    options_.patience);
+  queues_->Start(clients_);
 }
 
 Task<> Workload::RunChaser() {
@@ -173,14 +190,14 @@ Task<> Workload::RunChaser() {
   }
 }
 
-Task<> Workload::RunClient() {
+Task<> Workload::RunClient(Planner& planner) {
   Random& random = runtime_.random();
   while (true) {
     const Tenant& tenant = options_.tenants[Skewed(random, options_.tenants.size())];
     Connection connection(*this, random.Next());
     Result<> going = co_await connection.LogIn(tenant);
     while (going && !random.Chance(0.01)) {
-      going = co_await connection.Perform(planner_.Draw(tenant, random));
+      going = co_await connection.Perform(planner.Draw(tenant, random));
       if (options_.think > 0us) co_await io::Sleep(runtime_, random.Between(0us, options_.think));
     }
     if (!going) co_await io::Sleep(runtime_, kRetryGap);
@@ -193,7 +210,16 @@ Task<Result<>> Workload::ReadBack(Duration limit) {
   for (const Tenant& tenant : options_.tenants) {
     reads.push_back(ReadBack(tenant, std::nullopt, limit));
   }
+  if (queues_) reads.push_back(CheckQueues(limit));
   co_return co_await AllSucceed(std::move(reads));
+}
+
+Task<Result<>> Workload::CheckQueues(Duration limit) {
+  for (const Uptime deadline = runtime_.Now() + limit;; co_await io::Sleep(runtime_, kRetryGap)) {
+    Result<> checked = co_await queues_->Check();
+    if (checked || checked.error().kind == ErrorKind::kDamaged || runtime_.Now() > deadline)
+      co_return checked;
+  }
 }
 
 Task<Result<>> Workload::ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit) {
@@ -203,8 +229,11 @@ Task<Result<>> Workload::ReadBack(const Tenant& tenant, std::optional<Copy> copy
     Connection connection(*this, host++, copy);
     Result<> going = co_await connection.LogIn(tenant);
     while (going) {
-      if (index == planner_.keys()) co_return {};
-      going = co_await connection.Perform({Planner::Read(tenant, index)});
+      const std::size_t strings = planner_.keys();
+      if (index == strings + collected_.keys()) co_return {};
+      going =
+          co_await connection.Perform({index < strings ? planner_.Read(tenant, index)
+                                                       : collected_.Read(tenant, index - strings)});
       if (going) ++index;
     }
     if (runtime_.Now() > deadline) {

@@ -8,6 +8,7 @@
 
 #include "audit/history.h"
 #include "audit/plan.h"
+#include "audit/queues.h"
 #include "io/network.h"
 #include "io/runtime.h"
 
@@ -24,6 +25,8 @@ class Workload {
     // second. By the time that a primary is deposed, the busy clients are all stuck in writes to
     // it. These are free to catch it in a stale read.
     std::size_t chasers = 16;
+    // From format 2, these work on collections and with scripts, and the first tenant has queues.
+    std::size_t collectors = 3;
     std::size_t keys = 1000;  // For each tenant.
     std::size_t value_bytes = 100;
     Duration think{};  // The most that a client waits between requests.
@@ -57,14 +60,17 @@ class Workload {
  private:
   class Connection;
 
-  Task<> RunClient();
+  Task<> RunClient(Planner& planner);
   Task<> RunChaser();
   Task<Result<>> ReadBack(const Tenant& tenant, std::optional<Copy> copy, Duration limit);
+  Task<Result<>> CheckQueues(Duration limit);
 
   io::Runtime& runtime_;
   io::Network& network_;
   Options options_;
   Planner planner_;
+  Planner collected_;
+  std::optional<Queues> queues_;
   Uptime began_;
   std::uint64_t connections_ = 0;
   History history_;

@@ -16,6 +16,12 @@ from .record import Record
 
 FLUSHED_FAMILY = 2  # The recorded clients use the first two.
 WAYS = ("DEL", "overwrite", "expiry", "DELRANGE", "FLUSHDB")
+# Most of these have enough else that the marker lies apart from its key.
+WRITERS = ("SET {key} {value}", "SET {key} {value}", "SET {key} {value}", "HSET {key} f {value}",
+           "HSET {key} {value} {filler}", "SADD {key} {value} {filler}",
+           "RPUSH {key} {value} {filler}", "ZADD {key} 1 {value} 2 {filler}",
+           "EVAL \"redis.call('XADD', KEYS[1], '*', unpack(ARGV)) return 1\" 1 "
+           "{key} {value} {filler}")
 TIME_TO_LIVE_S = 0.7
 CLOCK_SLACK_S = 0.1  # How far a database's time may differ from a backup's clock.
 SHARED_KEY_BYTES = 6  # A run leaves out the start that a key shares with the one before it.
@@ -74,7 +80,7 @@ class Markers:
         try:
             with session(chance.choice(self.cluster.clients), database) as call:
                 call(f"SELECT {FLUSHED_FAMILY if way == 'FLUSHDB' else 0}")
-                call(f"SET {key} {value}")
+                call(chance.choice(WRITERS).format(key=key, value=value, filler="." * 3200))
                 # Sometimes long enough for it to reach a run file.
                 time.sleep(chance.uniform(0, chance.choice((0.1, 0.1, 3))))
                 if chance.random() < 0.2 and self.search([Marker(value, "", database, 0, 0)]):

@@ -27,6 +27,18 @@ Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
   co_return {};
 }
 
+// Scripts that put the marker ARGV[1] in a key, among enough else that it lies apart from the key.
+constexpr std::array<std::string_view, 6> kCollectors = {
+    "redis.call('HSET', KEYS[1], 'f', ARGV[1], 'more', ARGV[2])",
+    "redis.call('SADD', KEYS[1], ARGV[2], '....' .. ARGV[1])",
+    "redis.call('RPUSH', KEYS[1], ARGV[1], ARGV[2])",
+    "redis.call('ZADD', KEYS[1], 1, ARGV[1], 2, ARGV[2])",
+    "redis.call('XADD', KEYS[1], '*', ARGV[1], ARGV[2])",
+    "redis.call('RPUSH', KEYS[1] .. '!', ARGV[1], ARGV[2]) redis.call('RENAME', KEYS[1] .. '!', "
+    "KEYS[1])",
+};
+constexpr std::size_t kFillerBytes = 3200;
+
 Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key,
                                   std::optional<Instant> expiry) {
   switch (way) {
@@ -73,7 +85,13 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
   redis::Client client(runtime_, cluster_.outside().network(), hosts[random.Below(hosts.size())]);
   NEAP_CO_TRY(co_await client.LogIn(tenant.name, tenant.password, kPatience));
   NEAP_CO_TRY(co_await Expect(client.Call({"SELECT", std::to_string(family)}, kPatience)));
-  NEAP_CO_TRY(co_await Expect(client.Call({"SET", key, value}, kPatience)));
+  if (cluster_.format >= Format::kV2 && random.Chance(0.4)) {
+    const std::string_view script = kCollectors[random.Below(kCollectors.size())];
+    const std::string filler(random.Chance(0.8) ? kFillerBytes : 1, '.');
+    NEAP_CO_TRY(co_await Expect(client.Call({"EVAL", script, "1", key, value, filler}, kPatience)));
+  } else {
+    NEAP_CO_TRY(co_await Expect(client.Call({"SET", key, value}, kPatience)));
+  }
   // Sometimes long enough for the value to reach a run file.
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   co_await io::Sleep(runtime_, random.Between(0ms, random.Chance(0.3) ? interval / 2 : 300ms));
