@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
 from .cores import CORE_CASES
+from .data_types import collections
 from .full_size import LATENCY_CASES, idle_purge
 from .harness import BenchmarkError, Case, Figures, Setting
 from .idle import idle
@@ -37,6 +38,7 @@ CASES: dict[str, Case] = {
     "flood": flood,
     "set": sets,
     "get": gets,
+    "collections": collections,
     "idle": idle,
     "write-amp": write_amp,
     **CORE_CASES,
