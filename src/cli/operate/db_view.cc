@@ -156,6 +156,10 @@ Json DatabaseJson(const DatabaseView& view) {
                                 {"next_rewrite", TimeJson(family.next_rewrite)}});
   }
   const purge::Account account = view.Account();
+  if (Json& families = json["families"]; families.size() > settings.families.size()) {
+    json["members"] = families.back();  // The hidden family is none of the tenant's.
+    families.erase(families.size() - 1);
+  }
   json["holders"] = Json::array();
   for (const catalog::Holder& holder : view.record.holders) {
     json["holders"].push_back({{"host", holder.host},
