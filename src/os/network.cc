@@ -5,12 +5,18 @@
 #include <algorithm>
 
 #include "os/annex.h"
+#include "os/doorstep.h"
+#include "os/limits.h"
 
 namespace neap::os {
 namespace {
 
 constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 250ms;
+constexpr Duration kDoorstepPause = 10ms;
+
+// Of the files that a host keeps for its own work, at most a quarter.
+std::size_t MostOnDoorstep() { return std::min<std::size_t>(OpenFileLimit() / 8, 1024); }
 
 Result<Descriptor> Bind(const Address& address, io::Audience audience) {
   NEAP_LET(const HostPort parts, SplitAddress(address));
@@ -50,11 +56,15 @@ class Network::Listener final : public io::Listener {
     // The callback may destroy this listener, which leaves `accept` with one owner.
     const std::shared_ptr<Accept> accept = accept_;
     for (int i = 0; i < kAcceptsPerTurn && accept.use_count() > 1; ++i) {
+      if (!doorstep_.MakeRoom()) return PauseFor(kDoorstepPause);
       Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) return errno == EAGAIN || errno == ECONNABORTED ? void() : Pause();
       failing_ = false;
-      (*accept)(Connection::Accept(network_.shared_, std::move(socket),
-                                   network_.keyring_.MakeGuard(tls_, audience_, Side::kListener)));
+      std::unique_ptr<Guard> guard = network_.keyring_.MakeGuard(tls_, audience_, Side::kListener);
+      // The server of tenants counts its own guests.
+      if (audience_ == io::Audience::kMembers)
+        guard = doorstep_.Admit(socket.get(), std::move(guard));
+      (*accept)(Connection::Accept(network_.shared_, std::move(socket), std::move(guard)));
       RunReady();
     }
   }
@@ -63,8 +73,12 @@ class Network::Listener final : public io::Listener {
   void Pause() {
     const Error why = Refused("accept", "a connection").value();
     if (!std::exchange(failing_, true)) spdlog::warn("{}", why.message);
+    PauseFor(kAcceptPause);
+  }
+
+  void PauseFor(Duration time) {
     watch_.Want(0);
-    pause_.Set(kAcceptPause, [this] { watch_.Want(EPOLLIN); });
+    pause_.Set(time, [this] { watch_.Want(EPOLLIN); });
   }
 
   Network& network_;
@@ -73,6 +87,7 @@ class Network::Listener final : public io::Listener {
   const bool tls_;
   const std::shared_ptr<Accept> accept_;
   bool failing_ = false;
+  Doorstep doorstep_{network_.shared_.runtime, MostOnDoorstep()};
   Watch watch_;
   io::Timer pause_;
 };

@@ -62,6 +62,8 @@ def test_idle_connections_leave_a_host_the_files_that_it_needs(cluster):
             client = held.enter_context(contextlib.closing(Connection(address)))
             if number % 2:
                 client("AUTH", "crowd", PASSWORD)
+        for _ in range(1500):
+            held.enter_context(contextlib.closing(Connection(cluster.node("host-0")["peer"])))
 
         assert quiet.set("k", "v") and cluster.get("host-0")
         cluster.run("db", "purge", "quiet", "--wait")
