@@ -13,6 +13,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "base/gradual.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/task.h"
@@ -70,6 +71,12 @@ class Meter {
   [[nodiscard]] virtual bool MustRest() { return false; }
   [[nodiscard]] virtual bool ShouldRest() { return false; }
   virtual Task<> Rest() { co_return; }
+  // For base/gradual.h.
+  [[nodiscard]] Breather breather() {
+    return [this](std::size_t bytes) { return Breathe(bytes); };
+  }
+  // Whether other tenants have been active lately.
+  [[nodiscard]] virtual bool crowded() const { return false; }
 
   // The rest is for whoever runs the request.
 
@@ -83,6 +90,12 @@ class Meter {
   // Whether too much of what its tenant has logged has yet to commit.
   [[nodiscard]] virtual bool backlogged() const { return false; }
   virtual Task<> AwaitCommits() { co_return; }
+
+ private:
+  Task<> Breathe(std::size_t cost) {
+    Spend(cost);
+    if (ShouldRest()) co_await Rest();
+  }
 };
 
 }  // namespace neap

@@ -67,7 +67,7 @@ Task<> Tab::Rest() {
   rested_ = true;
   co_await pace_.Rest();
   pace_.StartClock();
-  if (runtime.Now() - began >= kNotableWait && share_->line.turns().shared()) {
+  if (runtime.Now() - began >= kNotableWait && crowded()) {
     share_->account->NoteWait(Want::kTime);
   }
 }
@@ -76,11 +76,11 @@ void Tab::Logged(std::size_t bytes) {
   Spend(kCostPerLoggedByte * bytes);
   logged_.emplace(share_->uncommitted, bytes);
   Turns::Line& line = share_->line;
-  if (line.turns().shared() && !rested_ && !line.resting()) right_of_way_.emplace(line);
+  if (crowded() && !rested_ && !line.resting()) right_of_way_.emplace(line);
 }
 
 std::size_t Tab::most_uncommitted_bytes() const {
-  return share_->line.turns().shared() ? kSharedBacklogBytes : kLoneBacklogBytes;
+  return crowded() ? kSharedBacklogBytes : kLoneBacklogBytes;
 }
 
 bool Tab::backlogged() const { return !share_->uncommitted.open(most_uncommitted_bytes()); }

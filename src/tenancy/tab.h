@@ -23,6 +23,7 @@ class Tab final : public Meter {
   [[nodiscard]] bool MustRest() override { return pace_.Exceeds(Turns::kLoneSlice); }
   [[nodiscard]] bool ShouldRest() override { return pace_.Exceeds(Turns::kSharedSlice); }
   Task<> Rest() override;
+  [[nodiscard]] bool crowded() const override { return share_->line.turns().shared(); }
 
   void Begin() override;
   void End() override { pace_.ReadClock(); }

@@ -99,6 +99,13 @@ void Pace::Spend(std::size_t cost) {
   if (spent_ - spent_when_clocked_ >= kCostPerLook) ReadClock();
 }
 
+Task<> Pace::Breathe(std::size_t cost) {
+  Spend(cost);
+  if (!Exceeds(Turns::kSharedSlice)) co_return;
+  co_await Rest();
+  StartClock();
+}
+
 void Pace::StartClock() {
   clocked_ = line_->turns().runtime().Now();
   spent_when_clocked_ = spent_;

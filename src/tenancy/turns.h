@@ -33,6 +33,11 @@ class Turns {
     [[nodiscard]] bool Admit();
     Task<> Wait();
     void Charge(std::size_t cost);
+    // For work that could not wait to be admitted.
+    void ChargeNow(std::size_t cost) {
+      Enter();
+      Charge(cost);
+    }
 
     // Its slice is used up.
     [[nodiscard]] bool resting() const { return resting_; }
@@ -99,12 +104,15 @@ class Pace {
   void Charge(std::size_t cost);
   // The same, but it reads the clock now and then.
   void Spend(std::size_t cost);
+  // Spends, and rests if it should.
+  Task<> Breathe(std::size_t cost);
 
   // Estimates can be wrong, so what lies between these two is charged its time if that is more.
   void StartClock();
   void ReadClock();
 
   [[nodiscard]] std::size_t spent() const { return spent_; }
+  [[nodiscard]] Turns::Line& line() const { return *line_; }
 
  private:
   Turns::Line* line_;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sim/world.h"
+#include "tenancy/tab.h"
 
 namespace neap::tenancy {
 namespace {
@@ -81,6 +82,42 @@ TEST_F(TakingTurns, WorkThatWasSuspendedIsAdmittedAgain) {
   world_.RunFor(1ms);
   Slice();
   EXPECT_TRUE(pace.Exceeds(Turns::kLoneSlice));
+}
+
+class LargeValues : public ::testing::Test {
+ protected:
+  void SetUp() override { EXPECT_TRUE(shares_.Of("quiet")->line.Admit()); }
+
+  sim::World world_{1};
+  Shares shares_{world_.AddMachine("host").runtime(), Shares::kDefaultMemoryBytes};
+  std::shared_ptr<Share> greedy_ = shares_.Of("greedy");
+  Tab tab_{greedy_};
+};
+
+TEST_F(LargeValues, UseUpATurn) {
+  EXPECT_FALSE(tab_.MustRest());
+  Tab small(greedy_);
+  small.Logged(100);
+  EXPECT_TRUE(greedy_->line.Admit());
+  tab_.Logged(64 * kKiB);
+  EXPECT_FALSE(greedy_->line.Admit());
+  EXPECT_TRUE(shares_.Of("quiet")->line.Admit());
+}
+
+TEST_F(LargeValues, AreCopiedOverManyTurns) {
+  const std::string value(16 * kMiB, 'v');
+  const Breather breathe = tab_.breather();
+  std::string copy = "before ";
+  Scope scope;
+  scope.Spawn(AppendGradually(copy, value, breathe));
+  std::size_t most_at_once = 0;
+  std::size_t seen = 0;
+  EXPECT_TRUE(world_.RunUntil([&] {
+    most_at_once = std::max(most_at_once, copy.size() - std::exchange(seen, copy.size()));
+    return scope.empty();
+  }));
+  EXPECT_LE(most_at_once, 256 * kKiB);
+  EXPECT_TRUE(copy == "before " + value);
 }
 
 }  // namespace
