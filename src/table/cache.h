@@ -56,7 +56,7 @@ class Cache {
   explicit Cache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
   // This one frees a dead run's pages a few at a time, since all of them can take tens of ms.
   Cache(std::size_t budget_bytes, io::Runtime& runtime)
-      : budget_bytes_(budget_bytes), freeing_(runtime) {}
+      : budget_bytes_(budget_bytes), runtime_(&runtime), freeing_(runtime) {}
   Cache(const Cache&) = delete;
   Cache& operator=(const Cache&) = delete;
   ~Cache();
@@ -80,6 +80,8 @@ class Cache {
   void PutRow(Slot& slot, const Probe& probe, const Found& found);
 
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
+  // For its runs' work that would hold up the loop. May be null.
+  [[nodiscard]] io::Runtime* runtime() const { return runtime_; }
 
  private:
   struct Dead {
@@ -98,6 +100,7 @@ class Cache {
   std::uint64_t misses_ = 0;
   internal::LinkedList<Slot> clock_;
   std::deque<Dead> dead_;  // They count until they are freed, and are the first to be evicted.
+  io::Runtime* runtime_ = nullptr;
   std::optional<io::Timer> freeing_;
 };
 

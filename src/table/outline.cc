@@ -1,4 +1,6 @@
 #include "table/outline.h"
+#include "io/crunch.h"
+#include "table/large_block.h"
 
 #include <algorithm>
 
@@ -53,7 +55,7 @@ Result<Outline> DecodeTrailer(const Extent& extent, const Bytes& stored) {
 
 }  // namespace
 
-Task<Result<Outline>> ReadOutline(Source& source) {
+Task<Result<Outline>> ReadOutline(Source& source, io::Runtime* runtime) {
   const std::uint64_t file_bytes = source.size_bytes();
   const std::size_t tail_bytes = std::min<std::uint64_t>(file_bytes, kTailBytes);
   const std::uint64_t tail_offset = file_bytes - tail_bytes;
@@ -68,13 +70,19 @@ Task<Result<Outline>> ReadOutline(Source& source) {
     NEAP_CO_LET(trailer,
                 co_await ReadExactly(source, extent.offset, extent.size_bytes, io::Lane::kRead));
   }
-  co_return Reported(source, DecodeTrailer(extent, trailer));
+  const auto decode = [extent, trailer] { return DecodeTrailer(extent, trailer); };
+  // Each of its range deletes takes an allocation or two.
+  constexpr std::size_t kCostPerByte = 8;
+  co_return Reported(source,
+                     runtime == nullptr
+                         ? decode()
+                         : co_await io::Crunch(*runtime, kCostPerByte * trailer.size(), decode));
 }
 
 Task<Result<Bytes>> ReadExactly(Source& source, std::uint64_t offset, std::size_t size,
                                 io::Lane lane) {
   // Bulk reads are long, and even copying them would hold up the loop.
-  if (lane != io::Lane::kBulk) {
+  if (lane != io::Lane::kBulk && size <= 2 * kMostDecodedOnLoopBytes) {
     if (std::optional<Bytes> cached = source.ReadCached(offset, size)) co_return *std::move(cached);
   }
   NEAP_CO_LET(Bytes bytes, co_await source.Read(offset, size, lane));

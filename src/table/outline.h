@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "io/runtime.h"
 #include "table/format.h"
 #include "table/source.h"
 #include "table/summary.h"
@@ -21,7 +22,8 @@ struct Outline {
   [[nodiscard]] Child root_line() const { return {summary.first_key, summary.last_key, root}; }
 };
 
-Task<Result<Outline>> ReadOutline(Source& source);
+// Given a runtime, it decodes a large one on another thread.
+Task<Result<Outline>> ReadOutline(Source& source, io::Runtime* runtime = nullptr);
 
 // A short read is damage.
 Task<Result<Bytes>> ReadExactly(Source& source, std::uint64_t offset, std::size_t size,

@@ -5,6 +5,13 @@
 #include <span>
 
 namespace neap::table {
+namespace {
+
+std::size_t MemoryBytes(const KeyRange& range) {
+  return sizeof(KeyRange) + range.start.size() + (range.end ? range.end->size() : 0);
+}
+
+}  // namespace
 
 void RangeSet::Add(KeyRange range) {
   if (range.empty()) return;
@@ -17,6 +24,8 @@ void RangeSet::Add(KeyRange range) {
     range.start = std::min(range.start, first->start);
     if (range.end && std::prev(last)->EndsAfter(*range.end)) range.end = std::prev(last)->end;
   }
+  for (const KeyRange& joined : std::span(first, last)) memory_bytes_ -= MemoryBytes(joined);
+  memory_bytes_ += MemoryBytes(range);
   ranges_.insert(ranges_.erase(first, last), std::move(range));
 }
 
@@ -25,7 +34,7 @@ void RangeSet::Add(const RangeSet& other) {
   std::vector<KeyRange> all;
   std::ranges::merge(ranges_, other.ranges_, std::back_inserter(all), {}, &KeyRange::start,
                      &KeyRange::start);
-  ranges_.clear();
+  *this = {};
   for (KeyRange& range : all) Add(std::move(range));
 }
 
@@ -33,12 +42,6 @@ const KeyRange* RangeSet::From(std::string_view key) const {
   const auto found = std::ranges::partition_point(
       ranges_, [&](const KeyRange& range) { return !range.EndsAfter(key); });
   return found == ranges_.end() ? nullptr : &*found;
-}
-
-std::size_t RangeSet::memory_bytes() const {
-  std::size_t bytes = ranges_.size() * sizeof(KeyRange);
-  for (const auto& [start, end] : ranges_) bytes += start.size() + (end ? end->size() : 0);
-  return bytes;
 }
 
 bool RangeSet::Covers(std::string_view first, std::string_view last) const {

@@ -23,6 +23,7 @@ class RangeSet {
  public:
   void Add(KeyRange range);
   void Add(const RangeSet& other);
+  void Reserve(std::size_t ranges) { ranges_.reserve(ranges); }
 
   // The first range that ends after `key`, or null.
   [[nodiscard]] const KeyRange* From(std::string_view key) const;
@@ -34,12 +35,13 @@ class RangeSet {
   [[nodiscard]] const std::vector<KeyRange>& ranges() const { return ranges_; }
   [[nodiscard]] bool empty() const { return ranges_.empty(); }
 
-  [[nodiscard]] std::size_t memory_bytes() const;
+  [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
 
   bool operator==(const RangeSet&) const = default;
 
  private:
   std::vector<KeyRange> ranges_;
+  std::size_t memory_bytes_ = 0;
 };
 
 }  // namespace neap::table

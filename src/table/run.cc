@@ -5,10 +5,12 @@
 #include <string>
 #include <utility>
 
+#include "io/crunch.h"
 #include "table/block.h"
 #include "table/filter.h"
 #include "table/index.h"
 #include "table/keys.h"
+#include "table/large_block.h"
 #include "table/pick.h"
 
 namespace neap::table {
@@ -34,12 +36,18 @@ const Child* Candidate(const Index& index, const Probe& probe) {
 }  // namespace
 
 Task<Result<std::shared_ptr<Run>>> Run::Open(std::shared_ptr<Source> source, Cache& cache) {
-  NEAP_CO_LET(Outline outline, co_await ReadOutline(*source));
+  NEAP_CO_LET(Outline outline, co_await ReadOutline(*source, cache.runtime()));
   co_return std::make_shared<Run>(std::move(source), cache, std::move(outline));
 }
 
 Run::Run(std::shared_ptr<Source> source, Cache& cache, Outline outline)
     : source_(std::move(source)), cache_(cache), outline_(std::move(outline)) {}
+
+Run::~Run() {
+  RangeSet& deleted = outline_.summary.deleted;
+  const std::size_t bytes = deleted.memory_bytes();
+  if (cache_.runtime() != nullptr) io::Discard(*cache_.runtime(), bytes, std::move(deleted));
+}
 
 std::optional<Found> Run::Follow(const Probe& probe, auto index_at, auto search) const {
   if (!Spans(probe.key)) return Missing(probe.key);
@@ -57,8 +65,9 @@ std::optional<Found> Run::Follow(const Probe& probe, auto index_at, auto search)
 std::optional<Found> Run::GetCached(const Probe& probe) {
   const auto search = [&](const Child& line, Cache::Slot& slot) -> std::optional<Found> {
     if (std::optional<Found> found = Recall(line, slot, probe)) return found;
+    if (line.extent.size_bytes > kMostDecodedOnLoopBytes) return std::nullopt;
     const auto stored = source_->ReadCached(line.extent.offset, line.extent.size_bytes);
-    if (!stored) return std::nullopt;
+    if (!stored || LargeValueBytes(line, *stored, outline_.style) > 0) return std::nullopt;
     Result<Found> found = Learn(line, slot, *stored, probe);
     return found ? std::optional(std::move(*found)) : std::nullopt;
   };
@@ -106,7 +115,14 @@ Task<Result<Found>> Run::Get(Probe probe) {
   if (probe.meter->MustRest()) co_await probe.meter->Rest();
   // Another reader may have missed at the same time.
   if (std::optional<Found> found = Recall(*line, slot, probe)) co_return std::move(*found);
-  co_return Reported(*source_, Learn(*line, slot, stored, probe));
+  const std::size_t large_bytes = LargeValueBytes(*line, stored, outline_.style);
+  if (large_bytes == 0) co_return Reported(*source_, Learn(*line, slot, stored, probe));
+
+  NEAP_CO_TRY(loan.Resize(stored.size() + large_bytes));
+  NEAP_CO_LET(Ref<Block> block, Reported(*source_, co_await DecodeLarge(cache_.runtime(), *line,
+                                                                        stored, outline_.style)));
+  cache_.Put(slot, block);
+  co_return Search(std::move(block), probe.key);
 }
 
 Task<Result<std::optional<BlockSpan>>> Run::BlockAt(std::uint64_t offset) {
@@ -250,7 +266,13 @@ class Run::Scanner final : public Cursor {
       NEAP_CO_LET(const Bytes stored, co_await ReadAhead(line.extent));
       if (meter_.MustRest()) co_await meter_.Rest();
       const auto decode = contents_ == Contents::kKeys ? Block::DecodeKeys : Block::Decode;
-      NEAP_CO_LET(block_, Reported(*run_->source_, decode(line, stored, run_->style())));
+      const Style& style = run_->style();
+      const std::size_t large_bytes = LargeValueBytes(line, stored, style);
+      NEAP_CO_TRY(loan_.Resize(ahead_.size() + large_bytes));
+      NEAP_CO_LET(block_, Reported(*run_->source_,
+                                   large_bytes == 0 ? decode(line, stored, style)
+                                                    : co_await DecodeLarge(run_->cache_.runtime(),
+                                                                           line, stored, style)));
     }
     meter_.Spend(block_->memory_bytes());
     NEAP_CO_TRY(loan_.Resize(ahead_.size() + block_->memory_bytes()));

@@ -35,6 +35,9 @@ class Run : public std::enable_shared_from_this<Run> {
   static Task<Result<std::shared_ptr<Run>>> Open(std::shared_ptr<Source> source, Cache& cache);
 
   Run(std::shared_ptr<Source> source, Cache& cache, Outline outline);
+  Run(const Run&) = delete;
+  Run& operator=(const Run&) = delete;
+  ~Run();
 
   [[nodiscard]] const Summary& summary() const { return outline_.summary; }
   [[nodiscard]] const Style& style() const { return outline_.style; }
@@ -87,7 +90,7 @@ class Run : public std::enable_shared_from_this<Run> {
 
   std::shared_ptr<Source> source_;
   Cache& cache_;
-  const Outline outline_;
+  Outline outline_;
   const Child root_line_ = outline_.root_line();
   mutable Cache::Slot root_slot_;
 };

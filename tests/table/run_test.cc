@@ -225,6 +225,26 @@ TEST_F(RunTest, AMergeMatchesTheModel) {
   }
 }
 
+TEST_F(RunTest, AScanForKeysReadsNoLargeValue) {
+  Model model;
+  for (int i = 0; i < 50; ++i) model.cells[Key(i)] = {std::string(512 * kKiB, 'v')};
+  const auto run = Open(Build(model, Compression::kZstd), cache_);
+  const std::size_t reads = source_->reads;
+  EXPECT_EQ(world_.Run(Collect(*run->Scan("", Contents::kKeys))).value().size(), 50);
+  EXPECT_LE(source_->reads - reads, 3);  // Its index pages.
+}
+
+TEST_F(RunTest, AMergeDoesNotReadALargeValueThatANewerOneHides) {
+  Random random(1);
+  std::vector<MergingCursor::Layer> layers;
+  for (int i = 0; i < 2; ++i) {
+    layers.push_back({Open(Build({{{"k", {Noise(random, 2 * kMiB)}}}}), cache_)->Scan()});
+  }
+  MergingCursor merge(std::move(layers));
+  EXPECT_EQ(world_.Run(Collect(merge)).value().at("k").value.size(), 2 * kMiB);
+  EXPECT_LT(source_->read_bytes, 64 * kKiB);
+}
+
 TEST_F(RunTest, AMergeDoesNotReadWhatARangeTombstoneHides) {
   Model newer;
   newer.deleted.Add({Key(2), Key(99'998)});
