@@ -22,6 +22,7 @@ constexpr std::size_t kLeastGapKeys = 16;
 // Beside the bytes that they move.
 constexpr std::size_t kGetCost = kOperationCost / 2;
 constexpr std::size_t kWriteCost = kOperationCost / 4;
+constexpr std::size_t kDeleteRangeCost = 2 * kOperationCost;  // To put it in order, once logged.
 constexpr std::size_t kLookCost = 2 * kOperationCost;
 constexpr std::size_t kVisitCost = 48;
 
@@ -323,6 +324,16 @@ void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
   Add(family, entry);
 }
 
+Task<> Attempt::PutGradually(FamilyIndex family, table::Entry entry,
+                             std::span<const std::string_view> pieces) {
+  const std::size_t value_bytes = neap::SizeBytes(pieces);
+  NEAP_CHECK(family < tree_.families());
+  NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && value_bytes <= kMaxValueBytes);
+  if (!Pay(entry.key.size()) || !meter_.Take(value_bytes)) co_return;
+  co_await AppendWriteGradually(writes_, family, entry, pieces, meter_.breather());
+  NoteWritten(family, entry.key);
+}
+
 void Attempt::Delete(FamilyIndex family, std::string_view key) {
   if (key.size() <= kMaxKeyBytes) Add(family, table::Entry::Tombstone(key));
 }
@@ -331,14 +342,25 @@ void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
   NEAP_CHECK(family < tree_.families());
   if (!Pay(entry.key.size() + entry.value.size())) return;
   AppendWrite(writes_, family, entry);
-  const std::uint32_t hash = memtables_.Hash(entry.key).hash;
+  NoteWritten(family, entry.key);
+}
+
+void Attempt::NoteWritten(FamilyIndex family, std::string_view key) {
+  const std::uint32_t hash = memtables_.Hash(key).hash;
   maybe_written_[hash % maybe_written_.size()] = true;
-  if (const FamilyKeys* keys = memtables_.active()->keys(family)) keys->Prefetch(hash);
+  const FamilyKeys* keys = memtables_.active()->keys(family);
+  if (keys == nullptr) return;
+  // Overwriting a key misses the CPU's cache three times in a row. A pipeline's misses can overlap.
+  keys->Prefetch(hash);
+  keys->PrefetchSlot(recent_hashes_[1]);
+  keys->PrefetchWrite(recent_hashes_[3]);
+  recent_hashes_ = {hash, recent_hashes_[0], recent_hashes_[1], recent_hashes_[2]};
 }
 
 void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
   NEAP_CHECK(family < tree_.families());
   if (range.empty() || !Pay(range.start.size() + (range.end ? range.end->size() : 0))) return;
+  meter_.Spend(kDeleteRangeCost);
   AppendWrite(writes_, family, range);
   maybe_written_.set();
 }

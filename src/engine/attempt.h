@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <bitset>
 #include <cstdint>
 #include <memory>
@@ -47,6 +48,8 @@ class Attempt final : public Transaction {
   Task<> AwaitPut(const Vigil& vigil) override;
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
+  Task<> PutGradually(FamilyIndex family, table::Entry entry,
+                      std::span<const std::string_view> pieces) override;
   void Delete(FamilyIndex family, std::string_view key) override;
   void DeleteRange(FamilyIndex family, KeyRange range) override;
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
@@ -77,6 +80,7 @@ class Attempt final : public Transaction {
   };
 
   void Add(FamilyIndex family, const table::Entry& entry);
+  void NoteWritten(FamilyIndex family, std::string_view key);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
   // Looks in memory. `holder` is set to the memtable that has the answer.
@@ -113,6 +117,7 @@ class Attempt final : public Transaction {
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
   std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.
+  std::array<std::uint32_t, 4> recent_hashes_{};  // Of its latest writes, newest first.
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
   absl::InlinedVector<FamilyIndex, 2> scanned_;

@@ -71,7 +71,9 @@ std::optional<std::string> Excerpt::FirstKeyFrom(std::string_view start) const {
 }
 
 std::size_t Excerpt::CountWithin(const table::KeyRange& bounds) const {
-  return Inside(items, bounds).size();
+  const std::size_t ranges =
+      From(deleted, bounds.start).size() - (bounds.end ? From(deleted, *bounds.end).size() : 0);
+  return Inside(items, bounds).size() + (ranges * kRangeCost / sizeof(Item));
 }
 
 Excerpt Excerpt::Within(const table::KeyRange& bounds) const {

@@ -13,6 +13,9 @@
 
 namespace neap::engine {
 
+// Copying a deleted range takes as long as copying this many bytes.
+inline constexpr std::size_t kRangeCost = 512;
+
 struct Excerpt {
   struct Item {
     std::string_view write;  // Encoded.
@@ -30,6 +33,7 @@ struct Excerpt {
 
   // The least key from `start` on that it writes or deletes.
   [[nodiscard]] std::optional<std::string> FirstKeyFrom(std::string_view start) const;
+  // A range counts as the items that take as long to copy.
   [[nodiscard]] std::size_t CountWithin(const table::KeyRange& bounds) const;
   // Its items in `bounds`, and the whole of each deleted range that reaches into them.
   [[nodiscard]] Excerpt Within(const table::KeyRange& bounds) const;

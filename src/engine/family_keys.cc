@@ -56,10 +56,19 @@ void FamilyKeys::Delete(std::string_view start, std::optional<std::string_view> 
     const LogIndex cleared = std::exchange(*this, {}).newest_key_index_;
     cleared_key_index_ = newest_key_index_ = cleared;
   }
-  SplitRangeAt(start);
-  if (end) SplitRangeAt(*end);
-  ranges_.erase(ranges_.lower_bound(start), end ? ranges_.lower_bound(*end) : ranges_.end());
-  ranges_.emplace(start, Range{end, ++turns_, index});
+  auto after = ranges_.lower_bound(start);
+  const auto ends_by_start = [start](const Range& range) {
+    return range.end && *range.end <= start;
+  };
+  // Most meet no other, and one search is enough for them.
+  if ((after != ranges_.begin() && !ends_by_start(std::prev(after)->second)) ||
+      (after != ranges_.end() && (!end || after->first < *end))) {
+    SplitRangeAt(start);
+    if (end) SplitRangeAt(*end);
+    after =
+        ranges_.erase(ranges_.lower_bound(start), end ? ranges_.lower_bound(*end) : ranges_.end());
+  }
+  ranges_.emplace_hint(after, start, Range{end, ++turns_, index});
   newest_index_ = newest_range_index_ = index;
 }
 
@@ -95,6 +104,14 @@ bool FamilyKeys::MayHaveChanged(std::uint32_t hash, LogIndex index) const {
     if (cells_[at].hash == hash && slots_[cells_[at].slot_plus_one - 1].index > index) return true;
   }
   return false;
+}
+
+const FamilyKeys::Slot* FamilyKeys::Guess(std::uint32_t hash) const {
+  if (cells_.empty()) return nullptr;
+  for (std::size_t at = Home(hash); cells_[at].slot_plus_one != 0; at = After(at)) {
+    if (cells_[at].hash == hash) return &slots_[cells_[at].slot_plus_one - 1];
+  }
+  return nullptr;
 }
 
 std::size_t FamilyKeys::Probe(const HashedKey& key) const {

@@ -44,6 +44,13 @@ class FamilyKeys {
 
   // Asks for the memory that adding or finding this hash will need.
   void Prefetch(std::uint32_t hash) const { __builtin_prefetch(cells_.data() + Home(hash)); }
+  // The same for what that leads to, once it has come: the key's slot, and then its last write.
+  void PrefetchSlot(std::uint32_t hash) const {
+    if (const Slot* slot = Guess(hash)) __builtin_prefetch(slot);
+  }
+  void PrefetchWrite(std::uint32_t hash) const {
+    if (const Slot* slot = Guess(hash)) __builtin_prefetch(slot->data);
+  }
   [[nodiscard]] std::optional<Hit> Find(const HashedKey& key) const;
   [[nodiscard]] KeyHistory HistoryOf(const HashedKey& key) const;
   // Whether an entry after `index` may have changed a key with this hash.
@@ -51,6 +58,7 @@ class FamilyKeys {
 
   [[nodiscard]] LogIndex newest_index() const { return newest_index_; }
   [[nodiscard]] std::size_t keys() const { return slots_.size(); }
+  [[nodiscard]] std::size_t ranges() const { return ranges_.size(); }
   [[nodiscard]] std::size_t unordered_keys() const { return slots_.size() - order_.size(); }
 
   // Puts up to `count` more keys in order.
@@ -80,6 +88,8 @@ class FamilyKeys {
     std::uint32_t slot_plus_one = 0;  // Zero in a free cell.
   };
 
+  // The first slot with this hash, if any.
+  [[nodiscard]] const Slot* Guess(std::uint32_t hash) const;
   // The key's cell, or the free one where it would go.
   [[nodiscard]] std::size_t Probe(const HashedKey& key) const;
   [[nodiscard]] std::size_t Home(std::uint32_t hash) const { return (hash * cells_.size()) >> 32; }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "io/crunch.h"
 #include "schedule/backoff.h"
 
 namespace neap::engine {
@@ -145,16 +146,14 @@ Task<Result<>> Flusher::Write(LogIndex through) {
     }
     NEAP_CO_TRY(co_await intake.Commit());
   }
-  sorted.clear();
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     drainer_.Owe(family, left_in_top[family]);
   }
   drainer_.Wake();
   ++context_.shared.counters.flushes;
   // Freeing a few hundred thousand writes would hold up the loop.
-  if (flushed->memory_bytes() > kMiB) {
-    context_.shared.runtime.Compute([last = std::move(flushed)]() mutable { last.reset(); }, [] {});
-  }
+  const std::size_t bytes = flushed->memory_bytes();
+  io::Discard(context_.shared.runtime, bytes / 8, std::pair(std::move(flushed), std::move(sorted)));
   co_return {};
 }
 
@@ -163,8 +162,10 @@ Task<std::shared_ptr<const Excerpt>> Flusher::Sort(FamilyIndex family) {
   constexpr std::size_t kInlineKeys = 256;
   const FamilyKeys* keys = memtables_.frozen()->keys(family);
   const auto sort = [owner = memtables_.frozen(), keys] { return keys->Sorted(); };
-  const auto all = std::make_shared<Excerpt>(
-      keys->keys() < kInlineKeys ? sort() : co_await io::Offload(context_.shared.runtime, sort));
+  const auto all =
+      std::make_shared<Excerpt>(keys->keys() + keys->ranges() < kInlineKeys
+                                    ? sort()
+                                    : co_await io::Offload(context_.shared.runtime, sort));
   all->owner = memtables_.frozen();
   co_return all;
 }

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/rare.h"
 #include "engine/stacking.h"
+#include "io/crunch.h"
 
 namespace neap::engine {
 namespace {
@@ -130,9 +131,10 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
 }
 
 Task<Result<>> Installer::Restack(Stack& stack, Runs newer, table::KeyRange bounds) {
-  table::RangeSet deleted;
-  for (const auto& run : newer) deleted.Add(run->summary().deleted);
+  table::RangeSet deleted = co_await JoinDeleted(context_.shared.runtime, {}, newer);
   DropCovered(stack.runs, deleted, bounds);
+  const std::size_t bytes = deleted.memory_bytes();
+  io::Discard(context_.shared.runtime, bytes, std::move(deleted));
   NEAP_CO_LET(stack.runs,
               co_await StackRun(context_, {.runs = std::move(newer), .bounds = std::move(bounds)},
                                 std::move(stack.runs), stack.state.purged_through));

@@ -104,15 +104,17 @@ std::size_t Intake::CountFolded(const LiveSlice& slice, const Runs& runs) const 
 Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index) {
   const LiveSlice& slice = *place.slice;
   co_await PruneTombstones(context_, excerpt, tree_.Layers(slice));
+  const bool has_news = !excerpt.empty();
+  table::RangeSet deleted = co_await TakeDeleted(context_.shared.runtime, excerpt);
   Stack stack = static_cast<const Stack&>(slice);
   stack.ahead_index = std::max(stack.ahead_index, ahead_index);
   stack.top_index = TopIndex(slice.family);
-  DropCovered(stack.runs, excerpt.DeletedRanges(), place.bounds);
+  DropCovered(stack.runs, deleted, place.bounds);
 
-  Newer newer{std::move(excerpt), {}, std::move(place.bounds)};
+  Newer newer{std::move(excerpt), {}, std::move(place.bounds), std::move(deleted)};
   for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
   const bool owed = !newer.runs.empty();
-  if (options_.fold && (owed || !newer.excerpt.empty())) {
+  if (options_.fold && (owed || has_news)) {
     const auto end =
         stack.runs.begin() + static_cast<std::ptrdiff_t>(CountFolded(slice, stack.runs));
     newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);

@@ -30,7 +30,7 @@ class Journal {
   // A host that one of the copies is on and that is short of disk space.
   [[nodiscard]] virtual std::optional<NodeName> ShortOfSpace() const { return std::nullopt; }
 
-  // Logs encoded writes at Now(), as entry last().index + 1. With none, it only logs the time.
+  // Logs encoded writes at Now(), and returns their last entry. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.
   virtual LogIndex Append(Bytes writes) = 0;
 

@@ -132,6 +132,11 @@ Task<> RunBuilder::ChooseSymbols(const Excerpt& excerpt, RunSpan older) {
 
 void RunBuilder::Add(const table::Entry& entry) { AppendWrite(copied_, 0, entry); }
 
+Task<> RunBuilder::AddGradually(const table::Entry& entry) {
+  const Breather yield = [this](std::size_t) { return io::Yield(context_.shared.runtime); };
+  co_await AppendWriteGradually(copied_, 0, entry, {&entry.value, 1}, yield);
+}
+
 bool RunBuilder::full() const { return copied_.size() >= kCopiedBatchBytes; }
 
 Task<Result<>> RunBuilder::AddAll(const Excerpt& excerpt) {
@@ -158,12 +163,14 @@ Task<Result<RunRef>> RunBuilder::Finish(table::RangeSet deleted) {
 }
 
 Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
-  const bool trivial = std::exchange(batch_bytes_, 0) + copied_.size() < kInlineBytes;
+  const bool trivial =
+      std::exchange(batch_bytes_, 0) + copied_.size() + (deleted ? deleted->memory_bytes() : 0) <
+      kInlineBytes;
   auto work = [packer = packer_, batch = std::exchange(batch_, {}),
-               copied = std::exchange(copied_, {}), deleted = std::move(deleted)] {
+               copied = std::exchange(copied_, {}), deleted = std::move(deleted)]() mutable {
     packer->Add(batch.items);
     for (std::string_view rest = copied; !rest.empty();) packer->Add(TakeWrite(rest).entry);
-    if (deleted) packer->Finish(*deleted);
+    if (deleted) packer->Finish(std::exchange(*deleted, {}));
     return packer->Take();
   };
   Shared& shared = context_.shared;

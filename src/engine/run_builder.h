@@ -48,6 +48,7 @@ class RunBuilder {
   Task<> ChooseSymbols(const Excerpt& excerpt, RunSpan older);
   // Keys must increase. This copies the entry; call Spill whenever it is full.
   void Add(const table::Entry& entry);
+  Task<> AddGradually(const table::Entry& entry);
   [[nodiscard]] bool full() const;
   Task<Result<>> Spill() { return Pack(std::nullopt); }
   // Instead of Add. The loop never touches the writes themselves.

@@ -3,26 +3,32 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/gradual.h"
 #include "base/sync.h"
 #include "engine/run_builder.h"
+#include "io/crunch.h"
 #include "table/merging_cursor.h"
 
 namespace neap::engine {
 namespace {
 
 // Runs can only be read on the loop, so it copies their entries.
-Task<Result<>> AddMerged(RunBuilder& builder, const Newer& newer, table::RangeSet& deleted) {
+Task<Result<>> AddMerged(RunBuilder& builder, const Newer& newer) {
   NEAP_CO_TRY(co_await OpenAll(newer.runs));
   std::vector<table::MergingCursor::Layer> layers;
-  layers.push_back({newer.excerpt.Scan(), &deleted});
+  layers.push_back({newer.excerpt.Scan(), &newer.deleted});
   AddLayers(layers, newer.runs, newer.bounds.start, table::Contents::kKeysAndValues);
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !newer.bounds.EndsAfter(cursor.entry().key)) break;
-    builder.Add(cursor.entry());
+    const table::Entry& entry = cursor.entry();
+    if (entry.value.size() < kGradualBytes) {
+      builder.Add(entry);
+    } else {
+      co_await builder.AddGradually(entry);
+    }
     if (builder.full()) NEAP_CO_TRY(co_await builder.Spill());
   }
-  for (const RunRef& run : newer.runs) deleted.Add(run->summary().deleted);
   co_return {};
 }
 
@@ -44,12 +50,42 @@ Runs Uncovered(Runs runs, std::size_t count, const table::RangeSet& deleted) {
 
 }  // namespace
 
+Task<table::RangeSet> TakeDeleted(io::Runtime& runtime, Excerpt& excerpt) {
+  const std::size_t bytes = excerpt.deleted.size() * kRangeCost;
+  co_return co_await io::Crunch(
+      runtime, bytes, [taken = Excerpt{.deleted = std::exchange(excerpt.deleted, {})}]() mutable {
+        return std::exchange(taken, {}).DeletedRanges();
+      });
+}
+
+Task<table::RangeSet> JoinDeleted(io::Runtime& runtime, table::RangeSet deleted, Runs runs) {
+  constexpr std::size_t kRangesPerTurn = io::kMostOnLoopBytes / kRangeCost;
+  for (const RunRef& run : runs) {
+    std::span more(run->summary().deleted.ranges());
+    if (more.empty()) continue;
+    std::span own(deleted.ranges());
+    table::RangeSet joined;
+    joined.Reserve(own.size() + more.size());
+    for (std::size_t done = 1; !own.empty() || !more.empty(); ++done) {
+      auto& first = more.empty() || (!own.empty() && own[0].start < more[0].start) ? own : more;
+      joined.Add(first[0]);
+      first = first.subspan(1);
+      if (done % kRangesPerTurn == 0) co_await io::Yield(runtime);
+    }
+    const std::size_t bytes = deleted.memory_bytes();
+    io::Discard(runtime, bytes, std::exchange(deleted, std::move(joined)));
+  }
+  co_return deleted;
+}
+
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor) {
+  io::Runtime& runtime = context.shared.runtime;
   RunBuilder builder(context, Reach(older), floor);
   co_await builder.ChooseSymbols(newer.excerpt, older);
-  table::RangeSet deleted = newer.excerpt.DeletedRanges();
-  NEAP_CO_TRY(co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt)
-                                           : AddMerged(builder, newer, deleted)));
+  if (!newer.excerpt.deleted.empty()) newer.deleted = co_await TakeDeleted(runtime, newer.excerpt);
+  NEAP_CO_TRY(
+      co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt) : AddMerged(builder, newer)));
+  table::RangeSet deleted = co_await JoinDeleted(runtime, std::move(newer.deleted), newer.runs);
   NEAP_CO_LET(RunRef run, co_await builder.Finish(std::move(deleted)));
   if (run) older.insert(older.begin(), std::move(run));
   co_return older;

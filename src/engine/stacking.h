@@ -14,8 +14,14 @@ namespace neap::engine {
 struct Newer {
   Excerpt excerpt;
   Runs runs;
-  table::KeyRange bounds;  // Entries of the runs that lie outside are left out.
+  table::KeyRange bounds;   // Entries of the runs that lie outside are left out.
+  table::RangeSet deleted;  // The excerpt's, if they have been taken from it.
 };
+
+// A flood of range deletes leaves more than the loop could copy in one turn.
+Task<table::RangeSet> TakeDeleted(io::Runtime& runtime, Excerpt& excerpt);
+// `deleted`, and what the runs delete. They must be open.
+Task<table::RangeSet> JoinDeleted(io::Runtime& runtime, table::RangeSet deleted, Runs runs);
 
 // Returns the new run, unless it would hold nothing, followed by the older runs. Each of those must
 // be open or unreadable. `floor` is as in files::FileStore.

@@ -121,6 +121,14 @@ class Transaction {
     Put(family, {key, value, expiry});
   }
   virtual void Put(FamilyIndex family, const table::Entry& entry) = 0;
+  // For a large value, which is the pieces end to end. It rests as it copies them.
+  virtual Task<> PutGradually(FamilyIndex family, table::Entry entry,
+                              std::span<const std::string_view> pieces) {
+    std::string value;
+    for (const std::string_view piece : pieces) value.append(piece);
+    entry.value = value;
+    co_return Put(family, entry);
+  }
   virtual void Delete(FamilyIndex family, std::string_view key) = 0;
   virtual void DeleteRange(FamilyIndex family, KeyRange range) = 0;
 

@@ -73,6 +73,17 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& de
   Begin(out, Kind::kDeleteRange, family, deleted.start).Put(deleted.end);
 }
 
+Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry entry,
+                            std::span<const std::string_view> pieces, const Breather& breathe) {
+  const std::size_t value_bytes = neap::SizeBytes(pieces);
+  co_await ReserveGradually(out, entry.key.size() + value_bytes + kOverheadBytes, breathe);
+  entry.value = {};
+  AppendWrite(out, family, entry);
+  out.pop_back();  // The length of that empty value.
+  Encoder(out).Put(value_bytes);
+  for (const std::string_view piece : pieces) co_await AppendGradually(out, piece, breathe);
+}
+
 Result<> CheckWrites(std::string_view writes, std::size_t families) {
   while (!writes.empty()) {
     Write write;

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
+#include "base/gradual.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "table/entry.h"
@@ -24,6 +26,9 @@ struct Write {
 
 void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry);
 void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted);
+// For a large value, which is the pieces end to end, whatever the entry has.
+Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry entry,
+                            std::span<const std::string_view> pieces, const Breather& breathe);
 
 // Whether a transaction on a database with that many families could have made these writes.
 [[nodiscard]] Result<> CheckWrites(std::string_view writes, std::size_t families);
