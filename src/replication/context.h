@@ -13,6 +13,7 @@
 #include "files/file_store.h"
 #include "log/log.h"
 #include "replication/counters.h"
+#include "replication/crowd.h"
 #include "replication/links.h"
 #include "replication/reclaimer.h"
 #include "rpc/dialer.h"
@@ -63,6 +64,7 @@ struct Context : Services {
   Links links;
   rpc::Dialer dialer;
   Reclaimer reclaimer{runtime};
+  Crowd crowd;
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

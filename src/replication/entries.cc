@@ -1,20 +1,16 @@
 #include "replication/entries.h"
 
 #include <numeric>
-#include <span>
 #include <utility>
 
 #include "base/check.h"
 
 namespace neap::replication {
-namespace {
 
 std::size_t SumMemoryBytes(std::span<const Entry> entries) {
   return std::transform_reduce(entries.begin(), entries.end(), std::size_t{0}, std::plus(),
                                MemoryBytes);
 }
-
-}  // namespace
 
 std::size_t MemoryBytes(const Entry& entry) {
   constexpr std::size_t kOverheadBytes = 128;

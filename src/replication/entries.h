@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,16 +14,23 @@
 
 namespace neap::replication {
 
+// See replication/parts.h.
+enum class Part : std::uint8_t { kWhole, kLeading, kLast };
+
 struct Entry {
+  static constexpr std::size_t kFieldsInV1 = 4;
+
   std::uint64_t epoch = 0;
   Instant time{};
   bool is_edit = false;
   Bytes body;  // An encoded engine::Edit, or the engine's writes. If empty, only the time counts.
+  Part part = Part::kWhole;
 
   [[nodiscard]] bool has_writes() const { return !is_edit && !body.empty(); }
 };
 
 [[nodiscard]] std::size_t MemoryBytes(const Entry& entry);
+[[nodiscard]] std::size_t SumMemoryBytes(std::span<const Entry> entries);
 
 // A copy shares the full chunks, and may be read and destroyed on another thread.
 class Entries {

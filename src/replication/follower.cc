@@ -104,11 +104,12 @@ void Follower::Send(std::vector<FileId> lost) {
   }
   do {
     if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
-    const Append append{store_.id(), sent_, history.committed(), history.After(sent_, kAppendBytes),
+    const Append append{store_.id(), sent_, history.committed(),
+                        history.After(sent_, kAppendBytes, store_.persisted()),
                         std::exchange(lost, {})};
     to->Send(append);
     sent_ += append.entries.size();
-  } while (sent_ < history.last().index);
+  } while (sent_ < store_.persisted());
 }
 
 void Follower::OnAck(const Ack& ack) {

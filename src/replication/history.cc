@@ -13,6 +13,11 @@ namespace {
 
 // Whether the engine could take it in, as the entry after `last`.
 Result<> CheckBody(const Entry& entry, LogIndex last, std::size_t families) {
+  // Parts are checked when they are joined.
+  if (entry.part != Part::kWhole) {
+    if (entry.part <= Part::kLast && entry.has_writes()) return {};
+    return Fail(ErrorKind::kInvalid, "it has a part that is not of any writes");
+  }
   if (!entry.is_edit) return engine::CheckWrites(entry.body.view(), families);
   const Result<engine::Edit> edit = Decode<engine::Edit>(entry.body);
   if (!edit) return Fail(ErrorKind::kInvalid, "it has an edit that does not decode");
@@ -57,9 +62,9 @@ const Entry& History::at(LogIndex index) const {
   return entries_[index - base() - 1];
 }
 
-std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes) const {
+std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes, LogIndex through) const {
   std::vector<Entry> entries;
-  for (std::size_t bytes = 0; index < last().index && bytes < limit_bytes;) {
+  for (std::size_t bytes = 0; index < std::min(through, last().index) && bytes < limit_bytes;) {
     bytes += MemoryBytes(entries.emplace_back(at(++index)));
   }
   return entries;

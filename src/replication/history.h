@@ -61,7 +61,8 @@ class History {
   // `index` is in (base, last].
   [[nodiscard]] const Entry& at(LogIndex index) const;
   // The entries after `index`: at least one if there is any, and more up to about `limit_bytes`.
-  [[nodiscard]] std::vector<Entry> After(LogIndex index, std::size_t limit_bytes = SIZE_MAX) const;
+  [[nodiscard]] std::vector<Entry> After(LogIndex index, std::size_t limit_bytes = SIZE_MAX,
+                                         LogIndex through = UINT64_MAX) const;
 
   // The time of the first entry after `index` that has a tenant's writes.
   [[nodiscard]] std::optional<Instant> OldestWriteAfter(LogIndex index) const;

@@ -1,12 +1,14 @@
 #include "replication/primary.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "engine/writes.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -38,6 +40,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       first_index_(store.history().last().index + 1),
       time_(store.history().time()),
       abandoned_(context.runtime.Now()),
+      cutter_(context.files.errands().pace().piece_bytes()),
       dispatch_(context.runtime),
       followers_(context, store, *this),
       membership_(context, store, followers_, *this, lease_over),
@@ -53,31 +56,48 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 }
 
 Task<> Primary::Start(const Uptime& lease_over) {
-  const History& history = store_.history();
   co_await Committed(first_index_);
-
-  std::size_t replayed_bytes = 0;
-  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
-  for (LogIndex index = flushed + 1; index <= history.last().index; ++index) {
-    const Entry& entry = history.at(index);
-    if (!entry.has_writes()) continue;
-    engine_.Replay(index, entry.time, entry.body);
-    replayed_bytes += entry.body.size();
-    if (replayed_bytes < kReplayBytesAtOnce) continue;
-    replayed_bytes = 0;
-    co_await io::Yield(context_.runtime);
-  }
-
+  const bool had_parts = co_await Replay();
   while (context_.runtime.Now() < lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
   }
   started_ = true;
   engine_.Start();
   readiness_.NotifyAll();
+  // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
+  if (had_parts) std::ignore = co_await engine_.Flush();
+}
+
+Task<bool> Primary::Replay() {
+  const History& history = store_.history();
+  std::size_t replayed_bytes = 0;
+  const auto breathe = [&](std::size_t bytes) -> Task<> {
+    if ((replayed_bytes += bytes) < kReplayBytesAtOnce) co_return;
+    replayed_bytes = 0;
+    co_await io::Yield(context_.runtime);
+  };
+  Joiner joiner(breathe);
+  bool had_parts = false;
+  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
+  for (LogIndex index = flushed + 1; index <= history.last().index; ++index) {
+    const Entry entry = history.at(index);
+    had_parts |= entry.part != Part::kWhole;
+    std::optional<Bytes> writes = co_await joiner.Add(entry);
+    if (!writes) continue;
+    const std::size_t families = store_.record().settings.all_families();
+    if (entry.part == Part::kWhole || engine::CheckWrites(writes->view(), families)) {
+      engine_.Replay(index, entry.time, *std::move(writes));
+    } else {
+      spdlog::error("{}: the parts up to entry {} make no writes that a primary could have logged",
+                    store_.record().name, index);
+    }
+  }
+  co_return had_parts;
 }
 
 Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
   context_.files.errands().pace().OnTenant();
+  loop_crowded_ = intent.meter->crowded();
   Requests::Request request;
   requests_.Add(request);
   co_return co_await request.Run(Perform(request, intent, body));
@@ -146,6 +166,23 @@ Duration Primary::Lag() {
 
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
 
+LogIndex Primary::Append(Bytes writes) {
+  if (cutter_.MayCut(writes.size())) {
+    cutter_.set_crowded(loop_crowded_ ||
+                        context_.crowd.Beside(store_.id(), context_.runtime.Now()));
+  }
+  const std::size_t part_bytes = cutter_.PartBytes(writes.size());
+  if (part_bytes == writes.size() || context_.runtime.format() < Format::kV2) {
+    return Log(false, std::move(writes));
+  }
+  const Instant now = Now();
+  std::string_view rest = writes.view();
+  for (; rest.size() > part_bytes; rest.remove_prefix(part_bytes)) {
+    Log({epoch_, now, false, writes.Share(rest.substr(0, part_bytes)), Part::kLeading});
+  }
+  return Log({epoch_, now, false, writes.Share(rest), Part::kLast});
+}
+
 LogIndex Primary::Log(bool is_edit, Bytes body) {
   return Log({epoch_, Now(), is_edit, std::move(body)});
 }
@@ -158,8 +195,10 @@ LogIndex Primary::Log(Entry entry) {
 
 // All the entries of one turn of the loop go to the disk and to the backups together.
 void Primary::Dispatch() {
+  const Uptime now = context_.runtime.Now();
+  store_.Persist(cutter_.Release(store_.history(), store_.persisted(), now));
   for (Follower& follower : followers_) follower.Send();
-  store_.Persist();
+  if (store_.persisted() < last().index) dispatch_.Set(cutter_.Pause(now), [this] { Dispatch(); });
 }
 
 void Primary::Advance() {
@@ -258,6 +297,7 @@ bool Primary::FinishJobs() {
 
 Task<bool> Primary::Pause() {
   paused_ = true;
+  cutter_.set_crowded(false);
   requests_.TurnAway();
   const LogIndex in_flight = last().index;
   const Uptime deadline = context_.runtime.Now() + kDrainLimit;

@@ -10,6 +10,7 @@
 
 #include "engine/engine.h"
 #include "replication/membership.h"
+#include "replication/parts.h"
 #include "replication/requests.h"
 
 namespace neap::replication {
@@ -66,7 +67,7 @@ class Primary final : engine::Journal, Membership::Leader {
   [[nodiscard]] Instant Now() override;
   [[nodiscard]] engine::Mark last() const override;
   [[nodiscard]] LogIndex committed() const override { return store_.history().committed(); }
-  LogIndex Append(Bytes writes) override { return Log(false, std::move(writes)); }
+  LogIndex Append(Bytes writes) override;
   Task<> Ship(std::vector<FileInfo> files) override;
   Task<Result<>> Commit(engine::Edit edit) override;
 
@@ -82,6 +83,8 @@ class Primary final : engine::Journal, Membership::Leader {
   void Resume() override;
 
   Task<> Start(const Uptime& lease_over);
+  // Returns whether there were any parts.
+  Task<bool> Replay();
   Task<Result<>> Perform(Requests::Request& request, engine::Intent intent,
                          engine::Engine::Body body);
   Task<Result<>> WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work);
@@ -99,6 +102,7 @@ class Primary final : engine::Journal, Membership::Leader {
   Instant time_;
   bool started_ = false;
   bool paused_ = false;
+  bool loop_crowded_ = false;        // Other tenants were active on this host at the last request.
   Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
   std::optional<Uptime> lightened_;  // When Lighten last began a flush.
   std::optional<Uptime> finishing_;  // Since when a handover has waited for jobs.
@@ -106,6 +110,7 @@ class Primary final : engine::Journal, Membership::Leader {
 
   Signal committed_;
   Signal readiness_;
+  Cutter cutter_;
   io::Timer dispatch_;
   Followers followers_;
   Membership membership_;

@@ -174,13 +174,17 @@ void Store::TruncateAfter(LogIndex index) {
   CountMemory();
 }
 
-void Store::Persist() {
-  if (persisted_ == history_.last().index && !changed_) return;
-  const Record suffix = Suffix{persisted_, history_.committed(), history_.After(persisted_)};
+void Store::Persist(LogIndex through) {
+  NEAP_CHECK(through >= persisted_);
+  if (persisted_ == through && !changed_) return;
+  std::vector<Entry> entries = history_.After(persisted_, SIZE_MAX, through);
+  const std::size_t entry_bytes = SumMemoryBytes(entries);
+  const Record suffix = Suffix{persisted_, history_.committed(), std::move(entries)};
   const std::optional<Instant> data_from = history_.OldestWriteAfter(persisted_);
-  persisted_ = history_.last().index;
+  if (data_from) context_.crowd.OnWrite(id(), context_.runtime.Now());
+  persisted_ = through;
   changed_ = false;
-  Write(Serialize(suffix), data_from);
+  Write(Serialize(suffix, entry_bytes), data_from);
 }
 
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
@@ -196,7 +200,7 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
     // After a crash the manifest must not go back to files that are gone, so they stay until the
     // commit is on disk. It also lets the log be rid of the writes that a flush covers.
     changed_ = true;
-    Persist();
+    Persist(persisted_);
   }
   history_.Commit(index);
   CountMemory();

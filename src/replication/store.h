@@ -47,6 +47,7 @@ class Store {
   [[nodiscard]] std::optional<LogIndex> FirstLostEdit() const {
     return FirstEditAdding(&Holdings::missing);
   }
+  [[nodiscard]] LogIndex persisted() const { return persisted_; }
   // The entries up to here are durable, and so are the files that they add.
   [[nodiscard]] LogIndex held() const { return std::min(durable_, furnished()); }
   // It has every file that it needs, but for those that it may do without.
@@ -67,7 +68,9 @@ class Store {
   // These two are written by the next Persist, so that many entries make one record.
   void Append(Entry entry);
   void TruncateAfter(LogIndex index);
-  void Persist();
+  void Persist() { Persist(history_.last().index); }
+  // Leaves the entries after `through` for later.
+  void Persist(LogIndex through);
   // Calls `applied` after each edit. The entries must have been persisted.
   void Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied = nullptr);
   void Restore(Snapshot snapshot);

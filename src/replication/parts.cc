@@ -1,0 +1,65 @@
+#include "replication/parts.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+
+namespace neap::replication {
+namespace {
+
+// One part goes in each of these, whatever a commit takes, so that distance does not slow it.
+constexpr Duration kPartTime = 1ms;
+// So the largest transaction takes half a second.
+constexpr std::size_t kMostParts = 512;
+// A loop whose turns are long makes up for this many.
+constexpr int kMostPartsAtOnce = 8;
+constexpr std::size_t kPiecesInLonePart = 16;
+
+}  // namespace
+
+std::size_t Cutter::PartBytes(std::size_t size_bytes) const {
+  const std::size_t usual = crowded_ ? piece_bytes_ : kPiecesInLonePart * piece_bytes_;
+  return size_bytes <= 2 * usual ? size_bytes : std::max(usual, size_bytes / kMostParts);
+}
+
+LogIndex Cutter::Release(const History& history, LogIndex released, Uptime now) {
+  if (!crowded_) next_part_ = now;
+  // Time is made up only within one transaction.
+  if (released <= history.base() || history.at(released).part != Part::kLeading) {
+    next_part_ = std::max(next_part_, now);
+  }
+  next_part_ = std::max(next_part_, now - (kMostPartsAtOnce * kPartTime));
+  for (; released < history.last().index; ++released) {
+    if (history.at(released + 1).part == Part::kWhole) continue;
+    if (next_part_ > now) break;
+    next_part_ += kPartTime;
+  }
+  return released;
+}
+
+Duration Cutter::Pause(Uptime now) const {
+  return crowded_ ? std::max(next_part_ - now, Duration::zero()) : Duration::zero();
+}
+
+Task<std::optional<Bytes>> Joiner::Add(Entry entry) {
+  if (entry.part == Part::kWhole) {
+    if (!parts_.empty()) Rare<"replication: a transaction's parts were left unfinished">();
+    parts_.clear();
+    if (!entry.has_writes()) co_return std::nullopt;
+    co_await breathe_(entry.body.size());
+    co_return std::move(entry.body);
+  }
+  parts_.push_back(std::move(entry.body));
+  if (entry.part == Part::kLeading) co_return std::nullopt;
+
+  Rare<"replication: a transaction's parts were joined">();
+  std::size_t size_bytes = 0;
+  for (const Bytes& part : parts_) size_bytes += part.size();
+  std::string writes;
+  writes.reserve(size_bytes);
+  for (const Bytes& part : parts_) co_await AppendGradually(writes, part.view(), breathe_);
+  parts_.clear();
+  co_return Bytes(std::move(writes));
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,53 @@
+// replication/parts.h: a transaction's writes as several entries, from format 2.
+//
+// Every tenant's commits share a host's log and its links, and would wait behind one large entry at
+// each. So the primary cuts it into parts, and lets them out one at a time. Everything else treats
+// them as entries like any other. The writes take effect only if the last part commits.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/gradual.h"
+#include "io/runtime.h"
+#include "replication/history.h"
+
+namespace neap::replication {
+
+// The primary's side.
+class Cutter {
+ public:
+  // A neighbour does not feel having to wait for `piece_bytes`.
+  explicit Cutter(std::size_t piece_bytes) : piece_bytes_(piece_bytes) {}
+
+  // Without neighbours parts are larger, and follow each other at once.
+  void set_crowded(bool crowded) { crowded_ = crowded; }
+
+  [[nodiscard]] bool MayCut(std::size_t size_bytes) const { return size_bytes > 2 * piece_bytes_; }
+  // The size of the parts for writes of this size. It is that size if they need no cutting.
+  [[nodiscard]] std::size_t PartBytes(std::size_t size_bytes) const;
+  // The last entry that may be stored and sent now, of those after `released`.
+  [[nodiscard]] LogIndex Release(const History& history, LogIndex released, Uptime now);
+  // How long it will be until there are more, if there are any.
+  [[nodiscard]] Duration Pause(Uptime now) const;
+
+ private:
+  std::size_t piece_bytes_;
+  bool crowded_ = false;
+  Uptime next_part_{};
+};
+
+// Puts writes together again, given all of a log's entries in order.
+class Joiner {
+ public:
+  explicit Joiner(Breather breathe) : breathe_(std::move(breathe)) {}
+
+  // The writes that this entry completes, if any. Parts that an epoch left unfinished have none.
+  Task<std::optional<Bytes>> Add(Entry entry);
+
+ private:
+  Breather breathe_;
+  std::vector<Bytes> parts_;
+};
+
+}  // namespace neap::replication
