@@ -275,8 +275,7 @@ void Connection::Deliver(std::string_view wire) {
 void Connection::Write(Bytes bytes) {
   if (bytes.empty() || state_ == State::kBroken) return;
   const bool open = state_ == State::kOpen;
-  if (open && held_.empty() && (!guard_ || bytes.size() <= kWrapBytes))
-    return Wrap(std::move(bytes));
+  if (open && held_.empty() && bytes.size() <= kWrapBytes) return Wrap(std::move(bytes));
   had_to_wait_ = true;
   unsent_bytes_ += held_.emplace_back(std::move(bytes)).size();
   if (!open) return;

@@ -36,7 +36,7 @@ class SharedBuffer {
     return *text_;
   }
   [[nodiscard]] std::string_view view() const { return *text_; }
-  [[nodiscard]] Bytes Share() const { return {text_, *text_}; }
+  [[nodiscard]] Bytes Share(std::size_t from = 0) const { return {text_, view().substr(from)}; }
 
   void Reset() {
     if (text_.use_count() == 1) {

@@ -55,7 +55,9 @@ std::size_t Connection::request_bytes() const {
 bool Connection::roomy() const { return session_.seat.requests.Fits(request_bytes() + kGulpBytes); }
 
 std::size_t Connection::appetite_bytes() const {
-  if (roomy()) return kGulpBytes;
+  const tenancy::Turns::Line& line = session_.seat.pace.line();
+  if (line.resting()) return kSipBytes;
+  if (roomy()) return line.turns().shared() ? kReadAheadBytes : kGulpBytes;
   const std::size_t granted = session_.seat.requests.granted_bytes();
   const std::size_t held = parser_.held_bytes() + session_.held_bytes();
   return std::max(granted - std::min(granted, held), kSipBytes);
@@ -64,6 +66,9 @@ std::size_t Connection::appetite_bytes() const {
 void Connection::OnData(std::string_view bytes) {
   const bool was_roomy = roomy();
   parser_.Feed(bytes);
+  // All of a turn's reads come before any is parsed, so a crowd of connections must be stopped
+  // here.
+  if (bytes.size() > kSipBytes) session_.seat.pace.line().ChargeNow(bytes.size());
   std::ignore = session_.seat.requests.TryHold(request_bytes());  // A sip need not fit.
   const bool enough = !was_roomy || parser_.fed_bytes() >= kReadAheadBytes;
   if (!std::exchange(awaiting_input_, false) && enough) SetPaused(true);
@@ -89,7 +94,13 @@ Task<> Connection::Serve() {
     pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
     if (status == Status::kRequest) ++commons_.counters.commands, ++commands_;
     if (status != Status::kIncomplete) EndSending(status == Status::kRequest);
-    const bool batched = status == Status::kRequest && session_.TryBatch(parser_.args());
+    const Args args = parser_.args();
+    const auto batched = status == Status::kRequest ? session_.Batchable(args) : std::nullopt;
+    if (batched && SizeBytes(args) >= kGradualBytes) {
+      co_await session_.AddGradually(*batched, args);
+    } else if (batched) {
+      session_.batch.Add(*batched, session_.profile.family, args);
+    }
     if (batched && !batch_is_full()) continue;
 
     if (batched) parser_.Release();

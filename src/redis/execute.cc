@@ -95,7 +95,9 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       co_return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
                      kMaxMessageBytes / kMiB);
     }
-    if (!header.block_steps && (overran || meter.spent() >= kTurnBytes)) break;
+    // A batch is logged in one turn, so beside other tenants it ends sooner.
+    const std::size_t most_spent = meter.crowded() ? kTurnBytes / 4 : kTurnBytes;
+    if (!header.block_steps && (overran || meter.spent() >= most_spent)) break;
   }
   co_return {};
 }

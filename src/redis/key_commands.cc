@@ -1,5 +1,6 @@
 // The commands about whether keys exist, and for how long.
 #include "redis/data_commands.h"
+#include "redis/large_values.h"
 
 namespace neap::redis {
 namespace {
@@ -81,7 +82,7 @@ Task<Result<>> Expire(Call& call) {
 
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
   if (!value || !conditions->Allow(value->expiry, *expiry)) co_return call.Answer(0);
-  call.SetExpiry(call.key(), *value, expiry);
+  co_await SetExpiryGradually(call, call.key(), *value, expiry);
   co_return call.Answer(1);
 }
 
@@ -99,7 +100,7 @@ Task<Result<>> TimeToLive(Call& call) {
 Task<Result<>> Persist(Call& call) {
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
   if (!value || !value->expiry) co_return call.Answer(0);
-  call.SetExpiry(call.key(), *value, std::nullopt);
+  co_await SetExpiryGradually(call, call.key(), *value, std::nullopt);
   co_return call.Answer(1);
 }
 

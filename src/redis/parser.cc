@@ -177,7 +177,7 @@ RequestParser::Stop RequestParser::ReadBulkHeader() {
   }
   if (size > engine::kMaxValueBytes) return Refuse("value", engine::kMaxValueBytes);
   if (offset + size > kMaxMessageBytes) return Refuse("request", kMaxMessageBytes);
-  extents_.push_back({static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(size)});
+  extents_.emplace_back() = {static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(size)};
   return {};
 }
 

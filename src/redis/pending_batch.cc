@@ -4,13 +4,47 @@
 
 namespace neap::redis {
 
-void PendingBatch::Add(Access access, FamilyIndex family, Args args) {
+namespace {
+
+// Enough unless it has watched keys.
+constexpr std::size_t kHeaderRoomBytes = 32;
+
+// A Step is this, and then each of its arguments.
+void BeginStep(Encoder encoder, FamilyIndex family, Args args) {
+  encoder.Put(boost::pfr::tuple_size_v<Step>);
+  encoder.Put(family);
+  encoder.Put(args.size());
+}
+
+}  // namespace
+
+std::string& PendingBatch::Open() {
   std::string& encoded = encoded_.Own();
+  if (encoded.empty()) encoded.resize(start_ = kHeaderRoomBytes);
+  return encoded;
+}
+
+void PendingBatch::Add(Access access, FamilyIndex family, Args args) {
+  std::string& encoded = Open();
   const std::size_t start = encoded.size();
-  scratch_.family = family;
-  scratch_.args.assign(args.begin(), args.end());
-  Encoder(encoded).Put(scratch_);
-  Recycle(scratch_.args);
+  Encoder encoder(encoded);
+  BeginStep(encoder, family, args);
+  for (const std::string_view arg : args) encoder.Put(arg);
+  steps_.push_back({access, static_cast<std::uint32_t>(encoded.size() - start)});
+}
+
+Task<> PendingBatch::AddGradually(Access access, FamilyIndex family, Args args,
+                                  const Breather& breathe) {
+  constexpr std::size_t kLengthBytes = 4;
+  std::string& encoded = Open();
+  const std::size_t start = encoded.size();
+  co_await ReserveGradually(encoded, SizeBytes(args) + (args.size() * kLengthBytes), breathe);
+  Encoder encoder(encoded);
+  BeginStep(encoder, family, args);
+  for (const std::string_view arg : args) {
+    encoder.Put(arg.size());
+    co_await AppendGradually(encoded, arg, breathe);
+  }
   steps_.push_back({access, static_cast<std::uint32_t>(encoded.size() - start)});
 }
 
@@ -20,10 +54,14 @@ void PendingBatch::AddReply(std::string_view resp) {
 
 Batch PendingBatch::Seal(const Header& header) {
   Encoder(header_).Put(header);
-  encoded_.Own().replace(0, std::exchange(header_bytes_, header_.size()), header_);
+  std::string& encoded = Open();
+  if (header_.size() > start_) encoded.insert(0, header_.size() - start_, '\0');
+  start_ = std::max(start_, header_.size());
+  const std::size_t from = start_ - header_.size();
+  header_.copy(&encoded[from], header_.size());
   Recycle(header_);
   const Access most = access();
-  return {.commands = encoded_.Share(),
+  return {.commands = encoded_.Share(from),
           .operations = static_cast<std::uint32_t>(size()),
           .writes = most >= Access::kShrink,
           .grows = most == Access::kGrow,
@@ -34,19 +72,22 @@ void PendingBatch::Drop(std::size_t steps) {
   if (steps >= size()) {
     Recycle(steps_);
     encoded_.Reset();
-    header_bytes_ = 0;
+    start_ = 0;
     return;
   }
-  std::size_t bytes = 0;
-  for (const Entry& entry : std::span(steps_).first(steps)) bytes += entry.size_bytes;
-  encoded_.Own().erase(header_bytes_, bytes);
+  for (const Entry& entry : std::span(steps_).first(steps)) start_ += entry.size_bytes;
+  // What is dropped is on nobody's account, and what is left may be too large to move.
+  if (start_ > kKeptBytes && start_ > size_bytes() / 8) {
+    std::string& encoded = encoded_.Own();
+    encoded = encoded.substr(std::exchange(start_, kHeaderRoomBytes) - kHeaderRoomBytes);
+  }
   steps_.erase(steps_.begin(), steps_.begin() + static_cast<std::ptrdiff_t>(steps));
 }
 
 void PendingBatch::Refuse(Access level, std::string_view error, std::string& out) {
   std::string refusal;
   Writer(refusal, Protocol::kResp2).Error(error);
-  const Bytes encoded = encoded_.Share().Share(encoded_.view().substr(header_bytes_));
+  const Bytes encoded = encoded_.Share(start_);
   const std::vector<Entry> entries = std::move(steps_);
   Clear();
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/gradual.h"
 #include "redis/backend.h"
 #include "redis/batch_format.h"
 #include "redis/buffer.h"
@@ -14,6 +15,8 @@ namespace neap::redis {
 class PendingBatch {
  public:
   void Add(Access access, FamilyIndex family, Args args);
+  // The same, for large arguments.
+  Task<> AddGradually(Access access, FamilyIndex family, Args args, const Breather& breathe);
   void AddReply(std::string_view resp);
 
   // The batch as it is now. Any change is cheaper once that has been destroyed.
@@ -27,7 +30,7 @@ class PendingBatch {
 
   [[nodiscard]] bool empty() const { return steps_.empty(); }
   [[nodiscard]] std::size_t size() const { return steps_.size(); }
-  [[nodiscard]] std::size_t size_bytes() const { return encoded_.view().size() - header_bytes_; }
+  [[nodiscard]] std::size_t size_bytes() const { return encoded_.view().size() - start_; }
   // The most that any step needs.
   [[nodiscard]] Access access() const;
 
@@ -37,11 +40,13 @@ class PendingBatch {
     std::uint32_t size_bytes = 0;
   };
 
+  // Where the next step is to be appended.
+  std::string& Open();
+
   std::vector<Entry> steps_;
-  SharedBuffer encoded_;  // The header that it was last sealed with, and then the steps.
-  std::size_t header_bytes_ = 0;
-  Step scratch_;
-  std::string header_;  // Likewise only scratch.
+  SharedBuffer encoded_;  // Room for a header, so that sealing moves nothing, and then the steps.
+  std::size_t start_ = 0;
+  std::string header_;  // Only scratch.
 };
 
 }  // namespace neap::redis

@@ -41,7 +41,7 @@ Task<Result<>> List(Call& call, engine::Query query, std::string_view advice) {
   const bool with_values = query.contents == engine::Contents::kKeysAndValues;
   query.most_visits = call.may_be_left ? kShortListingKeys : kMaxKeysVisited;
   query.most_bytes = call.room_bytes();
-  NEAP_CO_LET(const engine::Listing listing,
+  NEAP_CO_LET(engine::Listing listing,
               co_await call.transaction.List(call.family, std::move(query)));
   if (listing.outcome == engine::Listing::Outcome::kTooManyVisits) {
     call.out_of_room = call.may_be_left;
@@ -51,15 +51,16 @@ Task<Result<>> List(Call& call, engine::Query query, std::string_view advice) {
   if (!call.Fits(listing.size_bytes + items * kFramingBytes)) co_return {};
   call.reply.Reserve(listing.size_bytes + (items + 1) * kMostFramingBytes + kKiB);
   call.reply.Array(items);
-  for (const engine::Listing::Piece& piece : listing.pieces) {
+  for (engine::Listing::Piece& held : listing.pieces) {
+    const engine::Listing::Piece piece = std::move(held);  // Freeing them all would take a while.
     if (listing.pieces.size() > 1 && call.meter.ShouldRest()) co_await call.meter.Rest();
     call.meter.Spend(piece.size_bytes() + piece.size() * kMostFramingBytes);
     piece.ForEach([&](const table::Entry& entry) {
       call.reply.Bulk(entry.key);
       if (with_values) call.reply.Bulk(entry.value);
     });
+    call.meter.Give(piece.memory_bytes());
   }
-  call.meter.Give(listing.memory_bytes());
   co_return {};
 }
 

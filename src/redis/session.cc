@@ -138,15 +138,19 @@ std::string NotDone(const Error& error) {
 
 Session::~Session() { LogOut(); }
 
-bool Session::TryBatch(Args args) {
-  if (!tenant || block || only_listening()) return false;
+std::optional<Access> Session::Batchable(Args args) const {
+  if (!tenant || block || only_listening()) return std::nullopt;
   const DataCommand* command = DataCommands(commons.runtime.format()).Find(args[0]);
   if (command == nullptr || (command->flags & DataCommand::kWaits) != 0 ||
       !command->signature.Accepts(args) || !command->signature.KeysFit(args)) {
-    return false;
+    return std::nullopt;
   }
-  batch.Add(command->signature.access, profile.family, args);
-  return true;
+  return command->signature.access;
+}
+
+Task<> Session::AddGradually(Access access, Args args) {
+  co_await batch.AddGradually(access, profile.family, args,
+                              [this](std::size_t bytes) { return seat.pace.Breathe(bytes); });
 }
 
 Task<> Session::RunBatch() {
@@ -233,6 +237,8 @@ Task<> Session::Handle(Args args) {
     co_await Run(*this, *command, args);
   } else if (!block && (DataCommands().Find(args[0])->flags & DataCommand::kWaits) != 0) {
     co_await RunBlocking(*this, signature->access, args);
+  } else if (SizeBytes(args) >= kGradualBytes) {
+    co_await AddGradually(signature->access, args);
   } else {
     batch.Add(signature->access, profile.family, args);
   }

@@ -76,8 +76,10 @@ struct Session {
       : commons(shared), seat(shared, id), pipe(connection) {}
   ~Session();
 
-  // Adds a well-formed data command to the batch. Returns false for anything else.
-  bool TryBatch(Args args);
+  // What a well-formed data command needs, if it may join the batch. Absent for anything else.
+  [[nodiscard]] std::optional<Access> Batchable(Args args) const;
+  // Adds it to the batch.
+  Task<> AddGradually(Access access, Args args);
   [[nodiscard]] bool has_batch() const { return !block && !batch.empty(); }
   // Tries the batch once. That answers some of it, or rules some of it out.
   Task<> RunBatch();

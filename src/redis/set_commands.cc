@@ -1,5 +1,6 @@
 // SET and its relatives: the commands that replace a whole value, and GETEX, which shares options.
 #include "redis/data_commands.h"
+#include "redis/large_values.h"
 
 namespace neap::redis {
 namespace {
@@ -78,7 +79,11 @@ Task<Result<>> Store(Call& call, std::string_view value, std::optional<Options> 
     if (options->keep_expiry && old) expiry = old->expiry;
     allowed = old ? !options->only_new : !options->only_existing;
   }
-  if (allowed) call.Put(call.key(), value, *expiry);
+  if (allowed && IsLarge(value)) {
+    co_await PutGradually(call, call.key(), {value}, *expiry);
+  } else if (allowed) {
+    call.Put(call.key(), value, *expiry);
+  }
   if (!options->reply_old) allowed ? call.reply.Ok() : call.reply.Null();
   co_return {};
 }
@@ -105,7 +110,7 @@ Task<Result<>> GetEx(Call& call) {
   const auto expiry = ParseExpiry(call, *options, start);
   if (value && !expiry) co_return call.Refuse(expiry.error().message);
   if (call.ReplyValue(value) && value && (options->unit || (options->persist && value->expiry))) {
-    call.Put(call.key(), value->bytes.view(), *expiry);
+    co_await PutGradually(call, call.key(), {value->bytes.view()}, *expiry);
   }
   co_return {};
 }
@@ -115,15 +120,20 @@ bool HasPairs(Call& call, std::string_view name) {
   return call.args.size() % 2 != 0;
 }
 
-void PutPairs(Call& call) {
+Task<> PutPairs(Call& call) {
   for (std::size_t i = 1; i < call.args.size(); i += 2) {
-    call.Put(call.args[i], call.args[i + 1], std::nullopt);
+    if (call.meter.MustRest()) co_await call.meter.Rest();
+    if (IsLarge(call.args[i + 1])) {
+      co_await PutGradually(call, call.args[i], {call.args[i + 1]}, std::nullopt);
+    } else {
+      call.Put(call.args[i], call.args[i + 1], std::nullopt);
+    }
   }
 }
 
 Task<Result<>> MSet(Call& call) {
   if (!HasPairs(call, "mset")) co_return {};
-  PutPairs(call);
+  co_await PutPairs(call);
   call.reply.Ok();
   co_return {};
 }
@@ -134,7 +144,7 @@ Task<Result<>> SetIfAllNew(Call& call) {
     NEAP_CO_LET(const auto old, co_await call.Get(call.args[i]));
     if (old) co_return call.Answer(0);
   }
-  PutPairs(call);
+  co_await PutPairs(call);
   co_return call.Answer(1);
 }
 

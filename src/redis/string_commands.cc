@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "redis/data_commands.h"
+#include "redis/large_values.h"
 
 namespace neap::redis {
 namespace {
@@ -19,7 +20,7 @@ void PutKeepingExpiry(Call& call, const Found& old, std::string_view text) {
 
 Task<Result<>> Get(Call& call) {
   NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
-  call.ReplyValue(value);
+  IsLarge(TextOf(value)) ? co_await ReplyGradually(call, TextOf(value)) : call.ReplyValue(value);
   co_return {};
 }
 
@@ -34,7 +35,8 @@ Task<Result<>> MGet(Call& call) {
   for (const std::string_view key : call.args.subspan(1)) {
     NEAP_CO_LET(Found value, co_await call.Get(key));
     if (value && value->typed) value.reset();
-    if (!call.ReplyValue(value)) break;
+    const std::string_view text = TextOf(value);
+    if (!(IsLarge(text) ? co_await ReplyGradually(call, text) : call.ReplyValue(value))) break;
   }
   co_return {};
 }
@@ -61,20 +63,22 @@ Task<Result<>> GetRange(Call& call) {
   const auto last = ParseInteger(call.args[3]);
   if (!first || !last) co_return call.Refuse(kNotAnInteger);
   NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
-  call.ReplyBytes(Substring(TextOf(value), *first, *last));
+  const std::string_view text = Substring(TextOf(value), *first, *last);
+  IsLarge(text) ? co_await ReplyGradually(call, text) : call.ReplyBytes(text);
   co_return {};
 }
 
 // Writes `part` over the value from `offset`, padding with zeros to get there.
-Result<> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
-  if (offset + part.size() > engine::kMaxValueBytes) return call.Refuse(kTooLong);
-  const std::size_t size = std::max(TextOf(old).size(), offset + part.size());
-  std::string text;
-  text.reserve(size);
-  text.append(TextOf(old)).resize(size);
-  text.replace(offset, part.size(), part);
-  PutKeepingExpiry(call, old, text);
-  return call.Answer(text.size());
+Task<Result<>> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
+  static std::array<char, engine::kMaxValueBytes> zeros;  // Never written, so it takes no memory.
+  if (offset + part.size() > engine::kMaxValueBytes) co_return call.Refuse(kTooLong);
+  const std::string_view text = TextOf(old);
+  const std::string_view before = text.substr(0, offset);
+  const std::string_view after = text.substr(std::min(offset + part.size(), text.size()));
+  co_await PutGradually(call, call.key(),
+                        {before, {zeros.data(), offset - before.size()}, part, after},
+                        old ? old->expiry : std::nullopt);
+  co_return call.Answer(offset + part.size() + after.size());
 }
 
 Task<Result<>> SetRange(Call& call) {
@@ -83,12 +87,12 @@ Task<Result<>> SetRange(Call& call) {
   if (*offset < 0) co_return call.Refuse("ERR offset is out of range");
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   if (call.args[3].empty()) co_return call.Answer(TextOf(old).size());
-  co_return Overlay(call, old, *offset, call.args[3]);
+  co_return co_await Overlay(call, old, *offset, call.args[3]);
 }
 
 Task<Result<>> Append(Call& call) {
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
-  co_return Overlay(call, old, TextOf(old).size(), call.args[2]);
+  co_return co_await Overlay(call, old, TextOf(old).size(), call.args[2]);
 }
 
 template <int Sign>

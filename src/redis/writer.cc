@@ -4,6 +4,12 @@
 
 namespace neap::redis {
 
+Task<> Writer::BulkGradually(std::string_view bytes, Breather breathe) {
+  Line('$', bytes.size());
+  co_await AppendGradually(out_, bytes, breathe);
+  out_.append("\r\n");
+}
+
 void Writer::Error(std::string_view message) {
   out_.push_back('-');
   // A message may quote the client, and a line break in it would be read as another reply.

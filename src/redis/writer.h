@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/gradual.h"
+
 namespace neap::redis {
 
 enum class Protocol : std::uint8_t { kResp2, kResp3 };
@@ -48,6 +50,7 @@ class Writer {
     Line('$', bytes.size());
     out_.append(bytes).append("\r\n");
   }
+  Task<> BulkGradually(std::string_view bytes, Breather breathe);
   void Double(double number);
   // Lines meant for a person.
   void Text(std::string_view text);

@@ -72,7 +72,7 @@ class SpareBlocks {
 
   // Fresh memory costs more to touch than to fill, so there is room for two of the largest values.
   static constexpr std::size_t kUsualBytes = 40 * kMiB;
-  static constexpr std::size_t kMostBytes = 2 * kUsualBytes;
+  static constexpr std::size_t kMostBytes = 3 * kUsualBytes;
   static constexpr Duration kKeptFor = 1s;
 
   void DropOldest(std::unique_lock<std::mutex>& lock) {
