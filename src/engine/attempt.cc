@@ -66,6 +66,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
     if (hit->entry.tombstone || !Alive(hit->entry.expiry)) co_return std::nullopt;
+    if (!Hold(hit->entry.value.size())) co_return Meter::Starved();
     co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed};
   }
 
@@ -76,6 +77,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
+  if (!Hold(found->value.size())) co_return Meter::Starved();
   co_return Value{std::move(found->value), found->expiry, found->typed};
 }
 
@@ -92,6 +94,11 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
     }
   }
   return std::nullopt;
+}
+
+// A flush or the cache may let go of a large value while the command that read it is resting.
+bool Attempt::Hold(std::size_t value_bytes) {
+  return value_bytes < kGradualBytes || held_value_.Resize(value_bytes).has_value();
 }
 
 bool Attempt::Alive(const std::optional<Expiry>& expiry) {

@@ -89,6 +89,8 @@ class Attempt final : public Transaction {
   KeyHistory HistoryOf(FamilyIndex family, std::string_view key);
   // For a write. If it can't, the write is dropped, since nothing will be logged.
   bool Pay(std::size_t written_bytes);
+  // Pays for a value that it has read, in place of the last.
+  bool Hold(std::size_t value_bytes);
   // Whether a value with this expiry is still there.
   bool Alive(const std::optional<Expiry>& expiry);
   Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
@@ -110,6 +112,7 @@ class Attempt final : public Transaction {
   Changes::List& listings_;
   Sleepers& sleepers_;
   Meter& meter_;
+  Meter::Loan held_value_{meter_};
   Instant now_;
   Mark start_;
 
