@@ -72,7 +72,8 @@ Task<bool> Primary::Replay() {
   const History& history = store_.history();
   std::size_t replayed_bytes = 0;
   const auto breathe = [&](std::size_t bytes) -> Task<> {
-    if ((replayed_bytes += bytes) < kReplayBytesAtOnce) co_return;
+    replayed_bytes += bytes;
+    if (replayed_bytes < kReplayBytesAtOnce) co_return;
     replayed_bytes = 0;
     co_await io::Yield(context_.runtime);
   };

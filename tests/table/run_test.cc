@@ -236,9 +236,9 @@ TEST_F(RunTest, AScanForKeysReadsNoLargeValue) {
 
 TEST_F(RunTest, AMergeDoesNotReadALargeValueThatANewerOneHides) {
   Random random(1);
-  std::vector<MergingCursor::Layer> layers;
-  for (int i = 0; i < 2; ++i) {
-    layers.push_back({Open(Build({{{"k", {Noise(random, 2 * kMiB)}}}}), cache_)->Scan()});
+  std::vector<MergingCursor::Layer> layers(2);
+  for (MergingCursor::Layer& layer : layers) {
+    layer.cursor = Open(Build({{{"k", {Noise(random, 2 * kMiB)}}}}), cache_)->Scan();
   }
   MergingCursor merge(std::move(layers));
   EXPECT_EQ(world_.Run(Collect(merge)).value().at("k").value.size(), 2 * kMiB);
