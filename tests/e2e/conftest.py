@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -61,3 +63,15 @@ def redis_server(port, tmp_path):
             yield f"127.0.0.1:{port}"
         finally:
             server.kill()
+
+
+@pytest.fixture(scope="session")
+def node_clients(tmp_path_factory):
+    """They need Node.js 20, which `make test` installs if it can, and a way to npm's registry."""
+    if not shutil.which("npm") or int(subprocess.check_output(["node", "-v"])[1:3]) < 20:
+        pytest.skip("Node.js 20 and npm are not installed")
+    folder = tmp_path_factory.mktemp("node")
+    shutil.copytree(Path(__file__).parent / "node", folder, dirs_exist_ok=True)
+    installed = subprocess.run(["npm", "ci"], cwd=folder, capture_output=True, text=True)
+    assert installed.returncode == 0, installed.stderr
+    return folder

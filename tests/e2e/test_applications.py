@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import json
 import os
 import subprocess
 import sys
@@ -137,3 +138,16 @@ def test_rq(tenant):
         wait_until(lambda: rq.Worker.all(queue=queue)[0].get_state() == "idle")
         tenant.fail_over()
         check_squares()
+
+
+@pytest.mark.release_only
+def test_bullmq(tenant, node_clients):
+    with subprocess.Popen(["timeout", "120", "node", "jobs.js", tenant.url], cwd=node_clients,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+        def squares():
+            print(10, file=node.stdin, flush=True)
+            return json.loads(node.stdout.readline())
+
+        assert squares() == [number * number for number in range(1, 10)]
+        tenant.fail_over()
+        assert squares() == [number * number for number in range(1, 10)]

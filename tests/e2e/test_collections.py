@@ -9,7 +9,7 @@ import time
 import pytest
 
 from collection_commands import Commands
-from resp import Connection, log_in
+from resp import OK, Connection, is_error, log_in
 from tools.local_cluster import wait_until
 
 SEED = int(os.environ.get("NEAP_SEED", 0))
@@ -97,3 +97,15 @@ def test_replies_match_across_rewrites_and_restarts(start_cluster, redis_server)
         wait_until(lambda: (cluster.json("db", "show", "acme")["purged_through"] or 0) > started)
         check_everything(*pair)
         cluster.restart(*victims)
+
+
+def test_members_count_toward_a_quota_only_while_their_key_holds_them(cluster):
+    cluster.create("acme", "--max-bytes", "2MiB")
+    client = log_in(cluster, "acme")
+
+    def add(key):
+        return client("HSET", key, *(os.urandom(500) for _ in range(200)))
+
+    wait_until(lambda: is_error(add("large"), "ERR the database's files hold"))
+    assert client("FLUSHDB") == OK
+    wait_until(lambda: add("next") == (":", 100))

@@ -2,9 +2,7 @@
 
 import contextlib
 import json
-import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 import redis
@@ -97,18 +95,6 @@ def test_redis_py_follows_a_failover(cluster):
     assert sentinel.discover_master("acme") == split_address(new["client"])
     switch = f"acme {old['client']} {new['client']}".replace(":", " ")
     assert listener.read()[1][2] == ("$", switch.encode())
-
-
-@pytest.fixture(scope="module")
-def node_clients(tmp_path_factory):
-    """They need Node.js 20, which `make test` installs if it can, and a way to npm's registry."""
-    if not shutil.which("npm") or int(subprocess.check_output(["node", "-v"])[1:3]) < 20:
-        pytest.skip("Node.js 20 and npm are not installed")
-    folder = tmp_path_factory.mktemp("node")
-    shutil.copytree(Path(__file__).parent / "node", folder, dirs_exist_ok=True)
-    installed = subprocess.run(["npm", "ci"], cwd=folder, capture_output=True, text=True)
-    assert installed.returncode == 0, installed.stderr
-    return folder
 
 
 @pytest.mark.release_only

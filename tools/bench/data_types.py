@@ -10,12 +10,10 @@ from .load import PASSWORD
 from .peers import KVROCKS, running_kvrocks
 
 MEMBERS = 1_000_000
+BATCH = 1000
 VALUE = "v" * 50
 LIMITER = ("local n = redis.call('INCR', KEYS[1]) "
            "if n == 1 then redis.call('EXPIRE', KEYS[1], 60) end return n")
-FILL = ("for i = ARGV[1], ARGV[1] + 999 do local member = ('%012d'):format(i) "
-        "redis.call('ZADD', KEYS[1], i, member) redis.call('HSET', KEYS[2], member, ARGV[2]) "
-        "redis.call('RPUSH', KEYS[3], ARGV[2]) end")
 
 # Each has the number of requests, and the command. A random number replaces __rand_int__.
 REQUESTS: dict[str, tuple[int, list[str]]] = {
@@ -34,14 +32,20 @@ REQUESTS: dict[str, tuple[int, list[str]]] = {
 }
 
 
+def filling(first: int) -> str:
+    members = [f"{number:012}" for number in range(first, first + BATCH)]
+    return (f"ZADD zset {' '.join(f'{member} {member}' for member in members)}\n"
+            f"HSET hash {' '.join(f'{member} {VALUE}' for member in members)}\n"
+            f"RPUSH list {' '.join(VALUE for _ in members)}\n")
+
+
 def measure(server: str, flags: list[str], server_cpu_s: Callable[[], float]) -> Figures:
     def run(program: str, *words: object, lines: str = "") -> str:
         return subprocess.run([program, *flags, *map(str, words)], input=lines, text=True,
                               check=True, capture_output=True).stdout
 
     progress(f"filling {server}")
-    run("redis-cli", lines="".join(f'EVAL "{FILL}" 3 zset hash list {first} {VALUE}\n'
-                                   for first in range(0, MEMBERS, 1000)))
+    run("redis-cli", lines="".join(filling(first) for first in range(0, MEMBERS, BATCH)))
     run("redis-cli", "HSET", "small", *(word for field in range(20) for word in (field, VALUE)))
     assert run("redis-cli", "ZRANK", "zset", f"{MEMBERS - 1:012}") == f"{MEMBERS - 1}\n"
     figures = {}
