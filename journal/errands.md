@@ -68,10 +68,29 @@ disk that is half full would refuse writes while it ran.
 On three file systems of 1 GiB, at default settings, four clients loaded 485 MB before they were refused, and no write met ENOSPC. After half
 of the keys were deleted, writes resumed in 0.4 s, and 120 MB more were in after 14 s. One run.
 
+## Small slices
+
+In `steady`, three hosts give their one disk 17,900 writes, 5,700 cache flushes and 920 discards a second, and keep it 88% busy. With rewrites paused
+it is 14,800, 4,900 and 650, and 86%: most files there are flushes. A throwaway build switched between five designs each second, in random order,
+for 20 s each:
+
+| design | a second's write p99 in ms: the median, and its quartiles |
+| --- | --- |
+| as it is | 3.1 (2.5 to 3.7) |
+| five times as long for each rewrite, which is more than its deadline allows | 3.4 (2.6 to 4.9) |
+| old files never removed, as a bound on what reusing them could gain | 3.0 (2.5 to 4.7) |
+| folder syncs held for 15 ms, to be shared | 3.2 (2.7 to 3.8) |
+| backups fetch small outputs whole | 3.4 (2.8 to 4.3) |
+| no rests between writes | 3.4 (2.8 to 6.2) |
+| rewrites paused, afterwards | 3.5 (3.0 to 13) |
+
+None stands out of the noise, so none was kept. With the data in memory and no disk at all, single runs of `steady` and `catch-up` gave 1.42 and 1.45,
+beside three other clusters. So the loops, which tenants alone keep over half busy there, matter as much as the disk does.
+
 ## What is left
 
 In a profile of the hosts' loops during a purge, the longest turns were TLS handshakes with the operator's command, 3 to 7 ms each, and the
-allocator giving memory back, 3 to 6 ms. There are a few of each in a window. A purge is felt more than a periodic rewrite. It also
+allocator giving memory back, 3 to 6 ms, which a thread now does for large blocks. There are a few of each in a window. A purge is felt more than a periodic rewrite. It also
 flushes, and wipes the tenant's records from the log; which of those matters has not been found.
 
 On one quiet machine of 32 cores, single pairs of 40 s gave 1.03 / 1.08 for a periodic rewrite and 1.23 / 1.41 for a purge. There `steady`

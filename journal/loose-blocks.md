@@ -49,8 +49,7 @@ by arithmetic. End to end, a stretch of untouched entries is one copy and one re
 output to check it, says which symbols it saw. The worker stops asking about those that were found, which is nearly all of them in the
 first piece. A dead symbol costs the host one scan of the codes, and the worker nothing.
 
-**Flushes use no symbols.** A flush may span slices, and would have needed their tables. Its text stays packed, and the worker codes those
-values, a thirteenth of the whole. That is most of the worker's time and of the network's bytes for JSON.
+**Flushes used no symbols,** at first. A flush may span slices, and would have needed their tables. [That changed](#flushes-in-symbols).
 
 **Backups pull the patch afterwards.** The plan was to stream it to all three in step. Keeping it in the primary's memory made it a few
 lines in the fetcher, with the old fetch as the fallback from any byte on, and no change to the engine or to replication. It costs memory,
@@ -64,7 +63,7 @@ a patch is applied where the disk can take it with no copy, and an idle host wri
 for 150 MB fell from 1.8 s to 0.8 s. The primary's output skips the cache only if its input was not in it, so a rewrite leaves reads as
 warm as it found them.
 
-## The result
+## The first result
 
 On a quiet VM of 32 cores, at full size and over TLS, old (2ea9431) and new (6f4b09c) alternately, three times each. A cell is old, then new.
 
@@ -82,18 +81,72 @@ The aims for the worker were missed at 1 KB (7) and on JSON (3.5), and the worst
 bytes include the first rewrite, which codes every value; later ones sent 0.89 and 0.49 on a busy machine. With 8 B values the worker's own
 CPU did not change (1.77 s), so that row's fall is RocksDB's rounds varying.
 
+## Flushes in symbols
+
+JSON missed its aims because a flush's text was packed: the worker fetched those values, spelt them, and sent them to all three replicas.
+Two designs:
+
+| 1 KB JSON, on a loaded machine | spelling 16 KiB | the worker's CPU for 190 MB | bytes sent |
+| --- | --- | --- | --- |
+| as it was | 57 µs | 0.38 to 0.42 s; 3.8 s the first time | 0.47; 4.4 the first time |
+| a faster coder: a table for pairs of bytes, and chains only for longer symbols | 36 µs | not run | the same |
+| and flushes spelt in their slice's symbols | 36 µs | 0.13 to 0.16 s, scaled from 115 MB | 0.15, the first time too |
+
+Both are kept. A flush stores only the symbols that it used, so its table is a part of the slice's, and may have some that a rewrite has
+just dropped from that. So tables need not be equal, only agree where both have a symbol, and an output starts from their union.
+
+This moves work rather than only saving it: the primary now packs text at 36 µs a block where LZ4 took 19. The benchmark prints that
+beside the rewrite's CPU. In return a flush is smaller, and its values never travel again, in merges either.
+
+## Large steps for paced jobs
+
+Every figure above is of idle hosts. The first run with busy ones showed a rewrite costing five times as much on the hosts, and three times on the worker.
+Pacing had cut a job's messages to 256 KiB, and waking threads was most of the profile. But only the disk needs small pieces. So the worker now
+deals in steps of 1.7 MB whatever the pace, or less if over 256 KiB would have to travel, and a host splits each into turns of its own.
+
+| 150 MB of 1 KB values, paced, on a loaded machine | the worker's CPU | the hosts' |
+| --- | --- | --- |
+| a message for each piece | 0.22 and 0.25 s | 2.5 and 2.7 s |
+| large steps | 0.09 and 0.10 s | 1.8 and 1.9 s |
+
+What is left is 6,000 calls of the disk, each with a timer and two changes of thread. Larger pieces would cure that, and
+[tenants would feel them](errands.md).
+
+## The worker at 1 KB
+
+It is about 5 times RocksDB, where the aim was 7. A job of 690 MB takes it 0.31 s, from 0.4; RocksDB's cheapest round took 1.5 s on that
+day's VM and 2.2 s on an earlier one, which moves the ratio more than any change here did. The profile is flat:
+
+| the kernel: waking threads, and TCP | TLS | the allocator | expanding keys | encoding | `memmove` | XXH3 | merging, filters and the rest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20% | 7% | 7% | 7% | 6% | 5% | 2% | 46%, none over 3% |
+
+| tried | the worker's CPU for 200 MB | kept |
+| --- | --- | --- |
+| windows by the square root of a run's size, so a quarter fewer stops; one allocation less for each block | 0.09 to 0.12 s, from 0.10 to 0.11 | yes: paced jobs need the windows |
+| steps on the worker's loop, with no change of thread | 0.088 s against 0.084, the medians of 15 rounds side by side | no |
+
+What remains is for each block, and a block holds only 16 such values. Larger blocks would help, but every `GET` that misses the cache checks a whole one.
+
 ## What it costs
 
-One block of 16 KiB, hot in the CPU's cache, in microseconds: the best of nine alternated runs on a loaded machine.
+One block of 16 KiB, hot in the CPU's cache, in microseconds: the best of 60 alternated runs on a loaded machine.
 
-| packed, then loose | encode | one get | decode it all |
-| --- | --- | --- | --- |
-| plain 100 B | 11, 14 | 1.1, 2.0 | 2.0, 4.7 |
-| plain 1 KB | 5.2, 5.9 | 0.5, 0.6 | 0.6, 1.5 |
-| JSON 100 B | 18, 53 | 2.1, 2.1 | 3.8, 6.8 |
-| JSON 1 KB | 18, 60 | 2.3, 0.8 | 3.8, 4.2 |
+| | encode: packed | loose | one get: packed | loose | decode: packed | loose | loose, keys only |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| plain 100 B | 12 | 14 | 1.2 | 2.0 | 2.2 | 4.3 | 2.4 |
+| plain 1 KB | 5.4 | 6.2 | 0.5 | 0.6 | 0.7 | 1.4 | 0.6 |
+| JSON 100 B | 19 | 40 | 2.4 | 2.1 | 4.1 | 6.6 | 2.4 |
+| JSON 1 KB | 20 | 37 | 2.5 | 0.9 | 4.1 | 4.7 | 0.6 |
 
-So a long scan decodes about half as fast, and a get that misses the cache costs up to a microsecond more. Decoding JSON took 12 µs until the
-buffers were given 16 spare bytes, which removed a slow path for each value's last symbols.
+A loose block was parsed three times, and plain 100 B took 4.7 µs. Now values are decoded in the pass that expands the keys,
+and a scan of keys, such as `SCAN` or `KEYS`, decodes none. A scan of values still pays for a digest and a call of LZ4 for each.
+
+A decoder of our own for short values ("Decode and spell short values faster", 5398f7b) took plain 100 B to 3.9 µs and plain 1 KB to 1.0. It was
+removed: the benchmark's values have a single match, and on prose it gained nothing or lost a quarter, and on runs of one byte it was five to eight times slower.
+
+Decoding is a small part of a scan. For each key of a long `RANGE`, a host spent 149 ns with 100 B values, against 184 at 27fa33d, and 154 against 191 with
+JSON (the best of nine, with that decoder). With 1 KB values it spent 1,260 ns against 720. That loss is not in decoding, which differs by 45 ns, but in page
+faults on the reply's fresh buffers. It is open.
 
 The LZ4 splicer is gone. Files that stay packed are decoded and compressed afresh, as are all files until an upgrade is finished.
