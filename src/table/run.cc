@@ -273,6 +273,8 @@ class Run::Scanner final : public Cursor {
                                    large_bytes == 0 ? decode(line, stored, style)
                                                     : co_await DecodeLarge(run_->cache_.runtime(),
                                                                            line, stored, style)));
+      // The caller copies the value next, and many such reads may end in one turn.
+      if (large_bytes > 0 && meter_.MustRest()) co_await meter_.Rest();
     }
     meter_.Spend(block_->memory_bytes());
     NEAP_CO_TRY(loan_.Resize(ahead_.size() + block_->memory_bytes()));
