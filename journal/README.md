@@ -13,7 +13,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Advice](advice.md) | Let a worker's reply set the fraction, and call a catch-up forward | Under half the pool for waves of writes, and a quarter of the time to catch up on a large one |
 | [Slow returns](slow-returns.md) | How a fleet that comes back slowly catches up | The drill's peak fell from 2.56 to 1.83 |
 | [Choosing a worker](choosing-workers.md) | Look further while it pays, and leave a worker that crawls | With half of the pool idle, no job in the test waits a second, where 15% did |
-| [The pool's load](pool-load.md) | Count all of its work, on the hosts | The stated load is within 1% at the median, from 13% |
+| [The pool's load](pool-load.md) | Book all of its work twice, and cut slices to suit slow workers | The stated load is within about 1% at worst, where it was out by half |
 
 ## Storage
 

@@ -49,3 +49,13 @@ merge and every reclaiming rewrite tied the oldest values to the newest, and the
 
 The price is the third rule's: a read may ask up to half as many runs again. "Drop expired runs and idle tombstones without a job" is the
 middle row.
+
+A fourth rule came later, in fa289a5. On a tight pool the first rule fed on itself: a run was sifted moments before it would have lapsed, and while its job waited no run
+could lapse. So while writes go on, a run that is expiring steadily is left to go whole, if that is within an interval.
+
+| | 4 | 8 | 16 | 30 | 48 | files over live data | runs in a slice |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **all four** | 0.19 | 0.17 | 1.14 | 1.19 | 1.54 | 1.1 to 1.3 | 4.1 to 8.5 |
+
+With 16 and 48 memtables that is 0.52 of 27fa33d's, just short of half. What is left in the first two columns is the periodic rewrite. A slice whose runs are all newer than some time
+is purged through it without one. That was not built: it needs a time for each run, and a mistake would be a false claim of a purge.
