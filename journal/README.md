@@ -54,6 +54,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The protocol](redis-protocol.md) | A pipeline is one transaction | One log entry and one forward for all of its commands |
 | [Collections](collections.md) | Find orphaned members before a rewrite; one counted tree for lists, sorted sets and streams | Redis's types, scripts and messages, all purged in one interval |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
+| [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
