@@ -48,3 +48,12 @@ fill any memory. The second backtracks without calling a hook. Each has a replac
 
 Keeping messages in the primary's memory would save a synced write for each. But `PUBLISH` inside `MULTI` or a script must take effect once,
 and only on commit, though a transaction may run twice. As values that expire they get that for nothing, and outlast a failover too.
+
+## What is not known
+
+`make bench BENCH=collections` compares with Kvrocks, but has no figures yet. The sizes of a page and of a small collection are therefore
+reasoned, not tuned. A script or a pipeline stores a tree's pages anew for each command, so a thousand single `ZADD`s log far more than one
+`ZADD` of a thousand. Keeping pages until the transaction ends would save that.
+
+A Celery worker that is told "outcome unknown" exits, where it would reconnect after a broken connection. That showed when its
+acknowledgement met a failover. The test now runs it under a supervisor.
