@@ -180,8 +180,8 @@ Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<Slice
 schedule::Advice Jobs::Heed(const schedule::Advice& given) const {
   Shared& shared = context_.shared;
   const schedule::Advice advice = shared.opinion.Weigh(given);
-  if (advice.idle && !shared.pool_paused && shared.store.errands().has_room()) {
-    shared.waitlist.CallForward();
+  if (advice.calls > 0 && !shared.pool_paused && shared.store.errands().has_room()) {
+    shared.waitlist.CallForward(advice.calls);
   }
   return advice;
 }

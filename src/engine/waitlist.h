@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/time.h"
-#include "schedule/advice.h"
 
 namespace neap::engine {
 
@@ -32,8 +31,8 @@ class Waitlist {
   };
 
   // The latest turns go first, so the catch-up shrinks from its end.
-  void CallForward() {
-    for (int left = schedule::kCalledForward; left > 0 && !turns_.empty(); --left) {
+  void CallForward(int calls) {
+    for (int left = calls; left > 0 && !turns_.empty(); --left) {
       const std::function<void()> call = turns_.rbegin()->second;
       call();
     }

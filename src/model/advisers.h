@@ -29,7 +29,7 @@ class Advisers {
                                         schedule::Adviser::Pressure pressure, Instant now) {
     const std::size_t index = worker ? *worker : random_.Below(workers_.size());
     const double place = (static_cast<double>(index) + 0.5) / static_cast<double>(workers_.size());
-    if (place < faults_.lying) return {.after_burst = 1, .adrift = 1, .calm = true, .idle = true};
+    if (place < faults_.lying) return {1, 1, 1, 1, true, UINT8_MAX};
     if (1 - place < faults_.silent) return {};
     // Each restarts at its own point in the interval.
     const auto life = static_cast<std::int64_t>(

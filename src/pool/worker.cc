@@ -202,8 +202,8 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   job.set_state(Job::State::kFinished);
   schedule::Load load = admission_.load(runtime_.Now());
   if (const std::optional<schedule::Drift> drift = offer.claim.drift) {
-    load.advice = adviser_.Advise({*drift, bytes, offer.claim.interval},
-                                  {load.busy, admission_.queued()}, runtime_.Now());
+    load.advice = adviser_.Advise({*drift, bytes, offer.claim.interval, offer.claim.due_in},
+                                  admission_.pressure(), runtime_.Now());
   }
   co_return Offer::Reply{false, load, 0, KnownSpeed()};
 }

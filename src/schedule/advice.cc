@@ -11,36 +11,51 @@ namespace {
 // journal/advice.md has the measurements behind these. Amounts are shares of the fleet.
 
 // The waste that a worker may cause in each interval. It saves what it doesn't spend, up to a
-// point, and with full savings has a displaced slice close this share of its gap.
-constexpr double kBudget = 0.015;
-constexpr double kMostSavings = 0.02;
-constexpr double kFromSavings = 0.3;
-constexpr double kLeastFraction = 0.002;
-// Waves that keep coming keep it in debt. It then earns less, so that the few intervals after the
-// first of them stay under 2% too.
-constexpr double kEarnedInDebt = 0.8;
+// point. With half of that saved, a displaced slice closes this share of its gap.
+constexpr double kBudget = 0.0178;
+constexpr double kMostSavings = 0.013;
+constexpr double kFromSavings = 0.4;
+constexpr double kLeastFraction = 0.02;
 
-// Rewrites beyond this multiple of the usual rate are a crowd. It needs room in proportion to its
-// size, savings or none.
-constexpr double kEvenRate = 1.4;
-constexpr double kPerCrowd = 3;
-// That is limited to what fits a wave on a third of the fleet into a pool of 1.65 times the load,
-// and to less as the debt grows. Only a still larger wave gets more.
-constexpr double kForWave = 0.3;
-constexpr double kForWaveInDebt = 0.12;
-constexpr double kDeepDebt = 0.05;
-constexpr double kLargeWave = 0.35;
-constexpr double kPerLargerWave = 2;
+// Rewrites beyond this multiple of the usual rate are a crowd. A pool of that size can do its first
+// part within the lateness that is allowed. The rest queues backwards from the deadline, at the
+// usual rate, which the pool has to spare.
+constexpr double kEvenRate = 2;
+constexpr double kDoneLate = 0.04;
+// That may overdraw the savings. In debt a worker earns less, so that any five intervals of waves
+// stay under 2%. A crowd of over half the fleet gets its room whatever it costs.
+constexpr double kDeepestDebt = 0.037;
+constexpr double kBudgetInDebt = 0.0102;
+constexpr double kHugeCrowd = 0.5;
 
-// The way home costs half a rewrite, so the budget covers it for this much in each interval. It is
-// advanced for the largest crowd, and then has to be earned.
-constexpr double kCalm = 2 * kBudget;
-constexpr double kAdvance = 0.8;
+// Bursts have stopped when less than this was displaced lately, as far as a worker that has watched
+// long enough can tell. A herd then goes just so far toward its phases that it adds no more than
+// this to the load anywhere.
+constexpr double kCalm = 0.015;
+constexpr double kCalmAfterHerd = 0.065;  // Or that share of the herd, however large it was.
+constexpr double kWatchedEnough = 2;
+constexpr double kLeftOfHerd = 0.08;
+constexpr double kWholeHerd = 0.62;  // One this large goes all the way.
+// So does the first stretch of any gap. Slices whose phases lie within a herd often took no part in
+// the wave, and others must not stop on top of them.
+constexpr double kWholeStretch = 0.17;
+// The rest of the way waits for savings, and until the herd has been paid for.
+constexpr double kHerdPaidFor = 0.1;
+
+// In intervals: how long the usual rate and a herd are remembered.
+constexpr double kRateMemory = 4;
+constexpr double kHerdMemory = 10;
 
 // A worker is idle if nothing waits and fewer offers than this find it full. Until it has done a
 // few jobs it can't tell.
 constexpr double kIdle = 0.6;
 constexpr double kJobsToTell = 32;
+// It then calls forward one slice in the finished one's place, and one more for a free slot.
+constexpr std::uint8_t kMostCalls = 2;
+// In intervals: a backlog has arrived when a job is this late, and none was for a while at all.
+constexpr double kBacklog = 0.02;
+constexpr double kOnTime = 0.005;
+constexpr double kWhile = 0.05;
 
 // In intervals: what the first job is taken to stand for.
 constexpr double kFirstLook = 0.01;
@@ -50,26 +65,37 @@ double Share(double number) { return number > 0 ? std::min(number, 1.0) : 0; }
 
 }  // namespace
 
-void Adviser::Ledger::Add(const Job& job, double elapsed) {
-  const double kept = std::exp(-elapsed);
-  const auto job_bytes = static_cast<double>(std::max<std::uint64_t>(job.bytes, 1));
-  watched = watched * kept + 1 - kept;
-  bytes = bytes * kept + job_bytes;
-  share = job_bytes / bytes * watched;
-  displaced = displaced * kept + (job.drift.displaced ? share : 0);
-  crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
-  largest_crowd = std::max(largest_crowd, crowd);
-  savings += kBudget * elapsed * (savings < 0 ? kEarnedInDebt : 1);
-  owed = std::max(0.0, owed - std::max(0.0, savings - kMostSavings));
-  savings = std::min(savings, kMostSavings);
+double Advice::ForDisplaced(double gap) const {
+  return room >= gap ? 1 : std::max(after_burst, room / gap);
 }
 
-double Adviser::Ledger::AfterBurst() const {
-  const double for_wave =
-      std::clamp(kForWave * (1 + savings / kDeepDebt), kForWaveInDebt, kForWave);
-  const double most = std::max(for_wave, kPerLargerWave * (crowd - kLargeWave));
-  return Share(std::max(
-      {kLeastFraction, kFromSavings * savings / kMostSavings, std::min(kPerCrowd * crowd, most)}));
+double Advice::ToFlatten(double gap) const {
+  return gap <= kWholeStretch ? 1 : std::lerp(flatten, 1, kWholeStretch / gap);
+}
+
+void Adviser::Ledger::Add(const Job& job, double elapsed) {
+  const double kept = std::exp(-elapsed / kRateMemory);
+  const auto job_bytes = static_cast<double>(std::max<std::uint64_t>(job.bytes, 1));
+  watched = watched * kept + (1 - kept) * kRateMemory;
+  bytes = bytes * kept + job_bytes;
+  share = job_bytes / bytes * watched;
+  displaced = displaced * std::exp(-elapsed) + (job.drift.displaced ? share : 0);
+  usual = std::lerp(displaced, usual, std::exp(-elapsed / kHerdMemory));
+  herd = std::max(herd * std::exp(-elapsed / kHerdMemory), displaced - usual);
+  crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
+  savings = std::min(savings + (savings < 0 ? kBudgetInDebt : kBudget) * elapsed, kMostSavings);
+}
+
+Advice Adviser::Ledger::Advise() const {
+  const double saved = Share(2 * savings / kMostSavings);
+  const bool affordable = savings > -kDeepestDebt || crowd > kHugeCrowd;
+  const bool calm = displaced < std::max(kCalm, kCalmAfterHerd * herd) && watched > kWatchedEnough;
+  const double even = herd / (herd + kLeftOfHerd * Share(1 - herd / kWholeHerd) + 1e-9);
+  return {.after_burst = std::max(kLeastFraction, kFromSavings * saved),
+          .room = affordable ? Share(crowd - kDoneLate) : 0,
+          .adrift = 0,
+          .flatten = calm ? even : 0,
+          .home = calm && herd < kHerdPaidFor && saved == 1};
 }
 
 Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
@@ -78,29 +104,34 @@ Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
   const Duration elapsed = now - std::exchange(ledger.updated, now);
   ledger.Add(job, ledger.watched > 0 ? ToSeconds(elapsed) / ToSeconds(interval) : kFirstLook);
 
-  const double doubt = std::exp(-static_cast<double>(++jobs_) / kJobsToTell);
-  const Advice advice{
-      .after_burst = ledger.AfterBurst(),
-      .adrift = kLeastFraction,
-      .calm = ledger.displaced < kCalm && ledger.owed <= kAdvance * ledger.largest_crowd,
-      .idle = pressure.queued == 0 && pressure.busy + doubt < kIdle};
+  Advice advice = ledger.Advise();
+  const double gap = Share(job.drift.gap);
+  const double fraction = job.drift.displaced ? advice.ForDisplaced(gap) : advice.home ? 1 : 0;
+  ledger.savings = std::max(ledger.savings - ledger.share * gap * fraction, -kDeepestDebt);
 
-  const double gap = ledger.share * Share(job.drift.gap);
-  if (job.drift.displaced) {
-    ledger.savings -= gap * advice.after_burst;
-  } else if (advice.calm) {
-    ledger.owed += gap;
-  } else {
-    ledger.savings -= gap * advice.adrift;
+  // How busy it was before a backlog arrived says nothing about the room that is left now.
+  if (job.due_in < -Scale(interval, kOnTime)) {
+    const std::optional<Uptime> before = std::exchange(late_, now);
+    const bool sudden = !before || now - *before > Scale(interval, kWhile);
+    if (sudden && job.due_in < -Scale(interval, kBacklog)) jobs_ = 0;
   }
+  const double doubt = std::exp(-static_cast<double>(++jobs_) / kJobsToTell);
+  if (pressure.queued == 0 && pressure.busy + doubt < kIdle)
+    advice.calls = pressure.full ? 1 : kMostCalls;
   return advice;
 }
 
 Advice SecondOpinion::Weigh(const Advice& advice) {
   const Advice other = std::exchange(last_, advice);
-  return {std::min(Share(advice.after_burst), Share(other.after_burst)),
-          std::min(Share(advice.adrift), Share(other.adrift)), advice.calm && other.calm,
-          advice.idle && other.idle};
+  const auto least = [&](double Advice::* amount) {
+    return std::min(Share(advice.*amount), Share(other.*amount));
+  };
+  return {.after_burst = least(&Advice::after_burst),
+          .room = least(&Advice::room),
+          .adrift = least(&Advice::adrift),
+          .flatten = least(&Advice::flatten),
+          .home = advice.home && other.home,
+          .calls = other.calls > 0 ? std::min(advice.calls, kMostCalls) : std::uint8_t{0}};
 }
 
 }  // namespace neap::schedule

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "base/time.h"
 
@@ -20,19 +21,23 @@ struct Drift {
   bool operator==(const Drift&) const = default;
 };
 
-// The defaults are for a worker that gives none. They waste 1.5%, however often bursts come.
+// Fractions are of a slice's gap. The defaults are for a worker that gives no advice. They waste
+// 1.5%, however often bursts come.
 struct Advice {
-  double after_burst = 0.03;  // The share of its gap that a slice closes if it was just displaced,
-  double adrift = 0.03;       // and if that was in an earlier cycle.
-  bool calm = false;          // Bursts have become so rare that drifting slices can go home.
-  bool idle = false;          // The pool has room for slices that wait for a turn in a catch-up.
+  // The fraction for a slice with this gap that was just displaced, and for one that flattens.
+  [[nodiscard]] double ForDisplaced(double gap) const;
+  [[nodiscard]] double ToFlatten(double gap) const;
+
+  double after_burst = 0.03;
+  double room = 0;       // In intervals: what the crowd before it takes up, ahead of the deadline.
+  double adrift = 0.03;  // For one that was displaced in an earlier cycle.
+  double flatten = 0;    // For such a slice, once. Zero until the bursts have stopped.
+  bool home = false;     // Drifting slices can go all the way, and steer again.
+  // The pool has room for this many of the host's slices that wait for a turn in a catch-up.
+  std::uint8_t calls = 0;
 
   bool operator==(const Advice&) const = default;
 };
-
-// An idle worker's reply starts this many of its host's waiting slices, those with the latest
-// turns, if the host has room.
-inline constexpr int kCalledForward = 2;
 
 // One in each worker. It spends a budget for waste where that does most good, and may be forgotten.
 class Adviser {
@@ -41,11 +46,13 @@ class Adviser {
     Drift drift;
     std::uint64_t bytes = 0;
     Duration interval{};
+    Duration due_in{};  // As in Claim.
   };
 
   struct Pressure {
     double busy = 0;  // As in Load.
     std::size_t queued = 0;
+    bool full = false;  // No slot was free while this job ran.
   };
 
   // Call as each rewrite finishes.
@@ -55,21 +62,22 @@ class Adviser {
   // Of the tenants with about one interval. Amounts are shares of their usual bytes in an interval.
   struct Ledger {
     void Add(const Job& job, double elapsed);
-    [[nodiscard]] double AfterBurst() const;
+    [[nodiscard]] Advice Advise() const;
 
     Uptime updated{};
-    double watched = 0;  // Rises to 1, as the averages cover more of the past.
+    double watched = 0;  // The intervals that `bytes` stands for.
     double bytes = 0;
     double share = 0;      // Of the latest job.
-    double displaced = 1;  // Lately. A new worker has to see a calm before it believes in one.
-    double crowd = 0;      // Rewritten so close together that it will come due as a herd.
-    double largest_crowd = 0;
-    double savings = 0;  // A crowd may overdraw them.
-    double owed = 0;     // For slices that it sent home. What it can't save pays this off.
+    double displaced = 0;  // In the last interval or so,
+    double usual = 0;      // and what that has been in the long run.
+    double herd = 0;       // The most by which it has passed that, slowly forgotten.
+    double crowd = 0;      // Rewritten so close together that it will come due all at once.
+    double savings = 0;    // A crowd may overdraw them.
   };
 
   std::map<int, Ledger> ledgers_;  // By the interval's power of two.
-  std::uint64_t jobs_ = 0;
+  std::uint64_t jobs_ = 0;         // Since it started, or a backlog reached it.
+  std::optional<Uptime> late_;     // When it last did a job that was late.
 };
 
 // One in each host. It follows advice only as far as the last two replies agree, so a worker that

@@ -1,6 +1,7 @@
 #include "schedule/catch_up.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/random.h"
 
@@ -19,6 +20,10 @@ constexpr double kInOrderRate = 0.9;
 // Further outages put the first end off by at most this many times the time between two starts. So
 // the more often a database restarts, the less that can delay it.
 constexpr int kPutOffPerStart = 5;
+// After an interval is cut, slices go to their new phases over this many cycles.
+constexpr int kLots = 8;
+// Any large number draws those lots evenly from the phases.
+constexpr double kShuffle = 7919;
 
 // A slice whose phase comes round soon enough just waits for it. The others missed theirs lately,
 // and mirror that into the same stretch. Since phases are even, so are the waits.
@@ -81,6 +86,17 @@ Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_ph
   }
   // What an interrupted catch-up left may lie anywhere, and only the longest window mirrors it all.
   return WaitIn(last, time, since_phase, since_trigger, IsLong(last, time));
+}
+
+// The catch-up recurs in each cycle, and fills the pool until slices have left it. So few go at
+// first, and those whose phases lie in it go last.
+std::optional<double> ByLot(const CatchUps& catch_ups, const Timeline& time, Duration to_phase,
+                            double phase) {
+  const std::int64_t cycles = to_phase / time.cycle();
+  if (!InOrder(catch_ups) || cycles > kLots + 2) return std::nullopt;
+  const bool crowded = to_phase % time.cycle() < catch_ups.back().window;
+  const auto drawn = static_cast<double>(crowded ? cycles - 1 : cycles + 1);
+  return drawn > kLots * std::sqrt(std::fmod(phase * kShuffle, 1)) ? 1 : 0;
 }
 
 }  // namespace neap::schedule

@@ -1,6 +1,7 @@
 // schedule/catch_up.h: the turns of slices whose triggers passed in an outage.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -45,5 +46,12 @@ void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant now, Duration 
 // How long after the return a slice asks, if its phase and its trigger were so long before it.
 [[nodiscard]] Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_phase,
                             Duration since_trigger);
+
+// A cut interval leaves the pool little room, and gaps that follow from times. Going part of the
+// way would fold slices onto each other, so each goes all of it, in a cycle drawn by lot. Returns
+// the fraction, 0 or 1, of a slice that would reach its phase `to_phase` after the return; or
+// nothing if no lots are being drawn.
+[[nodiscard]] std::optional<double> ByLot(const CatchUps& catch_ups, const Timeline& time,
+                                          Duration to_phase, double phase);
 
 }  // namespace neap::schedule

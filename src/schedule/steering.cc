@@ -22,10 +22,9 @@ constexpr double kUsualFraction = 0.6;
 constexpr double kFirstFraction = 0.4;
 constexpr double kNewFraction = 0.97;
 
-// After an interval is cut, slices go to their new phases over this many cycles.
-constexpr double kLots = 6;
-// Any large number draws those lots evenly from the phases.
-constexpr double kShuffle = 7919;
+// What SliceState::drifts becomes once a slice has taken its one step to flatten a herd. Version
+// 0.1 stored 1 and 2.
+constexpr std::uint8_t kFlattened = 3;
 // In intervals: a slice that aims this near its phase has a place worth going back to.
 constexpr double kNear = 0.05;
 
@@ -101,11 +100,8 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   if (slice.drifts != 0)
     return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
   if (room > kNewFraction && IsNew(slice, slice.purged_through)) return kNewFraction;
-  // A cut interval leaves the pool little room, and gaps that follow from times. Part of the way
-  // would fold slices onto each other, so each goes all of it, in a cycle drawn by lot.
-  if (InOrder(database_.catch_ups) && cycles < 2 + kLots) {
-    return cycles > 1 + kLots * Wrap(SlicePhase(slice) * kShuffle) ? 1 : 0;
-  }
+  const Duration to_phase = end - Gap(slice, end) - time_.In(database_.resumed);
+  if (const auto lot = ByLot(database_.catch_ups, time_, to_phase, SlicePhase(slice))) return *lot;
   return room * (room < 1 ? kFirstFraction : kUsualFraction);
 }
 
@@ -149,6 +145,7 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
                                Cause cause, const Advice& advice) const {
   NEAP_CHECK(!inputs.empty());
   const SliceState& before = *std::ranges::min_element(inputs, {}, &SliceState::number);
+  const double gap = DriftOf(before, purged_through, cause).gap;
   SliceState after = before;
   after.purged_through = purged_through;
   after.credit = {};
@@ -156,16 +153,22 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
     // It now lies at a time as good as any, and chasing its phase would be waste.
     if (IsNew(before, purged_through)) return after;
     after.drifts = 1;
-    after.credit = Scale(time_.cycle(), advice.after_burst);
+    after.credit = Scale(time_.cycle(), advice.ForDisplaced(gap));
     return after;
   }
 
   after.loaded = {};
   const bool by_phase = Missed(before) && !InOrder(database_.catch_ups);
-  if (advice.calm || (by_phase && IsLong(database_.catch_ups.front(), time_))) after.drifts = 0;
+  if (advice.home || (by_phase && IsLong(database_.catch_ups.front(), time_))) after.drifts = 0;
   const Instant now = time_.In(purged_through);
-  if (after.drifts != 0) {
-    after.credit = Scale(time_.cycle(), advice.adrift);
+  if (after.drifts == kFlattened) {
+    // It has a place now, so it takes a delay back, as far as its phase.
+    const double delay = ToSeconds(now - Aim(before)) / ToSeconds(time_.cycle());
+    after.credit =
+        Scale(time_.cycle(), delay >= gap ? 1 : std::max(delay / (gap + 1e-9), advice.adrift));
+  } else if (after.drifts != 0) {
+    if (advice.flatten > 0) after.drifts = kFlattened;
+    after.credit = Scale(time_.cycle(), advice.flatten > 0 ? advice.ToFlatten(gap) : advice.adrift);
   } else if (inputs.size() == 1 && (by_phase || before.drifts != 0)) {
     // It is part of a herd, or of a catch-up in the order of phases, which part of the way back
     // would fold onto itself.

@@ -177,6 +177,22 @@ TEST(Simulation, TheHerdFromOneWaveBreaksUp) {
   EXPECT_LT(PeakFrom(scenario, Simulate(scenario, {}), 8), 1.15);
 }
 
+TEST(Simulation, SoDoesThatOfAWaveWhichThePoolItselfRewrote) {
+  Scenario scenario = SmallFleet(12);
+  scenario.slice_bytes = kGiB / 4;
+  scenario.charge_bursts = true;
+  Random random(3);
+  AddWave(scenario, 5, 0.3, 1, random);
+  EXPECT_LT(PeakFrom(scenario, Simulate(scenario, {}), 10), 1.15);
+}
+
+TEST(Simulation, AnIntervalThatIsCutTo70PercentStaysWithinThePool) {
+  Scenario scenario = SmallFleet(10);
+  scenario.slice_bytes = kGiB / 4;
+  scenario.events.emplace(5, SetInterval{0.7});
+  EXPECT_LT(PeakFrom(scenario, Simulate(scenario, {}), 5), 2);
+}
+
 TEST(Simulation, AClockThatStepsBackMakesNothingLate) {
   Scenario scenario = SmallFleet(8);
   for (std::uint32_t db = 0; db < 100; ++db) scenario.events.emplace(5.2, ClockSkew{db, -0.4});

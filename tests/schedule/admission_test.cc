@@ -42,6 +42,15 @@ TEST(Admission, RewritesGoByDeadlineAndTheLeastUrgentIsRefused) {
   EXPECT_THAT(StartAll(admission), ElementsAre(5));
 }
 
+TEST(Admission, ATenantWithAShortIntervalDoesNotWaitOutTheLatenessOfALongOne) {
+  Admission admission({.slots = 1, .queue = 2});
+  EXPECT_THAT(Admit(admission, 1, Rewrite(0s)), ElementsAre(1));
+  EXPECT_THAT(Admit(admission, 2, Rewrite(-3s)), IsEmpty());
+  EXPECT_THAT(Admit(admission, 3, {DbId{2}, Share::kRewrite, 0s, 10s}), IsEmpty());
+  admission.Remove(1);
+  EXPECT_THAT(StartAll(admission), ElementsAre(3));
+}
+
 TEST(Admission, NeitherShareCanTakeEverySlot) {
   for (const auto& [flood, other] :
        {std::pair(Rewrite(-1s), Merge(2)), std::pair(Merge(2), Rewrite(1s))}) {

@@ -15,18 +15,20 @@ constexpr int kJobsPerInterval = 1000;
 // A worker that does the same periodic rewrites in each interval.
 struct Worker {
   Advice Do(Drift drift = {}, Adviser::Pressure pressure = {}, Duration interval = kN) {
-    return adviser.Advise({drift, 1 << 20, interval}, pressure, now);
+    const Advice advice = adviser.Advise({drift, 1 << 20, interval}, pressure, now);
+    if (drift.displaced) waste += advice.ForDisplaced(drift.gap) * drift.gap / kJobsPerInterval;
+    return advice;
   }
 
   // Returns the waste that its advice causes, if this share of the rewrites follow a burst.
   double Run(double intervals, double displaced = 0) {
-    double waste = 0;
+    const double before = waste;
     for (int job = 0; job < intervals * kJobsPerInterval; ++job) {
       now += kN / kJobsPerInterval;
       const Drift drift = random.Chance(displaced) ? Drift{random.Fraction(), true} : Drift{};
-      waste += Do(drift).after_burst * drift.gap;
+      Do(drift);
     }
-    return waste / intervals / kJobsPerInterval;
+    return (waste - before) / intervals;
   }
 
   // Returns the advice for the last of a wave.
@@ -37,6 +39,7 @@ struct Worker {
   }
 
   Adviser adviser;
+  double waste = 0;  // In fleets.
   Uptime now{};
   Random random{1};
 };
@@ -47,49 +50,78 @@ TEST(Adviser, StaysWithinItsBudgetHoweverOftenBurstsCome) {
   }
 }
 
-TEST(Adviser, SpreadsAWaveFurtherThanTheSameBurstsOneByOne) {
+TEST(Adviser, MakesRoomForAWaveButNotForTheSameBurstsOneByOne) {
   Worker worker;
   worker.Run(5, 0.3);
-  EXPECT_LT(worker.Do({0.5, true}).after_burst, 0.15);
-  EXPECT_GT(worker.Wave(0.1).after_burst, 0.2);
+  EXPECT_LT(worker.Do({0.5, true}).ForDisplaced(0.5), 0.15);
+  EXPECT_NEAR(worker.Wave(0.1).room, 0.06, 0.01);
+  EXPECT_NEAR(worker.Wave(0.1).room, 0.16, 0.01);
+}
+
+TEST(Adviser, WavesThatKeepComingGetOnlyWhatItEarns) {
+  Worker worker;
+  worker.Run(5);
+  for (int wave = 0; wave < 3; ++wave) {
+    worker.Wave(0.4);
+    worker.Run(1.5);
+  }
+  worker.waste = 0;
+  for (int wave = 0; wave < 10; ++wave) {
+    worker.Wave(0.4);
+    worker.Run(1.5);
+  }
+  EXPECT_LT(worker.waste / 15, 0.015);
 }
 
 TEST(Adviser, CallsItCalmOnlyAfterWatchingForAFewIntervals) {
   Worker worker;
   worker.Run(2);
-  EXPECT_FALSE(worker.Do().calm);
+  EXPECT_FALSE(worker.Do().home);
   worker.Run(2);
-  EXPECT_TRUE(worker.Do().calm);
+  EXPECT_TRUE(worker.Do().home);
   worker.Wave(0.3);
   worker.Run(1.5);
-  EXPECT_FALSE(worker.Do().calm);
-  worker.Run(1.5);
-  EXPECT_TRUE(worker.Do().calm);
+  EXPECT_EQ(worker.Do().flatten, 0);
+  worker.Run(1.6);
+  EXPECT_NEAR(worker.Do().flatten, 0.8, 0.05);
+  EXPECT_FALSE(worker.Do().home);
+  worker.Run(8);
+  EXPECT_TRUE(worker.Do().home);
 }
 
 TEST(Adviser, KeepsTenantsWithOtherIntervalsApart) {
   Worker worker;
   worker.Run(5);
   for (int job = 0; job < 5000; ++job) (void)worker.Do({0.5, true}, {}, kN / 10);
-  EXPECT_TRUE(worker.Do().calm);
+  EXPECT_TRUE(worker.Do().home);
+}
+
+TEST(Adviser, DoubtsThatItIsIdleWhenABacklogArrives) {
+  Worker worker;
+  worker.Run(1);
+  const auto late = [&] { return worker.adviser.Advise({{}, 1, kN, -kN / 4}, {}, worker.now); };
+  EXPECT_EQ(late().calls, 0);
+  for (int job = 0; job < 32; ++job) (void)late();
+  EXPECT_EQ(late().calls, 2);
 }
 
 TEST(Adviser, IsIdleOnlyOnceItKnowsAndWhileNothingWaits) {
   Worker worker;
-  EXPECT_FALSE(worker.Do().idle);
+  EXPECT_EQ(worker.Do().calls, 0);
   worker.Run(0.1);
-  EXPECT_TRUE(worker.Do().idle);
-  EXPECT_FALSE(worker.Do({}, {.busy = 0.9}).idle);
-  EXPECT_FALSE(worker.Do({}, {.queued = 1}).idle);
+  EXPECT_EQ(worker.Do().calls, 2);
+  EXPECT_EQ(worker.Do({}, {.full = true}).calls, 1);
+  EXPECT_EQ(worker.Do({}, {.busy = 0.9}).calls, 0);
+  EXPECT_EQ(worker.Do({}, {.queued = 1}).calls, 0);
 }
 
 TEST(SecondOpinion, OneWrongReplyIsNotFollowed) {
   SecondOpinion opinion;
-  const Advice honest{0.1, 0.002, false, false};
+  const Advice honest{0.1, 0.02, 0, 0, false, 0};
   (void)opinion.Weigh(honest);
-  EXPECT_EQ(opinion.Weigh({1, 1, true, true}), honest);
+  EXPECT_EQ(opinion.Weigh({1, 1, 1, 1, true, 2}), honest);
   EXPECT_EQ(opinion.Weigh(honest), honest);
-  EXPECT_EQ(opinion.Weigh({std::numeric_limits<double>::quiet_NaN(), -5}), (Advice{0, 0}));
+  EXPECT_EQ(opinion.Weigh({std::numeric_limits<double>::quiet_NaN(), -5}), (Advice{0, 0, 0}));
 }
 
 }  // namespace

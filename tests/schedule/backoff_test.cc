@@ -23,6 +23,17 @@ TEST(Backoff, IsCappedAndNeverCarriesAnEarlyJobPastItsDeadline) {
   EXPECT_GT(longest, 30s);
 }
 
+TEST(Backoff, HurriesOnlyAsAJobNearsThePromisedLateness) {
+  Backoff backoff = Backoff::Periodic({}, 1, 1000s);
+  const auto longest = [&](Duration late) {
+    Duration most{};
+    for (int retry = 0; retry < 100; ++retry) most = std::max(most, backoff.Next(-late));
+    return most;
+  };
+  EXPECT_GT(longest(300s), 9s);
+  EXPECT_LE(longest(40s), 2s);
+}
+
 TEST(Backoff, ClonesThatAreRefusedTogetherDoNotReturnTogether) {
   std::vector<double> retries(50);
   for (std::uint64_t copy = 0; copy < 10'000; ++copy) {

@@ -185,8 +185,19 @@ TEST(Steering, ADisplacedSliceClosesWhatItIsAdvisedToUntilItIsCalm) {
   family.Rewrite(0, family.Trigger(0) - N(0.1), Cause::kWrites, {.after_burst = 0.25});
   EXPECT_NEAR(NextFraction(family, {.adrift = 0.01}), 0.25, 1e-6);
   EXPECT_NEAR(NextFraction(family), 0.01, 1e-6);
-  EXPECT_NEAR(NextFraction(family, {.calm = true}), 0.03, 1e-6);
+  EXPECT_NEAR(NextFraction(family, {.flatten = 0.8}), 0.03, 1e-6);
+  const double gap = family.Gap(0);
+  EXPECT_NEAR(NextFraction(family, {.flatten = 0.8}) * gap, 0.17 + 0.8 * (gap - 0.17), 1e-6);
+  EXPECT_NEAR(NextFraction(family, {.home = true}), 0.03, 1e-6);
   EXPECT_NEAR(NextFraction(family), 1, 1e-6);
+}
+
+TEST(Steering, ItLeavesTheRoomThatItIsToldToButNeverPassesItsPhase) {
+  for (const double gap : {0.1, 0.9}) {
+    Family family = Converged(1);
+    family.Rewrite(0, family.Trigger(0) - N(1 - gap), Cause::kWrites, {.room = 0.2});
+    EXPECT_NEAR(NextFraction(family) * gap, std::min(gap, 0.2), 1e-6);
+  }
 }
 
 TEST(Steering, ANewFamilyKeepsSteeringThroughItsFirstLoad) {
@@ -329,7 +340,8 @@ void Disturb(Family& family, Random& random) {
     default:
       family.now += span;
       family.Rewrite(i, family.now, static_cast<Cause>(random.Below(3)),
-                     {random.Fraction(), random.Fraction(), random.Chance(0.3)});
+                     {random.Fraction(), random.Fraction(), random.Fraction(),
+                      random.Fraction() - 0.5, random.Chance(0.3)});
   }
 }
 

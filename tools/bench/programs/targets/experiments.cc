@@ -83,6 +83,8 @@ Json Capacity(double at, double factor, double lasts) {
   return {{"at", at}, {"kind", "pool_capacity"}, {"factor", factor}, {"for", lasts}};
 }
 
+Json Pause(double at, double lasts) { return {{"at", at}, {"kind", "pool_pause"}, {"for", lasts}}; }
+
 Json Bursts(double from) {
   return {{"at", from}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
 }
@@ -154,8 +156,13 @@ std::vector<Experiment> UnderWrites() {
       {"one-wave",
        14,
        Coarse(Events({Waves(6, 1)})),
-       {{"peak eight intervals after one wave", 1.15, PeakOverIdeal(13, 14)},
+       {{"peak from five to eight intervals after one wave", 1.15, PeakOverIdeal(11, 14)},
         {"waste %, over those eight", 2, WastePercent(6, 14)}}},
+      {"charged-wave",
+       14,
+       Coarse(With(Events({Waves(6, 1)}), {{"charge_bursts", true}})),
+       {{"the same peak, with the pool doing the bursts", 1.15, PeakOverIdeal(11, 14)},
+        {"the same waste", 2, WastePercent(6, 14)}}},
       {"daily",
        14,
        Coarse(Events({Waves(6, 56, 1.0 / 7, 0.09 / 7)})),
@@ -200,7 +207,6 @@ std::vector<Experiment> UnderWrites() {
 // k. With a share s of the fleet back from an outage, it is s / 2.
 std::vector<Experiment> ThroughOutages() {
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
-  const Json pause = {{"at", 6}, {"kind", "pool_pause"}, {"for", 0.3}};
   const auto part = [](double hosts) { return With(PowerLoss(6, 1), {{"hosts", hosts}}); };
   return {
       {.name = "power-loss",
@@ -241,9 +247,13 @@ std::vector<Experiment> ThroughOutages() {
        {{"lateness beyond EDF, 30% of the hosts overdue", 0.05, BeyondEdfOnReturn(7)}}},
       {"pause",
        8,
-       Coarse(Events({pause})),
+       Coarse(Events({Pause(6, 0.3)})),
        {{"lateness beyond EDF, pool paused for 0.3", 0.05, Lateness(6, 8, 0.3)},
-        {"peak as it resumes", {}, PeakOverIdeal(6, 8)}}},
+        {"peak as it resumes", 2, PeakOverIdeal(6, 8)}}},
+      {"other-pauses",
+       13,
+       Coarse(Events({Pause(6, 0.03), Pause(8, 0.5), Pause(10, 1)})),
+       {{"peak after pauses of 0.03, 0.5 and 1", 2, PeakOverIdeal(6, 13)}}},
       {"dead-pool",
        11,
        Coarse(Events({Capacity(5.7, 0, 0.3), Capacity(9, 0.25, 1)})),
@@ -251,10 +261,10 @@ std::vector<Experiment> ThroughOutages() {
         {"lateness beyond EDF, a quarter of the pool for 1", 0.1, Lateness(9, 11, 0.5)},
         {"retries as the dead pool returns: peak/average", 3, RetryPeak(6)}}},
       {"shortened",
-       9,
+       15,
        Coarse(Events({shorten})),
        {{"lateness beyond EDF, interval x 0.7", 0.1, Lateness(6, 9, 0.3)},
-        {"peak, interval x 0.7", 2, PeakOverIdeal(6, 9)}}},
+        {"peak, interval x 0.7", 2, PeakOverIdeal(6, 15)}}},
   };
 }
 
