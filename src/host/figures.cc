@@ -95,6 +95,21 @@ Task<Result<Outlook>> LookAhead(replication::Replicas& replicas, Forecast reques
   co_return outlook;
 }
 
+Task<Result<std::vector<ListedFamily>>> ListFamilies(replication::Replicas& replicas) {
+  std::vector<ListedFamily> listed;
+  co_await VisitReplicas(replicas, [&](const Replica& replica) {
+    if (EngineOf(replica) == nullptr) return;
+    const catalog::Database& record = replica.record();
+    for (FamilyIndex index = 0;
+         const auto& family : replica.store().history().manifest().families) {
+      listed.push_back({record.id, std::string(record.settings.FamilyName(index++))});
+      for (const engine::Slice& slice : family.slices)
+        listed.back().slices.push_back({slice.state, engine::SizeBytes(slice)});
+    }
+  });
+  co_return listed;
+}
+
 Task<Result<Review>> LookBack(RewriteLog& log, ReviewRewrites request) {
   const Window& window = request.window;
   NEAP_CO_TRY(Check(window));

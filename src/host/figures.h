@@ -4,6 +4,7 @@
 
 #include "host/api.h"
 #include "host/rewrite_log.h"
+#include "host/slices.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -23,6 +24,7 @@ struct Census {
 Task<Census> TakeCensus(replication::Replicas& replicas);
 
 Task<Result<Outlook>> LookAhead(replication::Replicas& replicas, Forecast request);
+Task<Result<std::vector<ListedFamily>>> ListFamilies(replication::Replicas& replicas);
 Task<Result<Review>> LookBack(RewriteLog& log, ReviewRewrites request);
 
 }  // namespace neap::host

@@ -98,6 +98,7 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
+  handlers.On<ListSlices>([this](rpc::Channel&, ListSlices) { return ListFamilies(replicas_); });
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
   handlers.On<Export>(

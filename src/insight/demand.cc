@@ -56,6 +56,15 @@ Duration Forecast::LongestWait(double capacity) const {
   return Scale(1s, most / capacity);
 }
 
+Task<Slices> ListSlices(admin::Cluster& cluster, const admin::Survey& survey) {
+  Slices slices;
+  slices.missing_hosts = co_await Gather(
+      cluster, survey, host::ListSlices{}, [&](const std::vector<host::ListedFamily>& part) {
+        slices.families.insert(slices.families.end(), part.begin(), part.end());
+      });
+  co_return slices;
+}
+
 Task<Forecast> LookAhead(admin::Cluster& cluster, const admin::Survey& survey, Duration interval) {
   const std::vector<double> bins(kBinsPerInterval);
   Forecast forecast{.window = {RoundDown(survey.taken, interval / kBinsPerInterval), interval,

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "host/slices.h"
 #include "insight/health.h"
 
 namespace neap::insight {
@@ -27,6 +28,12 @@ struct Past {
   std::vector<NodeName> missing_hosts;
 };
 
+struct Slices {
+  std::vector<host::ListedFamily> families;
+  std::vector<NodeName> missing_hosts;
+};
+
+Task<Slices> ListSlices(admin::Cluster& cluster, const admin::Survey& survey);
 Task<Forecast> LookAhead(admin::Cluster& cluster, const admin::Survey& survey, Duration interval);
 Task<Past> LookBack(admin::Cluster& cluster, const admin::Survey& survey, Duration interval);
 

@@ -1,6 +1,7 @@
 #include "model/parse.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <unordered_map>
@@ -32,6 +33,35 @@ Writes ReadWrites(Fields& fields) {
   return writes;
 }
 
+std::vector<GivenSlice> ReadSlices(Fields& fields) {
+  constexpr std::array kMost = {1.0 * UINT32_MAX, kMostBytes / 1e5, kMostIntervals, 2.0, 1.0};
+  std::vector<GivenSlice> slices;
+  for (const nlohmann::json& row : fields.List("slices")) {
+    std::array<double, kMost.size()> cells{};
+    bool sound = row.is_array() && row.size() >= 3 && row.size() <= cells.size();
+    for (std::size_t i = 0; sound && i < row.size(); ++i) {
+      cells[i] = row[i].is_number() ? row[i].get<double>() : -1;
+      sound = cells[i] >= 0 && cells[i] <= kMost[i];
+    }
+    if (!sound) {
+      fields.Reject("slices", "must list [number, bytes, age] or [number, bytes, age, pace, step]");
+      return {};
+    }
+    slices.push_back({static_cast<std::uint32_t>(cells[0]), static_cast<std::uint64_t>(cells[1]),
+                      cells[2], static_cast<GivenSlice::Pace>(static_cast<int>(cells[3])),
+                      cells[4]});
+  }
+  return slices;
+}
+
+void ReadSeeds(Fields& fields, schedule::Identity& identity) {
+  if (!fields.Has("seeds")) return;
+  const auto seeds = fields.List("seeds");
+  if (seeds.size() != 2 || !std::ranges::all_of(seeds, &nlohmann::json::is_number_unsigned))
+    return fields.Reject("seeds", "must list two whole numbers");
+  identity = {seeds[0], seeds[1]};
+}
+
 class Parser {
  public:
   explicit Parser(std::uint64_t seed) : random_(seed) {}
@@ -41,6 +71,8 @@ class Parser {
     top.Text("description", "");
     scenario_.interval = Scale(1s, top.Number("interval_s", {1, kLongestInterval}));
     scenario_.intervals = top.Count("intervals", {1, kMostIntervals});
+    if (top.Has("start_s"))
+      scenario_.start = Instant{} + Scale(1s, top.Number("start_s", {0, 1e11}));
     scenario_.slice_bytes = top.Size("slice_bytes", {1, kMostBytes}, kGiB);
     scenario_.charge_bursts = top.Flag("charge_bursts");
     Fields pool = top.Object("pool");
@@ -138,9 +170,14 @@ class Parser {
     if (added) scenario_.databases.push_back(NamedDatabase(entry->first));
     Family family{.db = entry->second,
                   .name = fields.Text("cf"),
-                  .bytes = fields.Size("bytes", {0, kMostBytes}),
-                  .age = fields.Number("age", kTime),
-                  .writes = ReadWrites(fields)};
+                  .writes = ReadWrites(fields),
+                  .slices = ReadSlices(fields)};
+    if (family.slices.empty()) {
+      family.bytes = fields.Size("bytes", {0, kMostBytes});
+      family.age = fields.Number("age", kTime);
+    }
+    for (const GivenSlice& slice : family.slices) family.bytes += slice.bytes;
+    ReadSeeds(fields, scenario_.databases[family.db].identity);
     if (!families_.emplace(std::pair(family.db, family.name), scenario_.families.size()).second) {
       fields.Reject("cf", fmt::format("'{}' of '{}' is listed twice", family.name, entry->first));
     }
@@ -269,6 +306,11 @@ class Parser {
       add(SetInterval{fields.Number("factor", kIntervalFactor)});
     } else if (kind == "burst") {
       add(ReadBurst(fields));
+    } else if (kind == "purge") {
+      const std::uint32_t db = ReadDatabase(fields);
+      for (auto each = families_.lower_bound({db, ""});
+           each != families_.end() && each->first.first == db; ++each)
+        add(Burst{.family = each->second, .erasure = true});
     } else if (kind == "clock_skew") {
       add(ClockSkew{ReadDatabase(fields), fields.Number("by", {-kMostIntervals, kMostIntervals})});
     } else if (kind == "migrate") {
@@ -280,7 +322,7 @@ class Parser {
     } else {
       fields.Reject(
           "kind", fmt::format("must be power_loss, pool_capacity, pool_pause, set_interval, burst, "
-                              "clock_skew, migrate, scattered_bursts or wave, not '{}'",
+                              "purge, clock_skew, migrate, scattered_bursts or wave, not '{}'",
                               kind));
     }
   }

@@ -161,7 +161,7 @@ class Director {
 }  // namespace
 
 Instant StartOf(const Scenario& scenario) {
-  return Instant{} + scenario.interval * kIntervalsBeforeStart;
+  return scenario.start.value_or(Instant{} + scenario.interval * kIntervalsBeforeStart);
 }
 
 Outcome Simulate(const Scenario& scenario, const Options& options) {

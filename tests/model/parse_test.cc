@@ -87,5 +87,22 @@ TEST(Parse, TheShortFormMakesTheFleetThatItDescribes) {
   EXPECT_NEAR(scenario.events.size(), 6000, 300);
 }
 
+TEST(Parse, TakesARealFamilysSlices) {
+  const auto parse = [](std::string_view slices) {
+    return ParseScenario(fmt::format(R"({{"interval_s": 60, "intervals": 1, "start_s": 1800000000,
+        "pool": {{"workers": 1, "headroom": 2}},
+        "families": [{{"db": "a", "cf": "b", "seeds": [5, 6], "slices": {}}}]}})",
+                                     slices),
+                         1);
+  };
+  const Scenario scenario = parse("[[0, 10, 0.5], [7, 20, 0.25, 2, 0.03]]").value();
+  EXPECT_EQ(scenario.FleetBytes(), 30);
+  EXPECT_EQ(scenario.families[0].slices[1].pace, GivenSlice::Pace::kDrifting);
+  EXPECT_EQ(scenario.databases[0].identity.copy_seed, 6);
+  EXPECT_EQ(scenario.start, Instant(1'800'000'000s));
+  for (const char* bad : {"[1]", "[[0, 10]]", "[[0, -1, 0]]", "[[0, 1, 0, 3, 0]]", "[[0, 1, {}]]"})
+    EXPECT_THAT(parse(bad).error().message, testing::HasSubstr("families[0].slices")) << bad;
+}
+
 }  // namespace
 }  // namespace neap::model

@@ -13,7 +13,7 @@ from pathlib import Path
 from tools.bench.cluster import Cluster, running_cluster
 from tools.bench.harness import BenchmarkError, Setting, progress
 from tools.bench.load import running_load, tenant_names
-from tools.drill.comparison import print_comparison, scenario_of
+from tools.drill.comparison import print_comparison, restarted_at
 
 PASSWORD = "drill"
 FAMILIES = ("a", "b", "c")
@@ -46,8 +46,8 @@ def sleep_until(moment: float) -> None:
 def send_wave(cluster: Cluster, tenants: list[str]) -> list[tuple[float, str]]:
     """An erasure displaces slices as a burst of writes does. Returns when each was asked for."""
     def purge(tenant: str) -> tuple[float, str]:
-        cluster.neap("db", "purge", tenant)
-        return time.time(), tenant
+        asked = json.loads(cluster.neap("db", "purge", tenant, "--json"))["requested"]
+        return float(asked), tenant
 
     with ThreadPoolExecutor(8) as threads:
         return list(threads.map(purge, tenants))
@@ -75,6 +75,8 @@ def drill(arguments: argparse.Namespace) -> None:
                 cluster.neap("pool", "set", "--office-hours", OFFICE_HOURS,
                              "--office-day", f"{day_s}s")
 
+            cluster.neap("forecast", "--scenario", out / "scenario.json")
+
             progress("killing every process, for longer than an interval")
             restarted = lose_power(cluster, 1.1 * interval_s)
             progress(f"running for {arguments.intervals} intervals")
@@ -91,15 +93,14 @@ def drill(arguments: argparse.Namespace) -> None:
             progress("reading everything back")
             load.take("read_back")
 
-        scenario = scenario_of(out / "rewrites.csv", restarted, rate, arguments.workers,
-                               interval_s, arguments.intervals)
-        known = {(family["db"], family["cf"]) for family in scenario["families"]}
-        scenario["charge_bursts"] = True
-        scenario["events"] = [
-            {"at": (at - restarted) / interval_s, "kind": "burst", "db": db, "cf": cf, "share": 1}
-            for at, db in bursts for cf in FAMILIES if (db, cf) in known]
-        if arguments.office_hours:
-            scenario["pool"]["office_hours"] = {"hours": OFFICE_HOURS, "day_s": day_s}
+        scenario = restarted_at(json.loads((out / "scenario.json").read_text()), restarted)
+        known = {family["db"] for family in scenario["families"]}
+        scenario["intervals"] = arguments.intervals
+        scenario["events"] = [{"at": (at - restarted) / interval_s, "kind": "purge", "db": db}
+                              for at, db in bursts if db in known]
+        # The merges that followed the load are over, so all of the pool is for rewrites.
+        scenario["pool"]["headroom"] = rate * arguments.workers * interval_s / sum(
+            size for family in scenario["families"] for _, size, *_ in family["slices"])
         (out / "scenario.json").write_text(json.dumps(scenario))
         simulated = json.loads(cluster.neap("simulate", out / "scenario.json", "--json"))
     (out / "measures.json").write_text(json.dumps({"real": real, "simulated": simulated}))

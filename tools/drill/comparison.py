@@ -34,6 +34,15 @@ def scenario_of(events: Path, restarted: float, rate: int, workers: int, interva
     }
 
 
+def restarted_at(scenario: dict[str, Any], restarted: float) -> dict[str, Any]:
+    """The fleet that `neap forecast --scenario` wrote, after standing still until then."""
+    down = (restarted - scenario["start_s"]) / scenario["interval_s"]
+    for family in scenario["families"]:
+        for row in family["slices"]:
+            row[2] += down
+    return scenario | {"start_s": restarted}
+
+
 def print_comparison(real: Measures, simulated: Measures, intervals: int) -> None:
     ideal = simulated["fleet_bytes"] / BINS
     print("            peak/ideal       bytes/fleet      waste            lateness")

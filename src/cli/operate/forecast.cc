@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
 #include "cli/operate/pool_load.h"
+#include "cli/operate/scenario.h"
 
 namespace neap::cli {
 namespace {
@@ -99,7 +100,11 @@ std::string AsText(const Forecast& forecast, const Health& health) {
   return Chart(forecast, Room(health)) + "\n" + table.Text();
 }
 
-Task<Result<Outcome>> Predict(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
+struct ForecastOptions : OperatingOptions {
+  std::string scenario;
+};
+
+Task<Result<Outcome>> Predict(admin::Cluster& cluster, const ForecastOptions& options) {
   const admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
   const Health health = insight::Assess(survey);
@@ -111,6 +116,11 @@ Task<Result<Outcome>> Predict(admin::Cluster& cluster, const OperatingOptions& /
   }
   if (!forecast.missing_hosts.empty()) {
     outcome.text += fmt::format("No answer came from {}.\n", SomeOf(forecast.missing_hosts));
+  }
+  if (!options.scenario.empty()) {
+    NEAP_CO_LET(const std::string said,
+                co_await WriteScenario(cluster, survey, Room(health), options.scenario));
+    outcome.text += said;
   }
   co_return outcome;
 }
@@ -135,8 +145,10 @@ Json ForecastJson(const Forecast& forecast, const Health& health) {
 }
 
 void AddForecastCommand(CLI::App& neap) {
-  AddOperation(neap, "forecast", "Show the coming interval's demand on the pool", Predict,
-               Needs::kNothing);
+  auto [command, options] = AddOperation(
+      neap, "forecast", "Show the coming interval's demand on the pool", Predict, Needs::kNothing);
+  command.add_option("--scenario", options.scenario, "Write the fleet for `neap simulate`")
+      ->type_name("FILE.json");
 }
 
 }  // namespace neap::cli
