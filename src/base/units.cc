@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <charconv>
 #include <cmath>
 #include <optional>
@@ -19,6 +20,8 @@ struct Unit {
 
 constexpr auto kMicroseconds = std::to_array<Unit>(
     {{"us", 1}, {"ms", 1e3}, {"s", 1e6}, {"m", 60e6}, {"h", 3600e6}, {"d", 86400e6}});
+// Read but not printed, since "7d" is the usual name of the usual interval.
+constexpr auto kWeeks = std::to_array<Unit>({{"w", 7 * 86400e6}});
 constexpr auto kBinaryBytes = std::to_array<Unit>({{"B", 1},
                                                    {"KiB", 0x1p10},
                                                    {"MiB", 0x1p20},
@@ -26,18 +29,26 @@ constexpr auto kBinaryBytes = std::to_array<Unit>({{"B", 1},
                                                    {"TiB", 0x1p40},
                                                    {"PiB", 0x1p50}});
 constexpr auto kDecimalBytes = std::to_array<Unit>(
-    {{"", 1}, {"kB", 1e3}, {"KB", 1e3}, {"MB", 1e6}, {"GB", 1e9}, {"TB", 1e12}, {"PB", 1e15}});
+    {{"", 1}, {"kB", 1e3}, {"MB", 1e6}, {"GB", 1e9}, {"TB", 1e12}, {"PB", 1e15}});
 
 // Leaves room to add and multiply a little in 63 bits.
 constexpr double kLargest = 0x1p59;
 
-std::optional<std::int64_t> Parse(std::string_view text, std::span<const Unit> units) {
+// "1M" could be a minute or a month, so only sizes may be in either case.
+enum class Case : bool { kExact, kAny };
+
+std::optional<std::int64_t> Parse(std::string_view text, std::span<const Unit> units,
+                                  Case letters = Case::kExact) {
   if (text == "0") return 0;
   double number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   std::string_view name(end, text.end());
   if (name.starts_with(' ')) name.remove_prefix(1);
-  const auto unit = std::ranges::find(units, name, &Unit::name);
+  const auto unit = std::ranges::find_if(units, [&](const Unit& each) {
+    const auto lower = [](unsigned char letter) { return std::tolower(letter); };
+    return letters == Case::kAny ? std::ranges::equal(each.name, name, {}, lower, lower)
+                                 : each.name == name;
+  });
   if (error != std::errc() || unit == units.end()) return std::nullopt;
   number *= unit->size;
   // Nothing may round to 0, which often means "no limit".
@@ -59,13 +70,14 @@ std::string Format(double amount, std::span<const Unit> units) {
 
 Result<Duration> ParseDuration(std::string_view text) {
   if (const auto count = Parse(text, kMicroseconds)) return Duration(*count);
+  if (const auto count = Parse(text, kWeeks)) return Duration(*count);
   return Fail(ErrorKind::kInvalid, "'{}' is not a duration such as 500ms, 20s, 20m, 12h or 7d",
               text);
 }
 
 Result<std::uint64_t> ParseSize(std::string_view text) {
-  if (const auto bytes = Parse(text, kBinaryBytes)) return *bytes;
-  if (const auto bytes = Parse(text, kDecimalBytes)) return *bytes;
+  if (const auto bytes = Parse(text, kBinaryBytes, Case::kAny)) return *bytes;
+  if (const auto bytes = Parse(text, kDecimalBytes, Case::kAny)) return *bytes;
   return Fail(ErrorKind::kInvalid, "'{}' is not a size such as 4096, 64KiB, 50MiB or 1GiB", text);
 }
 

@@ -66,11 +66,24 @@ void MoveLeadingFlagsLast(std::span<char*> words) {
   if (flags < words.size()) std::ranges::rotate(words, words.subspan(flags).begin());
 }
 
+// Names often come from a file, through xargs, and its lines may end in CRLF. No name holds a CR.
+void TrimNames(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_positional()) continue;
+    option->transform([](std::string word) {
+      if (word.ends_with('\r')) word.pop_back();
+      return word;
+    });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) TrimNames(*inner);
+}
+
 int Main(int argc, char** argv) {
   CLI::App neap("Replicated databases that purge deleted data on time, through one shared pool.",
                 "neap");
   neap.require_subcommand(1)->failure_message(DescribeMistake);
   AddCommands(neap);
+  TrimNames(neap);
   try {
     if (argc == 1) throw CLI::CallForHelp();
     MoveLeadingFlagsLast({argv + 1, argv + argc});
