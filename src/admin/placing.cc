@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "admin/waiting.h"
 #include "base/units.h"
@@ -44,12 +45,16 @@ Task<Result<>> CheckFits(Cluster& cluster, const Database& record, const NodeNam
                  FormatSize(view.primary()->bytes), record.name);
 }
 
-Task<Result<>> CheckRoomWithout(Cluster& cluster, NodeName host, std::vector<catalog::Node> hosts) {
-  std::vector<NodeName> leaving = {host};
-  bool repeat = false;
+Task<Result<>> CheckRoomWithout(Cluster& cluster, std::vector<NodeName> leaving,
+                                std::vector<catalog::Node> hosts) {
+  std::size_t fresh = leaving.size();
   for (const catalog::Node& node : hosts) {
-    if (node.draining && node.name != host) leaving.push_back(node.name);
-    repeat |= node.draining && node.name == host;
+    if (!node.draining) continue;
+    if (std::ranges::count(leaving, node.name) > 0) {
+      --fresh;
+    } else {
+      leaving.push_back(node.name);
+    }
   }
   const std::size_t left = hosts.size() - std::min(hosts.size(), leaving.size());
   const auto too_few = [&](std::string_view who, std::size_t needs) {
@@ -68,7 +73,7 @@ Task<Result<>> CheckRoomWithout(Cluster& cluster, NodeName host, std::vector<cat
   }
   // A cluster that is still being put together may lose a host that was added by mistake.
   const std::size_t replicas = cluster.directory().settings().replicas;
-  if (!repeat && left + 1 == replicas) co_return too_few("a new database", replicas);
+  if (left < replicas && left + fresh >= replicas) co_return too_few("a new database", replicas);
   co_return {};
 }
 
@@ -120,6 +125,16 @@ Task<Result<>> NoteWiped(Cluster& cluster, const NodeName& host) {
   });
 }
 
+// A host with no zone is as good as one with a zone of its own.
+std::size_t CountZones(Cluster& cluster, const std::vector<NodeName>& hosts) {
+  std::set<std::pair<std::string, NodeName>> zones;
+  for (const NodeName& name : hosts) {
+    const std::string zone = cluster.FindHost(name).value_or(catalog::Node{}).zone;
+    zones.emplace(zone, zone.empty() ? name : "");
+  }
+  return zones.size();
+}
+
 }  // namespace
 
 Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
@@ -145,16 +160,58 @@ Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName
 }
 
 Task<Result<>> Drain(Cluster& cluster, NodeName host) {
-  NEAP_CO_TRY(cluster.FindHost(host));
-  const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), host);
-  NEAP_CO_TRY(
-      co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
-  co_return co_await cluster.Persevere([&] { return CheckDrained(cluster, host); });
+  return DrainAll(cluster, {std::move(host)});
+}
+
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts) {
+  for (const NodeName& host : hosts) NEAP_CO_TRY(cluster.FindHost(host));
+  const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), hosts);
+  for (const NodeName& host : hosts) {
+    NEAP_CO_TRY(
+        co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
+  }
+  for (const NodeName& host : hosts)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckDrained(cluster, host); }));
+  co_return {};
 }
 
 Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
   NEAP_CO_TRY(cluster.FindHost(host));
   co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
+}
+
+Result<std::vector<NodeName>> HostsInZone(Cluster& cluster, std::string_view zone) {
+  std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  std::erase_if(hosts, [&](const NodeName& name) { return cluster.FindHost(name)->zone != zone; });
+  if (hosts.empty()) return Fail(ErrorKind::kNotFound, "no host is in a zone named '{}'", zone);
+  return hosts;
+}
+
+Task<Result<std::size_t>> CountSqueezed(Cluster& cluster, std::vector<NodeName> hosts) {
+  std::vector<NodeName> staying = cluster.Names(catalog::Role::kHost);
+  std::erase_if(staying, [&](const NodeName& name) {
+    return cluster.FindHost(name)->draining || std::ranges::count(hosts, name) > 0;
+  });
+  const std::size_t zones_left = CountZones(cluster, staying);
+  std::set<DbId> squeezed;
+  for (const NodeName& host : hosts) {
+    NEAP_CO_LET(const auto held,
+                co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(host); }));
+    for (const Database& database : held) {
+      // With too few hosts, the drain is refused anyway.
+      if (database.wanted.size() <= staying.size() &&
+          CountZones(cluster, database.wanted) > zones_left)
+        squeezed.insert(database.id);
+    }
+  }
+  co_return squeezed.size();
+}
+
+Task<Result<std::size_t>> CountDoubled(Cluster& cluster) {
+  NEAP_CO_LET(const auto all, co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
+  co_return std::ranges::count_if(all, [&](const Database& database) {
+    return CountZones(cluster, database.wanted) < database.wanted.size();
+  });
 }
 
 Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "admin/cluster.h"
 
@@ -13,7 +15,16 @@ Task<Result<catalog::Database>> MoveDatabase(Cluster& cluster, std::string name,
 // Returns when the host has no replica and, if it is up, no data. It takes none until Undrain.
 // Fails, changing nothing, if the other hosts are too few.
 Task<Result<>> Drain(Cluster& cluster, NodeName host);
+// The same for several. All are closed first, so that no replica moves twice.
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts);
 Task<Result<>> Undrain(Cluster& cluster, NodeName host);
+
+// Fails with kNotFound if there are none.
+[[nodiscard]] Result<std::vector<NodeName>> HostsInZone(Cluster& cluster, std::string_view zone);
+// How many databases would have to keep more copies in one zone than now, without these hosts.
+Task<Result<std::size_t>> CountSqueezed(Cluster& cluster, std::vector<NodeName> hosts);
+// How many have two copies in one zone.
+Task<Result<std::size_t>> CountDoubled(Cluster& cluster);
 
 // Fails with kNotFound unless some database's record names the host. A rebuilt catalog may know of
 // one in no other way.

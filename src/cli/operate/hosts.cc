@@ -71,6 +71,7 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& /*op
 
 struct HostOptions : OperatingOptions {
   NodeName name;
+  std::string zone;  // Instead of a name.
   bool yes = false;
   bool wiped = false;
 };
@@ -79,14 +80,41 @@ Outcome Now(const NodeName& name, const std::string& state, std::string_view adv
   return {{{"name", name}, {"state", state}}, fmt::format("{} is {}. {}\n", name, state, advice)};
 }
 
+Result<std::vector<NodeName>> Chosen(admin::Cluster& cluster, const HostOptions& options) {
+  if (!options.zone.empty()) return admin::HostsInZone(cluster, options.zone);
+  if (options.name.empty()) return Fail(ErrorKind::kInvalid, "name a host, or give --zone");
+  return std::vector{options.name};
+}
+
+// As a clause for Confirm. Empty if the other zones are enough.
+Task<Result<std::string>> Squeeze(admin::Cluster& cluster, std::vector<NodeName> hosts) {
+  NEAP_CO_LET(const std::size_t squeezed, co_await admin::CountSqueezed(cluster, hosts));
+  if (squeezed == 0) co_return "";
+  co_return fmt::format("put two copies of {} in one zone, since too few zones are left",
+                        Count(squeezed, "database"));
+}
+
 Task<Result<Outcome>> Drain(admin::Cluster& cluster, const HostOptions& options) {
-  NEAP_CO_TRY(co_await admin::Drain(cluster, options.name));
-  co_return Now(options.name, "drained", "It takes no replicas until `neap host undrain`.");
+  NEAP_CO_LET(const std::vector<NodeName> hosts, Chosen(cluster, options));
+  NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, hosts));
+  if (!squeeze.empty()) NEAP_CO_TRY(Confirm(squeeze, options.yes));
+  NEAP_CO_TRY(co_await admin::DrainAll(cluster, hosts));
+  Outcome outcome = Now(options.name + options.zone, "drained",
+                        "It takes no replicas until `neap host undrain`.");
+  // Hosts that are full or down can bring that about too.
+  NEAP_CO_LET(const std::size_t doubled, co_await admin::CountDoubled(cluster));
+  outcome.json["two_copies_in_one_zone"] = doubled;
+  if (doubled > 0) {
+    outcome.text += fmt::format("One zone has two copies of {}: see `neap doctor`.\n",
+                                Count(doubled, "database"));
+  }
+  co_return outcome;
 }
 
 Task<Result<Outcome>> Undrain(admin::Cluster& cluster, const HostOptions& options) {
-  NEAP_CO_TRY(co_await admin::Undrain(cluster, options.name));
-  co_return Now(options.name, "open", "It will be given its share of replicas.");
+  NEAP_CO_LET(const std::vector<NodeName> hosts, Chosen(cluster, options));
+  for (const NodeName& host : hosts) NEAP_CO_TRY(co_await admin::Undrain(cluster, host));
+  co_return Now(options.name + options.zone, "open", "It will be given its share of replicas.");
 }
 
 Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options) {
@@ -99,6 +127,10 @@ Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options
   } else if (cluster.FindHost(name)) {
     action +=
         " while it is down. Purges will not wait for it, so you must wipe or destroy its disk";
+  }
+  if (cluster.FindHost(name)) {
+    NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, {name}));
+    if (!squeeze.empty()) action += ". That will " + squeeze;
   }
   if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await admin::CheckHeldAny(cluster, name));
   NEAP_CO_TRY(Confirm(action, options.yes));
@@ -122,8 +154,13 @@ Declared<HostOptions> AddForHost(CLI::App& group, const std::string& name,
 void AddHostCommands(CLI::App& neap) {
   CLI::App& host = AddGroup(neap, "host", "List, drain and remove hosts");
   AddOperation(host, "list", "List the hosts and their load", List, Needs::kNothing);
-  AddForHost(host, "drain", "Move every replica off a host, and keep new ones away", Drain);
-  AddForHost(host, "undrain", "Let a drained host take replicas again", Undrain);
+  for (auto [command, options] :
+       {AddForHost(host, "drain", "Move every replica off a host, and keep new ones away", Drain),
+        AddForHost(host, "undrain", "Let a drained host take replicas again", Undrain)}) {
+    command.add_option("--zone", options.zone, "All of this zone's hosts")
+        ->type_name("ZONE")
+        ->excludes(command.get_option("HOST")->required(false));
+  }
   auto remove = AddForHost(
       host, "remove", "Drain a host and take it out of the cluster; or take out a worker", Remove);
   remove.command.add_flag(
