@@ -13,8 +13,6 @@ namespace {
 
 using catalog::Database;
 
-constexpr std::size_t kMostFamilies = 64;
-
 Result<> CheckNames(std::string_view what, const std::vector<std::string>& names) {
   if (names.empty()) return Fail(ErrorKind::kInvalid, "name at least one {}", what);
   std::set<std::string_view> seen;

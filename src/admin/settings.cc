@@ -1,5 +1,7 @@
 #include "admin/settings.h"
 
+#include <algorithm>
+
 #include "admin/office_hours.h"
 #include "admin/waiting.h"
 #include "base/units.h"
@@ -12,6 +14,69 @@ constexpr Duration kShortestInterval = 1s;
 constexpr Duration kLongestInterval = std::chrono::days(3650);
 constexpr std::uint64_t kLargestSlice = 64 * kGiB;
 constexpr std::size_t kLongestPassword = 512;
+constexpr Duration kLongestTtl = std::chrono::years(100);
+constexpr std::size_t kChangesAtOnce = 32;
+
+bool Has(const std::vector<std::string>& families, const std::string& name) {
+  return std::ranges::count(families, name) > 0;
+}
+
+Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record) {
+  engine::Settings& settings = record.settings;
+  for (const std::string& name : change.add_families) {
+    if (Has(settings.families, name)) continue;
+    if (settings.families.size() == kMostFamilies) {
+      return Fail(ErrorKind::kInvalid, "a database may have at most {} column families",
+                  kMostFamilies);
+    }
+    settings.families.push_back(name);
+    ++settings.added_families;
+  }
+  if (!change.default_ttl && !change.max_ttl) return {};
+  if (change.family && !Has(settings.families, *change.family)) {
+    return Fail(ErrorKind::kNotFound, "'{}' has no column family named '{}'", record.name,
+                *change.family);
+  }
+  settings.retention.resize(settings.families.size());
+  for (std::size_t i = 0; i < settings.families.size(); ++i) {
+    if (change.family.value_or(settings.families[i]) != settings.families[i]) continue;
+    auto& [default_ttl, max_ttl] = settings.retention[i];
+    default_ttl = change.default_ttl.value_or(default_ttl);
+    max_ttl = change.max_ttl.value_or(max_ttl);
+    if (max_ttl == 0s || default_ttl <= max_ttl) continue;
+    return Fail(ErrorKind::kInvalid, "the default TTL of '{}', {}, would be over its longest, {}",
+                settings.families[i], FormatDuration(default_ttl), FormatDuration(max_ttl));
+  }
+  return {};
+}
+
+Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& record) {
+  NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster, record.id));
+  if (!view.serving() || view.engine() == nullptr)
+    co_return NotYet("'{}' has its new families, but {}", record.name, view.WhyNotServing());
+  const std::string& last = record.settings.families.back();
+  if (std::ranges::count(view.engine()->families, last, &engine::FamilyReport::name) > 0)
+    co_return {};
+  co_return NotYet("'{}' has yet to open '{}'", record.name, last);
+}
+
+Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const DatabaseChange& change) {
+  const Instant now = cluster.runtime().WallTime();
+  NEAP_CO_LET(catalog::Database changed,
+              co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
+                NEAP_TRY(StillThere(record));
+                if (change.password) {
+                  catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
+                }
+                if (change.unpin) record.pinned = false;
+                NEAP_TRY(ChangeFamilies(change, record));
+                return Apply(change.settings, record.settings);
+              }));
+  co_await AwaitHeard(cluster, changed);
+  if (!change.add_families.empty())
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
+  co_return changed;
+}
 
 }  // namespace
 
@@ -50,25 +115,58 @@ Result<Password> MakePassword(const std::optional<std::string>& chosen, Random& 
   return Password{.hash = catalog::HashPassword(*chosen, catalog::kRoundsIfChosen, random)};
 }
 
+Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
+  engine::Settings unused;
+  NEAP_TRY(Apply(change.settings, unused));
+  if (const std::optional<Duration> interval = change.settings.interval)
+    NEAP_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval, "a database"));
+  for (const std::string& name : change.add_families)
+    NEAP_TRY(catalog::CheckName("column family", name));
+  const bool ttl = change.default_ttl || change.max_ttl;
+  if (change.family && !ttl)
+    return Fail(ErrorKind::kInvalid, "--family needs --default-ttl or --max-ttl");
+  if (std::max(change.default_ttl, change.max_ttl) > kLongestTtl)
+    return Fail(ErrorKind::kInvalid, "a TTL may be at most {}", FormatDuration(kLongestTtl));
+  if ((ttl || !change.add_families.empty()) && cluster.runtime().format() < Format::kV2) {
+    return Fail(ErrorKind::kInvalid,
+                "families can be added, or given a TTL, once `neap upgrade --finish` has run");
+  }
+  return {};
+}
+
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change) {
   NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
-  if (const std::optional<Duration> interval = change.settings.interval; interval > 0s) {
-    NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval,
-                              fmt::format("'{}'", found.name)));
+  NEAP_CO_TRY(CheckChange(cluster, change));
+  co_return co_await Change(cluster, found.id, change);
+}
+
+Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
+  NEAP_CO_TRY(CheckChange(cluster, change));
+  NEAP_CO_LET(auto records, co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
+  ChangedAll all;
+  std::erase_if(records, [&](const catalog::Database& record) {
+    const bool lacks = !record.dropped && change.family &&
+                       !Has(record.settings.families, *change.family) &&
+                       !Has(change.add_families, *change.family);
+    if (lacks) all.lacking.push_back(record.name);
+    return record.dropped || lacks;
+  });
+  if (records.empty() && !all.lacking.empty()) {
+    co_return Fail(ErrorKind::kNotFound, "no database has a column family named '{}'",
+                   *change.family);
   }
-  const Instant now = cluster.runtime().WallTime();
-  NEAP_CO_LET(catalog::Database changed,
-              co_await cluster.Update(found.id, [&](catalog::Database& record) -> Result<> {
-                NEAP_TRY(StillThere(record));
-                if (change.password) {
-                  catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
-                }
-                if (change.unpin) record.pinned = false;
-                return Apply(change.settings, record.settings);
-              }));
-  co_await AwaitHeard(cluster, changed);
-  co_return changed;
+  NEAP_CO_TRY(
+      co_await ForEach(records.size(), kChangesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+        const Result<catalog::Database> changed = co_await Change(cluster, records[i].id, change);
+        if (changed) {
+          cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
+        } else if (changed.error().kind != ErrorKind::kNotFound) {  // It was dropped meanwhile.
+          all.failed.emplace(records[i].name, changed.error());
+        }
+        co_return {};
+      }));
+  co_return all;
 }
 
 }  // namespace neap::admin

@@ -1,14 +1,17 @@
 // admin/settings.h: changing a database's settings and password.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "admin/cluster.h"
 
 namespace neap::admin {
 
 inline constexpr std::uint64_t kSmallestSlice = 4 * kKiB;
+inline constexpr std::size_t kMostFamilies = 64;
 
 // What is absent stays as it is.
 struct SettingsChange {
@@ -38,10 +41,27 @@ struct DatabaseChange {
   std::optional<catalog::PasswordHash> password;
   Duration overlap{};  // For which the old password still works.
   bool unpin = false;
+  std::vector<std::string> add_families;  // One that it has already is left as it is.
+  // For this family, or else for all that it has. Zero is none.
+  std::optional<std::string> family;
+  std::optional<Duration> default_ttl;
+  std::optional<Duration> max_ttl;
 };
 
-// Returns once the hosts that can be reached have heard.
+// Fails if the change could suit no database.
+[[nodiscard]] Result<> CheckChange(Cluster& cluster, const DatabaseChange& change);
+
+// Returns once the hosts that can be reached have heard, and any new families serve.
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change);
+
+struct ChangedAll {
+  std::size_t changed = 0;
+  std::vector<std::string> lacking;     // Databases without `change.family`.
+  std::map<std::string, Error> failed;  // By name.
+};
+
+// One that fails does not stop the others, and it can be repeated.
+Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change);
 
 }  // namespace neap::admin

@@ -328,7 +328,16 @@ KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
 
 void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
   NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
-  Add(family, entry);
+  Add(family, Retained(family, entry));
+}
+
+table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) const {
+  const Settings& settings = context_.settings;
+  if (!settings.retention.empty()) {
+    entry.expiry =
+        settings.RetentionOf(settings.FamilyName(family)).Bound(entry.expiry, ToExpiry(now_));
+  }
+  return entry;
 }
 
 Task<> Attempt::PutGradually(FamilyIndex family, table::Entry entry,

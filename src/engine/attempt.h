@@ -33,6 +33,7 @@ class Attempt final : public Transaction {
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
   [[nodiscard]] Meter& meter() const override { return meter_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
+  [[nodiscard]] std::size_t all_families() const override { return tree_.families(); }
   [[nodiscard]] FamilyIndex hidden_family() const override {
     return context_.settings.hidden_family();
   }
@@ -79,6 +80,8 @@ class Attempt final : public Transaction {
     std::uint32_t hash;
   };
 
+  // With the expiry that its family allows.
+  [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry) const;
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
   // Its own writes so far.

@@ -234,7 +234,7 @@ EngineReport Engine::Report() const {
   for (FamilyIndex index = 0; index < parts_->tree.families(); ++index) {
     if (index == context.settings.hidden_family() && parts_->tree.slices(index).empty() &&
         parts_->tree.top(index).empty())
-      break;
+      continue;
     const std::string name(context.settings.FamilyName(index));
     FamilyReport family{name, schedule::Phase(context.settings.identity, name)};
     const schedule::Steering steering = SteeringOf(context, index);
@@ -268,6 +268,9 @@ EngineReport Engine::Report() const {
     }
     report.families.push_back(std::move(family));
   }
+  // The others are then in SELECT's order.
+  const auto hidden = std::ranges::find(report.families, kHiddenFamilyName, &FamilyReport::name);
+  if (hidden != report.families.end()) std::rotate(hidden, hidden + 1, report.families.end());
   report.dead_bytes = parts_->dead_space.dead_bytes();
   parts_->agenda.Describe(report);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();

@@ -27,6 +27,7 @@ class Glance final : public Transaction {
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] Meter& meter() const override { return allowance_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
+  [[nodiscard]] std::size_t all_families() const override { return tree_.families(); }
   [[nodiscard]] FamilyIndex hidden_family() const override {
     return context_.settings.hidden_family();
   }

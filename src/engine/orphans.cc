@@ -113,7 +113,7 @@ Task<Result<Expiry>> Orphans::EndOf(Transaction& transaction, CollectionId id) c
   NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
   if (!first) co_return Expiry::min();
   NEAP_CO_LET(const Owner owner, Decode<Owner>(first->bytes));
-  if (owner.family >= context_.settings.hidden_family()) {
+  if (owner.family == transaction.hidden_family() || owner.family >= transaction.all_families()) {
     co_return Fail(ErrorKind::kDamaged, "a collection's members name no family of the database");
   }
   NEAP_CO_LET(const auto value, co_await transaction.Get(owner.family, owner.key));

@@ -91,8 +91,15 @@ class Transaction {
   [[nodiscard]] virtual Meter& meter() const { return Meter::Unlimited(); }
   // Typed values and the hidden family may be written only from format 2 on.
   [[nodiscard]] virtual Format format() const = 0;
-  // It comes after the tenant's own.
+  // It comes after the tenant's first families, and before those that were added.
   [[nodiscard]] virtual FamilyIndex hidden_family() const = 0;
+  [[nodiscard]] virtual std::size_t all_families() const { return hidden_family() + 1; }
+  // The family that SELECT gives this number. One that was just added may not have arrived here.
+  [[nodiscard]] Result<FamilyIndex> Selected(FamilyIndex number) const {
+    if (number < hidden_family()) return number;
+    if (number < all_families() - 1) return static_cast<FamilyIndex>(number + 1);
+    return Fail(ErrorKind::kUnavailable, "column family {} is not ready yet", number);
+  }
   // A random number.
   virtual std::uint64_t Draw() = 0;
 

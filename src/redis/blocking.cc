@@ -64,7 +64,7 @@ Task<Result<>> AwaitChange(Call& call) {
   NEAP_CO_LET(Blocked seen, Decode<Blocked>(Bytes(nullptr, call.args[1])));
   if (!call.meter.Take(2 * call.args[1].size())) co_return Meter::Starved();
   engine::Vigil& vigil = seen.vigil;
-  if (vigil.family > call.transaction.hidden_family() || seen.digests.size() != vigil.keys.size()) {
+  if (vigil.family >= call.transaction.all_families() || seen.digests.size() != vigil.keys.size()) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
   }
   for (std::size_t i = 0; i < vigil.keys.size(); ++i) {

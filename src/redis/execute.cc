@@ -18,10 +18,12 @@ constexpr std::size_t kSlackBytes = kKiB;
 Failure Malformed() { return Fail(ErrorKind::kInvalid, "a forwarded batch is malformed"); }
 
 Task<Result<>> Mark(Call& call) {
+  const FamilyIndex number =
+      call.family < call.transaction.hidden_family() ? call.family : call.family - 1;
   for (const std::string_view key : call.args.subspan(1)) {
     NEAP_CO_LET(const auto value, co_await call.Get(key));
     call.footer.watched.push_back(
-        {call.family, std::string(key), call.transaction.Watch(call.family, key), Digest(value)});
+        {number, std::string(key), call.transaction.Watch(call.family, key), Digest(value)});
     if (!call.meter.Take(2 * (sizeof(WatchedKey) + key.size()))) co_return Meter::Starved();
   }
   call.reply.Ok();
@@ -36,7 +38,8 @@ Task<Result<>> KnownReply(Call& call) {
 // The digest sees a key that expired, or was there and went with a range.
 Task<Result<bool>> AnyChanged(const std::vector<WatchedKey>& watched,
                               engine::Transaction& transaction) {
-  for (const auto& [family, key, mark, digest] : watched) {
+  for (const auto& [number, key, mark, digest] : watched) {
+    NEAP_CO_LET(const FamilyIndex family, transaction.Selected(number));
     const std::optional<bool> written = transaction.WrittenSince(family, key, mark);
     if (!written) Rare<"redis: EXEC aborts because a watched key's past is forgotten">();
     if (written.value_or(true)) co_return true;
@@ -62,15 +65,14 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
 Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps, Call& call) {
   Meter& meter = call.meter;
   Meter::Loan arguments(meter);
-  const FamilyIndex families = call.transaction.hidden_family();
   call.may_wait = header.may_wait;
   call.reply_limit = call.reply.position() + std::min(header.room_bytes, kMaxMessageBytes);
   for (Step step; !steps.rest().empty();) {
     if (meter.MustRest()) co_await meter.Rest();
     steps.Get(step);
     const DataCommand* command = steps.failed() ? nullptr : Validate(step, batch);
-    if (command == nullptr || step.family >= families) co_return Malformed();
-    call.family = step.family;
+    if (command == nullptr) co_return Malformed();
+    NEAP_CO_LET(call.family, call.transaction.Selected(step.family));
     call.Begin(step.args);
     call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
     meter.Spend(kStepCost);

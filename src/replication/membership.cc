@@ -19,7 +19,8 @@ Membership::Membership(Context& context, Store& store, Followers& followers, Lea
       store_(store),
       followers_(followers),
       leader_(leader),
-      lease_over_(lease_over) {
+      lease_over_(lease_over),
+      families_(store.record().settings.all_families()) {
   scope_.Spawn(Run());
 }
 
@@ -63,6 +64,8 @@ Task<> Membership::Step() {
     co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
   } else if (Heir() && leader_.FinishJobs() && leader_.Lighten()) {
     co_await (turn ? HandOver() : AwaitTurn());
+  } else if (!Heir() && families_ != record.settings.all_families() && !Blocked()) {
+    co_await (turn ? Reopen() : AwaitTurn());
   } else {
     turn.reset();
     if (LastCopyIsIncomplete()) ExcuseLostFiles();
@@ -238,17 +241,33 @@ Task<> Membership::HandOver() {
     quiet = co_await leader_.Pause();
   }
   if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
-    catalog::Database next = store_.record();
-    ++next.config.epoch;
-    next.config.primary = *heir;
     Rare<"replication: a primary handed over">();
     ++context_.counters.handovers;
-    // Serving on is safe: to the heir, that is no different from deposing a live primary.
-    io::Timer resume(context_.runtime);
-    resume.Set(kLongestPause, [this] { leader_.Resume(); });
-    co_await Propose(std::move(next));
+    co_await PassTo(*heir);
   }
-  // Had it applied, this task would have ended with the primary.
+  co_await ServeOn();
+}
+
+// A family that was added comes into use with a new epoch. That makes a new engine, and gives each
+// backup the record before any write to the family.
+Task<> Membership::Reopen() {
+  if (!co_await CatalogAnswers()) co_return;
+  if (co_await leader_.Pause()) co_await PassTo(context_.self);
+  co_await ServeOn();
+}
+
+Task<> Membership::PassTo(NodeName heir) {
+  catalog::Database next = store_.record();
+  ++next.config.epoch;
+  next.config.primary = std::move(heir);
+  // Serving on is safe: to the heir, that is no different from deposing a live primary.
+  io::Timer resume(context_.runtime);
+  resume.Set(kLongestPause, [this] { leader_.Resume(); });
+  co_await Propose(std::move(next));
+}
+
+// Had the change applied, this task would have ended with the primary.
+Task<> Membership::ServeOn() {
   leader_.Resume();
   co_await io::WaitAtMost(context_.runtime, kCatalogPause, changed_);
 }

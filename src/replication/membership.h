@@ -59,6 +59,9 @@ class Membership {
   Task<> Enlist();
   Task<> ChangeInSync(std::vector<NodeName> in_sync);
   Task<> HandOver();
+  Task<> Reopen();
+  Task<> PassTo(NodeName heir);
+  Task<> ServeOn();
   Task<bool> CatalogAnswers();
   Task<bool> Sounded(NodeName heir);
   Task<> Propose(catalog::Database next);
@@ -74,6 +77,7 @@ class Membership {
   Followers& followers_;
   Leader& leader_;
   const Uptime& lease_over_;
+  const std::size_t families_;  // That this epoch's engine has.
 
   // Required but not yet in sync, each with the last entry that was logged without it.
   std::map<NodeName, LogIndex> joining_;

@@ -8,6 +8,7 @@
 #include "admin/survivor.h"
 #include "admin/verify.h"
 #include "cli/commands.h"
+#include "cli/operate/insight_output.h"
 #include "cli/operate/operating.h"
 #include "cli/operate/pool_load.h"
 #include "cli/operate/receipt.h"
@@ -84,8 +85,39 @@ struct SetOptions : NamedOptions {
   admin::DatabaseChange change;
   std::optional<std::string> password;
   bool generate_password = false;
+  bool all = false;
   bool yes = false;
 };
+
+// What the operator should know of a change that has been made.
+std::string Remark(const admin::DatabaseChange& change) {
+  if (std::max(change.default_ttl, change.max_ttl) <= 0s) return "";
+  return "TTLs apply to keys as they are written. Those that are stored keep their expiry.\n";
+}
+
+Task<Result<Outcome>> SetAll(admin::Cluster& cluster, const SetOptions& options) {
+  const admin::DatabaseChange& change = options.change;
+  NEAP_CO_TRY(admin::CheckChange(cluster, change));
+  NEAP_CO_LET(const std::string cost,
+              co_await WeighChange(cluster, std::nullopt, change.settings, options.yes));
+  NEAP_CO_LET(const admin::ChangedAll all, co_await admin::ChangeAllDatabases(cluster, change));
+  Outcome outcome{
+      {{"changed", all.changed}, {"lacking", all.lacking}, {"failed", Json::object()}},
+      fmt::format("Changed {}.\n{}{}", Count(all.changed, "database"), cost, Remark(change))};
+  if (!all.lacking.empty()) {
+    outcome.text +=
+        fmt::format("Left out {}, for want of that column family.\n", SomeOf(all.lacking));
+  }
+  for (const auto& [name, error] : all.failed) {
+    outcome.json["failed"][name] = error.message;
+    outcome.text += fmt::format("{}: {}\n", name, error.message);
+  }
+  if (!all.failed.empty()) {
+    outcome.result = Fail(ErrorKind::kUnavailable, "{} failed. It is safe to run this again",
+                          Count(all.failed.size(), "database"));
+  }
+  co_return outcome;
+}
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   admin::DatabaseChange change = options.change;
@@ -95,16 +127,20 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
     change.password = password.hash;
   } else if (change.overlap > 0s) {
     co_return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
-  } else if (change.settings == admin::SettingsChange{} && !change.unpin) {
+  } else if (change.settings == admin::SettingsChange{} && !change.unpin &&
+             change.add_families.empty() && !change.family && !change.default_ttl &&
+             !change.max_ttl) {
     co_return Fail(ErrorKind::kInvalid,
                    "name something to set. `neap db set --help` lists the flags");
   }
+  if (options.all) co_return co_await SetAll(cluster, options);
+  if (options.name.empty()) co_return Fail(ErrorKind::kInvalid, "name a database, or give --all");
   NEAP_CO_LET(const std::string cost,
               co_await WeighChange(cluster, options.name, change.settings, options.yes));
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
   NEAP_CO_LET(Outcome outcome,
               co_await Done(cluster, std::move(record), fmt::format("Changed {}.", options.name)));
-  outcome.text += cost;
+  outcome.text += cost + Remark(change);
   if (options.generate_password) {
     outcome.json["password"] = password.generated;
     outcome.text += fmt::format("Its password is now {}\n", password.generated);
@@ -117,8 +153,24 @@ void AddSet(CLI::App& db) {
       AddNamed(db, "set", "Change a database's settings or password while it runs", Set);
   AddSettingsFlags(command, options.change.settings);
   CLI::Option* password = command.add_option("--password", options.password, "A new password");
-  command.add_flag("--generate-password", options.generate_password, "A new, generated password")
-      ->excludes(password);
+  CLI::Option* generate =
+      command
+          .add_flag("--generate-password", options.generate_password, "A new, generated password")
+          ->excludes(password);
+  command.add_flag("--all", options.all, "Every database, instead of one")
+      ->excludes(command.get_option("NAME")->required(false), password, generate);
+  AddList(command, "--add-family", options.change.add_families,
+          "New column families, after the others")
+      ->allow_extra_args(false)
+      ->type_name("A,B");
+  AddDuration(command, "--default-ttl", options.change.default_ttl,
+              "For keys that are written without a TTL; 0 for none");
+  AddDuration(command, "--max-ttl", options.change.max_ttl,
+              "A key that is written lives no longer; 0 for no limit");
+  command
+      .add_option("--family", options.change.family,
+                  "The one that those TTLs are for; otherwise all")
+      ->type_name("NAME");
   AddDuration(command, "--overlap", options.change.overlap,
               "How long the old password keeps working")
       ->default_str("0s");

@@ -67,7 +67,15 @@ std::string FamiliesText(const DatabaseView& view) {
     }
     table.Add(std::move(row));
   }
-  return table.Text();
+  std::string text = table.Text();
+  for (const std::string& family : view.record.settings.families) {
+    const auto [default_ttl, max_ttl] = view.record.settings.RetentionOf(family);
+    if (default_ttl > 0s)
+      text += fmt::format("{} has a default TTL of {}.\n", family, FormatDuration(default_ttl));
+    if (max_ttl > 0s)
+      text += fmt::format("{} has a longest TTL of {}.\n", family, FormatDuration(max_ttl));
+  }
+  return text;
 }
 
 std::string HoldersText(const DatabaseView& view) {
@@ -148,12 +156,15 @@ Json DatabaseJson(const DatabaseView& view) {
     const auto if_known = [&](std::uint64_t value) {
       return view.engine() != nullptr ? Json(value) : Json();
     };
+    const engine::Retention retention = settings.RetentionOf(family.name);
     json["families"].push_back({{"name", family.name},
                                 {"phase", family.phase},
                                 {"bytes", if_known(family.bytes)},
                                 {"slices", if_known(family.slices)},
                                 {"runs", if_known(family.runs)},
-                                {"next_rewrite", TimeJson(family.next_rewrite)}});
+                                {"next_rewrite", TimeJson(family.next_rewrite)},
+                                {"default_ttl_s", ToSeconds(retention.default_ttl)},
+                                {"max_ttl_s", ToSeconds(retention.max_ttl)}});
   }
   const purge::Account account = view.Account();
   if (Json& families = json["families"]; families.size() > settings.families.size()) {
