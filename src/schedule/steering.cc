@@ -43,7 +43,7 @@ double Phase(const Identity& identity, std::string_view family) {
 }
 
 SliceState FirstSlice(Instant oldest_write) {
-  return {.purged_through = oldest_write, .loaded = oldest_write};
+  return {.purged_through = oldest_write, .born = oldest_write, .loaded = oldest_write};
 }
 
 std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
@@ -99,7 +99,9 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   const double room = std::clamp(cycles, 0.0, 1.0);
   if (slice.drifts != 0)
     return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
-  if (room > kNewFraction && IsNew(slice, slice.purged_through)) return kNewFraction;
+  // Version 0.1 stored no birth. Its slices keep their triggers, or many would have missed them.
+  if (room > kNewFraction && IsNew(slice, slice.purged_through) && slice.born >= slice.loaded)
+    return kNewFraction;
   const Duration to_phase = end - Gap(slice, end) - time_.In(database_.resumed);
   if (const auto lot = ByLot(database_.catch_ups, time_, to_phase, SlicePhase(slice))) return *lot;
   return room * (room < 1 ? kFirstFraction : kUsualFraction);

@@ -120,6 +120,29 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
     assert phases == [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
 
 
+def test_no_rewrite_moves_in_an_upgrade(old_cluster):
+    cluster = old_cluster
+    cluster.neap("db", "create", *TENANTS, "--families", "a,b,c,d", "--password", PASSWORD)
+    for name in TENANTS:
+        for family in range(4):
+            with redis.Redis(*split_address(cluster.clients[0]), db=family, username=name,
+                             password=PASSWORD, socket_timeout=60) as client:
+                client.set("key", "value")
+        cluster.neap("db", "purge", name, "--wait")
+
+    def schedule():
+        return [(family["phase"], family["next_rewrite"])
+                for name in TENANTS for family in cluster.neap("db", "show", name)["families"]]
+
+    before = schedule()
+    assert all(next_rewrite for _, next_rewrite in before)
+    for node in (*WORKERS, *HOSTS):
+        restart(cluster, node, cluster.program)
+    cluster.neap("upgrade", "--finish")
+    settle(cluster)
+    assert schedule() == before
+
+
 def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):
     assert shared_cluster.json("upgrade") == {
         "format": 2, "newest_format": 2, "finished": True, "waiting_for": []}

@@ -240,6 +240,12 @@ TEST(Steering, SlicesThatWereStoredBeforeAdviceKeepTheirPlaces) {
   EXPECT_LT(Peak(triggers, 20), 1.05);
 }
 
+TEST(Steering, SoDoThoseOfAFamilyThatWasNewThen) {
+  Family family(1);
+  family.slices[0] = {.purged_through = kStart, .loaded = kStart};
+  EXPECT_NEAR(NextFraction(family), 0.6, 1e-6);
+}
+
 TEST(Replay, APauseIsMadeUpOldestFirstAndLeavesNoTrace) {
   Family family = Converged(10'000);
   family.now += N(0.3);
