@@ -11,6 +11,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Steering rules](steering-rules.md) | How much of the gap to close, and what to do after an outage | A new fleet's waste is under 2% by its fourth interval |
 | [Mass bursts](mass-bursts.md) | Spread out slices that a burst rewrote together | A pool of 3.75 times the average for that case, from 6.31 |
 | [Advice](advice.md) | Let a worker's reply set the fraction, and call a catch-up forward | Under half the pool for waves of writes, and a quarter of the time to catch up on a large one |
+| [Waves](waves.md) | Queue a wave backwards from its deadline, and send a herd only as far home as flatness needs | Two waves fit a smaller pool, and a real wave is flat again in five intervals, all within 2% waste |
 | [Slow returns](slow-returns.md) | How a fleet that comes back slowly catches up | The drill's peak fell from 2.56 to 1.83 |
 | [Choosing a worker](choosing-workers.md) | Look further while it pays, and leave a worker that crawls | With half of the pool idle, no job in the test waits a second, where 15% did |
 | [The pool's load](pool-load.md) | Book all of its work twice, and cut slices to suit slow workers | The stated load is within about 1% at worst, where it was out by half |

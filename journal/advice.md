@@ -10,7 +10,7 @@ times the load, and a pool that closed by day needed many times its night's load
 
 - **A booking calendar.** Each slice names a window, and a worker names a time in it. It takes twice the messages, and lets workers plan.
 - **A first advised rule.** A worker's reply sets the fraction, from its savings and the size of the crowd. An idle one calls work forward.
-- **The shipped rule,** which starts from that one.
+- **A second advised rule,** which starts from that one, and is "shipped" below. [Waves](waves.md) has what changed in it afterwards.
 
 "Try a booking calendar and a first advised rule in the simulator" (c35da07) has the first two, and the next commit removes them.
 Each figure is the worst of seeds 501 to 510, on the fleet of [the manual](../docs/scheduler.md#figures). Tuning used seeds 1 to 10. All but
