@@ -27,6 +27,8 @@ constexpr double kNewFraction = 0.97;
 constexpr std::uint8_t kFlattened = 3;
 // In intervals: a slice that aims this near its phase has a place worth going back to.
 constexpr double kNear = 0.05;
+// The pool's clock rounds, so a slice that asks at its phase may seem to have just missed it.
+constexpr Duration kRounding = 100us;
 
 // New slices are a load, and not steady growth, if enough of a family is born within this share of
 // an interval.
@@ -174,7 +176,7 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
   } else if (inputs.size() == 1 && (by_phase || before.drifts != 0)) {
     // It is part of a herd, or of a catch-up in the order of phases, which part of the way back
     // would fold onto itself.
-    after.credit = Gap(after, now);
+    after.credit = Gap(after, now + kRounding) - kRounding;
   } else if (inputs.size() == 1 &&
              (!Missed(before) || Gap(before, Aim(before)) < Scale(time_.cycle(), kNear))) {
     after.credit = now - Aim(before);

@@ -250,6 +250,16 @@ TEST(Simulation, APoolThatClosesForTenHoursADayNeedsUnderTwiceTheLoad) {
   EXPECT_LT(MeanWasteFrom(outcome, 5), 0.01);
 }
 
+TEST(Simulation, OfficeHoursAddNoRewritesToACatchUp) {
+  Scenario scenario = SmallFleet(1, 1.5);
+  scenario.interval = std::chrono::days(7);
+  scenario.headroom = 3.6;
+  scenario.advice.silent = 1;
+  scenario.clock = schedule::PoolClock::For(*schedule::ParseOfficeHours("08:00-18:00")).value();
+  // Those that missed their phases by under 0.43 come round again.
+  EXPECT_NEAR(Simulate(scenario, {}).rewrites / 40'000.0, 1.43, 0.03);
+}
+
 Scenario RandomMix(Random& random) {
   Scenario scenario{.interval = random.Between(1s, 200h),
                     .intervals = 14,
