@@ -13,20 +13,26 @@ namespace {
 // The waste that a worker may cause in each interval. It saves what it doesn't spend, up to a
 // point. With half of that saved, a displaced slice closes this share of its gap.
 constexpr double kBudget = 0.0178;
-constexpr double kMostSavings = 0.013;
+constexpr double kMostSavings = 0.012;
 constexpr double kFromSavings = 0.4;
 constexpr double kLeastFraction = 0.02;
 
-// Rewrites beyond this multiple of the usual rate are a crowd. A pool of that size can do its first
-// part within the lateness that is allowed. The rest queues backwards from the deadline, at the
-// usual rate, which the pool has to spare.
+// Rewrites beyond this multiple of the usual rate are a crowd. The pool can do its first part
+// within the lateness that is allowed. The rest queues backwards from the deadline, at the rate
+// that such a pool has to spare.
 constexpr double kEvenRate = 2;
 constexpr double kDoneLate = 0.04;
-// That may overdraw the savings. In debt a worker earns less, so that any five intervals of waves
-// stay under 2%. A crowd of over half the fleet gets its room whatever it costs.
-constexpr double kDeepestDebt = 0.037;
-constexpr double kBudgetInDebt = 0.0102;
+constexpr double kSpareRate = 1.03;
+// That may overdraw the savings, by enough for two waves, and a debt is not repaid while a wave is
+// recent. A crowd of over half the fleet gets its room whatever it costs.
+constexpr double kDeepestDebt = 0.057;
+constexpr double kRecentWave = 0.1;
 constexpr double kHugeCrowd = 0.5;
+// Near that limit, this much of a crowd closes this share of its gap: what waves that keep coming
+// can have within 2% waste. Workers reach the limit at different moments, so it begins before it.
+constexpr double kNearLimit = 0.8;
+constexpr double kCrowdInDebt = 0.36;
+constexpr double kFractionInDebt = 0.15;
 
 // Bursts have stopped when less than this was displaced lately, as far as a worker that has watched
 // long enough can tell. A herd then goes just so far toward its phases that it adds no more than
@@ -83,19 +89,23 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
   usual = std::lerp(displaced, usual, std::exp(-elapsed / kHerdMemory));
   herd = std::max(herd * std::exp(-elapsed / kHerdMemory), displaced - usual);
   crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
-  savings = std::min(savings + (savings < 0 ? kBudgetInDebt : kBudget) * elapsed, kMostSavings);
+  if (savings >= 0 || displaced < kRecentWave)
+    savings = std::min(savings + kBudget * elapsed, kMostSavings);
 }
 
 Advice Adviser::Ledger::Advise() const {
   const double saved = Share(2 * savings / kMostSavings);
   const bool affordable = savings > -kDeepestDebt || crowd > kHugeCrowd;
+  const bool rationed =
+      savings < -kNearLimit * kDeepestDebt && crowd > kDoneLate && crowd < kCrowdInDebt;
   const bool calm = displaced < std::max(kCalm, kCalmAfterHerd * herd) && watched > kWatchedEnough;
   const double even = herd / (herd + kLeftOfHerd * Share(1 - herd / kWholeHerd) + 1e-9);
-  return {.after_burst = std::max(kLeastFraction, kFromSavings * saved),
-          .room = affordable ? Share(crowd - kDoneLate) : 0,
-          .adrift = 0,
-          .flatten = calm ? even : 0,
-          .home = calm && herd < kHerdPaidFor && saved == 1};
+  return {
+      .after_burst = rationed ? kFractionInDebt : std::max(kLeastFraction, kFromSavings * saved),
+      .room = affordable ? Share((crowd - kDoneLate) / kSpareRate) : 0,
+      .adrift = 0,
+      .flatten = calm ? even : 0,
+      .home = calm && herd < kHerdPaidFor && saved == 1};
 }
 
 Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {

@@ -58,7 +58,7 @@ TEST(Adviser, MakesRoomForAWaveButNotForTheSameBurstsOneByOne) {
   EXPECT_NEAR(worker.Wave(0.1).room, 0.16, 0.01);
 }
 
-TEST(Adviser, WavesThatKeepComingGetOnlyWhatItEarns) {
+TEST(Adviser, WavesThatKeepComingAreRationed) {
   Worker worker;
   worker.Run(5);
   for (int wave = 0; wave < 3; ++wave) {
@@ -70,7 +70,7 @@ TEST(Adviser, WavesThatKeepComingGetOnlyWhatItEarns) {
     worker.Wave(0.4);
     worker.Run(1.5);
   }
-  EXPECT_LT(worker.waste / 15, 0.015);
+  EXPECT_LT(worker.waste / 15, 0.02);
 }
 
 TEST(Adviser, CallsItCalmOnlyAfterWatchingForAFewIntervals) {
