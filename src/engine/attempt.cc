@@ -346,7 +346,8 @@ Task<> Attempt::PutGradually(FamilyIndex family, table::Entry entry,
   NEAP_CHECK(family < tree_.families());
   NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && value_bytes <= kMaxValueBytes);
   if (!Pay(entry.key.size()) || !meter_.Take(value_bytes)) co_return;
-  co_await AppendWriteGradually(writes_, family, entry, pieces, meter_.breather());
+  co_await AppendWriteGradually(writes_, family, Retained(family, entry), pieces,
+                                meter_.breather());
   NoteWritten(family, entry.key);
 }
 

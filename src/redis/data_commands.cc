@@ -23,8 +23,9 @@ std::span<const DataCommand> Aliases(const CommandTable<DataCommand>& first) {
 }  // namespace
 
 std::optional<FamilyIndex> Call::FamilyNumbered(std::int64_t number) const {
-  if (number < 0 || number >= transaction.hidden_family()) return std::nullopt;
-  return number;
+  if (number < 0 || std::cmp_greater_equal(number, transaction.all_families() - 1))
+    return std::nullopt;
+  return transaction.Selected(static_cast<FamilyIndex>(number)).value();
 }
 
 Result<FamilyIndex> Call::ToFamily(std::string_view number) const {

@@ -51,6 +51,8 @@ def test_a_family_is_added_under_writes_and_outlives_restarts(cluster):
     added = fill(events, 200, prefix="event")
     assert events.dbsize() == 200 and cluster.redis("acme", family=2).dbsize() == 0
     events.hset("table", mapping=members)
+    assert first.set("moved", 1) and first.move("moved", 2)
+    assert cluster.redis("acme", family=2).get("moved") == b"1"
     with events.pipeline() as block:
         block.watch("watched")
         cluster.redis("acme", family=1).set("watched", 1)
