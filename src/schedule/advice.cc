@@ -13,7 +13,7 @@ namespace {
 // The waste that a worker may cause in each interval. It saves what it doesn't spend, up to a
 // point. With half of that saved, a displaced slice closes this share of its gap.
 constexpr double kBudget = 0.0178;
-constexpr double kMostSavings = 0.012;
+constexpr double kMostSavings = 0.013;
 constexpr double kFromSavings = 0.4;
 constexpr double kLeastFraction = 0.02;
 
@@ -23,9 +23,9 @@ constexpr double kLeastFraction = 0.02;
 constexpr double kEvenRate = 2;
 constexpr double kDoneLate = 0.04;
 constexpr double kSpareRate = 1.03;
-// That may overdraw the savings, by enough for two waves, and a debt is not repaid while a wave is
-// recent. A crowd of over half the fleet gets its room whatever it costs.
-constexpr double kDeepestDebt = 0.057;
+// That may overdraw the savings, by enough for two waves, and a large debt is not repaid while a
+// wave is recent. A crowd of over half the fleet gets its room whatever it costs.
+constexpr double kDeepestDebt = 0.056;
 constexpr double kRecentWave = 0.1;
 constexpr double kHugeCrowd = 0.5;
 // Near that limit, this much of a crowd closes this share of its gap: what waves that keep coming
@@ -89,7 +89,7 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
   usual = std::lerp(displaced, usual, std::exp(-elapsed / kHerdMemory));
   herd = std::max(herd * std::exp(-elapsed / kHerdMemory), displaced - usual);
   crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
-  if (savings >= 0 || displaced < kRecentWave)
+  if (savings > -kMostSavings || displaced < kRecentWave)
     savings = std::min(savings + kBudget * elapsed, kMostSavings);
 }
 
