@@ -18,8 +18,8 @@ namespace neap::log {
 class Log {
  public:
   struct Options {
-    // The segments hold about this much at most, which bounds the time that Open takes. On a disk
-    // that is small or nearly full they hold less.
+    // The segments hold this much at most, which bounds the time that Open takes. Commits slow down
+    // rather than pass it, unless rounds are failing. A small or nearly full disk lowers it.
     std::uint64_t max_bytes = 2 * std::uint64_t{kGiB};
   };
 

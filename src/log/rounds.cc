@@ -33,6 +33,8 @@ constexpr Duration kReviewEvery = 1s;
 // second. Each comes sooner if the log fills.
 constexpr Duration kAskingTime = 10s;
 constexpr double kPressureToCopy = 2;
+// By then commits are being held back, which is kinder to a busy disk than copying is.
+constexpr double kFilledToCopy = 1.5;
 // Of the limit: what may be left after a flush, and be copied rather than flushed in turn.
 constexpr std::uint64_t kCopiedShare = 128;
 constexpr Duration kFlushPoll = 20ms;
@@ -64,15 +66,24 @@ void Rounds::ShortenKeep(Duration keep_at_most) {
   if (data_since_) KeepAtMost(*data_since_, keep_at_most);
 }
 
+std::uint64_t Rounds::CeilingBytes() const {
+  const std::uint64_t disk_bytes = context_.errands.space().measured().total_bytes;
+  return disk_bytes == 0 ? max_bytes_ : std::min(max_bytes_, disk_bytes / kMostDiskShare);
+}
+
 std::uint64_t Rounds::LimitBytes() const {
   const std::uint64_t disk_bytes = context_.errands.space().measured().total_bytes;
   if (disk_bytes == 0) return max_bytes_;
   const std::uint64_t least = std::min(kLeastLimitBytes, disk_bytes / kLeastDiskShare);
-  return std::min({max_bytes_, disk_bytes / kMostDiskShare, std::max(room_bytes_, least)});
+  return std::min(CeilingBytes(), std::max(room_bytes_, least));
 }
 
 void Rounds::OnGrowth() {
-  const SegmentWriter& segments = context_.segments;
+  SegmentWriter& segments = context_.segments;
+  // Holding commits back would gain nothing while rounds fail.
+  segments.SetLimit(outcome() ? std::optional(std::max(CeilingBytes(), kLeastLimitBytes))
+                              : std::nullopt);
+  if (segments.fullness() > SegmentWriter::kCrowdedShare) checkpoints_.Hurry();
   if (segments.weight() >= LimitBytes() / 2 || segments.count() >= kMostSegments) WantRoom();
   if (segments.weight() > kTrickleBytes && !review_.pending()) {
     review_.Set(kReviewEvery, [this] { Review(); });
@@ -150,7 +161,7 @@ Task<Result<>> Rounds::RunOne() {
     co_return {};
   };
   attempts_.End(co_await advance());
-  if (!round_) OnGrowth();
+  OnGrowth();
   co_return attempts_.outcome();
 }
 
@@ -224,15 +235,17 @@ void Rounds::AskForFlushes(std::map<DbId, Awaited>& awaited, std::size_t of_all)
   }
 }
 
-// How far what has been logged since the round began goes towards needing the next. Never zero.
+// From just over 0 as the round begins, to 1 when the log is crowded and the round should be over.
 double Rounds::Filled() const {
-  return 2 * static_cast<double>(context_.segments.WeightAfter(round_->boundary) + 1) /
-         static_cast<double>(LimitBytes() + 1);
+  const SegmentWriter& segments = context_.segments;
+  const double since = static_cast<double>(segments.WeightAfter(round_->boundary) + 1) /
+                       static_cast<double>(LimitBytes() + 1);
+  return std::max(since, segments.fullness() - 0.5) / (SegmentWriter::kCrowdedShare - 0.5);
 }
 
-// From 0 as the round begins, to kPressureToCopy when the log is at its limit or time is up.
+// From 0 as the round begins, to kPressureToCopy when the log is near its limit or time is up.
 double Rounds::Pressure() const {
-  return std::max(kPressureToCopy * Filled(),
+  return std::max(kPressureToCopy * Filled() / kFilledToCopy,
                   ToSeconds(context_.runtime.Now() - round_->began) / ToSeconds(kAskingTime));
 }
 

@@ -52,6 +52,8 @@ class Rounds {
     bool asked = false;
   };
 
+  // The first is what the disk's size allows, and the second what its free space does.
+  [[nodiscard]] std::uint64_t CeilingBytes() const;
   [[nodiscard]] std::uint64_t LimitBytes() const;
   void WantRoom();
 

@@ -15,7 +15,16 @@ constexpr std::uint64_t kLeastSegmentBytes = 32 * kKiB;
 constexpr std::uint64_t kMostZeroedBytes = 8 * kMiB;
 constexpr std::uint64_t kMostSegmentBytes = 32 * kMiB;
 constexpr std::uint64_t kMostDiskShare = 256;
+constexpr std::uint64_t kMostLimitShare = 64;
 constexpr std::uint64_t kGrowth = 4;
+
+// A crowded log takes records at the rate that would fill it in this time, so it only nears its
+// limit. That leaves a sixteenth for records on their way, and for zeros that are written ahead.
+constexpr Duration kTimeToFill = 2s;
+constexpr double kFullShare = 15.0 / 16;
+constexpr Duration kLongestHold = 1s;
+// A timer is not worth setting for less.
+constexpr Duration kShortestHold = 1ms;
 
 // Segments do without zeros from the first mean size of a batch, until it falls below the second.
 constexpr double kLargeBatchBytes = 32 * kKiB;
@@ -45,7 +54,11 @@ Task<Result<>> SegmentWriter::Start(FoundSegments found,
     weight_ += size_bytes;
   }
   weight_ += found.records * kRecordWeight;
-  NEAP_CO_TRY(co_await MakeSpare(kLeastSegmentBytes));
+  for (bool warned = false;; co_await io::Sleep(runtime_, kFullDiskPause)) {
+    const Result<> made = co_await MakeSpare(kLeastSegmentBytes);
+    if (made) break;
+    if (!co_await WaitsForRoom(made.error(), kLeastSegmentBytes, warned)) co_return made;
+  }
   current_ = std::move(spare_);
   if (const std::optional<Batch>& last = found.last_batch) {
     // A failed sync can leave bytes that reads return but no later sync saves. So write them anew.
@@ -108,6 +121,10 @@ Task<> SegmentWriter::Commit() {
       co_await queued_.Wait();
       co_await io::EndOfTurn(runtime_);  // Lets the rest of this turn's records join the batch.
     }
+    while (held_until_ - runtime_.Now() > kShortestHold && fullness() > kCrowdedShare) {
+      Rare<"log: a commit was held back">();
+      co_await io::WaitAtMost(runtime_, held_until_ - runtime_.Now(), freed_);
+    }
     // The tasks that this wakes run only once the next write is under way.
     const Result<> committed = co_await CommitNext();
     progress_.NotifyAll();
@@ -133,20 +150,35 @@ Task<Result<>> SegmentWriter::CommitNext() {
     const Result<> written =
         co_await next.segment->file->WriteAndSync(next.offset, bytes, io::Lane::kCommit);
     if (written) break;
-    if (!co_await DiskIsFull(bytes.size())) co_return written;
-    Rare<"log: a commit waited for room">();
-    if (!std::exchange(warned, true))
-      spdlog::error("{}; waiting for room", written.error().message);
+    if (!co_await WaitsForRoom(written.error(), bytes.size(), warned)) co_return written;
   }
   sync_times_.Add(runtime_.Now() - began);
+  held_until_ = std::clamp(held_until_, began, runtime_.Now()) + HoldAfter(bytes.size());
   committing_since_.reset();
   durable_ = last_lsn;
   co_return {};
 }
 
-Task<bool> SegmentWriter::DiskIsFull(std::size_t wanted_bytes) {
+double SegmentWriter::fullness() const {
+  if (!limit_bytes_) return 0;
+  return static_cast<double>(weight() + unfreed_bytes_) / static_cast<double>(*limit_bytes_);
+}
+
+Duration SegmentWriter::HoldAfter(std::size_t batch_bytes) const {
+  if (!limit_bytes_ || fullness() <= kCrowdedShare) return {};
+  const double left_bytes = (kFullShare - fullness()) * static_cast<double>(*limit_bytes_);
+  const double share = static_cast<double>(batch_bytes) / std::max(left_bytes, 1.0);
+  return std::min(Scale(kTimeToFill, share), kLongestHold);
+}
+
+Task<bool> SegmentWriter::WaitsForRoom(Error error, std::size_t wanted_bytes, bool& warned) {
   const Result<io::DiskSpace> space = co_await disk_.Space();
-  co_return errands_.space().low() || (space && space->free_bytes < wanted_bytes + kFullSlackBytes);
+  if (!errands_.space().low() && !(space && space->free_bytes < wanted_bytes + kFullSlackBytes)) {
+    co_return false;
+  }
+  Rare<"log: a commit waited for room">();
+  if (!std::exchange(warned, true)) spdlog::error("{}; waiting for room", error.message);
+  co_return true;
 }
 
 Duration SegmentWriter::stalled_for() const {
@@ -174,6 +206,8 @@ Task<Result<>> SegmentWriter::Disown(Boundary boundary) {
   const Semaphore::Permit permit = co_await changing_span_.Acquire();
   NEAP_CO_TRY(co_await span_.Publish({boundary.segment, span().last_segment, boundary.lsn}));
   disowned_weight_ = boundary.weight;
+  unfreed_bytes_ = 0;
+  for (std::size_t i = 0; i < CountBefore(boundary); ++i) unfreed_bytes_ += on_disk_[i].size_bytes;
   co_return {};
 }
 
@@ -191,6 +225,8 @@ Task<Result<>> SegmentWriter::FreeOldest(Duration within) {
                             ? shredder.Remove(path, oldest.size_bytes, within)
                             : files::RemoveIfThere(disk_, path)));
   on_disk_.pop_front();
+  unfreed_bytes_ -= oldest.size_bytes;
+  freed_.NotifyAll();
   co_return {};
 }
 
@@ -223,6 +259,7 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes, Duration withi
     if (const io::DiskSpace& disk = errands_.space().measured(); disk.total_bytes > 0) {
       size_bytes = std::min({size_bytes, disk.total_bytes / kMostDiskShare, disk.free_bytes / 8});
     }
+    if (limit_bytes_) size_bytes = std::min(size_bytes, *limit_bytes_ / kMostLimitShare);
     const bool zeroed = batch_bytes_ < kLargeBatchBytes || errands_.space().low();
     auto segment = std::make_shared<Segment>(
         Segment{.number = span().last_segment + 1,

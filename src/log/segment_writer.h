@@ -61,6 +61,12 @@ class SegmentWriter {
     return weight_ - boundary.weight;
   }
 
+  // Of the limit. From here on commits are held back, the more the nearer the limit is.
+  static constexpr double kCrowdedShare = 0.75;
+  void SetLimit(std::optional<std::uint64_t> limit_bytes) { limit_bytes_ = limit_bytes; }
+  // The share of the limit that is taken, by segments that are being freed too.
+  [[nodiscard]] double fullness() const;
+
   [[nodiscard]] Lsn durable() const { return durable_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
   // Notified when durable() or failure() changes.
@@ -95,7 +101,9 @@ class SegmentWriter {
   void MoveOn();
   Task<> Commit();
   Task<Result<>> CommitNext();
-  Task<bool> DiskIsFull(std::size_t wanted_bytes);
+  [[nodiscard]] Duration HoldAfter(std::size_t batch_bytes) const;
+  // Whether a write failed for want of room, and so should be tried again.
+  Task<bool> WaitsForRoom(Error error, std::size_t wanted_bytes, bool& warned);
 
   Task<> KeepSpare();
   Task<Result<>> MakeSpare(std::uint64_t size_bytes, Duration within = {});
@@ -112,12 +120,16 @@ class SegmentWriter {
   std::optional<Uptime> committing_since_;
   SyncTimes sync_times_;
   double batch_bytes_ = 0;  // A running mean.
+  std::optional<std::uint64_t> limit_bytes_;
+  Uptime held_until_;
   Signal queued_;
+  Signal freed_;
   Signal progress_;
 
   // Since Open, with what it found.
   std::uint64_t weight_ = 0;
   std::uint64_t disowned_weight_ = 0;
+  std::uint64_t unfreed_bytes_ = 0;  // Of the segments that are disowned.
   std::uint64_t unrolled_bytes_ = 0;
 
   Semaphore changing_span_{1};

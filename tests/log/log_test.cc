@@ -112,6 +112,37 @@ TEST(Log, StaysWithinItsSize) {
   }
 }
 
+// The worst case: nothing is ever flushed, and all that a round does is slow.
+TEST(Log, AFloodIsSlowedBeforeTheSegmentsPassTheirLimit) {
+  constexpr std::uint64_t kLimitBytes = 8 * kMiB;
+  LoggedHost host(1, {.max_bytes = kLimitBytes});
+  ASSERT_TRUE(host.Open());
+  host.disk.conditions().latency = {2ms, 5ms};
+  for (std::uint64_t i = 0; i < 1000; ++i) {
+    const DbId db{1 + (i % 20)};
+    if (host.records[db].size() > 10) host.records[db].pop_back();
+    host.Commit(db, std::string(64 * kKiB, 'x'));
+    std::uint64_t bytes = 0;
+    for (const std::string& path : host.disk.Paths()) {
+      if (path.starts_with(kLogFolder)) bytes += host.disk.Contents(path).size();
+    }
+    ASSERT_LE(bytes, kLimitBytes) << "after record " << i;
+  }
+  EXPECT_LT(host.world.elapsed(), 1min);
+}
+
+TEST(Log, CommitsAreNotSlowedForRoomThatCannotBeMade) {
+  LoggedHost host(1, {.max_bytes = kMiB});
+  ASSERT_TRUE(host.Open());
+  host.disk.conditions().failing_paths = kCheckpointFolder;
+  host.disk.conditions().write_error_chance = 1;
+  for (int i = 0; i < 20; ++i) host.Commit(kA, std::string(64 * kKiB, 'x'));
+  ASSERT_TRUE(host.world.RunUntil([&] { return !host.log->freeing(); }, 1s));
+  const Duration before = host.world.elapsed();
+  for (int i = 0; i < 20; ++i) host.Commit(kA, std::string(64 * kKiB, 'x'));
+  EXPECT_LT(host.world.elapsed() - before, 1s);
+}
+
 TEST_F(LogTest, ErasingLeavesNothingAndTheDatabaseCanStartAgain) {
   host.Commit(kA, "checkpointed");
   ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
@@ -361,6 +392,22 @@ TEST_F(LogTest, ACommitWaitsForRoom) {
   host.world.Run(host.log->WaitDurable(lsn));
   ASSERT_TRUE(host.Reboot());
   EXPECT_EQ(host.records[kA].size(), 1);
+}
+
+TEST_F(LogTest, SoDoesAStart) {
+  host.Commit(kA, "kept");
+  host.machine.Kill();
+  host.disk.conditions().capacity_bytes = host.disk.UsedBytes();
+  host.Start();
+  Promise<Result<>> opened;
+  Scope scope;
+  scope.Spawn(Fulfil(host.log->Open(), opened));
+  host.world.RunFor(10s);
+  ASSERT_FALSE(scope.empty());
+
+  host.disk.conditions().capacity_bytes = kGiB;
+  ASSERT_TRUE(host.world.Run(opened.Get()));
+  EXPECT_THAT(host.records[kA], ElementsAre("kept"));
 }
 
 }  // namespace
