@@ -88,6 +88,7 @@ Task<Result<>> Host::Enlist() {
 }
 
 Task<Result<>> Host::Serve() {
+  co_await room_keeper_.MakeRoomToStart();
   NEAP_CO_TRY(co_await replicas_.Open());
   NEAP_CO_TRY(co_await folder_.Adopt(StoredRecords()));
   co_await probation_.Begin();

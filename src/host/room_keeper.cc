@@ -21,6 +21,9 @@ void RoomKeeper::Start() {
   context_.files.errands().space().Watch(
       {[this] { return context_.memory_bytes; }, [this] { return LargestSliceBytes(); }},
       [this] { OnChanged(); });
+  // Opening the log may have found that out, with nobody to tell.
+  if (context_.files.errands().space().low()) OnChanged();
+  scope_.Spawn(ballast_.Keep([this] { return context_.load.bytes + context_.memory_bytes; }));
 }
 
 bool RoomKeeper::NearlyFull() const {
@@ -76,6 +79,7 @@ void RoomKeeper::OnChanged() {
   replication::Condition condition = context_.condition;
   condition.disk_low = space.low();
   replicas_.SetCondition(condition);
+  ballast_.Review();
   if (space.low() && flushing_.empty()) flushing_.Spawn(FlushWhileLow());
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "control/messages.h"
+#include "host/ballast.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -13,7 +14,9 @@ class RoomKeeper {
   explicit RoomKeeper(replication::Replicas& replicas)
       : replicas_(replicas), context_(replicas.context()) {}
 
-  // Once the replicas are open.
+  // Before the replicas are opened.
+  Task<> MakeRoomToStart() { return ballast_.MakeRoomToStart(); }
+  // Once they are open.
   void Start();
 
   // Whether the host should be given no more replicas.
@@ -29,7 +32,9 @@ class RoomKeeper {
   replication::Context& context_;
   std::uint64_t largest_slice_bytes_ = 0;
   std::optional<std::uint64_t> surveyed_bytes_;  // Of all files, when that was found.
+  Ballast ballast_{context_.runtime, context_.files.errands()};
   Scope flushing_;
+  Scope scope_;
 };
 
 }  // namespace neap::host

@@ -324,7 +324,7 @@ TEST(Files, AStartThatFailsRemovesNoFile) {
   machine.Kill();
   const std::vector<std::string> before = machine.disk().Search("kept-");
   ASSERT_THAT(before, testing::Contains(HasSubstr("files/")));
-  machine.disk().conditions().capacity_bytes = 0;
+  machine.disk().conditions().write_error_chance = 1;
   Host& host = machine.Start<Host>(machine.runtime(), machine.disk(), machine.network(),
                                    machine.consensus(), Options{.self = {.name = "host-1"}});
   ASSERT_FALSE(cluster.world().Run(host.Run()));

@@ -93,6 +93,32 @@ TEST_F(FullDisk, AFullHostStartsAndPurges) {
   EXPECT_EQ(cluster_.InSync().size(), 3);
 }
 
+// Another program has taken every byte, and the reserve with them.
+class NoFreeBytes : public FullDisk, public testing::WithParamInterface<bool> {};
+
+TEST_P(NoFreeBytes, HostsTakeDeletesAndReclaimThem) {
+  constexpr std::size_t kKeys = 400;
+  for (std::size_t key = 0; key < kKeys; ++key) ASSERT_TRUE(Insist(key, 10s));
+  cluster_.replica(0).primary()->FlushSoon();
+  cluster_.world().RunFor(30s);
+  for (std::size_t host = 0; host < 3; ++host) {
+    sim::Disk& disk = cluster_.machine(host).disk();
+    disk.conditions().capacity_bytes = disk.UsedBytes();
+    if (GetParam()) Restart(host, disk.UsedBytes());
+  }
+  cluster_.world().RunFor(2s);
+  ASSERT_TRUE(cluster_.Settle());
+  EXPECT_THAT(Set(kKeys), HasSubstr("short of disk space"));
+  for (std::size_t key = 0; key < kKeys; ++key) {
+    if (key % 40 != 0) ASSERT_EQ(cluster_.Do(0, {"DEL", Key(key)}), "1");
+  }
+  ASSERT_TRUE(Insist(kKeys, 30s));
+  ExpectKeys(0, kKeys + 1, 40);
+  EXPECT_EQ(cluster_.InSync().size(), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarted, NoFreeBytes, testing::Bool());
+
 TEST_F(FullDisk, ABulkLoadMakesNoHostExit) {
   constexpr std::size_t kLoaders = 16;
   std::vector<Task<bool>> loaders;
