@@ -178,9 +178,15 @@ Task<> Driver::Reopen(Connection& connection) {
 void Driver::SendRandom(Connection& connection, const Traffic& traffic, Uptime due) {
   // Close to Zipf's law: the n-th hottest key is drawn in proportion to 1 / n.
   const std::uint64_t keys = connection.stripe().keys;
-  const auto rank = static_cast<std::uint64_t>(std::pow(keys + 1, random_.Fraction()));
-  const bool writes = random_.Chance(traffic.write_share);
-  connection.Send(writes ? Operation::kSet : Operation::kGet, rank * kScatter % keys, due);
+  const auto rank = traffic.uniform
+                        ? random_.Below(keys)
+                        : static_cast<std::uint64_t>(std::pow(keys + 1, random_.Fraction()));
+  Operation operation = Operation::kGet;
+  if (const double draw = random_.Fraction(); draw < traffic.write_share) {
+    const bool deletes = draw < traffic.write_share * traffic.delete_share;
+    operation = deletes ? Operation::kDelete : Operation::kSet;
+  }
+  connection.Send(operation, rank * kScatter % keys, due);
 }
 
 }  // namespace neap::load

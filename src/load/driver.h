@@ -16,6 +16,8 @@ struct Traffic {
   // With none, each connection sends `pipeline` requests, waits for the answers, and repeats.
   double rate = 0;
   std::size_t pipeline = 1;
+  double delete_share = 0;  // Of the writes.
+  bool uniform = false;     // Every key is as likely as any other.
 };
 
 // It does one thing at a time. The server must start with none of the fleet's keys.
@@ -37,7 +39,7 @@ class Driver {
 
   Task<Result<>> Disconnect();
 
-  // Reads and overwrites keys, a few of them very often.
+  // Reads and overwrites keys, by default a few of them very often.
   Task<> Run(Traffic traffic);
   // Makes Run send nothing more. It returns once what was sent has been answered.
   void Stop() { end_ = context_.runtime.Now(); }

@@ -23,6 +23,7 @@ from .metrics_fleet import METRICS_FLEET_CASES
 from .metrics_retention import metrics_retention
 from .metrics_sizes import METRICS_SIZE_CASES
 from .neighbours import NEIGHBOUR_CASES
+from .overwrites import OVERWRITE_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .shared_log import LOG_CASES
@@ -45,6 +46,7 @@ CASES: dict[str, Case] = {
     **LATENCY_CASES,
     "idle-purge": idle_purge,
     **LARGE_TENANT_CASES,
+    **OVERWRITE_CASES,
     **LOG_CASES,
     **METRICS_FLEET_CASES,
     **METRICS_SIZE_CASES,

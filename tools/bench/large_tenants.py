@@ -18,6 +18,7 @@ from .growth import memory_mib, require
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 from .load import PASSWORD, Load, load_on
 from .peers import built
+from .usage import file_sizes
 
 TENANT = "tenant-0"
 MIB = 1 << 20
@@ -77,13 +78,9 @@ def one_tenant(setting: Setting, *flags: object) -> Iterator[Cluster]:
         yield cluster
 
 
-def file_sizes(cluster: Cluster) -> list[int]:
+def run_sizes(cluster: Cluster) -> list[int]:
     """Of one host's run files, whole or not."""
-    sizes = []
-    for path in (Path(cluster.nodes("host")[0]["dir"]) / "files").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            sizes.append(path.stat().st_size)
-    return sizes
+    return file_sizes(Path(cluster.nodes("host")[0]["dir"]), "files/*")
 
 
 def slice_count(cluster: Cluster) -> int:
@@ -91,9 +88,9 @@ def slice_count(cluster: Cluster) -> int:
 
 
 def at_rest(cluster: Cluster) -> bool:
-    before = sum(file_sizes(cluster))
+    before = sum(run_sizes(cluster))
     time.sleep(1)
-    return sum(file_sizes(cluster)) == before
+    return sum(run_sizes(cluster)) == before
 
 
 def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
@@ -120,7 +117,7 @@ def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, 
 
 def flat_out(load: Load, seconds: float, meanwhile: Callable[[], None]) -> Figures:
     """Overwrites keys at random."""
-    load.begin("run", seconds=seconds, write_share=1, pipeline=16)
+    load.begin("run", seconds=seconds, write_share=1, pipeline=16, uniform=True)
     for _ in range(int(seconds)):
         time.sleep(1)
         meanwhile()
@@ -135,7 +132,7 @@ def scattered(setting: Setting) -> Figures:
         with sliced(setting, 3_000_000_000, slices) as (cluster, load):
             files = [0]
             speed = flat_out(load, setting.window_s / 3,
-                             lambda: files.append(len(file_sizes(cluster))))
+                             lambda: files.append(len(run_sizes(cluster))))
             figures |= {f"{name}: {what}": figure for what, figure in speed.items()}
             figures[f"{name}: slices"] = count = slice_count(cluster)
             figures[f"{name}: most files for each slice"] = max(files) / count
@@ -158,13 +155,13 @@ def many_slices(setting: Setting) -> Figures:
         with sliced(setting, 1_000_000_000, slices) as (cluster, load):
             primary = cluster.json("db", "show", TENANT)["primary"]
             before = cluster.cpu_seconds("host")
-            load.begin("run", seconds=10, write_share=1, rate=20_000)
+            load.begin("run", seconds=10, write_share=1, rate=20_000, uniform=True)
             outcome = load.end("run", may_fail=True)
             row = {"hosts' CPU for a write (us)":
                    (cluster.cpu_seconds("host") - before) * 1e6 / outcome["writes"]["count"],
                    "write p99 (ms)": outcome["writes"]["p99_ms"],
                    "slices in fact": slice_count(cluster),
-                   "files": len(file_sizes(cluster)),
+                   "files": len(run_sizes(cluster)),
                    "the primary's memory (MiB)": memory_mib(cluster.node(primary)["pid"], "VmRSS")}
             load.take("read_back")
             cluster.kill(primary)
@@ -236,7 +233,7 @@ def dead_space(setting: Setting) -> Figures:
             if "quota" in way:
                 figures[f"{way}: writes resume (s)"] = seconds_until(
                     lambda: wire.call(b"SET", keys[1], b"x") == b"+OK")
-            seconds_until(lambda: sum(file_sizes(cluster)) < (2 * 1024 / 20 + 32) * MIB)
+            seconds_until(lambda: sum(run_sizes(cluster)) < (2 * 1024 / 20 + 32) * MIB)
             figures[f"{way}: space is back (s)"] = min(time.monotonic() - start, GIVE_UP_S)
             for key in keys[::200]:
                 require(len(wire.call(b"GET", key)) == 8192, f"{key!r} is lost")
@@ -246,10 +243,10 @@ def dead_space(setting: Setting) -> Figures:
 def churn(setting: Setting) -> Figures:
     """The space that 3 GB takes while it is overwritten at random, flat out, for a minute."""
     with sliced(setting, 3_000_000_000, 0) as (cluster, load):
-        live = sum(file_sizes(cluster))
+        live = sum(run_sizes(cluster))
         sizes = [live]
         figures = flat_out(load, setting.window_s * 0.7,
-                           lambda: sizes.append(sum(file_sizes(cluster))))
+                           lambda: sizes.append(sum(run_sizes(cluster))))
         load.take("read_back")
     return figures | {"files over live data, median": statistics.median(sizes) / live,
                       "files over live data, most": max(sizes) / live}

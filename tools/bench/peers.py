@@ -64,6 +64,10 @@ class Peer:
             self.call("COMPACT")
             wait_until(lambda: "is_compacting:no" in self.call("INFO", "rocksdb"), COMPACTION_S)
 
+    def settle(self) -> None:
+        wait_until(lambda: "num_running_compactions:0" in self.call("INFO", "rocksdb"),
+                   COMPACTION_S)
+
     @contextlib.contextmanager
     def trickle(self) -> Iterator[None]:
         """Keeps writing, because now and then a WAIT sits until the next write."""
@@ -75,11 +79,13 @@ class Peer:
                     connection.sendall(b"SET trickle 1\r\n")
                     connection.recv(64)
 
-        threading.Thread(target=write, daemon=True).start()
+        writer = threading.Thread(target=write, daemon=True)
+        writer.start()
         try:
             yield
         finally:
             stop.set()
+            writer.join()
 
 
 Flags = Mapping[str, object]
@@ -127,6 +133,16 @@ def running_kvrocks(setting: Setting, replicas: int, flags: Flags) -> Running:
                             {**KVROCKS_FLAGS, **own}, has_files=True)
 
     return replicated(start, setting.port, replicas, flags)
+
+
+def kept_kvrocks(setting: Setting, replicas: int, flags: Flags, folder: Path) -> Running:
+    """The flags are the replicas' too. Each keeps its data in `folder`, under its port."""
+    def start(port: int, own: Flags) -> Running:
+        return peer_process(setting, [f"{KVROCKS}/bin/kvrocks", "-c"], port,
+                            {**KVROCKS_FLAGS, **flags, **own, "dir": folder / str(port)},
+                            has_files=True)
+
+    return replicated(start, setting.port, replicas, {})
 
 
 def running_valkey(setting: Setting, replicas: int, flags: Flags) -> Running:

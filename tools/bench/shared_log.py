@@ -11,28 +11,21 @@ from pathlib import Path
 from .cluster import Cluster, running_cluster
 from .harness import Case, Figures, Setting, progress
 from .load import PASSWORD, load_on, tenant_names
+from .usage import file_sizes, written_bytes
 
 NEIGHBOURS = 20
 UNFLUSHED_BYTES = 45_000_000  # Each.
 WINDOW_S = 5
 
 
-def written_bytes(cluster: Cluster) -> int:
-    """All that the hosts have sent towards the device."""
-    counts = (Path(f"/proc/{host['pid']}/io").read_text() for host in cluster.nodes("host"))
-    return sum(int(text.split("\nwrite_bytes: ")[1].split()[0]) for text in counts)
+def hosts_wrote(cluster: Cluster) -> int:
+    return written_bytes(host["pid"] for host in cluster.nodes("host"))
 
 
 def log_bytes(cluster: Cluster) -> int:
     """Of one host's segments and checkpoints."""
-    def size(path: Path) -> int:
-        try:
-            return path.stat().st_size
-        except FileNotFoundError:
-            return 0
-
     folder = Path(cluster.nodes("host")[0]["dir"])
-    return sum(size(path) for part in ["log", "checkpoints"] for path in (folder / part).iterdir())
+    return sum(file_sizes(folder, "log/*") + file_sizes(folder, "checkpoints/*"))
 
 
 def beside_unflushed(setting: Setting, *command: str) -> Figures:
@@ -50,14 +43,14 @@ def beside_unflushed(setting: Setting, *command: str) -> Figures:
             windows = []
             for busy in [False, False, True]:  # The first is to warm up.
                 held_bytes = log_bytes(cluster)
-                before = written_bytes(cluster)
+                before = hosts_wrote(cluster)
                 neighbours.begin("run", seconds=WINDOW_S, rate=2000)
                 time.sleep(1)
                 start = time.monotonic()
                 if busy:
                     cluster.neap("db", command[0], small, *command[1:])
                 took_s = time.monotonic() - start
-                windows.append((neighbours.end("run")["writes"], written_bytes(cluster) - before))
+                windows.append((neighbours.end("run")["writes"], hosts_wrote(cluster) - before))
             neighbours.take("read_back")
     _, (calm, calm_bytes), (busy_writes, busy_bytes) = windows
     return {"written, beyond a window with none (MB)": (busy_bytes - calm_bytes) / 1e6,
@@ -83,14 +76,14 @@ def overwriting(setting: Setting, value_bytes: int, size: int, passes: int,
         cluster.wait_until_settled()
         with load_on(setting, cluster, "--tenants", NEIGHBOURS, "--size", size, "--value-bytes",
                      value_bytes, "--connections", 60, "--threads", 2) as load:
-            before, start, largest = written_bytes(cluster), time.monotonic(), 0
+            before, start, largest = hosts_wrote(cluster), time.monotonic(), 0
             for _ in range(passes):
                 load.take("change", every=1)
                 largest = max(largest, log_bytes(cluster))
             sent = passes * size
             figures = {"sent (MB/s)": sent / 1e6 / (time.monotonic() - start),
                        "written by a host, for each byte sent":
-                           (written_bytes(cluster) - before) / 3 / sent,
+                           (hosts_wrote(cluster) - before) / 3 / sent,
                        "the largest log seen (MB)": largest / 1e6} | then(cluster)
             load.take("read_back")
     return figures

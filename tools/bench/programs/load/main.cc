@@ -6,6 +6,7 @@
 //   {"step": "fill"}
 //   {"step": "change", "every": 10}   overwrites every tenth key
 //   {"step": "run", "seconds": 10, "write_share": 0.5, "rate": 20000}   or "pipeline": 16
+//       and perhaps "delete_share": 0.1 (of the writes), or "uniform": true (for keys with no skew)
 //   {"step": "read_back"}   or "touch", which reads one key on each connection
 //   {"step": "disconnect"}
 #include <iostream>
@@ -81,7 +82,9 @@ Result<Step> ParseStep(const Json& json) {
   const Traffic traffic{Scale(1s, json.at("seconds").get<double>()),
                         json.value("write_share", usual.write_share),
                         json.value("rate", usual.rate),
-                        std::max<std::size_t>(json.value("pipeline", usual.pipeline), 1)};
+                        std::max<std::size_t>(json.value("pipeline", usual.pipeline), 1),
+                        json.value("delete_share", usual.delete_share),
+                        json.value("uniform", usual.uniform)};
   return [traffic](Driver& driver) -> Task<Result<>> {
     co_await driver.Run(traffic);
     co_return {};
@@ -94,11 +97,19 @@ double PercentileMs(Latencies& latencies, double share) {
 
 Json Describe(Latencies& latencies) {
   const auto ms = [&](double share) { return PercentileMs(latencies, share); };
-  std::vector<double> each_second;
-  for (Latencies& second : latencies.EachSecond())
-    each_second.push_back(PercentileMs(second, 0.99));
-  return {{"count", latencies.count()},        {"p50_ms", ms(0.5)},    {"p99_ms", ms(0.99)},
-          {"p99_ms_each_second", each_second}, {"p999_ms", ms(0.999)}, {"max_ms", ms(1)}};
+  std::vector<std::size_t> counts;
+  std::vector<double> p99s;
+  for (Latencies& second : latencies.EachSecond()) {
+    counts.push_back(second.count());
+    p99s.push_back(PercentileMs(second, 0.99));
+  }
+  return {{"count", latencies.count()},
+          {"count_each_second", counts},
+          {"p50_ms", ms(0.5)},
+          {"p99_ms", ms(0.99)},
+          {"p99_ms_each_second", p99s},
+          {"p999_ms", ms(0.999)},
+          {"max_ms", ms(1)}};
 }
 
 Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
