@@ -1,1 +1,1 @@
-neap_part(log USES neap_files TESTS_USE neap_sim)
+neap_part(log USES neap_files neap_table TESTS_USE neap_sim)

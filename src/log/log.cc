@@ -9,12 +9,13 @@ Log::Log(io::Runtime& runtime, files::Errands& errands, Owner& owner, Options op
       scouring_(context_, checkpoints_, rounds_) {}
 
 Lsn Log::Append(DbId db, std::string_view record, std::optional<Instant> data_from,
-                Duration keep_at_most) {
+                Duration keep_at_most, bool may_compress) {
   Database& database = context_.Track(db);
   // A record with no data matters too, if it is the flush that lets a checkpoint drop some.
   if (!data_from && !database.OldestData()) keep_at_most = kNoLimit;
-  const Placed placed =
-      context_.segments.Append({db, database.previous(), data_from, record}, keep_at_most);
+  const Record plain{db, database.previous(), data_from, record};
+  SegmentWriter& segments = context_.segments;
+  const Placed placed = segments.Append(may_compress ? segments.Pack(plain) : plain, keep_at_most);
   database.Place(placed, data_from);
   database.last = placed.lsn;
   database.erased = false;

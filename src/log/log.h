@@ -32,7 +32,7 @@ class Log {
   // has such writes in the log, the record's segment is freed, and the database's checkpoint
   // renewed, within `keep_at_most`. The caller bounds what it appends ahead of durable().
   Lsn Append(DbId db, std::string_view record, std::optional<Instant> data_from,
-             Duration keep_at_most);
+             Duration keep_at_most, bool may_compress = false);
 
   [[nodiscard]] Lsn durable() const { return context_.segments.durable(); }
   // Never returns after OnFailure.

@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "files/common.h"
+#include "table/compression.h"
 
 namespace neap::log {
 namespace {
@@ -19,6 +20,13 @@ using Magic = std::array<char, 8>;
 
 constexpr Magic kSegmentMagic = {'n', 'e', 'a', 'p', '.', 'l', 'o', 'g'};
 constexpr Magic kCheckpointMagic = {'n', 'e', 'a', 'p', '.', 'c', 'k', 'p'};
+
+// A smaller record would save no block of the disk, and a larger one would hold up the loop.
+constexpr std::size_t kLeastPackedBytes = 8 * kKiB;
+constexpr std::size_t kMostPackedBytes = 2 * kMiB;
+
+// Replaying a record takes as long as replaying this many bytes.
+constexpr std::uint64_t kRecordWeight = 256;
 
 // Every version keeps this layout, so that a later version's file is not mistaken for damage.
 struct FileHeader {
@@ -50,11 +58,14 @@ struct WholeRecord {
 // the size of the heads. The batch's checksum leaves out the bytes, so that they can be
 // overwritten.
 struct Head {
+  static constexpr std::size_t kFieldsInV1 = 5;  // The last is left out while it is zero.
+
   DbId db{};
   Lsn previous = 0;
   std::optional<Instant> data_from;
   std::uint64_t size_bytes = 0;
   std::optional<std::uint64_t> wiped_before;
+  std::uint64_t unpacked_bytes = 0;
 };
 
 template <class T>
@@ -119,8 +130,8 @@ bool AddRecord(Batch& batch, const Head& head, std::string_view segment, std::st
   if (!checksum || head.size_bytes > bodies.size() - sizeof(Word)) return false;
   const std::string_view bytes = bodies.substr(sizeof(Word), head.size_bytes);
   const bool intact = Checksum(bytes, batch.first_lsn + batch.records.size()) == *checksum;
-  batch.records.push_back(
-      {head.db, head.previous, head.data_from, intact ? bytes : "", head.wiped_before, intact});
+  batch.records.push_back({head.db, head.previous, head.data_from, intact ? bytes : "",
+                           head.wiped_before, intact, intact ? head.unpacked_bytes : 0});
   batch.extents.push_back(
       {static_cast<std::uint64_t>(bodies.data() - segment.data()), sizeof(Word) + head.size_bytes});
   bodies.remove_prefix(batch.extents.back().size_bytes);
@@ -177,6 +188,29 @@ std::string CheckpointPath(DbId db) {
                      files::NameOf<1>({static_cast<std::uint64_t>(db)}));
 }
 
+Record Pack(Record record, std::string& scratch) {
+  const std::size_t size = record.bytes.size();
+  if (size < kLeastPackedBytes || size > kMostPackedBytes) return record;
+  const std::string_view packed = table::Compress(Compression::kLz4, record.bytes, scratch);
+  if (packed.size() > size / 8 * 7) return record;
+  record.bytes = packed;
+  record.unpacked_bytes = size;
+  return record;
+}
+
+std::optional<Bytes> Unpack(const Record& record) {
+  if (record.unpacked_bytes == 0) return Bytes(std::string(record.bytes));
+  if (record.unpacked_bytes > kMostPackedBytes) return std::nullopt;
+  std::string bytes(record.unpacked_bytes, '\0');
+  if (!table::Decompress(Compression::kLz4, record.bytes, bytes)) return std::nullopt;
+  return Bytes(std::move(bytes));
+}
+
+std::uint64_t ExtraWeight(const Record& record) {
+  const std::uint64_t half = std::min<std::uint64_t>(record.unpacked_bytes, kMostPackedBytes) / 2;
+  return kRecordWeight + half - std::min<std::uint64_t>(half, record.bytes.size());
+}
+
 BatchBuilder::BatchBuilder(Format format, Lsn first_lsn, Instant written)
     : format_(format),
       first_lsn_(first_lsn),
@@ -188,7 +222,7 @@ std::optional<Extent> BatchBuilder::Add(const Record& record, Duration keep_at_m
   keep_at_most_ = std::min(keep_at_most_, keep_at_most);
   const Lsn lsn = next_lsn_++;
   if (format_ == Format::kV1) {
-    NEAP_CHECK(record.intact && !record.wiped_before);
+    NEAP_CHECK(record.intact && !record.wiped_before && record.unpacked_bytes == 0);
     Encoder(bytes_).Put(WholeRecord{record.db, record.previous, record.data_from, record.bytes});
     return std::nullopt;
   }
@@ -198,8 +232,8 @@ std::optional<Extent> BatchBuilder::Add(const Record& record, Duration keep_at_m
   if (needed > bytes_.capacity()) bytes_.reserve(std::max(needed, 2 * bytes_.capacity()));
   bytes_.append(BytesOf(Word(record.intact ? Checksum(record.bytes, lsn) : 0)))
       .append(record.bytes);
-  Encoder(heads_).Put(
-      Head{record.db, record.previous, record.data_from, record.bytes.size(), record.wiped_before});
+  Encoder(heads_).Put(Head{record.db, record.previous, record.data_from, record.bytes.size(),
+                           record.wiped_before, record.unpacked_bytes});
   return extent;
 }
 

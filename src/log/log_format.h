@@ -47,7 +47,15 @@ struct Record {
   // records in all segments before this one have been durably overwritten.
   std::optional<std::uint64_t> wiped_before;
   bool intact = true;  // If not, its bytes are torn, damaged or wiped, and are left out.
+  std::uint64_t unpacked_bytes = 0;  // Only in format 2. Unless it is zero, `bytes` are in LZ4.
 };
+
+// The same record in fewer bytes, which are in `scratch`, if that is worth doing.
+[[nodiscard]] Record Pack(Record record, std::string& scratch);
+// What was given to Pack. Absent if the bytes are not what it makes.
+[[nodiscard]] std::optional<Bytes> Unpack(const Record& record);
+// What it counts for in the log's size, beyond its bytes, since it makes a start longer.
+[[nodiscard]] std::uint64_t ExtraWeight(const Record& record);
 
 // The bytes of a segment that can be overwritten to be rid of one record, and of nothing else.
 struct Extent {

@@ -173,12 +173,13 @@ class Log::Recovery final : BatchVisitor {
     if (record.wiped_before) return OnWiped(record.db, *record.wiped_before);
     Database& database = context_.Track(record.db);
     if (placed.lsn <= database.last) return {};  // Its checkpoint stands for this one.
-    if (!record.intact || record.previous != database.previous()) broken_.insert(record.db);
+    const std::optional<Bytes> bytes = record.intact ? Unpack(record) : std::nullopt;
+    if (!bytes || record.previous != database.previous()) broken_.insert(record.db);
     database.last = placed.lsn;
     database.erased = false;
     database.Touch();
-    if (broken_.contains(record.db)) return {};
-    return context_.owner.Replay(record.db, Bytes(std::string(record.bytes)));
+    if (!bytes || broken_.contains(record.db)) return {};
+    return context_.owner.Replay(record.db, *bytes);
   }
 
   Result<> OnWiped(DbId db, std::uint64_t before) {

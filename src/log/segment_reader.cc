@@ -157,7 +157,7 @@ class SegmentReader {
       if (passed_over_) continue;
       NEAP_CO_TRY(visitor_.Replay(batch, held_number_));
       found_.next_lsn = batch.first_lsn + batch.records.size();
-      found_.records += batch.records.size();
+      for (const Record& record : batch.records) found_.extra_weight += ExtraWeight(record);
       records += batch.records.size();
       if (records >= kRecordsPerTurn) {
         records = 0;

@@ -18,10 +18,10 @@ struct FoundSegments {
   Format format = Format::kV1;  // The newest of any.
   // Its sync may never have succeeded. Each earlier batch's did, or there would be no later one.
   std::optional<Batch> last_batch;
-  Bytes last_segment;  // That it points into.
-  std::uint64_t records = 0;
-  bool lost = false;             // Records that were once durable are missing.
-  bool has_stray_bytes = false;  // They may be any tenant's.
+  Bytes last_segment;              // That it points into.
+  std::uint64_t extra_weight = 0;  // Of all the records.
+  bool lost = false;               // Records that were once durable are missing.
+  bool has_stray_bytes = false;    // They may be any tenant's.
 };
 
 class BatchVisitor {

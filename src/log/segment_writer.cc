@@ -31,9 +31,6 @@ constexpr double kLargeBatchBytes = 32 * kKiB;
 constexpr double kSmallBatchBytes = 8 * kKiB;
 constexpr double kBatchesInMean = 16;
 
-// Replaying a record takes as long as replaying this many bytes.
-constexpr std::uint64_t kRecordWeight = 256;
-
 // The page cache keeps a large write as one large page, which every commit would then work on.
 constexpr std::size_t kZerosBytes = 128 * kKiB;
 
@@ -53,7 +50,7 @@ Task<Result<>> SegmentWriter::Start(FoundSegments found,
     on_disk_.push_back({number, size_bytes});
     weight_ += size_bytes;
   }
-  weight_ += found.records * kRecordWeight;
+  weight_ += found.extra_weight;
   for (bool warned = false;; co_await io::Sleep(runtime_, kFullDiskPause)) {
     const Result<> made = co_await MakeSpare(kLeastSegmentBytes);
     if (made) break;
@@ -86,9 +83,14 @@ Placed SegmentWriter::Append(const Record& record, Duration keep_at_most) {
   const std::uint64_t end = open.offset + open.batch.size_bytes();
   const std::uint64_t added = end - std::exchange(current_->used_bytes, end);
   unrolled_bytes_ += added;
-  weight_ += added + kRecordWeight;
+  weight_ += added + ExtraWeight(record);
   if (!spare_ && Used(0.5)) spare_wanted_.NotifyAll();
   return {next_lsn_++, current_->number, extent};
+}
+
+// A later segment never has an earlier format.
+Record SegmentWriter::Pack(const Record& record) {
+  return current_->format >= Format::kV2 ? log::Pack(record, packed_) : record;
 }
 
 // Whether so much of the current segment is used, or it no longer suits.

@@ -36,6 +36,8 @@ class SegmentWriter {
                        std::function<void(const Record&, const Placed&)> copied);
 
   Placed Append(const Record& record, Duration keep_at_most);
+  // As log::Pack, where the format allows. The result is valid until the next call.
+  [[nodiscard]] Record Pack(const Record& record);
 
   // Later records go to another segment than any before.
   Task<Result<Boundary>> Roll();
@@ -116,6 +118,7 @@ class SegmentWriter {
   Lsn next_lsn_ = 1;
   Lsn durable_ = 0;
   std::optional<Error> failure_;
+  std::string packed_;
   std::deque<Queued> queue_;
   std::optional<Uptime> committing_since_;
   SyncTimes sync_times_;

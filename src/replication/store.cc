@@ -262,7 +262,8 @@ std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {
 
 void Store::Write(std::string_view record, std::optional<Instant> data_from) {
   NEAP_CHECK(!erasing_);
-  last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4);
+  last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4,
+                                  record_.settings.compression != Compression::kNone);
   context_.logged_bytes += record.size();
   unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {})});
 }

@@ -234,6 +234,34 @@ TEST_F(LogTest, LargeBatchesDoWithoutZerosAndSmallOnesGetThemBack) {
   EXPECT_GT(zeros(), kMiB);
 }
 
+TEST_F(LogTest, LargeRecordsAreCompressedAndCanStillBeWiped) {
+  host.compress = true;
+  const std::string filler(kMiB, 'x');
+  for (int i = 0; i < 4; ++i) host.Commit(kA, fmt::format("kept {} {}", i, filler));
+  host.Commit(kB, "secret" + filler);
+  EXPECT_LT(host.disk.UsedBytes(), filler.size());
+  const auto before = host.records;
+  for (int start = 0; start < 2; ++start) {
+    ASSERT_TRUE(host.Reboot());
+    ASSERT_EQ(host.records, before);
+  }
+
+  ASSERT_THAT(host.disk.Search("secret"), Not(IsEmpty()));
+  ASSERT_TRUE(host.world.Run(host.log->Erase(kB)));
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records[kA], before.at(kA));
+  EXPECT_FALSE(host.lost_any || !host.lost.empty());
+}
+
+TEST(Log, CompressionLetsItHoldAtMostTwiceAsMuch) {
+  LoggedHost host(1, {.max_bytes = 2 * kMiB});
+  ASSERT_TRUE(host.Open());
+  host.compress = true;
+  for (int i = 0; i < 4; ++i) host.Commit(kA, std::string(kMiB / 2, 'x'));
+  EXPECT_TRUE(host.world.RunUntil([&] { return !host.flushes_wanted.empty(); }, 15s));
+}
+
 TEST_F(LogTest, AValueCannotPoseAsABatch) {
   host.Commit(kA, "real");
   // A tenant who knew even the salt could not know where its value would lie.

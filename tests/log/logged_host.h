@@ -39,7 +39,7 @@ class LoggedHost final : Owner {
   Lsn Append(DbId db, const std::string& text, Duration keep_at_most = 24h) {
     records[db].push_back(text);
     data_from.emplace(db, world.WallTime());
-    return log->Append(db, Encode(Records{text}), world.WallTime(), keep_at_most);
+    return log->Append(db, Encode(Records{text}), world.WallTime(), keep_at_most, compress);
   }
   void Commit(DbId db, const std::string& text, Duration keep_at_most = 24h) {
     world.Run(log->WaitDurable(Append(db, text, keep_at_most)));
@@ -57,6 +57,7 @@ class LoggedHost final : Owner {
   files::Errands* errands = nullptr;
   Log* log = nullptr;
 
+  bool compress = false;
   std::map<DbId, Records> records;
   std::map<DbId, Instant> data_from;
   std::map<DbId, int> durable_calls;
