@@ -74,7 +74,7 @@ bool Errand::paced() const {
 
 std::size_t Errand::piece_bytes() const {
   if (!errands_.pace_.tenants_active()) return kHugePageBytes;
-  return paced() ? errands_.pace_.piece_bytes() : kHurriedPieceBytes;
+  return paced() ? errands_.pace_.TurnBytes() : kHurriedPieceBytes;
 }
 
 Task<> Errand::TurnToRead(std::size_t bytes) {

@@ -136,12 +136,12 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
   };
   std::deque<Asked> chunks;
   Scope calls;
-  const std::size_t paced_bytes = PacedChunkBytes(folder_.errands().pace());
-  bool source_is_busy = false;
+  std::size_t most_bytes = kChunkBytes;  // That the source will send.
   for (std::uint64_t offset = received; received < size_bytes;) {
     while (offset < size_bytes && chunks.size() < kChunksInFlight) {
-      const bool paced = source_is_busy || transfer.errand->piece_bytes() < kChunkBytes;
-      const ReadChunk request = Request(transfer, offset, paced ? paced_bytes : kChunkBytes);
+      const bool paced = transfer.errand->piece_bytes() < kChunkBytes;
+      const std::size_t bytes = paced ? PacedChunkBytes(folder_.errands().pace()) : kChunkBytes;
+      const ReadChunk request = Request(transfer, offset, std::min(bytes, most_bytes));
       offset += request.size_bytes;
       rpc::Channel* const channel = transfer.supply.channel;
       calls.Spawn(Fulfil(channel != nullptr
@@ -155,7 +155,7 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
     const std::uint64_t wanted_bytes = std::min(request.size_bytes, size_bytes - received);
     if (chunk && !chunk->empty() && chunk->size() < wanted_bytes && request.within > 0s) {
       Rare<"files: a busy source sent less">();
-      source_is_busy = true;
+      most_bytes = chunk->size();
       chunks.clear();  // They would leave gaps.
       offset = received + chunk->size();
     } else if (chunk && chunk->size() != wanted_bytes) {

@@ -29,7 +29,7 @@ struct ReadChunk {
 
 // Sending costs the loop more than writing does, so a paced chunk is less than a piece.
 [[nodiscard]] inline std::size_t PacedChunkBytes(const Pace& pace) {
-  return pace.piece_bytes() / 2;
+  return std::min(pace.TurnBytes() / 2, kChunkBytes);
 }
 
 // What the other side sent did not match `info`, so it should verify its copy.

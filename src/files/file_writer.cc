@@ -29,9 +29,10 @@ Task<Result<>> FileWriter::Append(Bytes bytes) {
     checksum_.Add(piece);
     if (errand_->terms().purpose == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
     NEAP_CO_LET(Appender* const output, co_await Output());
-    const bool polite = folder_.errands().pace().tenants_active();
+    const Pace& pace = folder_.errands().pace();
+    const std::size_t polite_bytes = std::max(Appender::kMostWriteBytes, pace.TurnBytes());
     NEAP_CO_TRY(co_await output->Append(bytes.Share(piece),
-                                        polite ? Appender::kMostWriteBytes : kHugePageBytes));
+                                        pace.tenants_active() ? polite_bytes : kHugePageBytes));
   }
   co_return {};
 }

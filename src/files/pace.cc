@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <utility>
 
 namespace neap::files {
 namespace {
@@ -18,12 +20,25 @@ constexpr Duration kTenantsExpected = 1s;
 constexpr double kWritesPerTenantByte = 4;
 constexpr Duration kWritesRemembered = 250ms;
 
+// Each turn waits for the loop, which a lone tenant's flood holds for milliseconds at a time.
+// Single pieces could not keep up, so a turn may be as much as that tenant writes in this time.
+constexpr Duration kPieceOfWrites = 30ms;
+constexpr std::size_t kMostPieceGrowth = 8;
+
 // Peers and workers take a long silence for a failure.
 constexpr Duration kLongestWait = 250ms;
 constexpr Duration kOverdraft = 100ms;
 constexpr Duration kLongestOverdraft = 2s;
 
 }  // namespace
+
+std::size_t Pace::TurnBytes() const {
+  if (runtime_.Now() < shared_until_) return piece_bytes_;
+  const auto bytes = static_cast<std::size_t>(
+      RecentBytes(runtime_.Now()) * ToSeconds(kPieceOfWrites) / ToSeconds(kWritesRemembered));
+  return piece_bytes_ *
+         std::clamp<std::size_t>(std::bit_floor(bytes / piece_bytes_), 1, kMostPieceGrowth);
+}
 
 Duration Pace::EasyTime(Work work, std::uint64_t bytes) const {
   const double pieces = static_cast<double>(bytes) / static_cast<double>(piece_bytes_);
@@ -47,9 +62,10 @@ struct Pace::Waiter : internal::Linked {
   Signal moved_up;
 };
 
-void Pace::OnTenant(std::uint64_t written_bytes) {
+void Pace::OnTenant(std::uint64_t written_bytes, DbId db) {
   const Uptime now = runtime_.Now();
   active_until_ = now + kTenantsExpected;
+  if (std::exchange(last_tenant_, db) != db) shared_until_ = active_until_;
   if (written_bytes == 0) return;
   recent_bytes_ = RecentBytes(now) + static_cast<double>(written_bytes);
   last_write_ = now;

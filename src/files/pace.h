@@ -24,11 +24,13 @@ class Pace {
       : runtime_(runtime), piece_bytes_(piece_bytes) {}
 
   [[nodiscard]] std::size_t piece_bytes() const { return piece_bytes_; }
+  // One piece, or several while a tenant with no neighbours writes very fast.
+  [[nodiscard]] std::size_t TurnBytes() const;
   // How long so much work takes at the easy pace.
   [[nodiscard]] Duration EasyTime(Work work, std::uint64_t bytes) const;
 
   // A tenant made a request here, or had `written_bytes` logged here.
-  void OnTenant(std::uint64_t written_bytes = 0);
+  void OnTenant(std::uint64_t written_bytes = 0, DbId db = {});
   [[nodiscard]] bool tenants_active() const { return runtime_.Now() < active_until_; }
 
   // Whether due times have lately driven the work past the easy pace. Small jobs can do that with
@@ -46,6 +48,8 @@ class Pace {
   io::Runtime& runtime_;
   std::size_t piece_bytes_;
   Uptime active_until_;
+  DbId last_tenant_{};
+  Uptime shared_until_;
   Uptime next_turn_;
   Uptime earned_at_;         // When the turns so far would have ended at the easy pace.
   double recent_bytes_ = 0;  // Of tenants' writes, fading with age, as of the last.

@@ -97,7 +97,7 @@ Task<bool> Primary::Replay() {
 }
 
 Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
-  context_.files.errands().pace().OnTenant();
+  context_.files.errands().pace().OnTenant(0, store_.id());
   loop_crowded_ = intent.meter->crowded();
   Requests::Request request;
   requests_.Add(request);

@@ -157,7 +157,7 @@ void Store::SetRecord(catalog::Database record) {
 
 void Store::Append(Entry entry) {
   if (entry.is_edit) holdings_.Need(engine::NewFiles(EditOf(entry)));
-  if (entry.has_writes()) context_.files.errands().pace().OnTenant(entry.body.size());
+  if (entry.has_writes()) context_.files.errands().pace().OnTenant(entry.body.size(), id());
   history_.Append(std::move(entry));
   CountMemory();
 }
