@@ -16,12 +16,17 @@ constexpr Duration kRepairWait = 1500ms;
 // A rewrite may have thousands of outputs.
 constexpr std::size_t kOpenedAtOnce = 16;
 
+// The run itself, and its share of its slice in the tree and on the agenda.
+constexpr std::size_t kRecordBytes = kKiB;
+constexpr std::size_t kReaderBytes = sizeof(table::Run) + sizeof(pool::StoredSource);
+
 }  // namespace
 
 RunFile::RunFile(const Context& context, const Run& record)
     : context_(context),
       record_(record),
-      file_(context.shared.store.FindEvenIfDamaged(context.db, id())) {}
+      file_(context.shared.store.FindEvenIfDamaged(context.db, id())),
+      charge_(context.shared.cache, kRecordBytes) {}
 
 Task<Result<>> RunFile::Open() {
   if (reader_) co_return {};
@@ -40,8 +45,10 @@ Task<Result<>> RunFile::Read() {
   if (!file_) co_return Fail(ErrorKind::kDamaged, "a run file is missing");
   NEAP_CO_LET(auto opened, co_await table::Run::Open(AsInput().source, context_.shared.cache));
   // Another task may have opened it meanwhile, and be pointing into its summary.
-  if (!reader_) reader_ = std::move(opened);
+  if (reader_) co_return {};
+  reader_ = std::move(opened);
   range_bytes_ = summary().deleted.memory_bytes();
+  charge_.Add(kReaderBytes + summary().first_key.size() + summary().last_key.size() + range_bytes_);
   unreadable_ = false;
   co_return {};
 }

@@ -63,6 +63,7 @@ class RunFile {
   Run record_;
   files::FileRef file_;
   std::shared_ptr<table::Run> reader_;
+  table::Cache::Charge charge_;
 };
 
 using RunRef = std::shared_ptr<RunFile>;

@@ -12,6 +12,8 @@
 namespace neap::replication {
 namespace {
 
+// Of memory: in the manifest, here, and in the file store.
+constexpr std::size_t kBytesPerFile = 640;
 constexpr std::size_t kFetchesAtOnce = 16;
 // The edit follows its files at once. If it is late, they are only fetched again.
 constexpr Duration kLongestSpare = 30s;
@@ -38,8 +40,11 @@ std::uint64_t LargestSliceBytes(const engine::Manifest& manifest) {
 void Holdings::Need(const std::vector<FileInfo>& files) {
   for (const FileInfo& info : files) {
     const auto [entry, added] = needed_.try_emplace(info.id, Needed{info});
-    if (added) context_.load.bytes += info.size_bytes;
     Needed& needed = entry->second;
+    if (added) {
+      context_.load.bytes += info.size_bytes;
+      needed.charge = std::make_unique<table::Cache::Charge>(context_.engines.cache, kBytesPerFile);
+    }
     if (needed.file) continue;
     if (files::FileRef file = context_.files.Find(record_.id, info.id)) {
       Adopt(needed, std::move(file));

@@ -57,6 +57,7 @@ class Holdings {
   struct Needed {
     FileInfo info;
     files::FileRef file;
+    std::unique_ptr<table::Cache::Charge> charge;
   };
   struct Spares {
     Uptime until;

@@ -1,5 +1,6 @@
 #include "table/cache.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "table/format.h"
@@ -87,6 +88,12 @@ void Cache::Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_b
 void Cache::Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes) {
   size_bytes_ += size_bytes - std::exchange(slot.size_bytes_, size_bytes);
   slot.page_ = std::move(page);
+}
+
+// Pages are evicted when the next is put.
+void Cache::SetCharged(std::size_t bytes) {
+  charged_bytes_ = bytes;
+  budget_bytes_ = whole_budget_bytes_ - std::min(bytes, whole_budget_bytes_ / 8 * 7);
 }
 
 // Drops what has not been used since the hand last passed.

@@ -53,6 +53,25 @@ class Cache {
     bool holds_rows_ = false;
   };
 
+  // Memory that grows with the number of files and cannot be evicted. The pages make room for it,
+  // down to an eighth of the budget.
+  class Charge {
+   public:
+    Charge(Cache& cache, std::size_t bytes) : cache_(cache) { Add(bytes); }
+    Charge(const Charge&) = delete;
+    Charge& operator=(const Charge&) = delete;
+    ~Charge() { cache_.SetCharged(cache_.charged_bytes_ - bytes_); }
+
+    void Add(std::size_t bytes) {
+      bytes_ += bytes;
+      cache_.SetCharged(cache_.charged_bytes_ + bytes);
+    }
+
+   private:
+    Cache& cache_;
+    std::size_t bytes_ = 0;
+  };
+
   explicit Cache(std::size_t budget_bytes) : budget_bytes_(budget_bytes) {}
   // This one frees a dead run's pages a few at a time, since all of them can take tens of ms.
   Cache(std::size_t budget_bytes, io::Runtime& runtime)
@@ -91,11 +110,14 @@ class Cache {
 
   void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes, bool is_rows);
   void Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
+  void SetCharged(std::size_t bytes);
   void AdvanceHand();
   void FreeSoon();
   void FreeOneDead();
 
-  std::size_t budget_bytes_;
+  std::size_t budget_bytes_;  // For pages.
+  std::size_t whole_budget_bytes_ = budget_bytes_;
+  std::size_t charged_bytes_ = 0;
   std::size_t size_bytes_ = 0;
   std::uint64_t misses_ = 0;
   internal::LinkedList<Slot> clock_;
