@@ -15,6 +15,7 @@ from .cores import CORE_CASES
 from .data_types import collections
 from .full_size import LATENCY_CASES, idle_purge
 from .harness import BenchmarkError, Case, Figures, Setting
+from .hour import hour
 from .idle import idle
 from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
@@ -42,6 +43,7 @@ CASES: dict[str, Case] = {
     "collections": collections,
     "idle": idle,
     "write-amp": write_amp,
+    "hour": hour,
     **CORE_CASES,
     **LATENCY_CASES,
     "idle-purge": idle_purge,
@@ -63,7 +65,7 @@ GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
 # With no work at all, p99 drifts by a fifth between windows.
-RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9)
+RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | {"hour": 1}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -111,7 +113,7 @@ def print_table(name: str, runs: list[Figures]) -> None:
 def main() -> None:
     arguments = parse_arguments()
     build = arguments.build.resolve()
-    for name in arguments.cases or CASES:
+    for name in arguments.cases or [name for name in CASES if name != "hour"]:
         runs = []
         count = arguments.runs or RUNS[name]
         for run in range(count):

@@ -28,6 +28,15 @@ GIVE_UP_S = 60  # A figure of this much means that it never happened.
 
 Command = tuple[bytes, ...]
 
+QUEUED = 100
+POP = (b"RANGE", b"m:job:", b"m:job;", b"LIMIT", b"1")
+
+
+def encode(commands: Iterable[Command]) -> bytes:
+    return b"".join(
+        b"*%d\r\n" % len(command) + b"".join(b"$%d\r\n%s\r\n" % (len(a), a) for a in command)
+        for command in commands)
+
 
 class Wire:
     """A connection to the tenant's primary that is quick enough to pipeline millions."""
@@ -41,9 +50,7 @@ class Wire:
         self.expect([(b"AUTH", TENANT.encode(), PASSWORD.encode())], b"+OK")
 
     def send(self, commands: Iterable[Command]) -> None:
-        self.socket.sendall(b"".join(
-            b"*%d\r\n" % len(command) + b"".join(b"$%d\r\n%s\r\n" % (len(a), a) for a in command)
-            for command in commands))
+        self.socket.sendall(encode(commands))
 
     def receive(self) -> bytes:
         """An array's items come joined by spaces."""
@@ -69,11 +76,9 @@ class Wire:
 
 
 @contextlib.contextmanager
-def one_tenant(setting: Setting, *flags: object) -> Iterator[Cluster]:
-    with running_cluster(setting, "--tls") as cluster:
-        cluster.neap("db", "create", TENANT, "--password", PASSWORD)
-        if flags:
-            cluster.neap("db", "set", TENANT, *flags)
+def one_tenant(setting: Setting, *up_flags: object) -> Iterator[Cluster]:
+    with running_cluster(setting, "--tls", *up_flags) as cluster:
+        cluster.neap("db", "create", TENANT, "--password", PASSWORD, "--families", "default,spare")
         cluster.wait_until_settled()
         yield cluster
 
@@ -101,11 +106,12 @@ def seconds_until(condition: Callable[[], bool], every: float = 0.2) -> float:
 
 
 @contextlib.contextmanager
-def sliced(setting: Setting, size: int, slices: int) -> Iterator[tuple[Cluster, Load]]:
+def sliced(setting: Setting, size: int, slices: int,
+           *up_flags: object) -> Iterator[tuple[Cluster, Load]]:
     """A loaded database of about that many slices; with 0, of default ones."""
     size = int(size * setting.window_s / Setting.window_s)
     flags = ["--slice-size", size // COMPRESSION // slices] if slices else []
-    with one_tenant(setting, *flags) as cluster, load_on(
+    with one_tenant(setting, *flags, *up_flags) as cluster, load_on(
             setting, cluster, "--tenants", 1, "--size", size, "--value-bytes", 1000,
             "--connections", 16, "--threads", 2) as load:
         progress(f"filling {slices or 'a few'} slices")
@@ -148,8 +154,22 @@ def reads_again(cluster: Cluster) -> bool:
         return False
 
 
+def flush_cpu_ms(cluster: Cluster, flushes: int = 30) -> float:
+    """Of all hosts, for a flush of one key and its edit. Clearing a family brings each on."""
+    wire = Wire(cluster)
+    for count in [2, flushes]:  # The first flush is of all that came before.
+        wait_until(lambda: at_rest(cluster))
+        before = cluster.cpu_seconds("host"), cluster.metric("flushes_total")
+        for _ in range(count):
+            wire.expect([(b"SET", b"flushed", b"x"), (b"SELECT", b"1"), (b"SET", b"x", b"x"),
+                         (b"FLUSHDB",), (b"SELECT", b"0")], b"+OK")
+            time.sleep(0.15)
+    cpu_s = cluster.cpu_seconds("host") - before[0]
+    return cpu_s * 1000 / (cluster.metric("flushes_total") - before[1])
+
+
 def many_slices(setting: Setting) -> Figures:
-    """What writes, a failover, a restart and memory cost with 300, 3,000 and 30,000 slices."""
+    """What writes, a flush, a failover and a restart cost with 300, 3,000 and 30,000 slices."""
     figures: Figures = {}
     for slices in [300, 3000, 30_000]:
         with sliced(setting, 1_000_000_000, slices) as (cluster, load):
@@ -162,7 +182,9 @@ def many_slices(setting: Setting) -> Figures:
                    "write p99 (ms)": outcome["writes"]["p99_ms"],
                    "slices in fact": slice_count(cluster),
                    "files": len(run_sizes(cluster)),
-                   "the primary's memory (MiB)": memory_mib(cluster.node(primary)["pid"], "VmRSS")}
+                   "hosts' CPU for a small flush (ms)": flush_cpu_ms(cluster),
+                   "its checkpoint (KB)": sum(file_sizes(
+                       Path(cluster.node(primary)["dir"]), "checkpoints/*")) / 1000}
             load.take("read_back")
             cluster.kill(primary)
             row["failover (s)"] = seconds_until(lambda: reads_again(cluster), every=0.01)
@@ -175,16 +197,59 @@ def many_slices(setting: Setting) -> Figures:
     return dict(sorted(figures.items(), key=lambda each: each[0].split(", ")[0]))
 
 
+def many_files(setting: Setting) -> Figures:
+    """A host's memory with 100,000 files and with a few, when every key is read."""
+    flags = ["--memory", "64MiB", "--cache", "512MiB"]
+    figures: Figures = {}
+    many = int(100_000 * setting.window_s / Setting.window_s)
+    for name, slices in [("a few", 0), ("many", many)]:
+        with sliced(setting, 3_000_000_000, slices, *flags) as (cluster, load):
+            load.take("read_back")
+            pid = cluster.node(cluster.json("db", "show", TENANT)["primary"])["pid"]
+            figures |= {f"{name}: files": len(run_sizes(cluster)),
+                        f"{name}: the primary's memory (MiB)": memory_mib(pid, "VmRSS"),
+                        f"{name}: its peak (MiB)": memory_mib(pid, "VmHWM"),
+                        f"{name}: the least of a host (MiB)": min(
+                            memory_mib(host["pid"], "VmRSS") for host in cluster.nodes("host"))}
+    return figures
+
+
+def job(number: int) -> bytes:
+    return b"m:job:%012d" % number
+
+
+def work_queue(wire: Wire, first: int, end: int) -> None:
+    """Takes the queue from one head to the other, a hundred jobs to a command."""
+    def hundred(mark: bytes) -> list[bytes]:
+        return [b"m:job:%s%02d" % (mark * 10, number) for number in range(QUEUED)]
+
+    turn = encode([(b"MSET", *(part for key in hundred(b">") for part in (key, b"payload"))),
+                   (b"DEL", *hundred(b"<"))])
+    heads = iter(range(first // QUEUED, end // QUEUED))
+    while batch := list(islice(heads, 200)):
+        wire.socket.sendall(b"".join(
+            turn.replace(b">" * 10, b"%010d" % (head + 1)).replace(b"<" * 10, b"%010d" % head)
+            for head in batch))
+        right, head = b"+OK\r\n:100\r\n" * len(batch), job((batch[-1] + 1) * QUEUED)
+        require(wire.replies.read(len(right)) == right and wire.call(*POP) == head + b" payload",
+                f"near {head!r}")
+
+
+def time_pops(wire: Wire, first: int) -> list[float]:
+    """In milliseconds, of a hundred jobs that are worked one by one."""
+    pops = []
+    for number in range(first, first + QUEUED):
+        start = time.monotonic()
+        head = wire.call(*POP)
+        pops.append((time.monotonic() - start) * 1000)
+        require(head == job(number) + b" payload", f"the head is {head!r}")
+        wire.expect([(b"SET", job(number + QUEUED), b"payload"), (b"DEL", job(number))],
+                    b"+OK", b":1")
+    return pops
+
+
 def queue(setting: Setting) -> Figures:
     """Popping a queue of 100 jobs that lies among 400 MB of other keys, as its history grows."""
-    def job(number: int) -> bytes:
-        return b"m:job:%012d" % number
-
-    def turns(first: int, end: int) -> Iterator[Command]:
-        for number in range(first, end):
-            yield b"SET", job(number + 100), b"payload"
-            yield b"DEL", job(number)
-
     figures: Figures = {}
     done, noise = 0, random.Random(setting.seed)
     with one_tenant(setting) as cluster:
@@ -192,18 +257,21 @@ def queue(setting: Setting) -> Figures:
         wire.expect(((b"SET", noise.randbytes(12), noise.randbytes(4000)) for _ in range(100_000)),
                     b"+OK")
         wire.expect(((b"DELRANGE", b"m", b"n"),), b"+OK")
-        wire.expect(((b"SET", job(number), b"payload") for number in range(100)), b"+OK")
-        for history in [0, 1_000_000, 4_000_000]:
-            wire.expect(turns(done, max(done, history)), b"+OK", b":1", at_once=2000)
-            done, pops = max(done, history), []
-            for done in range(done + 1, done + 51):
-                start = time.monotonic()
-                head = wire.call(b"RANGE", b"m:job:", b"m:job;", b"LIMIT", b"1")
-                pops.append((time.monotonic() - start) * 1000)
-                require(head == job(done - 1) + b" payload", f"the head is {head!r}")
-                wire.expect(turns(done - 1, done), b"+OK", b":1")
-            figures |= {f"after {history:,} jobs: median pop (ms)": statistics.median(pops),
-                        f"after {history:,} jobs: first pop (ms)": pops[0]}
+        wire.expect(((b"SET", job(number), b"payload") for number in range(QUEUED)), b"+OK")
+        for history in [0, 1_000_000, int(setting.window_s / Setting.window_s * 100) * 1_000_000]:
+            progress(f"working {history:,} jobs")
+            work_queue(wire, done, history)
+            done = max(done, history)
+            figures[f"after {history:,} jobs: median pop (ms)"] = statistics.median(
+                time_pops(wire, done))
+            # A new primary knows nothing of where the dead keys end.
+            shown = cluster.json("db", "show", TENANT)
+            heir = min({*shown["replicas"]} - {shown["primary"]})
+            cluster.neap("db", "move", TENANT, "--to", heir)
+            wire = Wire(cluster)
+            figures[f"after {history:,} jobs: a new primary's first pop (ms)"] = time_pops(
+                wire, done + QUEUED)[0]
+            done += 2 * QUEUED
     return figures
 
 
@@ -240,18 +308,6 @@ def dead_space(setting: Setting) -> Figures:
     return figures
 
 
-def churn(setting: Setting) -> Figures:
-    """The space that 3 GB takes while it is overwritten at random, flat out, for a minute."""
-    with sliced(setting, 3_000_000_000, 0) as (cluster, load):
-        live = sum(run_sizes(cluster))
-        sizes = [live]
-        figures = flat_out(load, setting.window_s * 0.7,
-                           lambda: sizes.append(sum(run_sizes(cluster))))
-        load.take("read_back")
-    return figures | {"files over live data, median": statistics.median(sizes) / live,
-                      "files over live data, most": max(sizes) / live}
-
-
 def retention(setting: Setting) -> Figures:
     """The pool's input for series that live for 0.15 of an interval. Nothing is timed."""
     names = {"pool": "pool's input for each byte sent", "written": "written for each byte sent",
@@ -265,5 +321,5 @@ def retention(setting: Setting) -> Figures:
 
 
 LARGE_TENANT_CASES: dict[str, Case] = {
-    "scattered": scattered, "many-slices": many_slices, "queue": queue, "dead-space": dead_space,
-    "churn": churn, "retention": retention}
+    "scattered": scattered, "many-slices": many_slices, "many-files": many_files, "queue": queue,
+    "dead-space": dead_space, "retention": retention}

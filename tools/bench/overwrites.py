@@ -7,9 +7,10 @@ import tempfile
 import time
 from pathlib import Path
 
+from .cluster import running_cluster
 from .harness import Case, Figures, Setting, progress
-from .large_tenants import COMPRESSION, one_tenant
-from .load import Load, load_on, running_load
+from .large_tenants import COMPRESSION, MIB, one_tenant
+from .load import PASSWORD, Load, load_on, running_load, tenant_names
 from .peers import KVROCKS, kept_kvrocks
 from .usage import device_bytes, file_sizes, written_bytes
 
@@ -103,4 +104,29 @@ def overwrites(setting: Setting) -> Figures:
     return ours | {f"{name}: Kvrocks": figure for name, figure in theirs.items()}
 
 
-OVERWRITE_CASES: dict[str, Case] = {"overwrites": overwrites}
+def fast_writer(setting: Setting) -> Figures:
+    """Writers that outrun the hosts or the pool, and should meet no error."""
+    ways: dict[str, tuple[list[object], int, int, int]] = {
+        "ten tenants, pipeline 256": ([], 10, VALUE_BYTES, 256),
+        "values of 16 MiB": ([], 1, 16 * MIB, 1),
+        "a pool of 20 MB/s": (["--worker-rate", "10MB"], 1, VALUE_BYTES, 64)}
+    figures: Figures = {}
+    for way, (flags, tenants, value_bytes, pipeline) in ways.items():
+        with running_cluster(setting, "--tls", *flags) as cluster:
+            cluster.neap("db", "create", *tenant_names(tenants), "--password", PASSWORD)
+            cluster.wait_until_settled()
+            with load_on(setting, cluster, "--tenants", tenants, "--size", "4GB", "--value-bytes",
+                         value_bytes, "--connections", 16, "--threads", 4) as load:
+                progress(way)
+                load.begin("run", seconds=setting.window_s, write_share=1, pipeline=pipeline,
+                           uniform=True)
+                outcome = load.end("run", may_fail=True)
+                progress(outcome["first_failed"] or "no error")
+                load.take("read_back")
+        figures |= {f"{way}: MB/s": outcome["operations_per_s"] * value_bytes / 1e6,
+                    f"{way}: the slowest write (ms)": outcome["writes"]["max_ms"],
+                    f"{way}: errors": outcome["failed"]}
+    return figures
+
+
+OVERWRITE_CASES: dict[str, Case] = {"overwrites": overwrites, "fast-writer": fast_writer}

@@ -3,19 +3,20 @@
 All run at default settings and over TLS.
 """
 
+import contextlib
 import os
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from .cluster import Cluster, running_cluster
 from .harness import Case, Figures, Setting, progress
-from .load import PASSWORD, load_on, tenant_names
+from .load import PASSWORD, Load, load_on, tenant_names
 from .usage import file_sizes, written_bytes
 
 NEIGHBOURS = 20
 UNFLUSHED_BYTES = 45_000_000  # Each.
 WINDOW_S = 5
+LIMIT_BYTES = 2 << 30
 
 
 def hosts_wrote(cluster: Cluster) -> int:
@@ -69,8 +70,20 @@ def small_purge(setting: Setting) -> Figures:
     return beside_unflushed(setting, "purge", "--wait")
 
 
-def overwriting(setting: Setting, value_bytes: int, size: int, passes: int,
-                then: Callable[[Cluster], Figures]) -> Figures:
+def fill_log(cluster: Cluster, load: Load) -> None:
+    """Kills the hosts once the log is at its limit. Folders in checkpoints' way stop rounds."""
+    obstacles = [path.with_suffix(".part") for path in cluster.dir.glob("host-*/checkpoints/*")]
+    for obstacle in obstacles:
+        with contextlib.suppress(FileExistsError):
+            obstacle.mkdir()
+    while log_bytes(cluster) < LIMIT_BYTES:
+        load.take("change", every=4)
+    cluster.kill("host")
+    for obstacle in filter(Path.is_dir, obstacles):
+        obstacle.rmdir()
+
+
+def overwriting(setting: Setting, value_bytes: int, size: int, passes: int) -> Figures:
     with running_cluster(setting, "--tls") as cluster:
         cluster.neap("db", "create", *tenant_names(NEIGHBOURS), "--password", PASSWORD)
         cluster.wait_until_settled()
@@ -84,15 +97,14 @@ def overwriting(setting: Setting, value_bytes: int, size: int, passes: int,
             figures = {"sent (MB/s)": sent / 1e6 / (time.monotonic() - start),
                        "written by a host, for each byte sent":
                            (hosts_wrote(cluster) - before) / 3 / sent,
-                       "the largest log seen (MB)": largest / 1e6} | then(cluster)
+                       "the largest log seen (MB)": largest / 1e6}
+            fill_log(cluster, load)
+            figures |= restart(cluster)
             load.take("read_back")
     return figures
 
 
 def restart(cluster: Cluster) -> Figures:
-    hosts = cluster.nodes("host")
-    for host in hosts:
-        cluster.kill(host["name"])
     size = log_bytes(cluster)
     for path in cluster.dir.glob("host-*/*/*"):
         with path.open("rb") as file:
@@ -105,13 +117,13 @@ def restart(cluster: Cluster) -> Figures:
 
 
 def large_log(setting: Setting) -> Figures:
-    """Bytes written for 6 GB of overwrites of 1 KB; then a cold restart of all three hosts."""
-    return overwriting(setting, 1000, 500_000_000, 12, restart)
+    """Bytes written for 6 GB of overwrites of 1 KB; then a cold restart with the largest log."""
+    return overwriting(setting, 1000, 500_000_000, 12)
 
 
 def dense_log(setting: Setting) -> Figures:
     """The same for 1.2 GB of values of 100 B."""
-    return overwriting(setting, 100, 100_000_000, 12, restart)
+    return overwriting(setting, 100, 100_000_000, 12)
 
 
 LOG_CASES: dict[str, Case] = {"small-drop": small_drop, "small-purge": small_purge,
