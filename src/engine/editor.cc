@@ -25,8 +25,13 @@ Reservation::~Reservation() {
   for (const RunRef& run : inputs()) run->reserved = false;
 }
 
+void Reservation::Extend(const Runs& runs) {
+  for (const RunRef& run : runs) run->reserved = true;
+  later_.insert(later_.begin(), runs.begin(), runs.end());
+}
+
 Runs Reservation::inputs() const {
-  Runs runs;
+  Runs runs = later_;
   for (const Held& each : held) runs.insert(runs.end(), each.runs.begin(), each.runs.end());
   return runs;
 }

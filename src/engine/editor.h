@@ -35,10 +35,15 @@ class Reservation {
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation();
 
+  // Takes the runs that have come to lie on top of its inputs, too.
+  void Extend(const Runs& runs);
   [[nodiscard]] Runs inputs() const;
 
   std::vector<Held> held;  // Adjacent. There may be none.
   Moment moment;           // The inputs have every write to those slices up to here.
+
+ private:
+  Runs later_;
 };
 
 class Editor {

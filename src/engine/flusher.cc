@@ -56,6 +56,16 @@ void Flusher::OnMemory() {
   }
 }
 
+double Flusher::Backlog() const {
+  const auto full_bytes = static_cast<double>(context_.shared.memory.limits().flush_bytes);
+  if (bytes_per_s_ == 0) return 0;
+  const auto active_bytes = static_cast<double>(memtables_.active()->memory_bytes());
+  const double frozen_bytes = static_cast<double>(account_.bytes()) - active_bytes;
+  if (frozen_bytes <= 0) return active_bytes / full_bytes;
+  const double done_bytes = bytes_per_s_ * ToSeconds(context_.shared.runtime.Now() - began_);
+  return (active_bytes + std::max(frozen_bytes - done_bytes, 0.0)) / full_bytes;
+}
+
 void Flusher::OnSettings() {
   if (started_ && !hurried_ && !memtables_.active()->empty()) SetAgeTimer();
 }
@@ -117,7 +127,14 @@ Task<Result<>> Flusher::Step() {
   if (through > context_.manifest.flushed_index) {
     memtables_.Freeze();
     OnMemory();
+    began_ = context_.shared.runtime.Now();
+    const std::size_t bytes = memtables_.memory_bytes();
     flushed = co_await Write(through);
+    if (flushed && bytes >= context_.shared.memory.limits().flush_bytes) {
+      const double rate =
+          static_cast<double>(bytes) / ToSeconds(context_.shared.runtime.Now() - began_ + 1us);
+      bytes_per_s_ = bytes_per_s_ == 0 ? rate : (bytes_per_s_ + rate) / 2;
+    }
     if (!flushed) memtables_.Thaw();
     OnMemory();
   }

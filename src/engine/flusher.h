@@ -35,6 +35,9 @@ class Flusher {
   Task<Result<Snapshot>> TakeSnapshot();
 
   [[nodiscard]] const MemoryBudget::Account& account() const { return account_; }
+  // In memtables: the unflushed writes, less as much of the running flush as it should have done by
+  // now. It does not jump when a flush ends. Zero if there is no flush to judge by.
+  [[nodiscard]] double Backlog() const;
   // Why the last flush failed. Empty if it did not.
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
@@ -61,6 +64,8 @@ class Flusher {
   bool wanted_ = false;
   bool hurried_ = false;  // The timer is set for a cleared family.
   std::string failure_;
+  Uptime began_;
+  double bytes_per_s_ = 0;  // Of memtable, in the last few full flushes.
   std::vector<Promise<Result<>>> flush_waiters_;
   std::vector<Promise<Result<Snapshot>>> snapshot_waiters_;
   Scope scope_;

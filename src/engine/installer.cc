@@ -13,16 +13,6 @@
 namespace neap::engine {
 namespace {
 
-// The runs that were flushed onto a rewrite's slices while it ran.
-Runs Latecomers(const Rewritten& rewritten) {
-  Runs runs;
-  for (const SliceRef& slice : rewritten.slices) {
-    std::copy_if(slice->runs.begin(), slice->runs.end(), std::back_inserter(runs),
-                 [](const RunRef& run) { return !run->reserved; });
-  }
-  return runs;
-}
-
 bool DeleteRanges(const Runs& runs) {
   return std::any_of(runs.begin(), runs.end(),
                      [](const auto& run) { return run->record().counts.deleted_ranges > 0; });
@@ -40,7 +30,48 @@ Result<Change> PlanMerge(const Merged& merged) {
   return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
 }
 
+Task<Result<>> Restack(const Context& context, Runs& stack, Instant floor, Runs newer,
+                       table::KeyRange bounds) {
+  table::RangeSet deleted = co_await JoinDeleted(context.shared.runtime, {}, newer);
+  DropCovered(stack, deleted, bounds);
+  const std::size_t bytes = deleted.memory_bytes();
+  io::Discard(context.shared.runtime, bytes, std::move(deleted));
+  NEAP_CO_LET(stack,
+              co_await StackRun(context, {.runs = std::move(newer), .bounds = std::move(bounds)},
+                                std::move(stack), floor));
+  co_return {};
+}
+
 }  // namespace
+
+Runs Latecomers(const Rewritten& rewritten) {
+  Runs runs;
+  for (const SliceRef& slice : rewritten.slices) {
+    std::copy_if(slice->runs.begin(), slice->runs.end(), std::back_inserter(runs),
+                 [](const RunRef& run) { return !run->reserved; });
+  }
+  return runs;
+}
+
+bool MustBeCut(const Runs& late, const Rewritten& rewritten) {
+  return !late.empty() && (rewritten.stacks.size() > 1 || DeleteRanges(late));
+}
+
+Task<Result<std::vector<Runs>>> CutOnto(const Context& context, Runs late,
+                                        const Rewritten& rewritten) {
+  NEAP_CO_TRY(co_await OpenAll(late));
+  std::vector<Runs> stacks = rewritten.stacks;
+  std::vector<Task<Result<>>> tasks;
+  for (std::size_t i = 0; i < stacks.size(); ++i) {
+    table::KeyRange bounds;
+    if (i > 0) bounds.start = rewritten.outputs[i]->summary().first_key;
+    if (i + 1 < stacks.size()) bounds.end = rewritten.outputs[i + 1]->summary().first_key;
+    tasks.push_back(
+        Restack(context, stacks[i], rewritten.state.purged_through, late, std::move(bounds)));
+  }
+  NEAP_CO_TRY(co_await RunSideBySide(tasks));
+  co_return stacks;
+}
 
 std::span<const SliceRef> SlicesOf(const Finished& result) {
   if (const auto* merged = std::get_if<Merged>(&result)) return {&merged->slice, 1};
@@ -74,36 +105,25 @@ Task<Result<Change>> Installer::PlanRewrite(const Rewritten& rewritten) {
   if (std::ranges::any_of(rewritten.inputs, &RunFile::left)) {
     co_return Fail(ErrorKind::kUnavailable, "a range delete took the rewrite's inputs");
   }
-  Change change{rewritten.slices.front()->family, rewritten.slices, NewStacks(rewritten)};
-  std::vector<Stack>& stacks = change.after;
   if (rewritten.slices.size() > 1) Rare<"engine: slices joined">();
   const Runs late = Latecomers(rewritten);
-  if (late.empty()) co_return change;
-  if (stacks.size() == 1 && !DeleteRanges(late)) {
-    stacks[0].runs.insert(stacks[0].runs.begin(), late.begin(), late.end());
-    co_return change;
-  }
   if (rewritten.slices.size() > 1 && DeleteRanges(late)) {
     // A range tombstone may be open-ended, so it means nothing outside its own slice.
     Rare<"engine: range delete during a join">();
     co_return Fail(ErrorKind::kUnavailable, "a range was deleted from slices being joined");
   }
-
-  Rare<"engine: cut runs again after a rewrite">();
-  NEAP_CO_TRY(co_await OpenAll(late));
-  std::vector<Task<Result<>>> tasks;
-  for (std::size_t i = 0; i < stacks.size(); ++i) {
-    table::KeyRange bounds;
-    if (i > 0) bounds.start = rewritten.outputs[i]->summary().first_key;
-    if (i + 1 < stacks.size()) bounds.end = rewritten.outputs[i + 1]->summary().first_key;
-    tasks.push_back(Restack(stacks[i], late, std::move(bounds)));
+  std::vector<Runs> stacks = rewritten.stacks;
+  if (MustBeCut(late, rewritten)) {
+    Rare<"engine: cut runs again after a rewrite">();
+    NEAP_CO_LET(stacks, co_await CutOnto(context_, late, rewritten));
+  } else {
+    stacks[0].insert(stacks[0].begin(), late.begin(), late.end());
   }
-  NEAP_CO_TRY(co_await RunSideBySide(tasks));
-  co_return change;
+  co_return Change{rewritten.slices.front()->family, rewritten.slices,
+                   NewStacks(rewritten, std::move(stacks))};
 }
 
-// There is always one, if only for the latecomers.
-std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
+std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<Runs> runs) {
   std::vector<Stack> stacks{{.state = rewritten.state}};
   if (rewritten.outputs.size() > 1) {
     const FamilyIndex family = rewritten.slices.front()->family;
@@ -118,7 +138,7 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
     }
   }
   for (std::size_t i = 0; i < stacks.size(); ++i) {
-    if (i < rewritten.outputs.size()) stacks[i].runs = {rewritten.outputs[i]};
+    stacks[i].runs = std::move(runs[i]);
     if (rewritten.ahead_index > context_.manifest.flushed_index) {
       stacks[i].ahead_index = rewritten.ahead_index;
     }
@@ -128,17 +148,6 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten) {
     }
   }
   return stacks;
-}
-
-Task<Result<>> Installer::Restack(Stack& stack, Runs newer, table::KeyRange bounds) {
-  table::RangeSet deleted = co_await JoinDeleted(context_.shared.runtime, {}, newer);
-  DropCovered(stack.runs, deleted, bounds);
-  const std::size_t bytes = deleted.memory_bytes();
-  io::Discard(context_.shared.runtime, bytes, std::move(deleted));
-  NEAP_CO_LET(stack.runs,
-              co_await StackRun(context_, {.runs = std::move(newer), .bounds = std::move(bounds)},
-                                std::move(stack.runs), stack.state.purged_through));
-  co_return {};
 }
 
 }  // namespace neap::engine

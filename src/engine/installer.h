@@ -25,7 +25,17 @@ struct Rewritten {
   Runs outputs;                // In key order.
   schedule::SliceState state;  // Of the first.
   LogIndex ahead_index = 0;
+  // Each output, beneath its part of any later runs that have been cut already. There is always one
+  // stack, if only for those.
+  std::vector<Runs> stacks;
 };
+
+// The runs that were flushed onto a rewrite's slices while it ran, and are not among its inputs.
+[[nodiscard]] Runs Latecomers(const Rewritten& rewritten);
+[[nodiscard]] bool MustBeCut(const Runs& late, const Rewritten& rewritten);
+// The stacks, each with its part of `late` on top as one run.
+Task<Result<std::vector<Runs>>> CutOnto(const Context& context, Runs late,
+                                        const Rewritten& rewritten);
 
 using Finished = std::variant<Merged, Rewritten>;
 
@@ -43,8 +53,7 @@ class Installer {
 
  private:
   Task<Result<Change>> PlanRewrite(const Rewritten& rewritten);
-  std::vector<Stack> NewStacks(const Rewritten& rewritten);
-  Task<Result<>> Restack(Stack& stack, Runs newer, table::KeyRange bounds);
+  std::vector<Stack> NewStacks(const Rewritten& rewritten, std::vector<Runs> runs);
 
   const Context& context_;
   const Tree& tree_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "engine/latecomers.h"
 #include "engine/merge_policy.h"
 
 namespace neap::engine {
@@ -133,11 +134,16 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
       SteeringOf(context_, family).DriftOf(states.front(), reservation->moment.time, cause);
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
   const schedule::Advice advice = Heed(done.load.advice);
-  for (const auto& run : done.outputs) run->rewritten = true;
+  std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
+  for (const RunRef& run : done.outputs) {
+    run->rewritten = true;
+    stacks.push_back({run});
+  }
   const schedule::SliceState state =
       SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
-  NEAP_CO_TRY(co_await editor_.Install(
-      Rewritten{slices, inputs, done.outputs, state, reservation->moment.index}));
+  Rewritten result{slices, inputs, done.outputs, state, reservation->moment.index, stacks};
+  NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
+  NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
   done.tab->Keep();
 
   Counters& counters = context_.shared.counters;

@@ -12,11 +12,18 @@ namespace {
 // A slice may have the policy's runs in a rewrite, and as many again above them, with the pool
 // well. Folds keep a quiet tenant far below that with no pool at all.
 constexpr double kSlowAtRuns = 2.5 * kMostRuns;
-constexpr double kRefuseAtRuns = 4 * kMostRuns;
+constexpr std::size_t kSlowestAtRuns = 4 * kMostRuns;
+// At the slowest rate, jobs that are only slow have six minutes more.
+constexpr std::size_t kRefuseAtRuns = 8 * kMostRuns;
 
-// The rate allowed, in flushes a second, as the pressure goes from 0 to 1.
+// The rate allowed, in flushes a second, as each pressure goes from 0 to 1.
 constexpr double kFastest = 4;
-constexpr double kSlowest = 1.0 / 8;
+constexpr double kSlowestForPile = 1.0 / 8;
+constexpr double kSlowestForMemory = 1.0 / 64;
+
+// Of backlog, in memtables. With back-to-back flushes, memory peaks at twice that.
+constexpr double kSlowAtBacklog = 1;
+constexpr double kSlowestAtBacklog = 1.5;
 
 // Stock clients give up after two seconds or more.
 constexpr Duration kLongestWait = 1500ms;
@@ -29,11 +36,19 @@ constexpr Duration kSlack = 1ms;
 
 double Throttle::PilePressure() const {
   return (static_cast<double>(agenda_.tallest_pile()) - kSlowAtRuns) /
-         (kRefuseAtRuns - kSlowAtRuns);
+         (kSlowestAtRuns - kSlowAtRuns);
 }
 
-double Throttle::Pressure() const {
-  return std::max(flusher_.account().pressure(), PilePressure());
+// Memory alone falls by a memtable at the end of each flush, so a writer that followed it would
+// race and crawl by turns. The backlog holds it to the speed of the flushes.
+double Throttle::MemoryPressure() const {
+  return std::max(flusher_.account().pressure(),
+                  (flusher_.Backlog() - kSlowAtBacklog) / (kSlowestAtBacklog - kSlowAtBacklog));
+}
+
+bool Throttle::Stopped() const {
+  const std::size_t most_runs = agenda_.merge_failure().empty() ? kRefuseAtRuns : kSlowestAtRuns;
+  return flusher_.account().pressure() >= 1 || agenda_.tallest_pile() >= most_runs;
 }
 
 Task<Result<>> Throttle::Wait() {
@@ -46,7 +61,7 @@ Task<Result<>> Throttle::Wait() {
     errands.Hurry(context_.db, files::Purpose::kFlush);
     if (PilePressure() > 0) errands.Hurry(context_.db, files::Purpose::kJob);
     const Uptime now = runtime.Now();
-    const Duration wait = Pressure() < 1 ? next_turn_ - now : kPoll;
+    const Duration wait = Stopped() ? kPoll : next_turn_ - now;
     if (wait <= kSlack) break;
     if (now >= deadline) {
       Rare<"engine: write refused">();
@@ -59,16 +74,19 @@ Task<Result<>> Throttle::Wait() {
 }
 
 void Throttle::Charge(std::size_t bytes) {
-  const double pressure = std::min(Pressure(), 1.0);
-  if (pressure <= 0) return;
-  const double bytes_per_s = static_cast<double>(context_.shared.memory.limits().flush_bytes) *
-                             kFastest * std::pow(kSlowest / kFastest, pressure);
+  if (!engaged()) return;
+  const auto rate = [](double pressure, double slowest) {
+    return kFastest * std::pow(slowest / kFastest, std::clamp(pressure, 0.0, 1.0));
+  };
+  const double bytes_per_s =
+      static_cast<double>(context_.shared.memory.limits().flush_bytes) *
+      std::min(rate(MemoryPressure(), kSlowestForMemory), rate(PilePressure(), kSlowestForPile));
   next_turn_ = std::max(next_turn_, context_.shared.runtime.Now()) +
                std::min(Scale(1s, static_cast<double>(bytes) / bytes_per_s), kLongestTurn);
 }
 
 std::string Throttle::Cause() const {
-  const bool piled = PilePressure() >= flusher_.account().pressure();
+  const bool piled = PilePressure() >= MemoryPressure();
   const std::string& failure = piled ? agenda_.merge_failure() : flusher_.failure();
   const std::string cause =
       piled

@@ -17,7 +17,7 @@ class Throttle {
   Throttle(const Context& context, const Flusher& flusher, const Agenda& agenda)
       : context_(context), flusher_(flusher), agenda_(agenda) {}
 
-  [[nodiscard]] bool engaged() const { return Pressure() > 0; }
+  [[nodiscard]] bool engaged() const { return MemoryPressure() > 0 || PilePressure() > 0; }
   // Waits for a writer's turn. Fails with kUnavailable if that takes too long.
   Task<Result<>> Wait();
   // Puts off the next turn by the time that a write of this size is worth.
@@ -26,9 +26,10 @@ class Throttle {
   [[nodiscard]] std::string Cause() const;
 
  private:
-  // Writers are slowed above 0, and refused from 1.
-  [[nodiscard]] double Pressure() const;
+  // Writers are slowed above 0, and are at their slowest from 1.
+  [[nodiscard]] double MemoryPressure() const;
   [[nodiscard]] double PilePressure() const;
+  [[nodiscard]] bool Stopped() const;
 
   const Context& context_;
   const Flusher& flusher_;

@@ -313,6 +313,54 @@ TEST(PressureTest, WithThePoolGoneOnlyAHardWriterIsSlowedAndThenRefused) {
   EXPECT_GT(hard.written, rates[0] / 2);
 }
 
+// No second has under half of the median's writes.
+void ExpectAnEvenPace(Rig& rig, Writer& writer, std::size_t seconds) {
+  std::vector<std::uint64_t> counts;
+  writer.errors.clear();
+  for (writer.written = 0; counts.size() < seconds;) {
+    rig.world.RunFor(1s);
+    counts.push_back(std::exchange(writer.written, 0));
+  }
+  std::ranges::sort(counts);
+  EXPECT_GT(counts.front(), counts[counts.size() / 2] / 2) << testing::PrintToString(counts);
+  EXPECT_THAT(writer.errors, IsEmpty());
+}
+
+TEST(PressureTest, AWriterThatOutrunsTheDiskGoesAtAnEvenPace) {
+  Writer hard{.value_bytes = 16 * kKiB, .keys = 1'000'000};
+  Rig rig({.memory = {.flush_bytes = 6 * kMiB}});
+  Stored& db = rig.Create({});
+  rig.host().disk().conditions().latency = {400ms, 450ms};
+  rig.host().Spawn(hard.Run(rig, db));
+  rig.world.RunFor(20s);
+  ExpectAnEvenPace(rig, hard, 40);
+}
+
+TEST(PressureTest, ASplitDoesNotHoldUpFlushesWhileItCutsWhatCameMeanwhile) {
+  Writer hard{.pause = 10ms, .keys = 50000};
+  Rig rig({.memory = {.flush_bytes = 64 * kKiB}});
+  Stored& db = rig.Create({.slice_bytes = kMiB});
+  Load(rig, db, 5000);
+  rig.copy(db).next_shipping_time = 2min;
+  db.settings.slice_bytes = 256 * kKiB;
+  rig.engine(db).OnSettings();
+  rig.host().disk().conditions().latency = {40ms, 50ms};
+  rig.host().disk().conditions().cache_hit_chance = 0;
+  rig.host().Spawn(hard.Run(rig, db));
+  ExpectAnEvenPace(rig, hard, 150);
+  EXPECT_GT(Slices(db).size(), 1);
+  for (std::uint64_t key = 0; key < 5000; ++key) ASSERT_TRUE(rig.Get(db, Key(key)).value()) << key;
+}
+
+TEST(PressureTest, TheCacheMakesRoomForWhatManyFilesNeed) {
+  Rig rig({.cache_bytes = kMiB});
+  Stored& db = rig.Create({.slice_bytes = 8 * kKiB});
+  Load(rig, db, 20000);
+  for (std::uint64_t key = 0; key < 20000; key += 5) ASSERT_TRUE(rig.Get(db, Key(key)).value());
+  EXPECT_GT(rig.shared().cache.size_bytes(), kMiB / 4);
+  EXPECT_LT(rig.shared().cache.size_bytes(), kMiB - Files(db.manifest).size() * kKiB);
+}
+
 TEST(PressureTest, MemoryStaysBoundedWhileFlushesFail) {
   Writer hard;
   Writer quiet{.pause = 50ms, .value_bytes = 10};

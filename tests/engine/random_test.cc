@@ -366,7 +366,7 @@ TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
         "engine: a flush wrote to the top", "engine: a slice took in the top for its neighbour",
         "engine: a slice is mostly dead", "engine: job failed", "engine: slices joined",
         "engine: a scan stepped over dead keys", "engine: expired runs were dropped",
-        "engine: idle tombstones were left out"}) {
+        "engine: idle tombstones were left out", "engine: cut runs ahead of a rewrite's edit"}) {
     EXPECT_GT(RarePaths().at(path), 0) << path;
   }
 }

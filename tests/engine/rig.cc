@@ -65,7 +65,10 @@ Task<> OneCopy::Committed(LogIndex index) {
   while (stored_.committed < index) co_await committed_.Wait();
 }
 
-Task<> OneCopy::Ship(std::vector<FileInfo> /*files*/) {
+Task<> OneCopy::Ship(std::vector<FileInfo> files) {
+  if (!files.empty() && next_shipping_time > 0s) {
+    co_await io::Sleep(shared_.runtime, std::exchange(next_shipping_time, 0s));
+  }
   co_await io::Sleep(shared_.runtime, shared_.runtime.random().Between(100us, 2ms));
 }
 

@@ -54,6 +54,7 @@ class OneCopy final : public Journal {
   Task<Semaphore::Permit> HoldEdits() { return lock_.Acquire(); }
 
   double commit_failure_chance = 0;
+  Duration next_shipping_time{};  // More than is usual.
 
  private:
   LogIndex Log(Stored::Entry entry);
