@@ -12,6 +12,9 @@ namespace {
 // filled less than this part of the cache.
 constexpr std::size_t kCloseShare = 16;
 
+// A few files are part of what any host needs, and must not starve a very small cache.
+constexpr std::size_t kUnchargedBytes = 128 * kKiB;
+
 // The allocator gives memory back to the kernel as fast as it is freed, which is what takes time.
 constexpr Duration kFreeEvery = 2ms;
 constexpr std::size_t kFreedAtOnceBytes = 128 * kKiB;
@@ -93,6 +96,7 @@ void Cache::Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_
 // Pages are evicted when the next is put.
 void Cache::SetCharged(std::size_t bytes) {
   charged_bytes_ = bytes;
+  bytes -= std::min(bytes, kUnchargedBytes);
   budget_bytes_ = whole_budget_bytes_ - std::min(bytes, whole_budget_bytes_ / 8 * 7);
 }
 

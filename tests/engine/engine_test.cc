@@ -358,7 +358,7 @@ TEST(PressureTest, TheCacheMakesRoomForWhatManyFilesNeed) {
   Load(rig, db, 20000);
   for (std::uint64_t key = 0; key < 20000; key += 5) ASSERT_TRUE(rig.Get(db, Key(key)).value());
   EXPECT_GT(rig.shared().cache.size_bytes(), kMiB / 4);
-  EXPECT_LT(rig.shared().cache.size_bytes(), kMiB - Files(db.manifest).size() * kKiB);
+  EXPECT_LT(rig.shared().cache.size_bytes(), kMiB - (Files(db.manifest).size() * kKiB / 2));
 }
 
 TEST(PressureTest, MemoryStaysBoundedWhileFlushesFail) {
