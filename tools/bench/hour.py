@@ -27,6 +27,7 @@ from .usage import file_sizes
 DATA_BYTES = 30_000_000_000
 LENGTH_S = 3600
 STEP_S = 20
+CACHE = ["--cache", "1GiB"]  # The default one would take much of the hour to fill.
 TRAFFIC = {"rate": 10_000, "write_share": 0.7, "delete_share": 0.1}
 
 TURN_S = 0.1
@@ -110,7 +111,7 @@ def fail_over(cluster: Cluster) -> None:
 
 
 def move(cluster: Cluster) -> None:
-    cluster.up("--hosts", 4)
+    cluster.up("--hosts", 4, *CACHE)
     cluster.neap("db", "move", TENANT, "--to", "host-3")
 
 
@@ -143,8 +144,7 @@ def hour(setting: Setting) -> Figures:
     """An hour of skewed overwrites, deletes, expiries and a queue on 30 GB. Only if named."""
     size = int(DATA_BYTES * setting.window_s / Setting.window_s)
     samples: list[Sample] = []
-    # The default cache would take all of the hour to fill.
-    with one_tenant(setting, "--interval", f"{LENGTH_S // 3}s", "--cache", "1GiB") as cluster, \
+    with one_tenant(setting, "--interval", f"{LENGTH_S // 3}s", *CACHE) as cluster, \
             load_on(setting, cluster, "--tenants", 1, "--size", size, "--value-bytes", 1000,
                     "--connections", 16, "--threads", 2) as load, ThreadPoolExecutor() as threads:
         progress(f"filling {size / 1e9:.1f} GB")
