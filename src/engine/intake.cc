@@ -15,6 +15,8 @@ namespace {
 
 // A flush smaller than this share of a slice is no sign of a load, and begins no slice.
 constexpr std::uint64_t kFlushesToFillSlice = 64;
+// While a disk is short of space, only as much is folded as would be in a slice of this size.
+constexpr std::uint64_t kSliceBytesWhenShort = 128 * kKiB;
 
 }  // namespace
 
@@ -95,6 +97,10 @@ bool Intake::BeginsSlice(const Excerpt& excerpt, const LiveSlice& slice) const {
 std::size_t Intake::CountFolded(const LiveSlice& slice, const Runs& runs) const {
   const std::uint64_t slice_bytes = context_.settings.slice_bytes;
   const std::vector<std::uint64_t> sizes = LiveSlice::FreeSizes(runs);
+  // Folding old values into a few deletes would use up the room that reclaiming them needs.
+  if (context_.journal.ShortOfSpace() && runs.size() <= kMostRuns + (kMostRuns / 2)) {
+    return RunsToFold(sizes, std::min(slice_bytes, kSliceBytesWhenShort));
+  }
   // A rewrite that is refused again and again must not add a run each time.
   const bool again = slice.readied && !slice.reserved() && !sizes.empty() &&
                      sizes.front() <= FoldLimit(slice_bytes);
