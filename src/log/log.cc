@@ -5,7 +5,7 @@ namespace neap::log {
 Log::Log(io::Runtime& runtime, files::Errands& errands, Owner& owner, Options options)
     : context_(runtime, errands, owner),
       checkpoints_(context_),
-      rounds_(context_, checkpoints_, options.max_bytes),
+      rounds_(context_, checkpoints_, options.max_bytes, options.least_firm_bytes),
       scouring_(context_, checkpoints_, rounds_) {}
 
 Lsn Log::Append(DbId db, std::string_view record, std::optional<Instant> data_from,

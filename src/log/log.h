@@ -21,6 +21,8 @@ class Log {
     // The segments hold this much at most, which bounds the time that Open takes. Commits slow down
     // rather than pass it, unless rounds are failing. A small or nearly full disk lowers it.
     std::uint64_t max_bytes = 2 * std::uint64_t{kGiB};
+    // Commits are never slowed for a lower limit than this, which one transaction could fill.
+    std::uint64_t least_firm_bytes = 256 * kMiB;
   };
 
   Log(io::Runtime& runtime, files::Errands& errands, Owner& owner, Options options);

@@ -41,10 +41,12 @@ constexpr Duration kFlushPoll = 20ms;
 
 }  // namespace
 
-Rounds::Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes)
+Rounds::Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes,
+               std::uint64_t least_firm_bytes)
     : context_(context),
       checkpoints_(checkpoints),
       max_bytes_(max_bytes),
+      least_firm_bytes_(least_firm_bytes),
       deadline_(context.runtime),
       grew_(context.runtime.Now()),
       last_began_(grew_),
@@ -81,7 +83,7 @@ std::uint64_t Rounds::LimitBytes() const {
 void Rounds::OnGrowth() {
   SegmentWriter& segments = context_.segments;
   // Holding commits back would gain nothing while rounds fail.
-  segments.SetLimit(outcome() ? std::optional(std::max(CeilingBytes(), kLeastLimitBytes))
+  segments.SetLimit(outcome() ? std::optional(std::max(CeilingBytes(), least_firm_bytes_))
                               : std::nullopt);
   if (segments.fullness() > SegmentWriter::kCrowdedShare) checkpoints_.Hurry();
   if (segments.weight() >= LimitBytes() / 2 || segments.count() >= kMostSegments) WantRoom();

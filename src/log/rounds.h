@@ -15,7 +15,8 @@ namespace neap::log {
 
 class Rounds {
  public:
-  Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes);
+  Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes,
+         std::uint64_t least_firm_bytes);
 
   // Never returns.
   Task<> Run();
@@ -68,6 +69,7 @@ class Rounds {
   Context& context_;
   Checkpoints& checkpoints_;
   const std::uint64_t max_bytes_;
+  const std::uint64_t least_firm_bytes_;
 
   std::optional<Uptime> data_since_;  // When the current segments first took tenant data.
   Uptime next_due_ = Uptime::max();

@@ -115,7 +115,7 @@ TEST(Log, StaysWithinItsSize) {
 // The worst case: nothing is ever flushed, and all that a round does is slow.
 TEST(Log, AFloodIsSlowedBeforeTheSegmentsPassTheirLimit) {
   constexpr std::uint64_t kLimitBytes = 8 * kMiB;
-  LoggedHost host(1, {.max_bytes = kLimitBytes});
+  LoggedHost host(1, {.max_bytes = kLimitBytes, .least_firm_bytes = 0});
   ASSERT_TRUE(host.Open());
   host.disk.conditions().latency = {2ms, 5ms};
   for (std::uint64_t i = 0; i < 1000; ++i) {
@@ -132,7 +132,7 @@ TEST(Log, AFloodIsSlowedBeforeTheSegmentsPassTheirLimit) {
 }
 
 TEST(Log, CommitsAreNotSlowedForRoomThatCannotBeMade) {
-  LoggedHost host(1, {.max_bytes = kMiB});
+  LoggedHost host(1, {.max_bytes = kMiB, .least_firm_bytes = 0});
   ASSERT_TRUE(host.Open());
   host.disk.conditions().failing_paths = kCheckpointFolder;
   host.disk.conditions().write_error_chance = 1;
