@@ -100,7 +100,11 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
   std::vector<std::string> lasting;  // Nothing that the database does will end these.
   std::map<purge::Place, std::vector<NodeName>> behind;
   for (const purge::Line& line : Account().Behind(target)) {
-    if (line.away) {
+    if (line.place == purge::Place::kFailedFolder) {
+      lasting.push_back(
+          fmt::format("{} has a {}, which holds old data until it works again or is given up",
+                      line.host, NameOf(line.place)));
+    } else if (line.away) {
       lasting.push_back(
           fmt::format("{} is away, and holds old data until it returns or is removed", line.host));
     } else if (line.place == purge::Place::kSetAside) {

@@ -141,14 +141,17 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   });
 
   std::set<NodeName> answered;
+  std::set<NodeName> unsure;
   for (const HostView& host : survey.hosts) {
     if (host.report) answered.insert(host.node.name);
+    if (host.report && host.report->has_unread_folder) unsure.insert(host.node.name);
   }
   for (auto& [id, view] : views) {
     if (view.record.version == 0 || !purge::Lingers(view.record)) continue;
     view.asked = survey.taken;
     for (const catalog::Holder& holder : view.record.holders) {
-      if (!answered.contains(holder.host)) view.away.push_back(holder.host);
+      const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
+      if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
     }
     survey.databases.push_back(std::move(view));
   }

@@ -4,6 +4,16 @@
 
 namespace neap::catalog {
 
+void Load::Add(const Load& more) {
+  replicas += more.replicas;
+  primaries += more.primaries;
+  bytes += more.bytes;
+  for (const Peer& added : more.peers) {
+    const auto peer = std::ranges::find(peers, added.host, &Peer::host);
+    (peer != peers.end() ? *peer : peers.emplace_back(added.host)).databases += added.databases;
+  }
+}
+
 void Load::Count(const Database& record, const NodeName& host, int step) {
   if (record.dropped || std::ranges::count(record.wanted, host) == 0) return;
   replicas += step;

@@ -18,6 +18,8 @@ struct Load {
   // For a record that comes or goes. It counts only if it wants `host`.
   void Add(const Database& record, const NodeName& host) { Count(record, host, 1); }
   void Remove(const Database& record, const NodeName& host) { Count(record, host, -1); }
+  // Of other records.
+  void Add(const Load& more);
 
   std::uint64_t replicas = 0;
   std::uint64_t primaries = 0;

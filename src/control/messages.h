@@ -25,7 +25,7 @@ struct ReplicaUsage {
   // a new replica by itself. Only this shows that hosts which the controller can't hear are gone.
   bool stayed_up = false;
   Instant purged_through{};
-  bool lacks_room = false;  // It is catching up, and its files don't fit.
+  bool lacks_room = false;  // It should go elsewhere: its files don't fit, or its folder failed.
 };
 
 struct Usage {

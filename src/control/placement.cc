@@ -75,6 +75,13 @@ class Search {
         bytes_(static_cast<std::uint64_t>(bytes)),
         most_peers_(most_peers) {}
 
+  // For a database that exists, which some hosts may have said that they can't keep.
+  Search(const FleetMap& map, HostList others, DbId id)
+      : Search(map, std::move(others), static_cast<double>(map.databases().at(id).bytes),
+               kMostPeers) {
+    id_ = id;
+  }
+
   // Ties go to `best`, and then to the first host from `start` onward.
   [[nodiscard]] std::optional<Candidate> Best(std::uint64_t start,
                                               std::optional<Candidate> best = {}) const {
@@ -124,6 +131,7 @@ class Search {
     const double load = LoadOf(index);
     if (best && best->drawbacks == Drawbacks{} && best->load <= load) return;
     if (std::ranges::find(others_, index) != others_.end()) return;
+    if (id_ && map_.hosts()[index].misfits.contains(*id_)) return;
     const Drawbacks drawbacks = DrawbacksOf(index);
     if (!best || std::tie(drawbacks, load) < std::tie(best->drawbacks, best->load)) {
       best = {drawbacks, load, index};
@@ -132,6 +140,7 @@ class Search {
 
   const FleetMap& map_;
   HostList others_;
+  std::optional<DbId> id_;
   double mean_bytes_;
   double size_;  // In mean databases.
   std::uint64_t bytes_;
@@ -148,8 +157,7 @@ HostList Substitute(const FleetMap& map, const HostList& wanted, HostIndex from,
 
 std::optional<HostList> MoveReplica(const FleetMap& map, DbId id, HostIndex from) {
   const FleetMap::Database& database = map.databases().at(id);
-  const Search search(map, Without(database.wanted, from), static_cast<double>(database.bytes),
-                      kMostPeers);
+  const Search search(map, Without(database.wanted, from), id);
   const auto best = search.Best(static_cast<std::uint64_t>(id), search.Incumbent(from));
   if (!best || best->host == from || best->drawbacks.nearly_full) return std::nullopt;
   return Substitute(map, database.wanted, from, best->host);
@@ -190,9 +198,8 @@ Result<HostList> PlaceNew(const FleetMap& map, std::size_t copies, Random& rando
 
 std::optional<HostList> PlaceWithout(const FleetMap& map, DbId id, HostIndex leaving) {
   const FleetMap::Database& database = map.databases().at(id);
-  const auto best = Search(map, Without(database.wanted, leaving),
-                           static_cast<double>(database.bytes), kMostPeers)
-                        .Best(static_cast<std::uint64_t>(id));
+  const auto best =
+      Search(map, Without(database.wanted, leaving), id).Best(static_cast<std::uint64_t>(id));
   if (!best || best->drawbacks.down || best->host == leaving) return std::nullopt;
   return Substitute(map, database.wanted, leaving, best->host);
 }

@@ -36,15 +36,19 @@ Task<Result<std::map<DbId, std::vector<FileRef>>>> FileStore::Open() {
   co_return by_database;
 }
 
-void FileStore::Serve(rpc::Handlers& handlers) {
-  handlers.On<ReadChunk>([this](rpc::Channel&, ReadChunk request) { return ServeChunk(request); });
+void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(DbId)>& store_of) {
+  handlers.On<ReadChunk>([store_of](rpc::Channel&, ReadChunk request) {
+    return store_of(request.db).ServeChunk(request);
+  });
   handlers.On<ReadRecipe>(
-      [this](rpc::Channel&, ReadRecipe request) -> Task<Result<ReadRecipe::Reply>> {
-        co_return recipes_.Serve(request);
+      [store_of](rpc::Channel&, ReadRecipe request) -> Task<Result<ReadRecipe::Reply>> {
+        co_return store_of(request.db).recipes_.Serve(request);
       });
-  handlers.On<DoubtFile>([this](rpc::Channel&, DoubtFile doubt) -> Task<Result<rpc::Done>> {
-    if (rechecking_.size() < kMostRechecks && rechecking_.emplace(doubt.db, doubt.info.id).second) {
-      scope_.Spawn(Recheck(doubt.db, doubt.info));
+  handlers.On<DoubtFile>([store_of](rpc::Channel&, DoubtFile doubt) -> Task<Result<rpc::Done>> {
+    FileStore& store = store_of(doubt.db);
+    if (store.rechecking_.size() < kMostRechecks &&
+        store.rechecking_.emplace(doubt.db, doubt.info.id).second) {
+      store.scope_.Spawn(store.Recheck(doubt.db, doubt.info));
     }
     co_return rpc::Done{};
   });

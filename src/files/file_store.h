@@ -39,7 +39,11 @@ class FileStore {
   // Comes first. Returns what is on disk, with the floor Instant{}. Half-written files go.
   Task<Result<std::map<DbId, std::vector<FileRef>>>> Open();
   // Lets peers fetch.
-  void Serve(rpc::Handlers& handlers);
+  void Serve(rpc::Handlers& handlers) {
+    Serve(handlers, [this](DbId) -> FileStore& { return *this; });
+  }
+  // The same for a host with several.
+  static void Serve(rpc::Handlers& handlers, const std::function<FileStore&(DbId)>& store_of);
 
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);

@@ -23,6 +23,15 @@
 
 namespace neap::host {
 
+struct FolderReport {
+  std::string path;
+  std::string id;       // Empty unless its label has one.
+  bool in_use = false;  // Or else it has yet to be listed in the others' labels.
+  std::uint64_t replicas = 0;
+  io::DiskSpace disk;
+  std::string failure;  // Why the host is doing without it, if it is.
+};
+
 struct HostReport {
   static constexpr std::size_t kFieldsInV1 = 18;
   static constexpr bool kAdvisory = true;
@@ -57,6 +66,9 @@ struct HostReport {
   pool::Spending spending;
   double nominal_bytes_per_s = 0;  // The bytes of each database that it leads, over its interval.
   io::CredentialsReport credentials;
+  std::vector<FolderReport> folders;
+  std::vector<std::string> missing_folders;  // Their ids.
+  bool has_unread_folder = false;            // So it may have replicas that it does not report.
 };
 
 struct DescribeHost {

@@ -27,6 +27,7 @@ constexpr std::size_t kProbeBytes = 4 * kKiB;
 Task<> Checkup::Run() {
   while (true) {
     co_await io::Sleep(context_.runtime, kPause);
+    if (context_.failure) co_return;
     Judge(co_await Examine());
   }
 }
@@ -66,21 +67,21 @@ Task<Result<>> Checkup::Probe() {
 
 void Checkup::Judge(const Result<>& examined) {
   const Uptime now = context_.runtime.Now();
-  replication::Condition condition = context_.condition;
+  bool failing = context_.condition.failing;
   if (!examined) {
     error_ = examined.error().message;
     failed_last_ = now;
     failing_since_ = failing_since_.value_or(now);
-    if (condition.failing || now - *failing_since_ < kLastingFailure) return;
+    if (failing || now - *failing_since_ < kLastingFailure) return;
     Rare<"host: its disk kept failing">();
     spdlog::error("giving way to other hosts, since the disk keeps failing: {}", error_);
-    condition.failing = true;
+    failing = true;
   } else if (failing_since_ &&
              now - failed_last_ >= std::min(failed_last_ - *failing_since_, kLongestProof)) {
     failing_since_.reset();
-    if (std::exchange(condition.failing, false)) spdlog::info("the disk works again");
+    if (std::exchange(failing, false)) spdlog::info("the disk works again");
   }
-  replicas_.SetCondition(condition);
+  replicas_.SetCondition(&replication::Condition::failing, failing, &context_);
 }
 
 Result<> Checkup::CheckWorthKeeping() const {
@@ -94,7 +95,7 @@ Task<Result<>> Checkup::Refurnish() {
   if (!std::exchange(vanished_, true)) {
     spdlog::error("files have vanished from this host's folder; putting them back");
   }
-  for (const auto& [id, replica] : replicas_.all()) {
+  for (const auto& [id, replica] : replicas_.In(context_)) {
     replica->store().holdings().DropSpares();
     replica->store().SetStripped(true);
   }
@@ -109,7 +110,7 @@ Task<Result<>> Checkup::Refurnish() {
 
 Task<Result<>> Checkup::ReportVanishedFiles() {
   std::set<files::Numbers<2>> expected;
-  for (const auto& [id, replica] : replicas_.all()) {
+  for (const auto& [id, replica] : replicas_.In(context_)) {
     for (const FileInfo& file : replica->store().NeededFiles()) {
       if (!context_.files.Find(id, file.id)) continue;
       expected.insert({static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(file.id)});
@@ -124,7 +125,7 @@ Task<Result<>> Checkup::ReportVanishedFiles() {
 }
 
 void Checkup::NoteRefurnished() {
-  for (const auto& [id, replica] : replicas_.all()) {
+  for (const auto& [id, replica] : replicas_.In(context_)) {
     if (replica->store().holdings().missing_files() == 0) replica->store().SetStripped(false);
   }
 }

@@ -1,4 +1,4 @@
-// host/checkup.h: finds out when the host's folder can't do its job, and mends what it can.
+// host/checkup.h: finds out when a data folder can't do its job, and mends what it can.
 //
 // If files vanish, the log is written anew from memory and the rest are fetched from peers. If the
 // disk keeps failing, the host gives up its databases to others until it works again.
@@ -17,14 +17,11 @@ namespace neap::host {
 
 class Checkup {
  public:
-  Checkup(io::Disk& disk, Folder& folder, RewriteLog& rewrites, replication::Replicas& replicas)
-      : disk_(disk),
-        folder_(folder),
-        rewrites_(rewrites),
-        replicas_(replicas),
-        context_(replicas.context()) {}
+  Checkup(io::Disk& disk, Folder& folder, RewriteLog& rewrites, replication::Replicas& replicas,
+          replication::Context& context)
+      : disk_(disk), folder_(folder), rewrites_(rewrites), replicas_(replicas), context_(context) {}
 
-  // Once the replicas are open. It never returns.
+  // Once the replicas are open. It returns if the folder is given up.
   Task<> Run();
 
   // The latest error, while the disk counts as failing. Otherwise empty.

@@ -57,8 +57,10 @@ std::invoke_result_t<Ask&> Folder::Insist(Ask ask) {
   }
 }
 
-Task<Result<>> Folder::Open() {
-  Result<Label> label = co_await ReadLabel(runtime_, disk_);
+Task<Result<>> Folder::Open(std::optional<Duration> limit) {
+  Task<Result<Label>> reading = ReadLabel(runtime_, disk_);
+  if (limit) reading = io::WithTimeout(runtime_, *limit, std::move(reading));
+  Result<Label> label = co_await reading;
   if (Lost(label)) co_return {};
   NEAP_CO_LET(const Label found, std::move(label));
   if (found.cluster.value_or(cluster_) != cluster_) {
@@ -68,6 +70,8 @@ Task<Result<>> Folder::Open() {
   proven_ = found.cluster.has_value();
   if (proven_) accepted_.Set(true);
   stored_ = found;
+  id_ = found.folder;
+  all_ = found.folders;
   runtime_.set_format(std::max(runtime_.format(), found.format));
   co_return {};
 }
@@ -125,6 +129,12 @@ Task<Result<>> Folder::AskWhoseTheyAre(const std::vector<Database>& records) {
 Task<Result<bool>> Folder::Check() {
   const std::optional<Label> expected = stored_;
   Result<Label> label = co_await ReadLabel(runtime_, disk_);
+  if (Lost(label) && expected && expected->folders.size() > 1) {
+    const auto file = co_await disk_.Open(kLabelPath);
+    if (!file && file.error().kind == ErrorKind::kNotFound) {
+      co_return Fail(ErrorKind::kNotFound, "its label has vanished, as if it had been unmounted");
+    }
+  }
   if (Lost(label)) co_return false;
   NEAP_CO_LET(const Label found, std::move(label));
   NEAP_CO_TRY(CheckHost(found));
@@ -138,9 +148,15 @@ void Folder::Raise(Format format) {
   outdated_.NotifyAll();
 }
 
+void Folder::Enrol(FolderId id, std::vector<FolderId> all) {
+  id_ = id;
+  all_ = std::move(all);
+  outdated_.NotifyAll();
+}
+
 Label Folder::Wanted() const {
   return {std::max(runtime_.format(), format_), proven_ ? std::optional(cluster_) : std::nullopt,
-          host_};
+          host_, id_, all_};
 }
 
 Task<Result<>> Folder::Write(Label label) {

@@ -13,30 +13,39 @@ namespace neap::host {
 
 class Folder {
  public:
+  // `held_up` is set if Open or Adopt finds the catalog out of reach.
   Folder(io::Runtime& runtime, io::Disk& disk, catalog::Catalog& catalog, NodeName host,
-         catalog::ClusterId cluster)
+         catalog::ClusterId cluster, Promise<bool> held_up)
       : runtime_(runtime),
         disk_(disk),
         catalog_(catalog),
         host_(std::move(host)),
-        cluster_(cluster) {}
+        cluster_(cluster),
+        held_up_(std::move(held_up)) {}
 
   // Call it before anything else touches the folder. It changes nothing there, fails if the label
   // is another's or too new, and raises the runtime's format to the label's. If the credentials are
-  // not those that the label was written under, it waits for the catalog.
-  Task<Result<>> Open();
+  // not those that the label was written under, it waits for the catalog. It waits for the
+  // disk no longer than `limit`.
+  Task<Result<>> Open(std::optional<Duration> limit);
   // Call it with the records in the folder's log, before acting on any. They show whose a folder
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
   // Waits until one of those two has shown that the host may use the folder.
   Task<> Accepted();
-  // Set once either has found the catalog out of reach.
-  [[nodiscard]] const Promise<bool>& held_up() const { return held_up_; }
   // Writes the label, and again whenever it is lost or out of date. Returns if another's folder
-  // takes this one's place.
+  // takes this one's place, or with kNotFound if it is one of several and its label vanishes.
   Task<Error> Keep();
   // The runtime's format rises once Keep has stored this.
   void Raise(Format format);
+  // Has Keep store these too.
+  void Enrol(FolderId id, std::vector<FolderId> all);
+
+  [[nodiscard]] const std::optional<Label>& stored() const { return stored_; }
+  [[nodiscard]] std::optional<FolderId> id() const {
+    return stored_ ? stored_->folder : std::nullopt;
+  }
+  [[nodiscard]] bool up_to_date() const { return stored_ == Wanted(); }
 
   // Fails if another's folder has taken this one's place, or with kSystem if the disk refuses.
   // Otherwise it says whether the label is still there, and sound.
@@ -58,10 +67,12 @@ class Folder {
   const NodeName host_;
   const catalog::ClusterId cluster_;
 
-  Promise<bool> accepted_;
   Promise<bool> held_up_;
+  Promise<bool> accepted_;
   bool proven_ = false;  // To be of this cluster.
   Format format_ = Format::kV1;
+  std::optional<FolderId> id_;
+  std::vector<FolderId> all_;
   std::optional<Label> stored_;
   Signal outdated_;
 };

@@ -35,6 +35,8 @@ constexpr Duration kStrain = kLeastDrag / 2;
 constexpr Duration kTrialWork = 10ms;
 // What is timed on a loop may wait for the end of one turn, and for its place in the next.
 constexpr int kTurnsWaited = 2;
+// TCP waits 200 ms to send again. No loop is held up for this long without its gauge seeing it.
+constexpr Duration kLeastStall = kMostPause;
 // A disk or a link that carries this much is not slow, however long its queue.
 constexpr double kFairBytesPerSecond = 20 * kMiB;
 
@@ -59,25 +61,32 @@ void Gait::Start(rpc::Handlers& handlers) {
     const Uptime until = context_.runtime.Now() + kWantedFor;
     if (ask.busy || ask.strained) wanted_until_ = until;
     if (ask.strained) trial_until_ = until;
-    co_return AskDrag::Reply{OwnDrag().total(), Lateness()};
+    co_return AskDrag::Reply{std::max(total_.worst(), LossDrag(stalls_.worst())), Lateness(),
+                             lateness_.worst()};
   });
   scope_.Spawn(Run());
 }
 
+bool Gait::TenantsActive() const {
+  return std::ranges::any_of(replicas_.contexts(), [](const replication::Context& folder) {
+    return folder.files.errands().pace().tenants_active();
+  });
+}
+
 bool Gait::Measuring() const {
   return context_.runtime.format() >= Format::kV2 &&
-         (slow_ || context_.files.errands().pace().tenants_active() ||
-          context_.runtime.Now() < wanted_until_);
+         (slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_);
 }
 
 Task<> Gait::Run() {
   while (true) {
     if (Measuring()) {
       co_await SampleProcessor();
-      SampleDisk();
+      for (const replication::Context& folder : replicas_.contexts()) SampleDisk(folder);
       ChoosePeers();
       Judge();
     } else {
+      total_ = stalls_ = {};
       co_await io::Sleep(context_.runtime, kIdlePause);
     }
   }
@@ -96,22 +105,24 @@ Task<> Gait::SampleProcessor() {
   processor_.Add(runtime.Now(), sample, !slow_);
 }
 
-void Gait::SampleDisk() {
-  const Histogram& all = context_.log.sync_times().all;
+void Gait::SampleDisk(const replication::Context& folder) {
+  Disk& disk = disks_[folder.folder];
+  const Histogram& all = folder.log.sync_times().all;
   const std::uint64_t total = std::reduce(all.counts.begin(), all.counts.end());
-  const auto syncs = static_cast<std::int64_t>(total - std::exchange(syncs_, total));
+  const auto syncs = static_cast<std::int64_t>(total - std::exchange(disk.syncs, total));
   if (syncs == 0) return;
-  const Duration taken = all.sum - std::exchange(syncing_, all.sum);
+  const Duration taken = all.sum - std::exchange(disk.syncing, all.sum);
   const std::uint64_t bytes =
-      context_.logged_bytes - std::exchange(logged_bytes_, context_.logged_bytes);
-  disk_.Add(context_.runtime.Now(), Beyond(taken, TimeToCarry(bytes)) / syncs, !slow_);
+      folder.logged_bytes - std::exchange(disk.logged_bytes, folder.logged_bytes);
+  disk.commits.Add(context_.runtime.Now(), Beyond(taken, TimeToCarry(bytes)) / syncs, !slow_);
 }
 
 // A few of those that it shares databases with, and the same ones for as long as it does.
 void Gait::ChoosePeers() {
   std::vector<NodeName> names;
-  names.reserve(context_.load.peers.size());
-  for (const catalog::Load::Peer& peer : context_.load.peers) names.push_back(peer.host);
+  const catalog::Load load = replicas_.load();
+  names.reserve(load.peers.size());
+  for (const catalog::Load::Peer& peer : load.peers) names.push_back(peer.host);
   std::ranges::sort(names, {}, [seed = Checksum(context_.self)](const NodeName& name) {
     return Checksum(name, seed);
   });
@@ -136,13 +147,35 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
       continue;
     }
     const Uptime asked = runtime.Now();
-    const AskDrag ask{context_.files.errands().pace().tenants_active(), Strained()};
+    const AskDrag ask{TenantsActive(), Strained()};
     const Result<AskDrag::Reply> reply = co_await link->channel()->Call(ask, kAskLimit);
     peer.said = reply ? std::optional(*reply) : std::nullopt;
     if (!reply || link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
     const Duration queued = TimeToCarry(link->carried_bytes() - carried_before);
-    peer.round_trip.Add(runtime.Now(), Beyond(runtime.Now() - asked, queued), !slow_);
+    NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
   }
+}
+
+void Gait::NoteTrip(Peer& peer, Duration trip) {
+  const auto excess = [](const Peer& of, Duration taken) {
+    return Beyond(taken, of.round_trip.usual());
+  };
+  Duration elsewhere{};
+  for (const auto& [name, other] : peers_) {
+    if (&other == &peer || !other.said) continue;
+    elsewhere = std::max(elsewhere, excess(other, other.round_trip.worst()));
+  }
+  peer.round_trip.Add(context_.runtime.Now(), trip, !slow_);
+  stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow_);
+}
+
+// Lost packets stall each link only now and then, but one or another of them most of the time.
+Duration Gait::LossDrag(Duration stall) const {
+  Duration theirs{};
+  for (const auto& [name, peer] : peers_) {
+    if (peer.said) theirs = std::max(theirs, peer.said->worst_lateness);
+  }
+  return stall < kLeastStall ? 0us : Beyond(stall, kTurnsWaited * (lateness_.worst() + theirs));
 }
 
 Duration Gait::Lateness() const {
@@ -151,11 +184,18 @@ Duration Gait::Lateness() const {
 
 bool Gait::Strained() const { return lateness_.recent() >= kStrain; }
 
+Duration Gait::DragOf(const Disk& disk) const {
+  const Duration excess = disk.commits.Excess(context_.runtime.Now()).value_or(0us);
+  return Beyond(excess, kTurnsWaited * Lateness());
+}
+
 Gait::Drag Gait::OwnDrag() const {
   const Uptime now = context_.runtime.Now();
-  Drag drag{.disk = Beyond(disk_.Excess(now).value_or(0us), kTurnsWaited * Lateness()),
+  const Disk& slowest =
+      *std::ranges::max_element(disks_, {}, [this](const Disk& disk) { return DragOf(disk); });
+  Drag drag{.disk = DragOf(slowest),
             .processor = processor_.Excess(now).value_or(0us),
-            .usual = disk_.usual()};
+            .usual = slowest.commits.usual()};
   // One slow link may be the peer's fault. What all of them have in common is this host's.
   std::vector<std::pair<Duration, Duration>> links;
   for (const auto& [name, peer] : peers_) {
@@ -166,7 +206,7 @@ Gait::Drag Gait::OwnDrag() const {
   }
   if (links.size() < 2) return drag;
   const auto [excess, usual] = std::ranges::min(links);
-  drag.network = excess;
+  drag.network = std::max(excess, LossDrag(stalls_.Excess(now).value_or(0us)));
   drag.usual += usual;
   return drag;
 }
@@ -181,9 +221,11 @@ bool Gait::MostPeersAreUnder(Duration drag) const {
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
   const Drag drag = OwnDrag();
-  if (drag.total() < std::max(kLeastDrag, drag.usual) ||
-      !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
-    limping_since_.reset();
+  total_.Add(now, drag.total(), false);
+  const bool dragging = drag.total() >= std::max(kLeastDrag, drag.usual);
+  if (dragging) dragged_last_ = now;
+  if (!dragging || !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
+    if (dragging || now - dragged_last_ > kConfirmation) limping_since_.reset();
     if (!slow_ || now - limped_last_ < probation_) return;
     spdlog::info("this host is as fast as its peers again");
     slow_ = false;
@@ -198,6 +240,13 @@ void Gait::Judge() {
                            : most == drag.network ? "network"
                                                   : "processor";
   cause_ = fmt::format("its {} adds {} to a write", part, FormatDuration(most));
+  // A disk holds up only the replicas in its own folder.
+  for (const replication::Context& folder : replicas_.contexts()) {
+    Disk& disk = disks_[folder.folder];
+    disk.lame = most != drag.disk || 2 * DragOf(disk) >= most;
+    if (disks_.size() > 1 && DragOf(disk) == most) cause_ += " in " + folder.path;
+  }
+  SetAside(aside_);
   const Uptime limped_before = std::exchange(limped_last_, now);
   if (standing_aside_.empty()) standing_aside_.Spawn(StandAside());
   if (std::exchange(slow_, true)) return;
@@ -222,20 +271,21 @@ Task<> Gait::StandAside() {
 }
 
 void Gait::SetAside(bool aside) {
-  replication::Condition condition = context_.condition;
-  if (!std::exchange(condition.slow, aside) && aside) {
+  if (!std::exchange(aside_, aside) && aside) {
     Rare<"host: it stepped aside for being slow">();
     spdlog::warn("giving way to other hosts, since {}", cause_);
     aside_since_ = context_.runtime.Now();
   }
-  replicas_.SetCondition(condition);
+  for (replication::Context& folder : replicas_.contexts()) {
+    replicas_.SetCondition(&replication::Condition::slow, aside && disks_[folder.folder].lame,
+                           &folder);
+  }
 }
 
 std::string Gait::trouble() const { return slow_ ? cause_ : ""; }
 
 Result<> Gait::CheckWorthKeeping() const {
-  if (!context_.condition.slow ||
-      limped_last_ - aside_since_ < context_.directory.settings().replace_after) {
+  if (!aside_ || limped_last_ - aside_since_ < context_.directory.settings().replace_after) {
     return {};
   }
   return Fail(ErrorKind::kSystem, "it has long been slow: {}", cause_);

@@ -22,8 +22,10 @@ namespace neap::host {
 struct AskDrag {
   static constexpr rpc::Type kType = 82;
   struct Reply {
-    Duration drag{};
+    Duration
+        drag{};  // The most of the last few seconds, since that from lost packets comes and goes.
     Duration lateness{};  // Of its loop.
+    Duration worst_lateness{};
   };
   bool busy = false;      // The caller has tenants, so the callee should keep measuring.
   bool strained = false;  // The caller's loop is late, so both should try their processors.
@@ -32,7 +34,7 @@ struct AskDrag {
 class Gait {
  public:
   explicit Gait(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()) {}
+      : replicas_(replicas), context_(replicas.context()), disks_(replicas.contexts().size()) {}
 
   // It measures only while tenants are active, here or on a peer, and only in format 2.
   void Start(rpc::Handlers& handlers);
@@ -48,26 +50,38 @@ class Gait {
     std::optional<AskDrag::Reply> said;  // Absent if it did not answer.
     Scope asking;
   };
+  struct Disk {
+    Gauge commits;
+    bool lame = false;  // It had much of the drag, when the host last had any.
+    // As last sampled.
+    std::uint64_t syncs = 0;
+    Duration syncing{};
+    std::uint64_t logged_bytes = 0;
+  };
   struct Drag {
     [[nodiscard]] Duration total() const { return disk + processor + network; }
 
-    Duration disk{};
+    Duration disk{};  // Of the slowest.
     Duration processor{};
     Duration network{};
     Duration usual{};  // Of a commit, without any of them.
   };
 
+  [[nodiscard]] bool TenantsActive() const;
   [[nodiscard]] bool Measuring() const;
   [[nodiscard]] Duration Lateness() const;
   [[nodiscard]] bool Strained() const;
+  [[nodiscard]] Duration DragOf(const Disk& disk) const;
+  [[nodiscard]] Duration LossDrag(Duration stall) const;
   [[nodiscard]] Drag OwnDrag() const;
   [[nodiscard]] bool MostPeersAreUnder(Duration drag) const;
 
   Task<> Run();
   Task<> SampleProcessor();
-  void SampleDisk();
+  void SampleDisk(const replication::Context& folder);
   void ChoosePeers();
   Task<> Ask(NodeName name, Peer& peer);
+  void NoteTrip(Peer& peer, Duration trip);
   void Judge();
   Task<> StandAside();
   void SetAside(bool aside);
@@ -76,19 +90,19 @@ class Gait {
   replication::Context& context_;
   catalog::Sidelines sidelines_{context_.runtime, context_.catalog.consensus(), context_.self};
 
-  Gauge disk_;
+  std::vector<Disk> disks_;  // By folder.
   Gauge processor_;
   Gauge lateness_;  // Of the loop, for whatever cause.
+  Gauge stalls_;    // Of whichever link, if another has had one too.
+  Gauge total_;
   std::map<NodeName, Peer> peers_;
-  // As last sampled.
-  std::uint64_t syncs_ = 0;
-  Duration syncing_{};
-  std::uint64_t logged_bytes_ = 0;
   Uptime wanted_until_{};
   Uptime trial_until_{};
 
   bool slow_ = false;
+  bool aside_ = false;
   std::optional<Uptime> limping_since_;
+  Uptime dragged_last_{};
   Uptime limped_last_{};
   Uptime aside_since_{};
   Duration probation_{};

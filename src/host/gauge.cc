@@ -28,9 +28,9 @@ void Gauge::Add(Uptime now, Duration sample, bool learn) {
   spells_.back().worst = std::max(spells_.back().worst, sample);
 }
 
-Duration Gauge::recent() const {
+Duration Gauge::WorstOf(std::size_t spells) const {
   Duration worst{};
-  for (const Spell& spell : spells_ | std::views::reverse | std::views::take(2)) {
+  for (const Spell& spell : spells_ | std::views::reverse | std::views::take(spells)) {
     worst = std::max(worst, spell.worst);
   }
   return worst;

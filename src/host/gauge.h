@@ -16,8 +16,9 @@ class Gauge {
   // By how much it has been slower than usual for most of the last few seconds. One hiccup, however
   // long, adds nothing. Absent without enough recent samples.
   [[nodiscard]] std::optional<Duration> Excess(Uptime now) const;
-  // The worst sample of the last half second or so in which there were any.
-  [[nodiscard]] Duration recent() const;
+  // The worst sample of the last few seconds, or half second, in which there were any.
+  [[nodiscard]] Duration worst() const { return WorstOf(spells_.size()); }
+  [[nodiscard]] Duration recent() const { return WorstOf(2); }
   [[nodiscard]] Duration usual() const { return usual_.value_or(Duration::zero()); }
 
  private:
@@ -26,6 +27,7 @@ class Gauge {
     Duration worst{};
   };
 
+  [[nodiscard]] Duration WorstOf(std::size_t spells) const;
   [[nodiscard]] std::optional<Duration> Level(Uptime now) const;
 
   std::deque<Spell> spells_;

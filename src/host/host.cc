@@ -22,40 +22,65 @@ constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
 constexpr Duration kHandOverStall = 2s;
 constexpr Duration kLongestScrubPause = 10s;
 
+// Each folder has an equal part of the memory and the descriptors.
+std::size_t MemoryForEach(const Options& options, std::size_t folders) {
+  return options.memory_bytes / folders;
+}
+
+files::FileStore::Options FileOptions(const Options& options, std::size_t folders) {
+  return {.max_open_files =
+              std::max<std::size_t>(ShareOutDescriptors(options.open_file_limit).runs / folders, 1),
+          .piece_bytes = options.piece_bytes,
+          .recipe_bytes = MemoryForEach(options, folders) / 4};
+}
+
+engine::MemoryBudget::Limits MemoryLimits(const Options& options, std::size_t folders) {
+  const std::size_t bytes = MemoryForEach(options, folders);
+  return {bytes, std::min(bytes / 4, kLargestFlushBytes)};
+}
+
+// For records of numbers, and of such records.
+template <class T>
+void AddTo(T& sum, const T& more) {
+  if constexpr (std::is_arithmetic_v<T>) {
+    sum += more;
+  } else {
+    [&]<std::size_t... kField>(std::index_sequence<kField...>) {
+      (AddTo(boost::pfr::get<kField>(sum), boost::pfr::get<kField>(more)), ...);
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  }
+}
+
 }  // namespace
 
-Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Consensus& consensus,
-           Options options)
+Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Network& network,
+           io::Consensus& consensus, Options options)
     : runtime_(runtime),
-      disk_(disk),
       network_(network),
       options_(std::move(options)),
       catalog_(runtime, consensus),
-      folder_(runtime, disk, catalog_, options_.self.name, options_.cluster),
-      directory_copy_(runtime, disk, consensus),
+      cache_(options_.cache_bytes, runtime),
+      directory_copy_(runtime, folders.front().disk, consensus),
       directory_(runtime, consensus,
-                 {.raise = [this](Format format) { folder_.Raise(format); },
+                 {.raise = [this](Format format) { volumes_.Raise(format); },
                   .list = [this] { return directory_copy_.List(); },
                   .changed = [this](const auto& item) { directory_copy_.OnChanged(item); }}),
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
-      files_(runtime, disk, network,
-             {.max_open_files = ShareOutDescriptors(options_.open_file_limit).runs,
-              .piece_bytes = options_.piece_bytes,
-              .recipe_bytes = options_.memory_bytes / 4}),
-      cache_(options_.cache_bytes, runtime),
-      pool_(runtime, network, files_, [this]() -> const auto& { return directory_.workers(); }),
-      rewrites_(runtime, files_.errands().disk(), {}),
-      engines_{runtime, files_, cache_, pool_,
-               engine::MemoryBudget({options_.memory_bytes,
-                                     std::min(options_.memory_bytes / 4, kLargestFlushBytes)})},
+      volumes_(folders,
+               {runtime, network, catalog_, cache_,
+                [this]() -> const auto& { return directory_.workers(); }, options_.self.name,
+                options_.cluster, FileOptions(options_, folders.size()),
+                MemoryLimits(options_, folders.size())},
+               options_.given_up),
+      rewrites_(runtime, volumes_.all().front().files.errands().disk(), {}),
       shares_(runtime, options_.request_bytes),
-      replicas_({options_.self.name, runtime, network, files_, catalog_, directory_,
-                 enlistment_.incarnation(), engines_,
-                 [this](catalog::Database record) { return CopySource(std::move(record)); }},
-                {.log_bytes =
-                     std::min(kLogPerMemory * options_.memory_bytes, log::Log::Options{}.max_bytes),
-                 .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
-      room_keeper_(replicas_),
+      replicas_(
+          {options_.self.name, runtime, network, catalog_, directory_, enlistment_.incarnation(),
+           [this](catalog::Database record) { return CopySource(std::move(record)); }},
+          volumes_.storages(),
+          {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),
+                                 log::Log::Options{}.max_bytes),
+           .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       office_(replicas_),
       router_(replicas_, shares_),
       peers_(runtime, handlers_),
@@ -63,21 +88,25 @@ Host::Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Conse
                {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants,
                 .max_desks = options_.cores > 1 ? options_.cores : 0,
                 .restless = options_.restless}) {
-  engines_.on_rewrite = [this](DbId db, std::string_view family, const schedule::Rewrite& rewrite) {
-    engines_.counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
-    rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
-  };
+  for (Volume& volume : volumes_.all()) {
+    engine::Counters& counters = volume.engines.counters;
+    volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
+                                                  const schedule::Rewrite& rewrite) {
+      counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
+      rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
+    };
+  }
 }
 
 Task<Result<>> Host::Run() {
-  NEAP_CO_TRY(co_await folder_.Open());
+  NEAP_CO_TRY(co_await volumes_.Open(replicas_));
   co_return co_await WhenEither(Serve(), Enlist());
 }
 
-Task<> Host::Started() { co_await WhenEither(listening_.Get(), folder_.held_up().Get()); }
+Task<> Host::Started() { co_await WhenEither(listening_.Get(), volumes_.held_up().Get()); }
 
 Task<Result<>> Host::Enlist() {
-  co_await folder_.Accepted();
+  co_await volumes_.Accepted();
   NEAP_CO_TRY(co_await enlistment_.Begin());
   replicas_.FollowCatalog();
   co_await listening_.Get();
@@ -88,10 +117,12 @@ Task<Result<>> Host::Enlist() {
 }
 
 Task<Result<>> Host::Serve() {
-  co_await room_keeper_.MakeRoomToStart();
+  co_await wardens_.MakeRoomToStart();
   NEAP_CO_TRY(co_await replicas_.Open());
-  NEAP_CO_TRY(co_await folder_.Adopt(StoredRecords()));
-  co_await probation_.Begin();
+  NEAP_CO_TRY(co_await volumes_.Adopt(replicas_));
+  const auto folders = replicas_.contexts();
+  const auto sound = std::ranges::find_if(folders, [](auto& folder) { return !folder.failure; });
+  if (sound != folders.end()) co_await probation_.Begin(volumes_.of(*sound).disk);
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
   spdlog::info("serving {} replicas", replicas_.all().size());
@@ -99,24 +130,21 @@ Task<Result<>> Host::Serve() {
   listening_.Set(true);
   scope_.Spawn(FollowDirectory());
   scope_.Spawn(directory_copy_.Keep());
-  room_keeper_.Start();
+  wardens_.Start();
   scope_.Spawn(Scrub());
-  scope_.Spawn(checkup_.Run());
   gait_.Start(handlers_);
-  co_return Failure(co_await WhenEither(replicas_.Run(handlers_), folder_.Keep()));
+  co_return Failure(co_await WhenEither(replicas_.Run(handlers_), volumes_.Keep(replicas_)));
 }
 
-std::vector<catalog::Database> Host::StoredRecords() const {
-  std::vector<catalog::Database> records;
-  for (const auto& [id, replica] : replicas_.all()) {
-    if (replica->record().version > 0) records.push_back(replica->record());
-  }
-  return records;
+// Any will say that it has no file of a database that is not here.
+files::FileStore& Host::FilesOf(DbId db) {
+  const replication::Replica* const replica = replicas_.Find(db);
+  return (replica != nullptr ? replica->context() : replicas_.context()).files;
 }
 
 void Host::ServePeers() {
   handlers_.AnswerAs(options_.self.name);
-  files_.Serve(handlers_);
+  files::FileStore::Serve(handlers_, [this](DbId db) -> auto& { return FilesOf(db); });
   office_.Serve(handlers_);
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(
@@ -132,10 +160,8 @@ void Host::ServePeers() {
   handlers_.On<ReviewRewrites>(
       [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
   control::Controller::Serve(
-      handlers_, [this] { return room_keeper_.Usage(); },
-      [this] {
-        return checkup_.CheckWorthKeeping().and_then([this] { return gait_.CheckWorthKeeping(); });
-      });
+      handlers_, [this] { return wardens_.Usage(); },
+      [this] { return wardens_.CheckWorthKeeping(); });
 }
 
 // Returns whether the clock changed. Without one, rewrites are asked for at all hours.
@@ -152,15 +178,22 @@ static bool FollowHours(std::shared_ptr<const schedule::PoolClock>& clock,
   return true;
 }
 
+// Returns whether the engines should look again.
+static bool FollowSettings(engine::Shared& engines, const catalog::Directory& directory) {
+  const catalog::ClusterSettings& settings = directory.settings();
+  engines.pool_resumed = directory.pool_resumed();
+  bool changed = FollowHours(engines.pool_clock, settings.office_hours);
+  changed |= std::exchange(engines.pool_paused, settings.pool_paused) != settings.pool_paused;
+  const std::uint64_t rate = settings.worker_bytes_per_s;
+  changed |= std::exchange(engines.worker_bytes_per_s, rate) != rate;
+  return changed;
+}
+
 Task<> Host::FollowDirectory() {
   while (true) {
-    const bool paused = directory_.settings().pool_paused;
-    engines_.pool_resumed = directory_.pool_resumed();
-    const bool hours_changed = FollowHours(engines_.pool_clock, directory_.settings().office_hours);
-    const std::uint64_t rate = directory_.settings().worker_bytes_per_s;
-    const bool rate_changed = std::exchange(engines_.worker_bytes_per_s, rate) != rate;
-    if (std::exchange(engines_.pool_paused, paused) != paused || hours_changed || rate_changed)
-      replicas_.Reconsider();
+    bool changed = false;
+    for (Volume& volume : volumes_.all()) changed |= FollowSettings(volume.engines, directory_);
+    if (changed) replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();
   }
@@ -185,11 +218,15 @@ Task<> Host::Scrub() {
     }
     last = next->first;
     rested_since = runtime_.Now();
-    const Verified verified =
-        co_await VerifyFiles(replicas_.context(), next->second, Awaited::kSkip, share);
-    for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
+    if (!next->second->context().stalled()) {
+      const Verified verified = co_await VerifyFiles(next->second, Awaited::kSkip, share);
+      for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
+    }
+    if (all.upper_bound(last) != all.end()) continue;
     // Once in each pass. It reports and mends what it finds.
-    if (all.upper_bound(last) == all.end()) (void)co_await replicas_.context().log.VerifySegments();
+    for (replication::Context& folder : replicas_.contexts()) {
+      if (!folder.stalled()) (void)co_await folder.log.VerifySegments();
+    }
   }
 }
 
@@ -202,10 +239,10 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   if (primary == nullptr || source.dropped) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
-  NEAP_CO_LET(
-      CopiedImage copy,
-      co_await CopyImage(runtime_, network_, files_, {primary->peer, primary->name}, source.id,
-                         record.id, std::min(source.settings.interval, record.settings.interval)));
+  NEAP_CO_LET(CopiedImage copy,
+              co_await CopyImage(runtime_, network_, FilesOf(record.id),
+                                 {primary->peer, primary->name}, source.id, record.id,
+                                 std::min(source.settings.interval, record.settings.interval)));
   co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
                               std::move(copy.files)};
 }
@@ -220,9 +257,7 @@ std::size_t Host::CountDuties() const {
 }
 
 Task<> Host::HandOver() {
-  replication::Condition condition = replicas_.context().condition;
-  condition.leaving = true;
-  replicas_.SetCondition(condition);
+  replicas_.SetCondition(&replication::Condition::leaving, true);
   std::size_t duties = CountDuties();
   for (Uptime progressed = runtime_.Now();
        duties > 0 && runtime_.Now() - progressed < kHandOverStall;) {
@@ -245,7 +280,7 @@ ClusterReport Host::RecallCluster() const {
 }
 
 LoadReport Host::ReportLoad() {
-  LoadReport report{replicas_.context().load, room_keeper_.NearlyFull(), replicas_.AnyMember()};
+  LoadReport report{replicas_.load(), wardens_.NearlyFull(), replicas_.AnyMember()};
   for (const DbId id : replicas_.unseen()) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr && replica->store().member())
@@ -261,28 +296,23 @@ HostReport Host::Report() {
                     .wall_time = runtime_.WallTime(),
                     .uptime = runtime_.Now() - context.started,
                     .listed = replicas_.listed(),
-                    .wound_back = !context.wound_back.empty(),
-                    .condition = context.condition,
-                    .disk = files_.errands().space().measured(),
-                    .log_stalled_for = context.log.stalled_for(),
-                    .log_memory_bytes = context.memory_bytes,
+                    .wound_back = !context.commons.wound_back.empty(),
                     .cache_bytes = cache_.size_bytes(),
-                    .engines = engines_.counters,
                     .replication = context.counters,
                     .tenants = tenants_.counters(),
-                    .syncs = context.log.sync_times(),
                     .open_file_limit = options_.open_file_limit,
                     .format = runtime_.format(),
-                    .disk_trouble = checkup_.trouble(),
                     .deaths = probation_.deaths(),
                     .slowness = gait_.trouble()};
-  if (const Result<> freeing = context.log.freeing(); !freeing)
-    report.log_trouble = freeing.error().message;
   if (options_.credentials) report.credentials = options_.credentials();
-  report.verified_bytes = files_.verified_bytes();
+  wardens_.Describe(report);
+  for (const Volume& volume : volumes_.all()) {
+    AddTo(report.engines, volume.engines.counters);
+    AddTo(report.spending, volume.pool.spending());
+    report.verified_bytes = report.verified_bytes.value_or(0) + volume.files.verified_bytes();
+  }
   if (controller_) report.unreachable_databases = controller_->CountUnreachable();
   report.shortages = shares_.Shortages();
-  report.spending = pool_.spending();
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) ++report.replicas;
     if (replica->primary() == nullptr) continue;

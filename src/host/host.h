@@ -6,16 +6,15 @@
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
-#include "host/checkup.h"
 #include "host/directory_copy.h"
 #include "host/enlistment.h"
-#include "host/folder.h"
 #include "host/gait.h"
 #include "host/office.h"
 #include "host/probation.h"
 #include "host/rewrite_log.h"
-#include "host/room_keeper.h"
 #include "host/router.h"
+#include "host/volumes.h"
+#include "host/wardens.h"
 #include "io/consensus.h"
 #include "redis/server.h"
 #include "replication/replicas.h"
@@ -34,14 +33,19 @@ struct Options {
   std::function<io::CredentialsReport()> credentials;
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
-  bool restless = false;  // See redis::Server::Options.
+  bool restless = false;           // See redis::Server::Options.
+  std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
 class Host {
  public:
   Host(io::Runtime& runtime, io::Disk& disk, io::Network& network, io::Consensus& consensus,
-       Options options);
+       Options options)
+      : Host(runtime, {{disk, "its data folder"}}, network, consensus, std::move(options)) {}
+  // The first folder also has the files that belong to no database.
+  Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Network& network,
+       io::Consensus& consensus, Options options);
 
   // Recovers from the disk and serves. Returns only if it cannot go on.
   Task<Result<>> Run();
@@ -60,7 +64,7 @@ class Host {
   void ServePeers();
   [[nodiscard]] LoadReport ReportLoad();
   [[nodiscard]] ClusterReport RecallCluster() const;
-  [[nodiscard]] std::vector<catalog::Database> StoredRecords() const;
+  [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
   Task<> FollowDirectory();
@@ -68,28 +72,23 @@ class Host {
   [[nodiscard]] std::size_t CountDuties() const;
 
   io::Runtime& runtime_;
-  io::Disk& disk_;
   io::Network& network_;
   Options options_;
 
   catalog::Catalog catalog_;
-  Folder folder_;
+  table::Cache cache_;
   DirectoryCopy directory_copy_;
   catalog::Directory directory_;
   Enlistment enlistment_;
-  files::FileStore files_;
-  table::Cache cache_;
-  pool::Client pool_;
+  Volumes volumes_;
   RewriteLog rewrites_;
-  engine::Shared engines_;
   rpc::Handlers handlers_;
   // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   tenancy::Shares shares_;
   replication::Replicas replicas_;
-  RoomKeeper room_keeper_;
-  Checkup checkup_{disk_, folder_, rewrites_, replicas_};
-  Probation probation_{disk_, replicas_};
+  Probation probation_{replicas_};
   Gait gait_{replicas_};
+  Wardens wardens_{volumes_, rewrites_, replicas_, gait_};
   Office office_;
   Router router_;
   std::optional<control::Controller> controller_;

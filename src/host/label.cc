@@ -9,7 +9,7 @@
 namespace neap::host {
 namespace {
 
-constexpr std::size_t kLongestBytes = 4 * kKiB;
+constexpr std::size_t kLongestBytes = 64 * kKiB;
 
 std::string Sealed(std::string_view lines) {
   return fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
@@ -18,14 +18,22 @@ std::string Sealed(std::string_view lines) {
 std::string ToText(const Label& label) {
   std::string lines = fmt::format("format {}\nhost {}\n", NumberOf(label.format), label.host);
   if (label.cluster) lines += fmt::format("cluster {}\n", ToString(*label.cluster));
+  if (label.folder) lines += fmt::format("folder {}\n", ToString(*label.folder));
+  for (const FolderId id : label.folders) lines += fmt::format("listed {}\n", ToString(id));
   return Sealed(lines);
 }
 
-Result<Label> FromText(std::string_view text) {
+}  // namespace
+
+Result<Label> ParseLabel(std::string_view text) {
   const std::string_view lines = text.substr(0, text.rfind("checksum "));
   std::map<std::string, std::string> fields;
   std::istringstream words{std::string(lines)};
-  for (std::string name; words >> name;) words >> fields[name];
+  std::vector<FolderId> folders;
+  for (std::string name; words >> name >> fields[name];) {
+    const Result<FolderId> id = ParseFolderId(fields[name]);
+    if (name == "listed" && id) folders.push_back(*id);
+  }
   int format = 0;
   if (text != Sealed(lines) || !(std::istringstream(fields["format"]) >> format)) {
     return Fail(ErrorKind::kDamaged, "the data folder's label is damaged");
@@ -35,19 +43,26 @@ Result<Label> FromText(std::string_view text) {
                 "the data folder is at format {}, and this version of Neap reads only up to {}",
                 format, NumberOf(kNewestFormat));
   }
-  Label label{.format = static_cast<Format>(format), .host = fields["host"]};
+  Label label{
+      .format = static_cast<Format>(format), .host = fields["host"], .folders = std::move(folders)};
+  if (const Result<FolderId> id = ParseFolderId(fields["folder"])) label.folder = *id;
   if (const auto id = files::ParseName<1>(fields["cluster"])) {
     label.cluster = catalog::ClusterId{id->front()};
   }
   return label;
 }
 
-}  // namespace
+std::string ToString(FolderId id) { return files::NameOf<1>({static_cast<std::uint64_t>(id)}); }
+
+Result<FolderId> ParseFolderId(std::string_view text) {
+  if (const auto id = files::ParseName<1>(text)) return FolderId{id->front()};
+  return Fail(ErrorKind::kInvalid, "'{}' is not a folder's id, which `neap doctor` gives", text);
+}
 
 Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk) {
   NEAP_CO_LET(const Bytes text,
               co_await files::ReadWhole(runtime, disk, kLabelPath, kLongestBytes));
-  co_return FromText(text.view());
+  co_return ParseLabel(text.view());
 }
 
 Task<Result<>> WriteLabel(io::Disk& disk, const Label& label) {

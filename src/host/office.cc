@@ -16,8 +16,21 @@ using replication::Served;
 // A report on thousands of replicas lets tenants in between.
 constexpr std::size_t kReportsAtOnce = 128;
 
-ReplicaReport Describe(const Replica& replica, const replication::Context& context,
-                       bool with_record) {
+Result<std::shared_ptr<Replica>> RequireAtHand(const replication::Replicas& replicas, DbId id) {
+  NEAP_LET(std::shared_ptr<Replica> replica, replicas.Require(id));
+  if (replica->context().failure) return Fail(ErrorKind::kUnavailable, "{}", replica->Obstacle());
+  return replica;
+}
+
+// It may lie in a folder that could not be read. To say nothing would be to call it purged.
+ReplicaReport DescribeUnseen(DbId id) {
+  return {.id = id,
+          .purged_through = purge::kUnknown,
+          .places = {{purge::Place::kFailedFolder, purge::kUnknown}}};
+}
+
+ReplicaReport Describe(const Replica& replica, bool with_record) {
+  const replication::Context& context = replica.context();
   const replication::Store& store = replica.store();
   ReplicaReport report{.id = store.id(),
                        .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
@@ -67,9 +80,9 @@ std::uint64_t BytesGoneBy(const Replica& replica, Instant time) {
   return bytes;
 }
 
-Task<Verified> VerifyFiles(replication::Context& context, std::shared_ptr<Replica> replica,
-                           Awaited awaited, Duration within) {
+Task<Verified> VerifyFiles(std::shared_ptr<Replica> replica, Awaited awaited, Duration within) {
   const replication::Store& store = replica->store();
+  replication::Context& context = replica->context();
   Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
   const files::ErrandRef errand =
       context.files.errands().Begin({.within = within, .read_bytes = FileBytes(*replica)});
@@ -113,8 +126,9 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   std::vector<ReplicaReport> reports;
   for (const DbId id : request.ids) {
     const Replica* const replica = replicas_.Find(id);
+    if (replica == nullptr && !replicas_.all_opened()) reports.push_back(DescribeUnseen(id));
     if (replica == nullptr) continue;
-    reports.push_back(Describe(*replica, context_, request.with_records));
+    reports.push_back(Describe(*replica, request.with_records));
     if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
   }
   co_return reports;
@@ -130,21 +144,21 @@ Task<Result<catalog::Database>> Office::Answer(FindDatabase request) {
 }
 
 Task<Result<ReplicaReport>> Office::Answer(Scour request) {
-  NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
+  NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
   if (Primary* const primary = replica->primary()) {
     NEAP_CO_TRY(co_await primary->Use([](engine::Engine& engine) { return engine.Flush(); }));
   }
   replica->store().holdings().DropSpares();
-  if (replica->store().member()) NEAP_CO_TRY(co_await context_.log.Scour(request.id));
-  co_await context_.files.WaitRemoved(request.id);
-  co_return Describe(*replica, context_, false);
+  if (replica->store().member()) NEAP_CO_TRY(co_await replica->context().log.Scour(request.id));
+  co_await replica->context().files.WaitRemoved(request.id);
+  co_return Describe(*replica, false);
 }
 
 Task<Result<Verified>> Office::Answer(Verify request) {
-  NEAP_CO_LET(std::shared_ptr<Replica> replica, replicas_.Require(request.id));
-  const Result<> segments = co_await context_.log.VerifySegments();
+  NEAP_CO_LET(std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
+  const Result<> segments = co_await replica->context().log.VerifySegments();
   const Duration within = files::Unhurried(replica->record().settings.interval).copy;
-  Verified verified = co_await VerifyFiles(context_, std::move(replica), Awaited::kReport, within);
+  Verified verified = co_await VerifyFiles(std::move(replica), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
   co_return verified;
 }
@@ -188,12 +202,13 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
 }
 
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
-  NEAP_CO_LET(const std::shared_ptr<Replica> replica, replicas_.Require(request.id));
+  NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
     Image& image = request.image;
-    NEAP_CO_LET(std::vector<files::FileRef> files,
-                co_await CopyFiles(context_.files, channel, image.manifest, request.stored_as,
-                                   request.id, replica->record().settings.interval));
+    NEAP_CO_LET(
+        std::vector<files::FileRef> files,
+        co_await CopyFiles(replica->context().files, channel, image.manifest, request.stored_as,
+                           request.id, replica->record().settings.interval));
     co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));

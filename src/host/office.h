@@ -42,8 +42,7 @@ class Office {
 enum class Awaited : std::uint8_t { kReport, kSkip };
 
 // Reads all of the replica's files, and has those that are damaged fetched from a peer.
-Task<Verified> VerifyFiles(replication::Context& context,
-                           std::shared_ptr<replication::Replica> replica, Awaited awaited,
+Task<Verified> VerifyFiles(std::shared_ptr<replication::Replica> replica, Awaited awaited,
                            Duration within);
 
 }  // namespace neap::host

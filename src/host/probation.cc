@@ -26,8 +26,9 @@ static_assert(kLongestProbation < kSteadyLife);
 
 }  // namespace
 
-Task<> Probation::Begin() {
-  const std::string count = (co_await disk_.ReadFiles({kPath})).front().value_or("");
+Task<> Probation::Begin(io::Disk& disk) {
+  disk_ = &disk;
+  const std::string count = (co_await disk_->ReadFiles({kPath})).front().value_or("");
   std::from_chars(count.data(), count.data() + count.size(), deaths_);
   // Peers of format 1 can't be told, and would hand its databases straight back.
   SetUnproven(deaths_ >= kLeastDeaths && replicas_.context().runtime.format() >= Format::kV2);
@@ -58,23 +59,22 @@ Task<> Probation::Serve() {
 
 Task<> Probation::Forgive() {
   scope_.Cancel();
+  if (disk_ == nullptr) co_return;
   std::ignore = co_await io::WithTimeout(replicas_.context().runtime, kForgivingLimit, Store(0));
 }
 
 Task<Result<>> Probation::Store(std::uint64_t starts) {
   if (starts == 0) {
-    NEAP_CO_TRY(co_await files::RemoveIfThere(disk_, kPath));
+    NEAP_CO_TRY(co_await files::RemoveIfThere(*disk_, kPath));
   } else {
-    NEAP_CO_LET(const auto file, co_await disk_.Create(kPath));
+    NEAP_CO_LET(const auto file, co_await disk_->Create(kPath));
     NEAP_CO_TRY(co_await file->WriteAndSync(0, Bytes(std::to_string(starts)), io::Lane::kBulk));
   }
-  co_return co_await disk_.SyncFolder(".");
+  co_return co_await disk_->SyncFolder(".");
 }
 
 void Probation::SetUnproven(bool unproven) {
-  replication::Condition condition = replicas_.context().condition;
-  condition.unproven = unproven;
-  replicas_.SetCondition(condition);
+  replicas_.SetCondition(&replication::Condition::unproven, unproven);
 }
 
 }  // namespace neap::host

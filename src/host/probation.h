@@ -12,10 +12,10 @@ namespace neap::host {
 
 class Probation {
  public:
-  Probation(io::Disk& disk, replication::Replicas& replicas) : disk_(disk), replicas_(replicas) {}
+  explicit Probation(replication::Replicas& replicas) : replicas_(replicas) {}
 
   // Counts this start. Only databases' preferences rest on the count, so errors are ignored.
-  Task<> Begin();
+  Task<> Begin(io::Disk& disk);
   // For a host that is stopping in order.
   Task<> Forgive();
 
@@ -30,8 +30,8 @@ class Probation {
   Task<Result<>> Store(std::uint64_t starts);
   void SetUnproven(bool unproven);
 
-  io::Disk& disk_;
   replication::Replicas& replicas_;
+  io::Disk* disk_ = nullptr;
   std::uint64_t deaths_ = 0;
   Scope scope_;
 };

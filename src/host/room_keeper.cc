@@ -34,14 +34,14 @@ bool RoomKeeper::NearlyFull() const {
 control::Usage RoomKeeper::Usage() const {
   control::Usage usage{.nearly_full = NearlyFull()};
   std::uint64_t held_bytes = context_.load.bytes;
-  for (const auto& [id, replica] : replicas_.all()) {
+  for (const auto& [id, replica] : replicas_.In(context_)) {
     const replication::Store& store = replica->store();
     const bool current = store.standing() == replication::Standing::kCurrent;
     const bool in_sync = std::ranges::count(store.record().config.in_sync, context_.self) > 0;
     usage.replicas.push_back(
         {.id = id,
          .bytes = FileBytes(*replica),
-         .stayed_up = current && !replica->Obstacle().empty(),
+         .stayed_up = current && !context_.failure && !replica->Obstacle().empty(),
          .purged_through = store.PurgedThrough().value_or(context_.runtime.WallTime()),
          .lacks_room = !store.holdings().lack_of_room().empty() ||
                        (context_.condition.disk_low && !in_sync)});
@@ -56,7 +56,7 @@ std::uint64_t RoomKeeper::LargestSliceBytes() {
   if (surveyed_bytes_ == context_.load.bytes) return largest_slice_bytes_;
   surveyed_bytes_ = context_.load.bytes;
   largest_slice_bytes_ = 0;
-  for (const auto& [id, replica] : replicas_.all()) {
+  for (const auto& [id, replica] : replicas_.In(context_)) {
     // One that has yet to arrive may never fit, and must not stop the others' writes.
     if (replica->store().standing() == replication::Standing::kUnsound) {
       surveyed_bytes_.reset();
@@ -76,9 +76,7 @@ void RoomKeeper::OnChanged() {
               space.low() ? "refusing writes that grow" : "taking all writes again",
               FormatSize(space.measured().free_bytes), space.measured().free_inodes,
               FormatSize(space.reserve_bytes()));
-  replication::Condition condition = context_.condition;
-  condition.disk_low = space.low();
-  replicas_.SetCondition(condition);
+  replicas_.SetCondition(&replication::Condition::disk_low, space.low(), &context_);
   ballast_.Review();
   if (space.low() && flushing_.empty()) flushing_.Spawn(FlushWhileLow());
 }
@@ -86,9 +84,9 @@ void RoomKeeper::OnChanged() {
 // An unflushed write takes room in the log and in the reserve, and a delete frees nothing until it
 // has been flushed.
 Task<> RoomKeeper::FlushWhileLow() {
-  while (context_.condition.disk_low) {
+  while (context_.condition.disk_low && !context_.failure) {
     Rare<"host: flushed to make room">();
-    for (const auto& [id, replica] : replicas_.all()) {
+    for (const auto& [id, replica] : replicas_.In(context_)) {
       if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
     }
     context_.log.MakeRoom();

@@ -1,4 +1,4 @@
-// host/room_keeper.h: tells a host's disk what reserve its replicas need, and acts when it is low.
+// host/room_keeper.h: tells a data folder what reserve its replicas need, and acts when it is low.
 #pragma once
 
 #include <cstdint>
@@ -11,15 +11,15 @@ namespace neap::host {
 
 class RoomKeeper {
  public:
-  explicit RoomKeeper(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()) {}
+  RoomKeeper(replication::Replicas& replicas, replication::Context& context)
+      : replicas_(replicas), context_(context) {}
 
   // Before the replicas are opened.
   Task<> MakeRoomToStart() { return ballast_.MakeRoomToStart(); }
   // Once they are open.
   void Start();
 
-  // Whether the host should be given no more replicas.
+  // Whether the folder should be given no more replicas.
   [[nodiscard]] bool NearlyFull() const;
   [[nodiscard]] control::Usage Usage() const;
 

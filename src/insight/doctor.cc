@@ -164,6 +164,39 @@ void CheckFitness(const Survey& survey, Findings& findings) {
                "See its log, and the kernel's. If it can't be cured, run `neap host drain`.");
 }
 
+void CheckFolders(const Survey& survey, Findings& findings) {
+  Suspects failed;
+  Suspects unused;
+  for (const HostView& host : survey.hosts) {
+    if (!host.report || host.report->folders.size() < 2) continue;
+    const NodeName& name = host.node.name;
+    const std::vector<std::string>& missing = host.report->missing_folders;
+    std::vector<std::string> failures;
+    for (const host::FolderReport& folder : host.report->folders) {
+      if (folder.failure.empty()) continue;
+      failures.push_back(fmt::format("{}{}: {}", folder.path,
+                                     folder.id.empty() ? "" : " (id " + folder.id + ")",
+                                     folder.failure));
+    }
+    if (!missing.empty())
+      failures.push_back(fmt::format("it can't find id {}", fmt::join(missing, " or ")));
+    if (!failures.empty()) {
+      failed.Add(
+          name, 0, Severity::kProblem,
+          fmt::format("{} is doing without its data folder {}.", name, fmt::join(failures, "; ")));
+    } else if (host.report->format < Format::kV2) {
+      unused.Add(name, 0, Severity::kWarning,
+                 fmt::format("{} uses only one of its data folders.", name));
+    }
+  }
+  failed.Report(
+      findings, "folder",
+      "Its databases can't be shown to be purged. Mend or mount the disk, and restart the "
+      "host. If the disk has been wiped or destroyed, restart it with `--give-up-folder "
+      "ID`.");
+  unused.Report(findings, "folders", "Run `neap upgrade --finish`.");
+}
+
 void CheckRoom(const Survey& survey, Findings& findings) {
   Suspects disks;
   Suspects names;
@@ -338,6 +371,7 @@ std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
   CheckClocks(survey, findings);
   CheckSyncs(survey, findings);
   CheckFitness(survey, findings);
+  CheckFolders(survey, findings);
   CheckRoom(survey, findings);
   std::ranges::move(FindShortages(survey.hosts), std::back_inserter(findings));
   CheckPool(health, findings);

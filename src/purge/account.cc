@@ -34,8 +34,10 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
   for (const auto& [host, recorded, at_most] : record.holders) {
     const auto testimony = testimonies.find(host);
-    if (testimony == testimonies.end()) {
-      lines_.push_back({host, Place::kDisk, true, recorded,
+    const bool silent = testimony == testimonies.end();
+    if (silent ||
+        std::ranges::count(testimony->second.places, Place::kFailedFolder, &Bound::place) > 0) {
+      lines_.push_back({host, silent ? Place::kDisk : Place::kFailedFolder, true, recorded,
                         at_most ? std::optional(std::max(*at_most, recorded)) : std::nullopt});
     } else if (unseeded) {
       lines_.push_back({.host = host, .through = recorded});

@@ -23,6 +23,8 @@ std::string_view NameOf(Place place) {
       return "log";
     case Place::kSetAside:
       return "replica that was set aside";
+    case Place::kFailedFolder:
+      return "data folder that has failed";
     case Place::kDisk:
       break;
   }

@@ -17,7 +17,7 @@ namespace neap::purge {
 
 // These are sent to operators' commands, so add new ones at the end.
 enum class Place : std::uint8_t {
-  // The host as a whole, when it can't say more: it is erasing, or its folder has failed.
+  // The host as a whole, when it can't say more, as while it is erasing.
   kDisk,
   // The files that the manifest names. Each slice has the time of its last rewrite.
   // engine::PurgedThrough answers.
@@ -29,6 +29,8 @@ enum class Place : std::uint8_t {
   kLog,
   // A replica that is kept because nothing proves it dead. Only an operator can have it erased.
   kSetAside,
+  // One of the host's data folders, which it can't use. That counts as the host being away.
+  kFailedFolder,
 };
 
 // The time of a place that holds bytes whose age nobody knows.

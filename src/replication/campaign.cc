@@ -65,7 +65,7 @@ bool Replica::CanCommitItsLog() const {
 
 Vote Replica::OwnVote() const {
   const bool has_data = !NeedsSeed() || seed_ || record().origin->source;
-  const bool able = !primary_ && has_data && !context_.condition.leaving;
+  const bool able = !primary_ && has_data && !context_.condition.leaving && !context_.stalled();
   return {.record = record(),
           .standing = store_.standing(),
           .last = store_.history().last(),
@@ -130,7 +130,7 @@ Task<> Replica::AwaitReturn() {
 
 // The catalog then works while the other hosts start, and one poll does for two.
 Task<> Replica::Claim() {
-  const Semaphore::Permit turn = co_await context_.elections.Acquire();
+  const Semaphore::Permit turn = co_await context_.commons.elections.Acquire();
   if (!MayClaim()) co_return;
   claimed_epoch_ = record().config.epoch + 1;
   (void)co_await Stand({{context_.self, OwnVote()}});
@@ -140,7 +140,7 @@ Task<> Replica::Claim() {
 Task<bool> Replica::Contest(Uptime& unled_since) {
   io::Runtime& runtime = context_.runtime;
   const Uptime queued = runtime.Now();
-  Semaphore::Permit turn = co_await context_.elections.Acquire();
+  Semaphore::Permit turn = co_await context_.commons.elections.Acquire();
   unled_since += runtime.Now() - queued;  // A better candidate has probably been queueing too.
   if (!Undecided()) co_return false;
 
@@ -252,7 +252,7 @@ bool Replica::Excused() const {
 void Replica::SpendEpoch(const Votes& votes) {
   const catalog::Config& config = record().config;
   spent_epoch_ = config.epoch;
-  if (NeedsSeed() && !seed_) return;
+  if ((NeedsSeed() && !seed_) || context_.failure) return;
   if (!CanCommitItsLog() && excused_epoch_ != config.epoch) {
     if (!MayDropUnfurnished(config, votes, context_.self)) return;
     Rare<"replication: restarted replicas dropped an edit that had no files">();

@@ -4,20 +4,30 @@
 
 namespace neap::replication {
 
-Context::Context(Services services, log::Log& shared_log)
-    : Services(std::move(services)),
-      log(shared_log),
-      started(runtime.Now()),
-      links(runtime, network, directory, [this] { return stalled(); }),
-      dialer(runtime, network) {}
+Commons::Commons(Services given, std::function<bool()> muted)
+    : services(std::move(given)),
+      started(services.runtime.Now()),
+      links(services.runtime, services.network, services.directory, std::move(muted)),
+      dialer(services.runtime, services.network) {}
 
-bool Context::stalled() const { return log.stalled_for() >= kLogStall; }
+bool IsDisksFault(const Error& error) {
+  return error.kind != ErrorKind::kInvalid && error.kind != ErrorKind::kTooNew;
+}
+
+Context::Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number)
+    : Services(all.services),
+      Storage(std::move(storage)),
+      commons(all),
+      folder(number),
+      log(its_log) {}
+
+bool Context::stalled() const { return failure || log.stalled_for() >= kLogStall; }
 
 Task<Result<catalog::Database>> Context::Swap(catalog::Database current, catalog::Database next) {
-  if (wound_back.empty()) {
+  if (commons.wound_back.empty()) {
     NEAP_CO_LET(auto swapped, co_await catalog.Swap(current, std::move(next)));
     if (swapped.record.version >= current.version) co_return std::move(swapped.record);
-    wound_back.insert(current.id);
+    commons.wound_back.insert(current.id);
   }
   co_return Fail(ErrorKind::kUnavailable,
                  "the catalog is older than the replicas on {}, as if restored from a snapshot; "

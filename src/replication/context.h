@@ -1,4 +1,4 @@
-// replication/context.h: what all the replicas on one host share.
+// replication/context.h: what the replicas on one host share, and those in one data folder.
 #pragma once
 
 #include <functional>
@@ -32,39 +32,24 @@ struct Services {
   NodeName self;
   io::Runtime& runtime;
   io::Network& network;
-  files::FileStore& files;
   catalog::Catalog& catalog;
   const catalog::Directory& directory;
   catalog::Incarnation& incarnation;
-  engine::Shared& engines;
   // Copies the source named in a record's origin.
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
 };
 
-struct Context : Services {
-  Context(Services services, log::Log& shared_log);
+// What replication keeps once for the whole host.
+struct Commons {
+  // While `muted` returns true, every link is down.
+  Commons(Services given, std::function<bool()> muted);
 
-  [[nodiscard]] bool stalled() const;
-
-  // Calls a host over a channel that heartbeats do not share.
-  template <class Message>
-  Task<Result<typename Message::Reply>> Call(NodeName host, Message message, Duration limit) {
-    const catalog::Node* node = directory.Find(host);
-    if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
-    co_return co_await dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
-  }
-
-  // One compare-and-swap. Returns the record as it then is, whether or not that applied.
-  Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next);
-
-  log::Log& log;
+  Services services;
   Uptime started;
-  Condition condition;
   Counters counters;
   Links links;
   rpc::Dialer dialer;
-  Reclaimer reclaimer{runtime};
-  Crowd crowd;
+  Reclaimer reclaimer{services.runtime};
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};
@@ -74,10 +59,52 @@ struct Context : Services {
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;
+};
 
+// The parts of one data folder that replication is given.
+struct Storage {
+  std::string path;  // For people.
+  files::FileStore& files;
+  engine::Shared& engines;
+};
+
+// Whether a folder that gave this error is to be done without. Any other stops the host.
+[[nodiscard]] bool IsDisksFault(const Error& error);
+
+// All that a replica has to hand. There is one for each data folder.
+struct Context : Services, Storage {
+  Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number);
+
+  // Whether its replicas must take no part, for now or for good.
+  [[nodiscard]] bool stalled() const;
+
+  // Calls a host over a channel that heartbeats do not share.
+  template <class Message>
+  Task<Result<typename Message::Reply>> Call(NodeName host, Message message, Duration limit) {
+    const catalog::Node* node = directory.Find(host);
+    if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
+    co_return co_await commons.dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
+  }
+
+  // One compare-and-swap. Returns the record as it then is, whether or not that applied.
+  Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next);
+
+  Commons& commons;
+  const Uptime started = commons.started;
+  Counters& counters = commons.counters;
+  Links& links = commons.links;
+  Reclaimer& reclaimer = commons.reclaimer;
+
+  // The rest is the folder's own.
+  const std::uint32_t folder;
+  log::Log& log;
+  Crowd crowd;
+  Condition condition;
+  bool takes_replicas = false;   // New ones.
+  std::optional<Error> failure;  // Nothing more is stored, or erased, until the host restarts.
   catalog::Load load;
-  std::size_t memory_bytes = 0;    // Of the entries that all replicas keep.
-  std::uint64_t logged_bytes = 0;  // Since it started.
+  std::size_t memory_bytes = 0;    // Of the entries that its replicas keep.
+  std::uint64_t logged_bytes = 0;  // Since the host started.
 };
 
 }  // namespace neap::replication

@@ -61,9 +61,14 @@ Task<> Follower::Run() {
 
 Task<Result<>> Follower::Attach() {
   const History& history = store_.history();
-  NEAP_CO_LET(Attached reply,
-              co_await link_->channel()->Call(
-                  replication::Attach{store_.record(), history.last().index}, kCatchUp));
+  Result<Attached> answer = co_await link_->channel()->Call(
+      replication::Attach{store_.record(), history.last().index}, kCatchUp);
+  if (!answer && answer.error().kind == ErrorKind::kSystem) {
+    since_ = std::min(since_, context_.runtime.Now() - kCatchUp);  // There is nothing to wait for.
+    leader_.OnFollowerChanged();
+  }
+  NEAP_CO_LET(Attached reply, std::move(answer));
+  folder_ = reply.folder;
   if (reply.deposed_by) {
     leader_.OnRecordHeard(std::move(*reply.deposed_by));
     co_return Fail(ErrorKind::kUnavailable, "deposed");
@@ -160,7 +165,7 @@ void Follower::Expel() {
 }
 
 bool Follower::short_of_space() const {
-  return link_->condition().disk_low && (required || (expelled_ && link_->channel() != nullptr));
+  return condition().disk_low && (required || (expelled_ && link_->channel() != nullptr));
 }
 
 }  // namespace neap::replication

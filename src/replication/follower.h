@@ -32,6 +32,7 @@ class Follower final : Link::Watcher {
   [[nodiscard]] const NodeName& name() const { return name_; }
   [[nodiscard]] const Link& link() const { return *link_; }
   [[nodiscard]] const std::shared_ptr<Link>& shared_link() const { return link_; }
+  [[nodiscard]] const Condition& condition() const { return link_->condition(folder_); }
   // Null unless it is attached.
   [[nodiscard]] rpc::Channel* channel() const { return attached_ ? link_->channel() : nullptr; }
   [[nodiscard]] LogIndex held() const { return ack_.held; }
@@ -75,6 +76,7 @@ class Follower final : Link::Watcher {
   std::shared_ptr<Link> link_;
 
   bool attached_ = false;
+  std::uint32_t folder_ = 0;  // On its host.
   Duration restore_patience_ = kSilence;
   LogIndex sent_ = 0;
   Ack ack_;

@@ -42,10 +42,11 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   // late.
   const bool late = now - pong.sent > kClockTolerance;
   if (!std::exchange(late_, late) && late) SendPing(now);
-  if (up_ && condition_ == pong.condition) return;
+  if (up_ && condition_ == pong.condition && more_ == pong.more) return;
   up_ = true;
   hung_up_ = refused_ = false;
   condition_ = pong.condition;
+  more_ = pong.more;
   Announce();
 }
 

@@ -44,7 +44,9 @@ class Link {
   // How long a lease the next heartbeat will ask for.
   [[nodiscard]] Duration lease() const;
   [[nodiscard]] Uptime lease_until() const { return lease_until_; }
-  [[nodiscard]] const Condition& condition() const { return condition_; }
+  [[nodiscard]] const Condition& condition(std::uint32_t folder) const {
+    return folder > 0 && folder <= more_.size() ? more_[folder - 1] : condition_;
+  }
   // When the last Pong came, and when it left by the peer's own count.
   [[nodiscard]] Uptime last_pong() const { return last_pong_; }
   [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
@@ -81,6 +83,7 @@ class Link {
   Uptime busy_until_{};
   Duration trip_{};  // A moving mean.
   Condition condition_;
+  std::vector<Condition> more_;
   Reading clock_;
   Uptime last_pong_{};
   std::optional<Uptime> answered_;

@@ -106,7 +106,7 @@ bool Membership::Admissible(const Follower& follower) const {
   if (follower.required || !follower.sound() || now < lease_over_) return false;
   if (Blocked()) return true;
   const auto probation = probation_.find(follower.name());
-  return !follower.link().condition().leaving &&
+  return !follower.condition().leaving &&
          (probation == probation_.end() || follower.KeptUpFor() >= probation->second.length);
 }
 
@@ -146,7 +146,7 @@ std::vector<NodeName> Membership::NextInSync() const {
   const bool all_wanted = std::ranges::all_of(
       record.wanted, [&](const NodeName& host) { return std::ranges::count(next, host) > 0; });
   for (const Follower& follower : followers_) {
-    const bool leaving = follower.sound() && follower.link().condition().leaving;
+    const bool leaving = follower.sound() && follower.condition().leaving;
     const bool spare = leaving || (all_wanted && !Wanted(follower.name()));
     if (spare && next.size() > Quorum(record)) std::erase(next, follower.name());
   }
@@ -160,7 +160,7 @@ std::optional<NodeName> Membership::Heir() const {
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
-      const Condition& theirs = follower->link().condition();
+      const Condition& theirs = follower->condition();
       const bool settled =
           !theirs.unproven &&
           (own.unproven || context_.runtime.Now() - follower->since() >= kHeirSettled);
@@ -177,7 +177,7 @@ Task<> Membership::AwaitTurn() {
     co_return co_await changes.Acquire();
   };
   Result<Semaphore::Permit> permit =
-      co_await io::WithTimeout(context_.runtime, kCatalogPause, acquire(context_.changes));
+      co_await io::WithTimeout(context_.runtime, kCatalogPause, acquire(context_.commons.changes));
   if (permit) turn_ = std::move(*permit);
 }
 

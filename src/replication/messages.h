@@ -15,7 +15,7 @@
 
 namespace neap::replication {
 
-// What a host says about itself, for all of its databases.
+// What a host says about itself, for all of the databases in one of its data folders.
 struct Condition {
   bool leaving = false;   // It is about to stop, so should neither lead nor be waited for.
   bool disk_low = false;  // It should be given nothing more to store.
@@ -44,16 +44,23 @@ struct Pong {
   static constexpr bool kAdvisory = true;
   Uptime sent{};
   Reading clock;
-  Condition condition;
+  Condition condition;  // Of its first folder.
   std::optional<Uptime> answered;
+  std::vector<Condition> more;  // Of any others.
 };
 
 struct Attached {
   std::optional<catalog::Database> deposed_by;  // If set, the backup has not attached.
   Outline outline;
+
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr bool kAdvisory = true;
+
+  std::uint32_t folder = 0;  // Whose condition applies to it.
 };
 
 // Asks a replica to back the primary named in `record`, until a Detach or the channel's end.
+// It fails with kSystem if the replica's disk has stalled or failed.
 struct Attach {
   static constexpr rpc::Type kType = 3;
   using Reply = Attached;

@@ -18,10 +18,10 @@ Replica::Replica(Context& context, DbId id)
 
 void Replica::Confirm(const catalog::Database& record) {
   if (!confirmed() && record.version < store_.record().version) {
-    context_.wound_back.insert(store_.id());
+    context_.commons.wound_back.insert(store_.id());
     return;
   }
-  if (record.version >= store_.record().version) context_.wound_back.erase(store_.id());
+  if (record.version >= store_.record().version) context_.commons.wound_back.erase(store_.id());
   if (!confirmed()) {
     Enter(store_.member() ? State::kSeeking : State::kDismissed);
     spent_epoch_ = record.config.epoch;
@@ -34,11 +34,7 @@ void Replica::Learn(catalog::Database record) {
   if (!confirmed() || record.version <= store_.record().version) return;
   const bool new_epoch = record.config.epoch != store_.record().config.epoch;
   const bool member = IsMember(record, context_.self);
-  if (primary_ && (new_epoch || !member)) {
-    primary_->Resign(record);
-    primary_.reset();
-    Enter(State::kSeeking);
-  }
+  if (new_epoch || !member) StopLeading(record);
   store_.SetRecord(std::move(record));
   if (new_epoch || !member) StopBacking();
   if (new_epoch) expected_until_ = context_.runtime.Now() + kFirstWait;
@@ -72,6 +68,20 @@ void Replica::OnHostChanged() {
   if (primary_) primary_->OnRecord();
 }
 
+void Replica::StandDown() {
+  if (primary_ || backup_) Rare<"replication: a replica stood down for its folder">();
+  StopLeading(record());
+  StopBacking();
+  changed_.NotifyAll();
+}
+
+void Replica::StopLeading(const catalog::Database& record) {
+  if (!primary_) return;
+  primary_->Resign(record);
+  primary_.reset();
+  Enter(State::kSeeking);
+}
+
 void Replica::FlushSoon() {
   if (primary_) primary_->FlushSoon();
   if (backup_) backup_->session().channel().Send(replication::FlushSoon{store_.id()});
@@ -85,7 +95,7 @@ std::string Replica::Obstacle() const {
 }
 
 Task<> Replica::Run() {
-  while (true) {
+  while (!context_.failure) {
     if (state_ == State::kDismissed) {
       co_await Erase();
     } else if (state_ == State::kWithdrawing) {
@@ -103,6 +113,10 @@ Task<> Replica::Run() {
 // ---- Backing a primary
 
 Result<> Replica::CheckTakesPart() const {
+  if (context_.failure) {
+    return Fail(ErrorKind::kSystem, "{}'s folder {} has failed", context_.self, context_.path);
+  }
+  if (context_.stalled()) return Fail(ErrorKind::kSystem, "{}'s disk is stalled", context_.self);
   if (!confirmed()) {
     return Fail(ErrorKind::kUnavailable, "{} has restarted, and has yet to find it in the catalog",
                 context_.self);
@@ -110,8 +124,6 @@ Result<> Replica::CheckTakesPart() const {
   if (!store_.member() || state_ == State::kRecalled) {
     return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
   }
-  if (context_.stalled())
-    return Fail(ErrorKind::kUnavailable, "{}'s disk is stalled", context_.self);
   return {};
 }
 
@@ -130,7 +142,7 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
   granted_epoch_ = epoch;
   changed_.NotifyAll();
   led_.NotifyAll();
-  return Attached{.outline = store_.history().ToOutline()};
+  return Attached{.outline = store_.history().ToOutline(), .folder = context_.folder};
 }
 
 Result<> Replica::OnRestore(Restore restore) {

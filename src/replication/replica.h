@@ -18,6 +18,7 @@ class Replica final : Session::Watcher {
  public:
   Replica(Context& context, DbId id);
 
+  [[nodiscard]] Context& context() const { return context_; }
   [[nodiscard]] Store& store() { return store_; }
   [[nodiscard]] const Store& store() const { return store_; }
   [[nodiscard]] const catalog::Database& record() const { return store_.record(); }
@@ -28,7 +29,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] std::string Obstacle() const;
   [[nodiscard]] bool confirmed() const { return state_ != State::kUnconfirmed; }
   // It has no primary, and is asking the other members about that.
-  [[nodiscard]] bool campaigning() const { return Orphaned(); }
+  [[nodiscard]] bool campaigning() const { return Orphaned() && !context_.stalled(); }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
   // This host has erased its copy, and the catalog says so.
@@ -41,6 +42,8 @@ class Replica final : Session::Watcher {
   // Gives a new database its first data. The copy is abandoned once that is no longer needed.
   Task<Result<>> Plant(Task<Result<Seed>> copy);
   void OnHostChanged();
+  // Its folder has stalled or failed, while the rest of its host goes on answering heartbeats.
+  void StandDown();
   // Asks its primary, if it has one.
   void FlushSoon();
 
@@ -56,7 +59,7 @@ class Replica final : Session::Watcher {
   void FollowMembership();
   Task<> Run();
   [[nodiscard]] Result<> CheckTakesPart() const;
-  [[nodiscard]] bool Orphaned() const { return state_ == State::kSeeking; }
+  [[nodiscard]] bool Orphaned() const { return state_ == State::kSeeking && !context_.failure; }
   [[nodiscard]] bool Named() const;
   [[nodiscard]] bool Claimed() const;
   [[nodiscard]] bool Unvetted() const;
@@ -83,6 +86,7 @@ class Replica final : Session::Watcher {
   void Lead();
 
   Failure Refuse(std::string_view message, std::string_view why);
+  void StopLeading(const catalog::Database& record);
   void StopBacking();
   void OnSessionEnded(bool silent) override;
   void OnStored();

@@ -4,21 +4,39 @@
 
 #include <algorithm>
 
+#include "base/rare.h"
 #include "io/patience.h"
 
 namespace neap::replication {
+namespace {
 
-Replicas::Replicas(Services services, Limits limits)
-    : limits_(limits),
-      log_(services.runtime, services.files.errands(), *this, {.max_bytes = limits.log_bytes}),
-      context_(std::move(services), log_),
-      sessions_(context_.runtime, context_.links.clock(), context_.condition,
-                [this] { return context_.stalled(); }),
-      relief_(context_.runtime) {}
+// Longer than the largest log takes to replay. A host with one folder waits for ever.
+constexpr Duration kOpenLimit = 1min;
 
-Replicas::~Replicas() {
-  context_.files.OnDamage([](DbId, FileId) {});
+Context& Furnish(std::deque<Shelf>& shelves, Replicas& replicas, Commons& commons,
+                 const std::vector<Storage>& folders, std::uint64_t log_bytes) {
+  for (const Storage& folder : folders) {
+    shelves.emplace_back(replicas, commons, folder, shelves.size(), log_bytes);
+  }
+  return shelves.front().context();
 }
+
+std::vector<const Condition*> ConditionsOf(const std::deque<Shelf>& shelves) {
+  std::vector<const Condition*> conditions;
+  conditions.reserve(shelves.size());
+  for (const Shelf& shelf : shelves) conditions.push_back(&shelf.context().condition);
+  return conditions;
+}
+
+}  // namespace
+
+Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limits limits)
+    : limits_(limits),
+      commons_(std::move(services), [this] { return AllStalled(); }),
+      context_(Furnish(shelves_, *this, commons_, folders, limits.log_bytes)),
+      sessions_(context_.runtime, context_.links.clock(), ConditionsOf(shelves_),
+                [this] { return AllStalled(); }),
+      relief_(context_.runtime) {}
 
 void Replicas::FollowCatalog() {
   scope_.Spawn(context_.catalog.Follow(
@@ -27,33 +45,32 @@ void Replicas::FollowCatalog() {
 }
 
 Task<Result<>> Replicas::Open() {
-  std::vector<Task<Result<>>> halves;
-  halves.push_back(FindFiles());
-  halves.push_back(log_.Open());
-  NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
-  for (const auto& [id, found] : found_files_) Ensure(id);
-  // Their writes are still in the log, and a database with no replica here would count as gone.
-  for (const DbId id : log_.Erasing()) Ensure(id);
-  for (const auto& [id, replica] : replicas_) {
-    replica->store().OnOpened(std::move(found_files_[id]));
-    unlisted_.insert(id);
+  std::vector<Task<Result<>>> openings;
+  for (Shelf& shelf : shelves_) {
+    if (shelf.context().failure) continue;
+    openings.push_back(shelves_.size() > 1 ? OpenOneOfSeveral(shelf) : shelf.Open());
   }
+  NEAP_CO_TRY(co_await AllSucceed(std::move(openings)));
+  if (std::ranges::none_of(shelves_, &Shelf::opened)) co_return Failure(co_await failure_.Get());
+  for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
   unseen_ = unlisted_;
-  found_files_.clear();
-  context_.files.OnDamage([this](DbId db, FileId file) {
-    if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
-  });
   co_return {};
 }
 
-Task<Result<>> Replicas::FindFiles() {
-  NEAP_CO_LET(found_files_, co_await context_.files.Open());
+Task<Result<>> Replicas::OpenOneOfSeveral(Shelf& shelf) {
+  const Result<> opened = co_await io::WithTimeout(context_.runtime, kOpenLimit, shelf.Open());
+  if (opened || !IsDisksFault(opened.error())) co_return opened;
+  shelf.Abandon();
+  std::erase_if(replicas_,
+                [&](const auto& entry) { return &entry.second->context() == &shelf.context(); });
+  GiveUp(shelf.context(), opened.error());
   co_return {};
 }
 
 Task<Error> Replicas::Run(rpc::Handlers& handlers) {
   HandleAsBackup(handlers);
   HandleAsPrimary(context_.links.handlers());
+  if (shelves_.size() > 1) scope_.Spawn(WatchForStalls());
   running_ = true;
   began_running_.NotifyAll();
   return failure_.Get();
@@ -93,9 +110,9 @@ std::vector<DbId> Replicas::ids() const {
   return ids;
 }
 
-Replica& Replicas::Ensure(DbId id) {
+Replica& Replicas::Ensure(DbId id, Context& folder) {
   std::shared_ptr<Replica>& replica = replicas_[id];
-  if (!replica) replica = std::make_shared<Replica>(context_, id);
+  if (!replica) replica = std::make_shared<Replica>(folder, id);
   return *replica;
 }
 
@@ -104,37 +121,76 @@ Result<std::shared_ptr<Replica>> Replicas::Require(DbId id) const {
   return Fail(ErrorKind::kUnavailable, "{} has no replica of it", context_.self);
 }
 
-void Replicas::SetCondition(Condition condition) {
-  if (std::exchange(context_.condition, condition) != condition) Reconsider();
+void Replicas::SetCondition(bool Condition::* flag, bool value, Context* folder) {
+  bool changed = false;
+  for (Context& context : contexts()) {
+    if (folder != nullptr && folder != &context) continue;
+    changed |= std::exchange(context.condition.*flag, value) != value;
+  }
+  if (changed) Reconsider();
 }
 
 void Replicas::Reconsider() {
   for (const auto& [id, replica] : replicas_) replica->OnHostChanged();
 }
 
-// ---- The log
+// ---- Folders
 
-Result<> Replicas::Replay(DbId db, Bytes record) { return Ensure(db).store().Replay(record); }
-
-void Replicas::OnLost(std::optional<DbId> db) {
-  spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");
-  if (db) return Ensure(*db).store().OnRecordsLost();
-  for (const auto& [id, replica] : replicas_) replica->store().OnRecordsLost();
+bool Replicas::AllStalled() const {
+  return std::ranges::all_of(shelves_,
+                             [](const Shelf& shelf) { return shelf.context().stalled(); });
 }
 
-log::Summary Replicas::Summarize(DbId db) { return Ensure(db).store().Summarize(); }
-
-std::uint64_t Replicas::UnflushedBytes(DbId db) const {
-  const Replica* const replica = Find(db);
-  return replica == nullptr ? 0 : replica->store().history().memory_bytes();
+std::size_t Replicas::MemoryBytes() const {
+  std::size_t bytes = 0;
+  for (const Shelf& shelf : shelves_) bytes += shelf.context().memory_bytes;
+  return bytes;
 }
 
-void Replicas::WantFlush(DbId db) {
-  if (Replica* replica = Find(db)) replica->FlushSoon();
+catalog::Load Replicas::load() const {
+  catalog::Load sum;
+  for (const Shelf& shelf : shelves_) sum.Add(shelf.context().load);
+  return sum;
 }
 
-void Replicas::OnDurable(DbId db) {
-  if (Replica* replica = Find(db)) replica->store().OnDurable();
+// By the room that each of its replicas would have to grow in.
+Context& Replicas::ChooseFolder() {
+  const auto merit = [](const Shelf& shelf) {
+    const Context& folder = shelf.context();
+    const Condition& condition = folder.condition;
+    const bool ailing =
+        folder.stalled() || condition.failing || condition.disk_low || condition.slow;
+    const double room = 1 + static_cast<double>(folder.files.errands().space().spare_bytes());
+    return std::tuple(!shelf.opened(), folder.takes_replicas, !ailing,
+                      room / static_cast<double>(1 + folder.load.replicas));
+  };
+  return std::ranges::max_element(shelves_, {}, merit)->context();
+}
+
+void Replicas::GiveUp(Context& folder, const Error& why) {
+  if (folder.failure) return;
+  const auto works = [&](const Context& other) { return &other != &folder && !other.failure; };
+  if (std::ranges::none_of(contexts(), works)) {
+    failure_.Set(why);
+    if (shelves_.size() == 1) return;
+  }
+  Rare<"replication: one of several folders failed">();
+  spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
+  folder.failure = why;
+  for (const auto& [id, replica] : In(folder)) replica->StandDown();
+}
+
+// A host with one folder falls silent instead.
+Task<> Replicas::WatchForStalls() {
+  while (true) {
+    co_await io::Sleep(context_.runtime, kTick);
+    for (const Context& folder : contexts()) {
+      if (folder.failure || !folder.stalled()) continue;
+      for (const auto& [id, replica] : In(folder)) {
+        if (replica->primary() != nullptr || replica->backup() != nullptr) replica->StandDown();
+      }
+    }
+  }
 }
 
 // ---- The catalog
@@ -147,7 +203,8 @@ void Replicas::OnRecord(DbId id, const catalog::Database* record) {
   unlisted_.erase(id);
   unseen_.erase(id);
   if (!record->dropped) by_name_[record->name] = id;
-  Ensure(id).Confirm(*record);
+  Replica* const known = Find(id);
+  (known != nullptr ? *known : Ensure(id, ChooseFolder())).Confirm(*record);
 }
 
 void Replicas::OnListed() {
@@ -205,14 +262,14 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   });
   handlers.On<Append>([this](rpc::Channel& channel, Append append) {
     if (Replica* replica = Find(append.db)) replica->OnAppend(channel, std::move(append));
-    if (context_.memory_bytes > limits_.memory_bytes && !relief_.pending()) {
+    if (MemoryBytes() > limits_.memory_bytes && !relief_.pending()) {
       relief_.Set(kTick, [this] { RelieveMemory(); });
     }
   });
   handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
     // It may have told the catalog already that it has nothing.
-    if (!replica->store().member()) {
+    if (!replica->store().member() || replica->context().failure) {
       co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
     }
     NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock)));
@@ -255,7 +312,7 @@ void Replicas::RelieveMemory() {
     if (replica->backup() != nullptr) backups.push_back(replica.get());
   }
   std::ranges::sort(backups, std::greater(), bytes);
-  std::size_t left_bytes = context_.memory_bytes;
+  std::size_t left_bytes = MemoryBytes();
   for (Replica* replica : backups) {
     if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
     left_bytes -= bytes(replica);

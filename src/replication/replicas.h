@@ -5,35 +5,37 @@
 // long ago must not find new backups.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "replication/replica.h"
 #include "replication/sessions.h"
+#include "replication/shelf.h"
 
 namespace neap::replication {
 
 // Cancel the tasks that use it or its replicas before destroying it.
-class Replicas final : log::Owner {
+class Replicas {
  public:
   using Map = std::map<DbId, std::shared_ptr<Replica>>;
   struct Limits {
-    std::uint64_t log_bytes = 0;
+    std::uint64_t log_bytes = 0;  // In each folder.
     // Of unflushed entries. Past it, primaries elsewhere are asked to flush.
     std::size_t memory_bytes = 0;
   };
 
-  Replicas(Services services, Limits limits);
-  ~Replicas();
+  Replicas(Services services, const std::vector<Storage>& folders, Limits limits);
 
-  // Opens the file store and the log.
+  // Opens each folder's file store and log. Of several, it does without one whose disk fails.
   Task<Result<>> Open();
   // Once this start is in the catalog. It may fetch its part while the log is still being opened.
   void FollowCatalog();
-  // Takes part in replication, until the log fails.
+  // Takes part in replication, until every folder has failed.
   Task<Error> Run(rpc::Handlers& handlers);
 
   [[nodiscard]] const Map& all() const { return replicas_; }
@@ -50,24 +52,40 @@ class Replicas final : log::Owner {
   // Whether it has read its part of the catalog.
   [[nodiscard]] bool listed() const { return listed_; }
   [[nodiscard]] const Sessions& sessions() const { return sessions_; }
-  [[nodiscard]] Context& context() { return context_; }
+  // The first folder's, which will do for whatever concerns the whole host.
+  [[nodiscard]] Context& context() { return shelves_.front().context(); }
+  [[nodiscard]] auto contexts() {
+    return shelves_ | std::views::transform([](Shelf& shelf) -> auto& { return shelf.context(); });
+  }
+  // The part of all() that lies in one folder.
+  [[nodiscard]] auto In(const Context& folder) const {
+    return replicas_ | std::views::filter([&folder](const Map::value_type& entry) {
+             return &entry.second->context() == &folder;
+           });
+  }
+  // If not, nobody knows which replicas the others have. Any that is not found is taken to be
+  // there.
+  [[nodiscard]] bool all_opened() const { return std::ranges::all_of(shelves_, &Shelf::opened); }
+  [[nodiscard]] catalog::Load load() const;
 
-  void SetCondition(Condition condition);
+  // For the folder, or else for all.
+  void SetCondition(bool Condition::* flag, bool value, Context* folder = nullptr);
+  // The folder's replicas take no more part, and are never said to be purged.
+  void GiveUp(Context& folder, const Error& why);
   // Has every primary look again at the host's condition and the engines' shared settings.
   void Reconsider();
 
  private:
-  Result<> Replay(DbId db, Bytes record) override;
-  void OnLost(std::optional<DbId> db) override;
-  log::Summary Summarize(DbId db) override;
-  [[nodiscard]] std::uint64_t UnflushedBytes(DbId db) const override;
-  void WantFlush(DbId db) override;
-  void OnDurable(DbId db) override;
-  void OnFailure(const Error& error) override { failure_.Set(error); }
+  friend class Shelf;
 
-  Task<Result<>> FindFiles();
+  [[nodiscard]] bool AllStalled() const;
+  [[nodiscard]] std::size_t MemoryBytes() const;
+  Task<Result<>> OpenOneOfSeveral(Shelf& shelf);
+  Task<> WatchForStalls();
   Task<> PrepareForListing();
-  Replica& Ensure(DbId id);
+  Context& ChooseFolder();
+  // It is made in `folder` if there is none.
+  Replica& Ensure(DbId id, Context& folder);
   void OnRecord(DbId id, const catalog::Database* record);
   void OnListed();
   Task<> Trace(DbId id);
@@ -77,8 +95,9 @@ class Replicas final : log::Owner {
   void RelieveMemory();
 
   Limits limits_;
-  log::Log log_;
-  Context context_;
+  Commons commons_;
+  std::deque<Shelf> shelves_;
+  Context& context_;  // See context().
   Sessions sessions_;
   Map replicas_;
   std::map<std::string, DbId> by_name_;
@@ -88,9 +107,6 @@ class Replicas final : log::Owner {
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::set<DbId> unseen_;
-  // Until the log says which are needed. Letting go would remove them, even if Open fails or is
-  // cancelled.
-  std::map<DbId, std::vector<files::FileRef>> found_files_;
   Promise<Error> failure_;
   io::Timer relief_;
   Scope scope_;

@@ -1,8 +1,18 @@
 #include "replication/sessions.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace neap::replication {
+namespace {
+
+Condition Told(const Condition* own) {
+  Condition told = *own;
+  told.leaving |= told.failing || told.slow;
+  return told;
+}
+
+}  // namespace
 
 void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   if (muted_()) return channel.Close({ErrorKind::kUnknown, "this host's log is stalled"});
@@ -10,9 +20,9 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   const Duration lease = std::clamp(ping.lease.value_or(kLease), kShortLease, kLease);
   session.granted_until_ = std::max(session.granted_until_, runtime_.Now() + AtMost(lease));
   session.heard_ = ping.heard;
-  Condition told = condition_;
-  told.leaving |= told.failing || told.slow;
-  channel.Send(Pong{ping.sent, clock_.Read(), told, runtime_.Now()});
+  Pong pong{ping.sent, clock_.Read(), Told(conditions_.front()), runtime_.Now()};
+  std::ranges::transform(conditions_ | std::views::drop(1), std::back_inserter(pong.more), Told);
+  channel.Send(pong);
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
 }
 

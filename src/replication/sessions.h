@@ -48,12 +48,12 @@ class Session {
 
 class Sessions {
  public:
-  // While `muted` returns true, it hangs up on everyone.
-  Sessions(io::Runtime& runtime, WaryClock& clock, const Condition& condition,
+  // There is a condition for each data folder. While `muted` returns true, it hangs up on everyone.
+  Sessions(io::Runtime& runtime, WaryClock& clock, std::vector<const Condition*> conditions,
            std::function<bool()> muted)
       : runtime_(runtime),
         clock_(clock),
-        condition_(condition),
+        conditions_(std::move(conditions)),
         muted_(std::move(muted)),
         timer_(runtime) {}
 
@@ -68,7 +68,7 @@ class Sessions {
 
   io::Runtime& runtime_;
   WaryClock& clock_;
-  const Condition& condition_;
+  std::vector<const Condition*> conditions_;
   std::function<bool()> muted_;
   std::list<Session> sessions_;
   std::map<const rpc::Channel*, Session*> by_channel_;

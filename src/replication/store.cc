@@ -120,6 +120,7 @@ bool Store::sound() const {
 
 purge::Places Store::Places() const {
   using enum purge::Place;
+  if (context_.failure) return {{kFailedFolder, purge::kUnknown}};
   // The log no longer speaks for the files of its uncommitted edits, and they have yet to go.
   if (erasing_) return {{kDisk, purge::kUnknown}};
   purge::Places places;
@@ -262,6 +263,7 @@ std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {
 
 void Store::Write(std::string_view record, std::optional<Instant> data_from) {
   NEAP_CHECK(!erasing_);
+  if (context_.failure) return;
   last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4,
                                   record_.settings.compression != Compression::kNone);
   context_.logged_bytes += record.size();

@@ -81,10 +81,14 @@ Options Cluster::OptionsOf(std::size_t host) {
           .cache_bytes = 64 * kKiB};
 }
 
-void Cluster::Start(std::size_t host, Options options) {
+void Cluster::Start(std::size_t host, Options options, const std::vector<std::size_t>& disks) {
   sim::Machine& on = machine(host);
+  std::vector<DataFolder> folders;
+  folders.reserve(disks.size());
+  for (const std::size_t disk : disks)
+    folders.push_back({on.disk(disk), fmt::format("disk-{}", disk)});
   hosts_[host] =
-      &on.Start<Host>(on.runtime(), on.disk(), on.network(), on.consensus(), std::move(options));
+      &on.Start<Host>(on.runtime(), folders, on.network(), on.consensus(), std::move(options));
   exits_[host].clear();
   on.Spawn(RunToExit(on, *hosts_[host], exits_[host]));
 }

@@ -36,8 +36,9 @@ class Cluster {
   [[nodiscard]] std::vector<NodeName> InSync();
 
   void Start(std::size_t host) { Start(host, OptionsOf(host)); }
-  // Runs a host on that machine with other options: as another, or at another address.
-  void Start(std::size_t host, Options options);
+  // Runs a host on that machine with other options: as another, at another address, or on
+  // other disks.
+  void Start(std::size_t host, Options options, const std::vector<std::size_t>& disks = {0});
   [[nodiscard]] Options OptionsOf(std::size_t host);
   // Why the machine's host stopped by itself. Empty if it has not, since it was last started.
   [[nodiscard]] const std::string& exit(std::size_t host) const { return exits_[host]; }

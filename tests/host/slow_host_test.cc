@@ -34,8 +34,8 @@ class SlowHostTest : public testing::Test {
     cluster.machine(host).network().conditions().latency = {100ms, 100ms};
   }
   // A lost packet holds up its connection until it is sent again.
-  void LosePackets(std::size_t host) {
-    cluster.machine(host).network().conditions().latency = {50us, 250us, 0.2, 400ms};
+  void LosePackets(std::size_t host, double share = 0.2) {
+    cluster.machine(host).network().conditions().latency = {50us, 250us, share, 400ms};
   }
   // It runs for a tenth of the time.
   void SlowProcessor(std::size_t host) {
@@ -121,6 +121,13 @@ TEST_F(SlowHostTest, NorAreThoseOfItsPeers) {
   KeepBusy(1, 150ms);
   KeepBusy(2, 170ms);
   WriteFor(30s, 0);
+  EXPECT_FALSE(any_stepped_aside);
+}
+
+TEST_F(SlowHostTest, NobodyIsEvictedIfAllLosePackets) {
+  WriteFor(10s);
+  for (std::size_t host = 0; host < 4; ++host) LosePackets(host, 0.1);
+  WriteFor(1min);
   EXPECT_FALSE(any_stepped_aside);
 }
 

@@ -2,6 +2,7 @@
 #include "host/host.h"
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
+#include "host/absent_disk.h"
 #include "host/figures.h"
 #include "os/credentials.h"
 #include "os/disk.h"
@@ -29,11 +30,39 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .restless = config.restless};
 }
 
+struct Disks {
+  std::vector<std::unique_ptr<io::Disk>> owned;
+  std::vector<host::DataFolder> folders;
+};
+
+// Of several, one that the system refuses is away, and the host does without it.
+Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
+  std::vector paths{config.dir};
+  paths.insert(paths.end(), config.more_dirs.begin(), config.more_dirs.end());
+  Disks disks;
+  for (const std::filesystem::path& path : paths) {
+    std::error_code unreadable;
+    const auto same = [&](const host::DataFolder& earlier) {
+      return std::filesystem::equivalent(earlier.path, path, unreadable);
+    };
+    if (std::ranges::any_of(disks.folders, same)) {
+      return Fail(ErrorKind::kInvalid, "the data folder {} is named twice", path.native());
+    }
+    auto disk = os::PrepareDataFolder(path).and_then([&] { return os::OpenDisk(runtime, path); });
+    if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
+      disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message));
+    }
+    NEAP_LET(disks.owned.emplace_back(), std::move(disk));
+    disks.folders.push_back({*disks.owned.back(), std::filesystem::absolute(path)});
+  }
+  return disks;
+}
+
 class HostService final : public Service {
  public:
-  HostService(os::Environment& environment, std::unique_ptr<io::Disk> disk, host::Options options)
-      : disk_(std::move(disk)),
-        host_(environment.runtime(), *disk_, environment.network(), environment.consensus(),
+  HostService(os::Environment& environment, Disks disks, host::Options options)
+      : disks_(std::move(disks)),
+        host_(environment.runtime(), disks_.folders, environment.network(), environment.consensus(),
               std::move(options)) {}
 
   Task<Result<>> Run() override { return host_.Run(); }
@@ -62,7 +91,7 @@ class HostService final : public Service {
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
   }
 
-  std::unique_ptr<io::Disk> disk_;
+  Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
   bool catalog_reachable_ = false;
@@ -72,11 +101,13 @@ class HostService final : public Service {
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
-  NEAP_TRY(os::PrepareDataFolder(config.dir));
-  NEAP_LET(auto disk, os::OpenDisk(environment.runtime(), config.dir));
   host::Options options = OptionsFor(config, catalog::ClusterId{id});
   options.credentials = [&environment] { return environment.network().keyring().Report(); };
-  return std::make_unique<HostService>(environment, std::move(disk), std::move(options));
+  for (const std::string& folder : config.given_up_folders) {
+    NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));
+  }
+  NEAP_LET(Disks disks, OpenDisks(environment.runtime(), config));
+  return std::make_unique<HostService>(environment, std::move(disks), std::move(options));
 }
 
 }  // namespace neap::cli

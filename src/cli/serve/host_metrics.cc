@@ -27,7 +27,13 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
     metrics.Gauge("disk_full", "1 if its databases refuse to grow.", full, {{"lacks", lacks}});
   }
   metrics.Gauge("slow", "1 if it has stepped aside for being slow.", !report.slowness.empty());
-  metrics.Gauge("disk_failing", "1 if its disk keeps failing.", !report.disk_trouble.empty());
+  const auto failed = [](const host::FolderReport& folder) { return !folder.failure.empty(); };
+  metrics.Gauge("disk_failing", "1 if a disk of its keeps failing, or it is doing without one.",
+                !report.disk_trouble.empty() || std::ranges::any_of(report.folders, failed));
+  for (const host::FolderReport& folder : report.folders) {
+    metrics.Gauge("folder_replicas", "Replicas in each data folder.", folder.replicas,
+                  {{"folder", folder.path}, {"in_use", folder.in_use ? "true" : "false"}});
+  }
   metrics.Gauge("unreachable_databases",
                 "On the controller, those none of whose in-sync replicas answer.",
                 report.unreachable_databases);

@@ -43,6 +43,22 @@ void AddAddress(CLI::App& command, const std::string& flag, Address& target, con
   AddParsed(command, flag, target, ParseAddress, help)->type_name("ADDRESS")->group(kNeeded);
 }
 
+CLI::Option* AddDataFolders(CLI::App& command, NodeConfig& config) {
+  const auto store = [&config](const std::vector<std::string>& given) {
+    for (const std::string& text : given) {
+      if (const auto path = ParsePath(text); !path) {
+        throw CLI::ValidationError("--dir", path.error().message);
+      }
+    }
+    config.dir = given.front();
+    config.more_dirs.assign(given.begin() + 1, given.end());
+  };
+  return command
+      .add_option_function<std::vector<std::string>>(
+          "--dir", store, "Its data folders, one on each disk, created if need be")
+      ->type_name("PATH");
+}
+
 // A key's value, as it would be typed after its flag.
 Result<std::vector<std::string>> Words(const toml::node& value) {
   if (const auto* text = value.as_string()) return std::vector{text->get()};
@@ -68,8 +84,9 @@ Result<> Apply(CLI::App& command, std::string key, const toml::node& value,
   }
   if (option->count() > 0) return {};
   NEAP_LET(std::vector<std::string> words, Words(value));
-  if (option->get_type_name() == "PATH" && !words[0].empty()) {
-    words[0] = (folder / words[0]).lexically_normal();
+  for (std::string& word : words) {
+    if (option->get_type_name() == "PATH" && !word.empty())
+      word = (folder / word).lexically_normal();
   }
   try {
     option->add_result(words)->run_callback();
@@ -137,7 +154,8 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   AddAddress(command, "--peer", config.peer, "Where other nodes reach it");
   AddPath(command, "--credentials", config.access.credentials, "A folder made by `neap init`");
   if (role != kWorker) {
-    AddPath(command, "--dir", config.dir, "Its data folder, created if need be");
+    role == kHost ? AddDataFolders(command, config)
+                  : AddPath(command, "--dir", config.dir, "Its data folder, created if need be");
     AddAddress(command, "--client", config.client, "Where its clients reach it");
   }
   AddList(command, "--etcd", config.access.etcd, "etcd's members, as https://HOST:PORT,...")
@@ -168,6 +186,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
                   "Allow core files and debuggers, which see tenants' data (default: false)")
       ->envname("NEAP_DUMPABLE");
   if (role == kHost) {
+    AddList(command, "--give-up-folder", config.given_up_folders,
+            "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
+        ->type_name("ID");
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
     command.add_option("--cores", config.cores, "The most to serve tenants on (default: all)")
         ->type_name("N")
@@ -198,7 +219,7 @@ Result<> CompleteNodeFlags(CLI::App& command, const std::optional<fs::path>& fil
 
 Result<std::string> ReadSetting(const fs::path& file, std::string_view key) {
   NEAP_LET(const toml::table table, ReadTable(file));
-  return table[key].value_or(std::string());
+  return (table[key].is_array() ? table[key][0] : table[key]).value_or(std::string());
 }
 
 Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {

@@ -33,6 +33,8 @@ struct NodeConfig {
   std::filesystem::path dir;
   Address client;
   // Hosts.
+  std::vector<std::filesystem::path> more_dirs;
+  std::vector<std::string> given_up_folders;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> cache_bytes;
   std::optional<std::size_t> cores;
@@ -61,7 +63,7 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config);
 // none is missing. Paths in the file are relative to its folder.
 Result<> CompleteNodeFlags(CLI::App& command, const std::optional<std::filesystem::path>& file);
 
-// One that is text, as the file has it. Empty if it is not there.
+// One that is text, as the file has it, or the first of a list. Empty if it is not there.
 Result<std::string> ReadSetting(const std::filesystem::path& file, std::string_view key);
 
 Result<> WriteNodeConfig(const std::filesystem::path& file, const NodeConfig& config);

@@ -5,9 +5,13 @@ namespace neap::sim {
 Machine::Machine(std::string name, Timeline& timeline, Fabric& fabric, ConsensusStore& store)
     : name_(std::move(name)),
       runtime_(timeline),
-      disk_(runtime_),
       network_(runtime_, fabric),
       consensus_(runtime_, store) {}
+
+Disk& Machine::disk(std::size_t number) {
+  while (disks_.size() <= number) disks_.emplace_back(runtime_);
+  return disks_[number];
+}
 
 void Machine::End(bool power_lost) {
   runtime_.EndProcess([&] {
@@ -19,7 +23,7 @@ void Machine::End(bool power_lost) {
 
 void Machine::LosePower() {
   End(true);
-  disk_.LosePower();
+  for (Disk& disk : disks_) disk.LosePower();
   runtime_.ResetBootClock();
 }
 

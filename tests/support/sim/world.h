@@ -35,7 +35,8 @@ class Machine {
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Runtime& runtime() { return runtime_; }
-  [[nodiscard]] Disk& disk() { return disk_; }
+  // It has as many as are asked for.
+  [[nodiscard]] Disk& disk(std::size_t number = 0);
   [[nodiscard]] Network& network() { return network_; }
   [[nodiscard]] Consensus& consensus() { return consensus_; }
 
@@ -62,7 +63,7 @@ class Machine {
 
   std::string name_;
   Runtime runtime_;
-  Disk disk_;
+  std::deque<Disk> disks_;
   Network network_;
   Consensus consensus_;
   std::vector<std::shared_ptr<void>> objects_;

@@ -60,6 +60,11 @@ class Cluster:
     def data(self, node: str) -> Path:
         return self.folder / "data" / node
 
+    def second_folder(self, node: str) -> Path | None:
+        """It lies in the first, so that a disk that is emptied or rolled back takes both."""
+        has_two = node in HOSTS[-2:] and self.earlier_program == self.program
+        return self.data(node) / "second" if has_two else None
+
     def log(self, node: str) -> Path:
         return self.folder / "logs" / f"{node}.log"
 
@@ -85,12 +90,17 @@ class Cluster:
         upgraded = self.starts[node] > STARTS_BEFORE_UPGRADE
         program = program or (self.program if upgraded else self.earlier_program)
         config = self.file.parent / "machines" / self.machines[node] / f"{node}.toml"
+        second = self.second_folder(node)
+        folders = ["--dir", str(self.data(node)), str(second)] if second else []
         with self.log(node).open("ab") as log:
             self.processes[node] = subprocess.Popen(
                 [*self.network.prefix(node), *MORTAL, program, "serve", node.split("-")[0],
-                 "--config", str(config)], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                env=self.environment(node),
+                 "--config", str(config), *folders],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.environment(node),
                 start_new_session=True)  # Or a paused node gets SIGHUP when its shell exits.
+
+    def running(self, node: str) -> bool:
+        return node in self.processes and self.processes[node].poll() is None
 
     def send(self, node: str, number: signal.Signals) -> None:
         self.processes[node].send_signal(number)

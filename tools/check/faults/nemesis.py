@@ -38,7 +38,7 @@ class Nemesis:
             self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host, self.harm_worker,
             self.harm_etcd, self.kill_etcd_majority, self.kill_all, self.empty_disk,
             self.roll_back_disk, self.roll_back_in_outage, self.flip_bit,
-            self.slow_disk, self.slow_processor, self.stick_desk]
+            self.slow_disk, self.slow_processor, self.stick_desk, self.lose_disk]
         if isinstance(cluster.network, Namespaces):
             self.faults += [self.isolate_host, self.cut_from_hosts, self.cut_one_way,
                             self.cut_from_etcd, self.split_cluster, self.isolate_other,
@@ -142,6 +142,22 @@ class Nemesis:
 
     def lose_packets(self) -> None:
         self.limp("packets lost", limps.lose)
+
+    def lose_disk(self) -> None:
+        """One of a host's two refuses every sync. Once it is mended, the host is restarted."""
+        host = self.random.choice(HOSTS[-2:])
+        if not (folder := self.cluster.second_folder(host)) or host in self.lame:
+            return
+        self.lame.add(host)
+        self.cluster.ailment(host).write_text(f"-1 {folder}\n")
+
+        def undo() -> None:
+            self.lame.remove(host)
+            self.cluster.ailment(host).unlink()
+            if host not in self.held or self.cluster.running(host):
+                self.cluster.start(host)
+
+        self.inflict("one disk of two lost", host, undo, LIMP_S)
 
     def harm(self, role: str, nodes: list[str]) -> None:
         what, number = self.random.choice([("killed", signal.SIGKILL), ("paused", signal.SIGSTOP),

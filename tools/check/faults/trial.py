@@ -239,10 +239,10 @@ class Trial:
         for host in HOSTS:
             own = [replica for replica in replicas if replica["host"] == host]
             folder = self.cluster.data(host)
-            live, stored = sum(one["files"] for one in own), len(list(folder.glob("files/*")))
+            live, stored = sum(one["files"] for one in own), len(list(folder.rglob("files/*")))
             if stored != live:
                 found.append(f"{host} has {stored} files, of which {live} are live")
-            if len(list(folder.glob("checkpoints/*"))) > len(own):
+            if len(list(folder.rglob("checkpoints/*"))) > len(own):
                 found.append(f"{host} has the checkpoint of a replica that has left")
             found += [f"{path} remains" for path in [*folder.rglob("*.part"),
                                                      *self.cluster.unlinked_files(host)]]

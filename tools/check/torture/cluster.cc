@@ -14,8 +14,28 @@ namespace {
 
 constexpr Duration kRestartGap = 500ms;
 constexpr Duration kWorkerDrain = 2s;
+constexpr Duration kTendingGap = 2s;
+
+bool HasSoundLabel(const sim::Disk& disk, const std::string& id) {
+  if (std::ranges::count(disk.Paths(), host::kLabelPath) == 0) return false;
+  const Result<host::Label> label = host::ParseLabel(disk.Contents(host::kLabelPath));
+  return label && label->folder && ToString(*label->folder) == id;
+}
 
 }  // namespace
+
+std::vector<sim::Disk*> Node::disks() const {
+  std::vector<sim::Disk*> all(folders);
+  for (std::size_t i = 0; i < folders; ++i) all[i] = &machine.disk(i);
+  return all;
+}
+
+std::vector<std::string> Node::Search(std::string_view bytes) const {
+  std::vector<std::string> paths;
+  for (const sim::Disk* disk : disks())
+    std::ranges::move(disk->Search(bytes), std::back_inserter(paths));
+  return paths;
+}
 
 Cluster::Cluster(sim::World& world, Setup setup)
     : world_(world),
@@ -42,6 +62,7 @@ Node& Cluster::AddNode(catalog::Role role, std::size_t number) {
   Node& node = nodes_.emplace_back(Node{
       world_.AddMachine(name),
       {.name = name, .role = role, .peer = name + ":7402", .client = host ? name + ":7400" : ""}});
+  if (host && world_.random().Chance(setup_.two_folder_share)) node.folders = 2;
   NEAP_CHECK(world_.Run(catalog_.Register(node.record)));
   Start(node);
   return node;
@@ -104,15 +125,37 @@ void Cluster::Start(Node& node) {
 Task<> Cluster::RunHost(Node& node) {
   sim::Machine& machine = node.machine;
   co_await io::Yield(machine.runtime());  // A paused machine starts nothing.
-  node.host = &machine.Start<host::Host>(machine.runtime(), machine.disk(), machine.network(),
-                                         machine.consensus(),
-                                         host::Options{.self = node.record,
-                                                       .memory_bytes = setup_.memory_bytes,
-                                                       .cache_bytes = setup_.cache_bytes,
-                                                       .piece_bytes = setup_.piece_bytes,
-                                                       .cores = setup_.cores,
-                                                       .restless = true});
+  std::vector<host::DataFolder> folders;
+  for (sim::Disk* disk : node.disks())
+    folders.push_back({*disk, fmt::format("disk-{}", folders.size())});
+  if (node.folders > 1) machine.Spawn(TendFolders(node));
+  node.host =
+      &machine.Start<host::Host>(machine.runtime(), folders, machine.network(), machine.consensus(),
+                                 host::Options{.self = node.record,
+                                               .memory_bytes = setup_.memory_bytes,
+                                               .cache_bytes = setup_.cache_bytes,
+                                               .piece_bytes = setup_.piece_bytes,
+                                               .cores = setup_.cores,
+                                               .restless = true,
+                                               .given_up = node.given_up});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
+  Exit(node);
+}
+
+// As an operator would: restarts a host that is doing without a folder whose disk is there, and
+// gives up a folder whose label is gone for good.
+Task<> Cluster::TendFolders(Node& node) {
+  const auto failed = [](const replication::Context& folder) { return folder.failure.has_value(); };
+  do {
+    co_await io::Sleep(node.machine.runtime(), kTendingGap);
+  } while (node.disk_lost || std::ranges::none_of(node.host->replicas().contexts(), failed));
+  const std::vector<std::string> missing = node.host->Report().missing_folders;
+  for (const std::string& id : missing) {
+    const auto has = [&](sim::Disk* disk) { return HasSoundLabel(*disk, id); };
+    if (std::ranges::none_of(node.disks(), has))
+      node.given_up.push_back(host::ParseFolderId(id).value());
+  }
+  spdlog::warn("OPERATOR restarts it for its folders");
   Exit(node);
 }
 

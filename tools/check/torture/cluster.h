@@ -24,6 +24,10 @@ struct Node {
     return host == nullptr ? nullptr : host->replicas().Find(id);
   }
 
+  [[nodiscard]] std::vector<sim::Disk*> disks() const;
+  // The files, on any of its disks, that hold these bytes.
+  [[nodiscard]] std::vector<std::string> Search(std::string_view bytes) const;
+
   sim::Machine& machine;
   catalog::Node record;
   // One of them is set while its process runs.
@@ -31,6 +35,9 @@ struct Node {
   pool::Worker* worker = nullptr;
   catalog::Registration* registration = nullptr;  // Of `worker`.
   bool enabled = false;                           // If its process exits, it is started again.
+  std::size_t folders = 1;
+  bool disk_lost = false;  // Its second, which still has its data.
+  std::vector<host::FolderId> given_up;
   bool destroyed = false;
   bool stripped = false;     // A fault that lasts removed files under its running process.
   bool garbling = false;     // A worker's patches may copy the wrong bytes.
@@ -75,6 +82,7 @@ class Cluster {
   Node& AddNode(catalog::Role role, std::size_t number);
   void CreateDatabase(std::size_t number);
   Task<> RunHost(Node& node);
+  Task<> TendFolders(Node& node);
   Task<> RunWorker(Node& node);
   Task<> Wind(Node& node);
   void Exit(Node& node);

@@ -8,8 +8,8 @@
 namespace neap::torture {
 namespace {
 
-constexpr std::array kMachineTopics = {"down", "network", "catalog", "clock",      "fsync",
-                                       "disk", "inodes",  "log",     "disk errors"};
+constexpr std::array kMachineTopics = {"down", "network", "catalog", "clock",       "fsync",
+                                       "disk", "inodes",  "log",     "disk errors", "folder"};
 
 }  // namespace
 
@@ -50,6 +50,13 @@ void Culprits::AddDisk(const Node& host) {
                     now.name_error_chance, now.late_error_chance});
       chance > 0) {
     Add(host.name(), {"disk errors", "fsync", "log", "deaths", "down"}, chance == 1);
+  }
+  if (host.disk_lost) Add(host.name(), {"folder", "disk errors", "fsync", "log", "down"}, true);
+  // Any trouble with one of two disks has it restarted.
+  const auto its_own = [&](const auto& fault) { return fault.second == host.name(); };
+  if (host.folders > 1 &&
+      (host.stripped || disk.stalled() || std::ranges::any_of(faults_, its_own))) {
+    Add(host.name(), {"folder", "down"}, false);
   }
   if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
   if (now.sync_latency.spike_chance > 0) Add(host.name(), {"fsync"}, false);

@@ -37,10 +37,10 @@ Result<> CheckSettled(const Cluster& cluster, const catalog::Database& record) {
   return {};
 }
 
-Result<> CheckFiles(const Node& host) {
+Result<> CheckFiles(const Node& host, const replication::Context& folder) {
   std::map<std::string, FileInfo> live;
   std::set<std::string> checkpoints;
-  for (const auto& [id, replica] : host.host->replicas().all()) {
+  for (const auto& [id, replica] : host.host->replicas().In(folder)) {
     if (!replica->store().member()) continue;
     checkpoints.insert("checkpoints/" + files::NameOf<1>({static_cast<std::uint64_t>(id)}));
     for (const FileInfo& file : engine::Files(replica->store().history().manifest())) {
@@ -48,7 +48,7 @@ Result<> CheckFiles(const Node& host) {
                                         static_cast<std::uint64_t>(file.id)})] = file;
     }
   }
-  const sim::Disk& disk = host.machine.disk();
+  const sim::Disk& disk = host.machine.disk(folder.folder);
   std::uint64_t named_bytes = 0;
   for (const std::string& path : disk.Paths()) {
     named_bytes += disk.Contents(path).size();
@@ -145,7 +145,9 @@ Result<> CheckFiles(const Cluster& cluster) {
   for (const Node* host : cluster.hosts()) {
     if (host->destroyed) continue;
     if (host->host == nullptr) return Broken("a host is down\n{}", host->name());
-    NEAP_TRY(CheckFiles(*host));
+    for (const replication::Context& folder : host->host->replicas().contexts()) {
+      NEAP_TRY(CheckFiles(*host, folder));
+    }
   }
   return {};
 }

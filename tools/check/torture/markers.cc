@@ -95,9 +95,8 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
   // Sometimes long enough for the value to reach a run file.
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   co_await io::Sleep(runtime_, random.Between(0ms, random.Chance(0.3) ? interval / 2 : 300ms));
-  const bool found = std::ranges::any_of(cluster_.hosts(), [&](const Node* host) {
-    return !host->machine.disk().Search(value).empty();
-  });
+  const bool found = std::ranges::any_of(
+      cluster_.hosts(), [&](const Node* host) { return !host->Search(value).empty(); });
   if (found) Rare<"torture: marker found before its deletion">();
   // A time to live may end late if it starts while clocks disagree. A stated time may not.
   const Duration lives = way == kExpiry ? kTimeToLive : 0s;
@@ -118,7 +117,7 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
 
 Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
                               std::string_view promise) {
-  std::vector<std::string> paths = host.machine.disk().Search(marker.bytes);
+  std::vector<std::string> paths = host.Search(marker.bytes);
   if (!from_copies_too) {
     const std::string own =
         fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
@@ -158,6 +157,8 @@ Result<> Markers::CheckHostsClaims() {
     }
     for (Deleted& marker : deleted_) {
       if (claims.contains(marker.database) && claims[marker.database] <= marker.when) continue;
+      // It does not say that it lacks a database while it has a folder that it could not read.
+      if (!claims.contains(marker.database) && !host->host->replicas().all_opened()) continue;
       if (!marker.vouched.insert(host).second) continue;
       NEAP_TRY(CheckAbsent(marker, *host, false, "a host's purged_through claims too much"));
     }

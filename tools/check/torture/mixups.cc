@@ -20,7 +20,7 @@ void Nemesis::SwapFolders(Node& host) {
   std::vector<Node*> mixed = cluster_.hosts();
   const double share = random_.Fraction();
   std::erase_if(mixed, [&](const Node* node) {
-    return !Labelled(*node) || (node != &host && !random_.Chance(share));
+    return !Labelled(*node) || node->folders > 1 || (node != &host && !random_.Chance(share));
   });
   if (mixed.size() < 2) return;
   const auto rotate = [&](std::size_t by) {
@@ -55,7 +55,7 @@ void Nemesis::RemoveLabel(Node& host) {
 
 // What the copy acknowledges is lost with it, so the host is left with an old disk.
 void Nemesis::StartCopy(Node& host) {
-  if (host.host == nullptr || !MayDamage(host)) return;
+  if (host.host == nullptr || host.folders > 1 || !MayDamage(host)) return;
   host.rolled_back = true;
   copy_.record = host.record;
   copy_.record.peer = copy_.machine.name() + ":7402";

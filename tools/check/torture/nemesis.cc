@@ -17,12 +17,15 @@ constexpr double kMostDrift = 0.01;
 // A host takes a moment to notice that they are gone.
 bool HasItsFiles(const Node& host) {
   if (host.host == nullptr) return true;
+  replication::Replicas& replicas = host.host->replicas();
+  if (!replicas.all_opened() || replicas.context().failure) return false;
   const std::vector<std::string> paths = host.machine.disk().Paths();
   const auto has = [&](const std::string& prefix) {
     const auto found = std::ranges::lower_bound(paths, prefix);
     return found != paths.end() && found->starts_with(prefix);
   };
-  return has("log/") && std::ranges::all_of(host.host->replicas().all(), [&](const auto& entry) {
+  return has("log/") &&
+         std::ranges::all_of(replicas.In(replicas.context()), [&](const auto& entry) {
            return std::ranges::all_of(
                entry.second->store().NeededFiles(), [&](const FileInfo& file) {
                  return has("files/" + files::NameOf<2>({static_cast<std::uint64_t>(entry.first),
@@ -57,7 +60,8 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FlipBit,        &Nemesis::StepClock,
                             &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder,
                             &Nemesis::GarblePatches,  &Nemesis::Limp,
-                            &Nemesis::FeignDeath,     &Nemesis::OverloadPool}) {
+                            &Nemesis::FeignDeath,     &Nemesis::OverloadPool,
+                            &Nemesis::LoseDisk}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -362,6 +366,31 @@ void Nemesis::FailEveryDisk(Node& host) {
   Inflict("every host has reads fail", [fail_reads] { fail_reads(0); });
 }
 
+// The second of two fails outright, or sticks.
+void Nemesis::LoseDisk(Node& host) {
+  if (host.folders < 2 || std::exchange(host.disk_lost, true)) return;
+  sim::Disk& disk = host.machine.disk(1);
+  if (random_.Chance(0.3)) {
+    const Duration stall = persistent_ ? 10min : random_.Between(1s, 8s);
+    disk.Stall(stall);
+    stalls_end_ = std::max(stalls_end_, world_.elapsed() + stall);
+  } else {
+    disk.conditions() = {.read_error_chance = 1,
+                         .write_error_chance = 1,
+                         .sync_error_chance = 1,
+                         .name_error_chance = 1};
+  }
+  Inflict(
+      host.name() + " loses its second disk",
+      [&host, &disk] {
+        disk.conditions() = {};
+        disk.Stall(0s);
+        host.disk_lost = false;
+      },
+      2s);
+  if (random_.Chance(0.3)) Crash(host, random_.Chance(0.5));
+}
+
 void Nemesis::FillDisk(Node& host) {
   std::uint64_t& capacity = host.machine.disk().conditions().capacity_bytes;
   capacity = host.machine.disk().UsedBytes() + random_.Below(20 * kKiB);
@@ -402,7 +431,7 @@ void Nemesis::DestroyHost(Node& host) {
   const auto left = std::ranges::count(cluster_.hosts(), false, &Node::destroyed);
   if (host.destroyed || left <= cluster_.setup().cluster.replicas || !MayDamage(host)) return;
   cluster_.Stop(host, true);
-  host.machine.disk().Restore({});
+  for (sim::Disk* disk : host.disks()) disk->Restore({});
   host.destroyed = true;
   Inflict(host.name() + " is destroyed", [] {});
 }
@@ -425,6 +454,7 @@ void Nemesis::EmptyFolder(Node& host) {
 
 // The first time takes the image, and a later time restores it.
 void Nemesis::RollBackDisk(Node& host) {
+  if (host.folders > 1) return;  // It might be refused, for having a replica that the other has.
   if (images_.try_emplace(host.name(), host.machine.disk().TakeImage()).second) {
     spdlog::warn("FAULT {} has its disk copied", host.name());
     world_.RunFor(random_.Between(0ms, 1s));

@@ -66,6 +66,7 @@ class Nemesis {
   void StallDisk(Node& host);
   void FailDisk(Node& host);
   void FailEveryDisk(Node& host);
+  void LoseDisk(Node& host);
   void FillDisk(Node& host);
   void UseUpInodes(Node& host);
   void EmptyDisk(Node& host);

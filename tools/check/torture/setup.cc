@@ -57,6 +57,7 @@ Setup Setup::Draw(Random& random) {
     if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
   }
   setup.cores = OneOf<std::size_t>(random, {1, 2, 4});
+  setup.two_folder_share = OneOf(random, {0.0, 0.0, 0.5, 1.0});
   return setup;
 }
 

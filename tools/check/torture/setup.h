@@ -28,6 +28,7 @@ struct Setup {
   catalog::ClusterSettings cluster;
   Format first_format = kNewestFormat;
   std::optional<Duration> upgrade_after;
+  double two_folder_share = 0;  // Of the hosts.
   std::size_t memory_bytes = 0;
   std::size_t cache_bytes = 0;
   std::size_t piece_bytes = 0;  // Small ones have its files paced and cut as large ones are.

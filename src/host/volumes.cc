@@ -1,0 +1,170 @@
+#include "host/volumes.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/rare.h"
+
+namespace neap::host {
+namespace {
+
+using replication::Context;
+using replication::Replicas;
+
+// One disk that does not answer must not keep the others' replicas from starting.
+constexpr Duration kLabelLimit = 10s;
+constexpr Duration kEnrolPause = 100ms;
+constexpr Duration kFormatPause = 1s;
+
+bool Lists(const Label& label, std::optional<FolderId> id) {
+  return id && std::ranges::count(label.folders, *id) > 0;
+}
+
+}  // namespace
+
+Volume::Volume(const DataFolder& given, const Parts& parts, Promise<bool> held_up)
+    : disk(given.disk),
+      path(given.path),
+      folder(parts.runtime, disk, parts.catalog, parts.host, parts.cluster, std::move(held_up)),
+      files(parts.runtime, disk, parts.network, parts.files),
+      pool(parts.runtime, parts.network, files, parts.workers),
+      engines{parts.runtime, files, parts.cache, pool, engine::MemoryBudget(parts.memory)} {}
+
+Volumes::Volumes(const std::vector<DataFolder>& folders, const Volume::Parts& parts,
+                 std::vector<FolderId> given_up)
+    : runtime_(parts.runtime), given_up_(std::move(given_up)) {
+  for (const DataFolder& folder : folders) volumes_.emplace_back(folder, parts, held_up_);
+}
+
+std::vector<replication::Storage> Volumes::storages() {
+  std::vector<replication::Storage> storages;
+  storages.reserve(volumes_.size());
+  for (Volume& volume : volumes_) storages.push_back({volume.path, volume.files, volume.engines});
+  return storages;
+}
+
+Task<Result<>> Volumes::Open(Replicas& replicas) {
+  std::vector<Task<Result<>>> readings;
+  readings.reserve(volumes_.size());
+  for (Volume& volume : volumes_) {
+    readings.push_back(volume.folder.Open(several() ? std::optional(kLabelLimit) : std::nullopt));
+  }
+  const std::vector<Result<>> read = co_await WhenAll(std::move(readings));
+  for (Context& context : replicas.contexts()) {
+    const Result<>& outcome = read[context.folder];
+    if (outcome) continue;
+    if (!several()) co_return outcome;
+    if (!replication::IsDisksFault(outcome.error())) {
+      co_return Fail(outcome.error().kind, "{}: {}", context.path, outcome.error().message);
+    }
+    replicas.GiveUp(context, outcome.error());
+  }
+  NEAP_CO_TRY(CallRoll());
+  for (Context& context : replicas.contexts()) {
+    if (missing_.empty() || of(context).folder.id()) continue;
+    Rare<"host: a data folder was missing">();
+    replicas.GiveUp(context,
+                    {ErrorKind::kSystem, "it is not the folder that this host had before"});
+  }
+  co_return {};
+}
+
+Result<> Volumes::CallRoll() {
+  std::set<FolderId> listed;
+  std::map<FolderId, std::string> found;
+  for (const Volume& volume : volumes_) {
+    const std::optional<FolderId> id = volume.folder.id();
+    if (!id) continue;
+    if (std::ranges::count(given_up_, *id) > 0) {
+      return Fail(ErrorKind::kInvalid,
+                  "{} is folder {}, which was given up, so what it has is out of date. Empty it",
+                  volume.path, ToString(*id));
+    }
+    if (const auto [first, is_new] = found.try_emplace(*id, volume.path); !is_new) {
+      return Fail(ErrorKind::kInvalid, "one of {} and {} is a copy of the other", first->second,
+                  volume.path);
+    }
+    const std::vector<FolderId>& folders = volume.folder.stored()->folders;
+    listed.insert(folders.begin(), folders.end());
+  }
+  std::ranges::copy_if(listed, std::back_inserter(missing_), [&](FolderId id) {
+    return !found.contains(id) && std::ranges::count(given_up_, id) == 0;
+  });
+  if (missing_.empty() || found.size() < volumes_.size()) return {};
+  return Fail(ErrorKind::kInvalid,
+              "this host has another data folder, {0}. Name it with --dir, even if its disk has "
+              "failed. If that has been wiped or destroyed, say so with --give-up-folder {0}",
+              ToString(missing_.front()));
+}
+
+Task<Result<>> Volumes::Adopt(Replicas& replicas) {
+  bool any_takes = false;
+  for (Context& context : replicas.contexts()) {
+    std::vector<catalog::Database> records;
+    for (const auto& [id, replica] : replicas.In(context)) {
+      if (replica->record().version > 0) records.push_back(replica->record());
+    }
+    const Folder& folder = of(context).folder;
+    const auto knows_it = [&](const Volume& other) {
+      return !other.folder.id() || Lists(*other.folder.stored(), folder.id());
+    };
+    context.takes_replicas =
+        !records.empty() || (folder.id() && std::ranges::all_of(volumes_, knows_it));
+    any_takes = any_takes || context.takes_replicas;
+    NEAP_CO_TRY(co_await of(context).folder.Adopt(std::move(records)));
+  }
+  if (!any_takes) replicas.context().takes_replicas = true;
+  co_return {};
+}
+
+Task<> Volumes::Accepted() {
+  for (Volume& volume : volumes_) co_await volume.folder.Accepted();
+}
+
+void Volumes::Raise(Format format) {
+  for (Volume& volume : volumes_) volume.folder.Raise(format);
+}
+
+Task<Error> Volumes::Keep(Replicas& replicas) {
+  Scope chores;
+  for (Context& context : replicas.contexts()) {
+    if (!context.failure) chores.Spawn(KeepOne(replicas, context));
+  }
+  // It would take the place of one that is away in the others' lists.
+  const auto away = [](const Context& context) { return context.failure.has_value(); };
+  if ((several() || volumes_.front().folder.id()) &&
+      std::ranges::none_of(replicas.contexts(), away)) {
+    chores.Spawn(Enrol(replicas));
+  }
+  co_return co_await usurped_.Get();
+}
+
+Task<> Volumes::KeepOne(Replicas& replicas, Context& context) {
+  const Error error = co_await of(context).folder.Keep();
+  error.kind == ErrorKind::kNotFound ? replicas.GiveUp(context, error) : usurped_.Set(error);
+}
+
+// A folder has its id before any lists it, and is in every list before it has a replica. Version
+// 0.1 would see only one folder.
+Task<> Volumes::Enrol(Replicas& replicas) {
+  while (runtime_.format() < Format::kV2) co_await io::Sleep(runtime_, kFormatPause);
+  std::vector<FolderId> ids;
+  for (Volume& volume : volumes_) {
+    ids.push_back(volume.folder.id().value_or(FolderId{runtime_.random().Next()}));
+    if (!volume.folder.id()) volume.folder.Enrol(ids.back(), {});
+  }
+  co_await AwaitLabels();
+  for (std::size_t i = 0; i < ids.size(); ++i) volumes_[i].folder.Enrol(ids[i], ids);
+  co_await AwaitLabels();
+  for (Context& context : replicas.contexts()) context.takes_replicas = true;
+}
+
+Task<> Volumes::AwaitLabels() {
+  const auto stored = [](const Volume& volume) { return volume.folder.up_to_date(); };
+  while (!std::ranges::all_of(volumes_, stored)) co_await io::Sleep(runtime_, kEnrolPause);
+}
+
+}  // namespace neap::host

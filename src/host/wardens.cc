@@ -1,0 +1,147 @@
+#include "host/wardens.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "base/units.h"
+
+namespace neap::host {
+namespace {
+
+// A log that is stuck for so long is taken to stay so.
+constexpr Duration kHopelessStall = 20s;
+
+Task<Result<>> MakeRoom(RoomKeeper& room) {
+  co_await room.MakeRoomToStart();
+  co_return {};
+}
+
+// One at a time, since each that leaves may make room enough.
+void ShedLargest(std::vector<control::ReplicaUsage>& replicas,
+                 const replication::Replicas& on_host) {
+  const auto leaving = [&](const control::ReplicaUsage& replica) {
+    return !on_host.Find(replica.id)->store().member();
+  };
+  if (replicas.empty() || std::ranges::any_of(replicas, leaving)) return;
+  Rare<"host: one of its folders shed a replica">();
+  std::ranges::max_element(replicas, {}, &control::ReplicaUsage::bytes)->lacks_room = true;
+}
+
+}  // namespace
+
+Wardens::Wardens(Volumes& volumes, RewriteLog& rewrites, replication::Replicas& replicas,
+                 const Gait& gait)
+    : volumes_(volumes), replicas_(replicas), gait_(gait) {
+  for (replication::Context& context : replicas.contexts()) {
+    wardens_.emplace_back(volumes.of(context), rewrites, replicas, context);
+  }
+}
+
+Task<> Wardens::MakeRoomToStart() {
+  for (Warden& warden : wardens_) {
+    if (warden.context.failure) continue;
+    if (wardens_.size() == 1) co_return co_await warden.room.MakeRoomToStart();
+    // One that hangs is given up when it is opened.
+    std::ignore =
+        co_await io::WithTimeout(warden.context.runtime, kHopelessStall, MakeRoom(warden.room));
+  }
+}
+
+void Wardens::Start() {
+  for (Warden& warden : wardens_) {
+    if (warden.context.failure) continue;
+    warden.room.Start();
+    scope_.Spawn(warden.checkup.Run());
+  }
+}
+
+bool Wardens::NearlyFull() const {
+  return !replicas_.all_opened() || std::ranges::all_of(wardens_, [](const Warden& warden) {
+    return warden.context.failure || !warden.context.takes_replicas || warden.room.NearlyFull();
+  });
+}
+
+control::Usage Wardens::Usage() const {
+  if (wardens_.size() == 1) return wardens_.front().room.Usage();
+  control::Usage usage{.nearly_full = replicas_.all_opened() && NearlyFull()};
+  std::uint64_t spare_bytes = 0;
+  for (const Warden& warden : wardens_) {
+    std::vector<control::ReplicaUsage> replicas = warden.room.Usage().replicas;
+    if (!CheckWorthKeeping(warden)) {
+      for (control::ReplicaUsage& replica : replicas) replica.lacks_room = true;
+    } else if (warden.room.NearlyFull()) {
+      if (!usage.nearly_full) ShedLargest(replicas, replicas_);
+    } else if (warden.context.takes_replicas) {
+      // A replica lies in one folder.
+      spare_bytes = std::max(spare_bytes, warden.context.files.errands().space().spare_bytes());
+    }
+    std::ranges::move(replicas, std::back_inserter(usage.replicas));
+  }
+  usage.capacity_bytes = replicas_.all_opened() ? replicas_.load().bytes + spare_bytes : 0;
+  return usage;
+}
+
+Result<> Wardens::CheckWorthKeeping(const Warden& warden) const {
+  const replication::Context& context = warden.context;
+  if (context.failure) return Fail(ErrorKind::kSystem, "{}", context.failure->message);
+  if (wardens_.size() > 1 && context.log.stalled_for() >= kHopelessStall) {
+    return Fail(ErrorKind::kSystem, "its disk is stalled");
+  }
+  NEAP_TRY(warden.checkup.CheckWorthKeeping());
+  return context.condition.slow ? gait_.CheckWorthKeeping() : Result<>();
+}
+
+Result<> Wardens::CheckWorthKeeping() const {
+  const auto sound = [this](const Warden& warden) { return CheckWorthKeeping(warden).has_value(); };
+  return std::ranges::any_of(wardens_, sound) ? Result<>() : CheckWorthKeeping(wardens_.front());
+}
+
+FolderReport Wardens::Describe(const Warden& warden) const {
+  const replication::Context& context = warden.context;
+  FolderReport report{.path = context.path,
+                      .in_use = context.takes_replicas,
+                      .disk = context.files.errands().space().measured(),
+                      .failure = context.failure ? context.failure->message : ""};
+  if (const std::optional<FolderId> id = volumes_.of(context).folder.id())
+    report.id = ToString(*id);
+  for (const auto& [id, replica] : replicas_.In(context)) {
+    if (replica->store().member()) ++report.replicas;
+  }
+  return report;
+}
+
+void Wardens::Describe(HostReport& report) const {
+  const auto spare = [](const Warden& warden) {
+    const files::Space& space = warden.context.files.errands().space();
+    return std::tuple(warden.context.failure.has_value(), !space.low(), space.spare_bytes());
+  };
+  const replication::Context& fullest = std::ranges::min_element(wardens_, {}, spare)->context;
+  report.disk = fullest.files.errands().space().measured();
+  report.condition = fullest.condition;
+  report.has_unread_folder = !replicas_.all_opened();
+  for (const FolderId id : volumes_.missing()) report.missing_folders.push_back(ToString(id));
+
+  for (const Warden& warden : wardens_) {
+    const replication::Context& context = warden.context;
+    report.folders.push_back(Describe(warden));
+    if (context.failure) continue;
+    const std::string where = wardens_.size() > 1 ? context.path + ": " : "";
+    if (const std::string error = warden.checkup.trouble(); !error.empty()) {
+      report.disk_trouble = where + error;
+    }
+    if (const Result<> freeing = context.log.freeing(); !freeing) {
+      report.log_trouble = where + freeing.error().message;
+    }
+    report.condition.failing |= context.condition.failing;
+    report.condition.slow |= context.condition.slow;
+    report.log_stalled_for = std::max(report.log_stalled_for, context.log.stalled_for());
+    report.log_memory_bytes += context.memory_bytes;
+    const log::SyncTimes& syncs = context.log.sync_times();
+    report.syncs.recent = std::max(report.syncs.recent, syncs.recent);
+    report.syncs.all.sum += syncs.all.sum;
+    std::ranges::transform(report.syncs.all.counts, syncs.all.counts,
+                           report.syncs.all.counts.begin(), std::plus());
+  }
+}
+
+}  // namespace neap::host

@@ -1,0 +1,91 @@
+#include "replication/shelf.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replication/replicas.h"
+
+namespace neap::replication {
+
+Shelf::Shelf(Replicas& replicas, Commons& commons, Storage storage, std::uint32_t number,
+             std::uint64_t log_bytes)
+    : replicas_(replicas),
+      log_bytes_(log_bytes),
+      context_(commons, storage, MakeLog(commons.services, storage), number) {}
+
+Shelf::~Shelf() {
+  context_.files.OnDamage([](DbId, FileId) {});
+}
+
+log::Log& Shelf::MakeLog(const Services& services, const Storage& storage) {
+  return log_.emplace(services.runtime, storage.files.errands(), static_cast<log::Owner&>(*this),
+                      log::Log::Options{.max_bytes = log_bytes_});
+}
+
+Task<Result<>> Shelf::Open() {
+  std::vector<Task<Result<>>> halves;
+  halves.push_back(FindFiles());
+  halves.push_back(log_->Open());
+  NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
+  for (const auto& [id, found] : found_files_) NEAP_CO_TRY(Claim(id));
+  // Their writes are still in the log, and a database with no replica here would count as gone.
+  for (const DbId id : log_->Erasing()) NEAP_CO_TRY(Claim(id));
+  for (const auto& [id, replica] : replicas_.In(context_)) {
+    replica->store().OnOpened(std::move(found_files_[id]));
+  }
+  found_files_.clear();
+  context_.files.OnDamage([this](DbId db, FileId file) {
+    if (Replica* replica = replicas_.Find(db)) replica->store().holdings().OnDamage(file);
+  });
+  opened_ = true;
+  co_return {};
+}
+
+Task<Result<>> Shelf::FindFiles() {
+  NEAP_CO_LET(found_files_, co_await context_.files.Open());
+  co_return {};
+}
+
+// A log that was open would go on to store summaries of replicas that are no longer there.
+void Shelf::Abandon() { MakeLog(context_, context_); }
+
+Result<> Shelf::Claim(DbId db) {
+  const Context& home = replicas_.Ensure(db, context_).context();
+  if (&home == &context_) return {};
+  return Fail(
+      ErrorKind::kInvalid,
+      "{} and {} both have database {:016x}, so one of them is an old copy. Start this host "
+      "without it",
+      home.path, context_.path, static_cast<std::uint64_t>(db));
+}
+
+Result<> Shelf::Replay(DbId db, Bytes record) {
+  NEAP_TRY(Claim(db));
+  return replicas_.Find(db)->store().Replay(record);
+}
+
+void Shelf::OnLost(std::optional<DbId> db) {
+  spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");
+  if (db) return replicas_.Ensure(*db, context_).store().OnRecordsLost();
+  for (const auto& [id, replica] : replicas_.In(context_)) replica->store().OnRecordsLost();
+}
+
+log::Summary Shelf::Summarize(DbId db) {
+  return replicas_.Ensure(db, context_).store().Summarize();
+}
+
+std::uint64_t Shelf::UnflushedBytes(DbId db) const {
+  const Replica* const replica = replicas_.Find(db);
+  return replica == nullptr ? 0 : replica->store().history().memory_bytes();
+}
+
+void Shelf::WantFlush(DbId db) {
+  if (Replica* replica = replicas_.Find(db)) replica->FlushSoon();
+}
+
+void Shelf::OnDurable(DbId db) {
+  if (Replica* replica = replicas_.Find(db)) replica->store().OnDurable();
+}
+
+void Shelf::OnFailure(const Error& error) { replicas_.GiveUp(context_, error); }
+
+}  // namespace neap::replication

@@ -1,0 +1,51 @@
+"""A host with two data folders, one of which is swapped for an empty one."""
+
+import contextlib
+import subprocess
+
+from harness import NEAP, PASSWORD
+from tools.local_cluster import wait_until
+
+NAMES = [f"db-{number}" for number in range(4)]
+
+
+@contextlib.contextmanager
+def serving(cluster, *flags):
+    config = cluster.dir / "config" / "host-0.toml"
+    with subprocess.Popen([NEAP, "serve", "host", "--config", config, *flags]) as host:
+        try:
+            wait_until(lambda: cluster.json("status")["hosts"]["up"] == 3)
+            yield
+        finally:
+            host.terminate()
+
+
+def states(cluster):
+    return sorted(one["state"] for one in cluster.json("db", "list"))
+
+
+def test_a_missing_folder_is_away_until_it_is_given_up(cluster, tmp_path):
+    folders = ["--dir", cluster.node("host-0")["dir"], tmp_path / "second"]
+    cluster.terminate("host-0")
+    with serving(cluster, *folders):
+        label = tmp_path / "second" / "label"
+        wait_until(lambda: label.exists() and "listed" in label.read_text())
+        wait_until(lambda: cluster.get("host-0").count('in_use="true"') == 2)
+        cluster.run("db", "create", *NAMES, "--password", PASSWORD)
+        for name in NAMES:
+            cluster.redis(name).set("key", name)
+        assert f'folder="{tmp_path}/second",in_use="true"}} 2' in cluster.get("host-0")
+    lost = label.read_text().split("\nfolder ")[1].split()[0]
+    (tmp_path / "second").rename(tmp_path / "unmounted")
+
+    with serving(cluster, *folders):
+        wait_until(lambda: states(cluster).count("serving") == 2)
+        assert [cluster.redis(name).get("key").decode() for name in NAMES] == NAMES
+        short = next(one["name"] for one in cluster.json("db", "list") if one["state"] != "serving")
+        for command in (["status"], ["doctor"], ["why", short]):
+            said = " ".join(cluster.run(*command, check=False).stdout.split())
+            assert "host-0 is doing without its data folder" in said and lost in said, command
+        assert "neap_host_disk_failing 1" in cluster.get("host-0")
+
+    with serving(cluster, *folders, "--give-up-folder", lost):
+        wait_until(lambda: states(cluster) == ["serving"] * len(NAMES))

@@ -1,0 +1,283 @@
+// Host 0 has two data folders, and something befalls one of them.
+#include <gmock/gmock.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr std::size_t kKeys = 40;
+
+// "acme" lies in its first folder and "beta" in its second, and it leads both.
+class Folders : public testing::Test {
+ protected:
+  static constexpr DbId kBeta{2};
+
+  explicit Folders(std::size_t hosts = 3) : cluster(hosts) {
+    Restart({0, 1});
+    beta = cluster.Record();
+    beta = {.id = kBeta,
+            .name = "beta",
+            .created = world.WallTime(),
+            .settings = beta.settings,
+            .passwords = beta.passwords,
+            .wanted = beta.wanted};
+    beta.pinned = true;
+    cluster.Change([](catalog::Database& record) { record.pinned = true; });
+    NEAP_CHECK(world.Run(catalog.Create(beta)));
+    world.RunFor(5s);
+    for (const char* name : {"beta", "acme"}) {
+      cluster.Use(name);
+      cluster.Fill(1, kKeys, name);
+    }
+    world.RunFor(Cluster::kInterval / 2);
+    acme = cluster.Record();
+  }
+
+  sim::Disk& disk(std::size_t number) { return cluster.machine(0).disk(number); }
+  void Restart(const std::vector<std::size_t>& disks, std::vector<FolderId> given_up = {}) {
+    cluster.machine(0).Kill();
+    Options options = cluster.OptionsOf(0);
+    options.given_up = std::move(given_up);
+    cluster.Start(0, std::move(options), disks);
+    world.RunFor(15s);
+  }
+  FolderId IdOf(std::size_t folder) {
+    return ParseFolderId(cluster.Report(0).folders.at(folder).id).value();
+  }
+  void Break(sim::Disk& broken) {
+    sim::Disk::Conditions& conditions = broken.conditions();
+    conditions.read_error_chance = conditions.write_error_chance = 1;
+    conditions.sync_error_chance = conditions.name_error_chance = 1;
+  }
+  catalog::Database Beta() { return world.Run(catalog.Get(kBeta)).value(); }
+  purge::Places PlacesOfBeta() { return cluster.replicas(0).Find(kBeta)->store().Places(); }
+
+  // The longest that it went without a write that succeeded.
+  Duration WriteFor(const char* database, Duration length) {
+    cluster.Use(database);
+    Duration longest{};
+    for (Duration last = world.elapsed(), end = last + length; last < end; world.RunFor(20ms)) {
+      if (cluster.Do(1, {"SET", "k", "v"}) != "OK") continue;
+      longest = std::max(longest, world.elapsed() - last);
+      last = world.elapsed();
+    }
+    return longest;
+  }
+  void ExpectOnlyBetaHasLeft() {
+    EXPECT_EQ(cluster.Record().config, acme.config);
+    EXPECT_THAT(Beta().config.in_sync, Not(Contains("host-0")));
+    ExpectNothingLost();
+  }
+  void ExpectNothingLost() {
+    for (const char* name : {"beta", "acme"}) {
+      cluster.Use(name);
+      cluster.ExpectFilled(0, kKeys, name);
+    }
+  }
+  void ExpectAway() {
+    EXPECT_THAT(PlacesOfBeta(), ElementsAre(purge::Bound{purge::Place::kFailedFolder}));
+    EXPECT_TRUE(Holds(Beta(), "host-0"));
+    EXPECT_NE(cluster.Report(0).folders.at(1).failure, "");
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  catalog::Catalog catalog{cluster.worker().runtime(), cluster.worker().consensus()};
+  catalog::Database acme;
+  catalog::Database beta;
+};
+
+class FoldersWithASpareHost : public Folders {
+ protected:
+  FoldersWithASpareHost() : Folders(4) {}
+};
+
+TEST_F(Folders, EachHasItsOwnReplicasAndLogInWhicheverOrderTheyAreNamed) {
+  for (const auto& order : {std::vector<std::size_t>{1, 0}, {0, 1}}) {
+    Restart(order);
+    ExpectNothingLost();
+    EXPECT_THAT(disk(0).Search("beta-"), IsEmpty());
+    EXPECT_THAT(disk(1).Search("beta-"), Not(IsEmpty()));
+    EXPECT_THAT(disk(1).Search("acme-"), IsEmpty());
+    EXPECT_TRUE(Settled(Beta()) && Settled(cluster.Record()));
+  }
+}
+
+TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
+  Break(disk(1));
+  EXPECT_LT(WriteFor("beta", 5s), 1s);
+  EXPECT_LT(WriteFor("acme", 5s), 100ms);
+  ExpectOnlyBetaHasLeft();
+  ExpectAway();
+
+  disk(1).conditions() = {};
+  Restart({0, 1});
+  EXPECT_TRUE(Settled(Beta()));
+}
+
+TEST_F(Folders, ABackupWhoseFolderFailsIsEvictedAtOnce) {
+  ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
+    std::swap(record.wanted[0], record.wanted[1]);
+    return {};
+  })));
+  world.RunFor(5s);
+  Break(disk(1));
+  EXPECT_LT(WriteFor("beta", 5s), 300ms);
+  ExpectOnlyBetaHasLeft();
+}
+
+TEST_F(Folders, OneThatSticksHoldsUpNoOtherAndComesBackByItself) {
+  disk(1).Stall(15s);
+  EXPECT_LT(WriteFor("beta", 5s), 4s);
+  EXPECT_LT(WriteFor("acme", 5s), 100ms);
+  ExpectOnlyBetaHasLeft();
+  world.RunFor(20s);
+  EXPECT_TRUE(Settled(Beta()));
+}
+
+TEST_F(Folders, OneThatIsSlowStepsAsideAlone) {
+  const Duration usual = WriteFor("beta", 10s);
+  disk(1).conditions().sync_latency = {300ms, 300ms};
+  WriteFor("beta", 5s);
+  EXPECT_LT(WriteFor("beta", 5s), 2 * usual);
+  ExpectOnlyBetaHasLeft();
+  EXPECT_THAT(cluster.Report(0).slowness, HasSubstr("disk-1"));
+}
+
+TEST_F(Folders, OneThatIsFullStopsOnlyItsOwnFromGrowing) {
+  disk(1).conditions().capacity_bytes = disk(1).UsedBytes() + 2 * kKiB;
+  world.RunFor(2s);
+  EXPECT_EQ(cluster.Do(1, {"SET", "more", "v"}), "OK");
+  cluster.Use("beta");
+  EXPECT_THAT(cluster.Do(1, {"SET", "more", "v"}), HasSubstr("host-0 is short of disk space"));
+}
+
+TEST_F(FoldersWithASpareHost, OneThatIsFullShedsItsReplicas) {
+  disk(1).conditions().capacity_bytes = disk(1).UsedBytes() + 20 * kKiB;
+  world.RunFor(1min);
+  ExpectOnlyBetaHasLeft();
+  EXPECT_EQ(Beta().config.in_sync.size(), 3);
+  EXPECT_LT(WriteFor("beta", 1s), 100ms);
+}
+
+TEST_F(FoldersWithASpareHost, TheReplicasOfOneThatFailsAreReplacedButNotCalledPurged) {
+  Break(disk(1));
+  WriteFor("beta", 1min);
+  ExpectOnlyBetaHasLeft();
+  EXPECT_EQ(Beta().config.in_sync.size(), 3);
+  world.RunFor(30min);
+  EXPECT_THAT(Beta().wanted, Not(Contains("host-0")));
+  ExpectAway();
+
+  Restart({0, 1});
+  ExpectAway();
+  disk(1).conditions() = {};
+  Restart({0, 1});
+  world.RunFor(Cluster::kInterval);
+  EXPECT_EQ(Holds(Beta(), "host-0"), !disk(1).Search("beta-").empty());
+}
+
+TEST_F(Folders, OneThatFailsOrSticksAtTheStartKeepsNoOtherWaitingForGood) {
+  for (const char* failing : {"", "log", "files", "stuck"}) {
+    if (failing == std::string("stuck")) {
+      disk(1).Stall(5min);
+    } else {
+      Break(disk(1));
+      disk(1).conditions().failing_paths = failing;
+    }
+    Restart({0, 1});
+    world.RunFor(70s);
+    ExpectAway();
+    EXPECT_TRUE(Settled(cluster.Record())) << failing;
+    EXPECT_THAT(disk(1).Search("beta-"), Not(IsEmpty()));
+    disk(1).conditions() = {};
+  }
+}
+
+// As a mount point does while its disk is not mounted.
+TEST_F(Folders, AnEmptyOneInItsPlaceIsNotTakenForItUntilItIsGivenUp) {
+  const FolderId lost = IdOf(1);
+  Restart({0, 2});
+  ExpectAway();
+  EXPECT_THAT(cluster.Report(0).missing_folders, ElementsAre(ToString(lost)));
+  EXPECT_THAT(disk(2).Paths(), IsEmpty());
+
+  Restart({0, 2}, {lost});
+  EXPECT_TRUE(Settled(Beta()));
+  Restart({0, 2});
+  EXPECT_THAT(cluster.Report(0).missing_folders, IsEmpty());
+  ExpectNothingLost();
+
+  Restart({0, 2, 1}, {lost});
+  EXPECT_THAT(cluster.exit(0), HasSubstr("given up"));
+  Restart({0, 2, 1});
+  EXPECT_THAT(cluster.exit(0), HasSubstr("old copy"));
+}
+
+TEST_F(Folders, WithoutTheCatalogItStillDoesNotSayThatItLacksWhatMayLieThere) {
+  world.consensus().SetDown(true);
+  Restart({0, 2});
+  rpc::Dialer dialer(cluster.worker().runtime(), cluster.worker().network());
+  const auto reports = world.Run(dialer.Call(rpc::Peer{"host-0:2"}, DescribeReplicas{{kBeta}}, 1s));
+  EXPECT_EQ(reports.value().at(0).purged_through, purge::kUnknown);
+  EXPECT_TRUE(cluster.Report(0).has_unread_folder);
+}
+
+TEST_F(Folders, NorIsOneThatIsUnmountedUnderTheHost) {
+  disk(1).RemoveAll();
+  world.RunFor(5s);
+  ExpectAway();
+  EXPECT_THAT(disk(1).Paths(), IsEmpty());
+  ExpectOnlyBetaHasLeft();
+}
+
+TEST_F(Folders, OneThatIsLeftOutOrCopiedOrAnothersIsRefused) {
+  const std::string second = ToString(IdOf(1));
+  Restart({0});
+  EXPECT_THAT(cluster.exit(0), HasSubstr("--give-up-folder " + second));
+  disk(2).Restore(disk(1).TakeImage());
+  Restart({0, 1, 2});
+  EXPECT_THAT(cluster.exit(0), HasSubstr("a copy of the other"));
+  disk(2).Restore(cluster.machine(1).disk().TakeImage());
+  Restart({0, 1, 2});
+  EXPECT_THAT(cluster.exit(0), HasSubstr("disk-2: the data folder belongs to host-1"));
+  Restart({0, 1});
+  ExpectNothingLost();
+}
+
+TEST_F(Folders, AHostWithNoneLeftExits) {
+  Break(disk(0));
+  Break(disk(1));
+  WriteFor("acme", 2s);
+  WriteFor("beta", 2s);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("Input/output error"));
+}
+
+TEST(AddingAFolder, SurvivesAPowerLossAtEveryStep) {
+  for (std::size_t step = 1; step < 40; ++step) {
+    Cluster cluster;
+    sim::Machine& machine = cluster.machine(0);
+    const auto changes = [&] { return machine.disk(0).changes() + machine.disk(1).changes(); };
+    machine.Kill();
+    cluster.Start(0, cluster.OptionsOf(0), {1, 0});
+    std::ignore =
+        cluster.world().RunUntil([&, at = changes() + step] { return changes() >= at; }, 5s);
+    machine.LosePower();
+    cluster.Start(0, cluster.OptionsOf(0), {1, 0});
+    ASSERT_TRUE(cluster.Settle()) << step;
+    cluster.world().RunFor(2s);
+    for (const FolderReport& folder : cluster.Report(0).folders) {
+      EXPECT_TRUE(folder.in_use && folder.failure.empty()) << step << folder.failure;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neap::host
