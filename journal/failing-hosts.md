@@ -34,15 +34,31 @@ is answered while it runs. So it also times its own timers, at random intervals.
 | 27fa33d | 48; 56; 46 | 217; 239; 290 | 233; 210; 312 |
 | stepping aside | 49; 48; 48 | **298; 371; 280** | 43; 36; 52 |
 
-The first seconds are no better, and include the handovers. Slow disks and networks were tried only in the simulation. A drag of under
-40 ms is left alone, since a busy machine does that much by itself.
+The first seconds are no better, and include the handovers. A drag of under 40 ms is left alone, since a busy machine does that much by itself.
 
 **A flood looked like a limp.** In the tenants' flood test a host stepped aside, its database took the flood to the next host, and that one
-stepped aside too. The simulation could not show this, since work takes no time there. A host whose loop has run for a third of a recent second
-now does not judge itself, and its peers don't time their networks by it. Excusing only the processor and the network was tried first, and
-failed the same test: commits are timed on the loop too. The price is that a host which is both busy and faulty stays. With a primary
-at half load stopped for 150 ms in every 450, write p99 stayed at 183 ms, where stepping aside had brought it to 44 (one run each).
-Discounting only the lateness that the loop's own work explains would be better, and has not been tried.
+stepped aside too. The simulation could not show this, since work takes no time there.
+
+| cure | outcome |
+| --- | --- |
+| Excuse the processor and the network while the loop is a third busy | It failed the same test: commits are timed on the loop too. |
+| Excuse everything then | A host that was both busy and faulty stayed. Stopped for 150 ms in every 450, it kept write p99 at 183 ms, where stepping aside gave 44. |
+| Subtract the loop's processor time from its lateness | Not built. On a loaded machine a long turn takes several times its processor time, so a flood would still look like a limp. |
+| **Time the processor on a thread with no other work** | Chosen. That host now steps aside: 44, 40 and 38 ms before the fault, and 48, 51 and 46 after. |
+
+A thread that only sleeps is let in at once on a crowded core. So while a loop is late, its host and the peers that it asks each compute for 10 ms in every lap,
+and compare. The simulation can now give a loop long turns, and tests both a host that is only busy and one that is faulty too.
+
+**Lost packets** were first judged link by link, like delay. With a fifth of them lost, p99 was still 1,039 ms after 5 s, and with one in twenty nothing was noticed.
+Each link stalls only now and then, so stalls are now pooled over a host's links. A fifth is then handled in time in two runs of three. One in twenty is not:
+the host stayed in one run, and in two it stepped aside late, came back and left again. The kernel's count of retransmissions would be a surer sign, and has not been tried.
+
+The directed test of loss passed for its own seed and failed for 6% of others, which showed when unrelated changes shifted the draws. It has since failed for none of 1,600.
+
+**The cap** is a list in etcd with places for a tenth of the hosts. Asking peers alone would let nearly half of a fleet step aside. It adds no new need, since leaving an in-sync set takes etcd anyway.
+
+The aim of twice the usual p99 within 5 s is met for a slow disk, delay and a host that is stopped most of the time. It is missed for light loss, and in two runs of three on a crowded core.
+[Scaling](../docs/scaling.md#slow-hosts) has the figures. They are from one machine, and none was taken on separate ones.
 
 ## Why the simulation missed these
 
