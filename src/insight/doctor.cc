@@ -166,7 +166,6 @@ void CheckFitness(const Survey& survey, Findings& findings) {
 
 void CheckFolders(const Survey& survey, Findings& findings) {
   Suspects failed;
-  Suspects unused;
   for (const HostView& host : survey.hosts) {
     if (!host.report || host.report->folders.size() < 2) continue;
     const NodeName& name = host.node.name;
@@ -184,9 +183,6 @@ void CheckFolders(const Survey& survey, Findings& findings) {
       failed.Add(
           name, 0, Severity::kProblem,
           fmt::format("{} is doing without its data folder {}.", name, fmt::join(failures, "; ")));
-    } else if (host.report->format < Format::kV2) {
-      unused.Add(name, 0, Severity::kWarning,
-                 fmt::format("{} uses only one of its data folders.", name));
     }
   }
   failed.Report(
@@ -194,7 +190,6 @@ void CheckFolders(const Survey& survey, Findings& findings) {
       "Its databases can't be shown to be purged. Mend or mount the disk, and restart the "
       "host. If the disk has been wiped or destroyed, restart it with `--give-up-folder "
       "ID`.");
-  unused.Report(findings, "folders", "Run `neap upgrade --finish`.");
 }
 
 void CheckRoom(const Survey& survey, Findings& findings) {
