@@ -123,6 +123,8 @@ purge::Places Store::Places() const {
   if (context_.failure) return {{kFailedFolder, purge::kUnknown}};
   // The log no longer speaks for the files of its uncommitted edits, and they have yet to go.
   if (erasing_) return {{kDisk, purge::kUnknown}};
+  // Its log is still being replayed, so its files may not have been found.
+  if (!member_ && IsMember(record_, context_.self)) return {{kDisk, purge::kUnknown}};
   purge::Places places;
   purge::Add(places, kSlices, engine::PurgedThrough(history_.manifest()));
   purge::Add(places, kLooseFiles, context_.files.Floor(id()));
