@@ -155,7 +155,7 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
       const Coding coding = Coding::Take(decoder);
       if constexpr (Into == Form::kLoose) {
         // This skeleton was made from that block, so both sizes are in bounds.
-        const char* const stored = loose.block.data() + decoded_bytes() + left_out_bytes;
+        const char* const stored = loose.block.data() + (decoded_bytes() + left_out_bytes);
         const StoredValue value{{stored, coding.stored_bytes}, coding.symbols};
         if (!value.Decode(*loose.style, {values_ + value_end, value_bytes})) return false;
       }
