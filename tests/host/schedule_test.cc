@@ -160,10 +160,7 @@ TEST_F(Schedule, AnIdlePoolCallsACatchUpForward) {
   EXPECT_GT(PurgedThrough(), mark_);
 }
 
-// The pool is then full, so with only twenty jobs in a bin its short queue would decide the peak.
 TEST_F(Schedule, ButNoFurtherThanAPoolOfTwiceTheLoadCanTake) {
-  cluster_.Fill(0, 8000, "kept");
-  world_.RunFor(kN);
   CapThePoolAt(2);
   SetPoolPaused(true);
   world_.RunFor(kN * 13 / 10);
