@@ -101,8 +101,9 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   const double room = std::clamp(cycles, 0.0, 1.0);
   if (slice.drifts != 0)
     return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
-  // Version 0.1 stored no birth. Its slices keep their triggers, or many would have missed them.
-  if (room > kNewFraction && IsNew(slice, slice.purged_through) && slice.born >= slice.loaded)
+  // Version 0.1 stored another time as `born`. Its slices keep their triggers, or many would have
+  // missed them.
+  if (room > kNewFraction && IsNew(slice, slice.purged_through) && slice.born == slice.loaded)
     return kNewFraction;
   const Duration to_phase = end - Gap(slice, end) - time_.In(database_.resumed);
   if (const auto lot = ByLot(database_.catch_ups, time_, to_phase, SlicePhase(slice))) return *lot;

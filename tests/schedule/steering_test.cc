@@ -244,6 +244,9 @@ TEST(Steering, SoDoThoseOfAFamilyThatWasNewThen) {
   Family family(1);
   family.slices[0] = {.purged_through = kStart, .loaded = kStart};
   EXPECT_NEAR(NextFraction(family), 0.6, 1e-6);
+  // One that an erasure had displaced.
+  family.slices[0] = {.purged_through = kStart, .born = kStart, .loaded = kStart - 1s};
+  EXPECT_NEAR(NextFraction(family), 0.6, 1e-6);
 }
 
 TEST(Replay, APauseIsMadeUpOldestFirstAndLeavesNoTrace) {
