@@ -23,6 +23,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The shared log](shared-log.md) | One log for a host, in files that are filled with zeros first | A commit's p99 of 178 µs, from 376 |
 | [Wiping](wiping.md) | A purge or a drop overwrites one database's records in the shared log | A small drop writes 30 MB, from 2,500 |
 | [The top](top-tier.md) | Scattered writes share one run, and one task edits the manifest | A flush writes about 128 files, however many slices it touches |
+| [Sustained writes](sustained-writes.md) | Cut late runs before a split's edit, pace writers by the backlog, and compress the log | No stall of ten seconds, and the log writes 1.09 bytes for each, from 1.80 |
 | [Queues](queues.md) | Remember dead stretches, and flush no idle tombstones | A pop does not slow down with the jobs before it |
 | [The memtable](memtable.md) | A hash table, sorted only when that is needed | A `SET` pays nothing for order |
 | [Which runs to merge](merge-policy.md) | The merge policy, and when a flush begins a slice | A load in key order writes a third less |
