@@ -130,7 +130,7 @@ def test_added_hosts_take_their_share_of_bytes_in_their_zones(start_cluster):
     cluster.run("db", "create", *(f"small-{i}" for i in range(24)))
     for i in range(6):
         fill(cluster.create(f"large-{i}"), 100, size=10_000)
-        cluster.run("db", "purge", f"large-{i}")
+        cluster.run("db", "purge", f"large-{i}", "--wait")
     cluster.run("db", "move", "large-0", "--to", "host-1")
     cluster.up("--hosts", 6, "--zones", 3)
 
