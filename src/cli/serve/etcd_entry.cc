@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kAskLimit = 1500ms;
 constexpr Duration kAskPause = 100ms;
+constexpr Duration kSettlingTime = 1s;
 constexpr Duration kQuietWait = 5s;
 constexpr Duration kReminderPause = 30s;
 // For its last answers to leave.
@@ -68,6 +69,9 @@ class Waiting {
   // etcd refuses to change its members until they have been connected for five seconds.
   Task<Result<Entry>> TryToJoin() {
     NEAP_CO_TRY(co_await environment_.consensus().Get("/"));
+    // etcd won't start with a stale list, and another member may be joining at the same moment.
+    NEAP_CO_TRY(co_await environment_.etcd().AdmitMember(config_.peer));
+    co_await io::Sleep(runtime_, kSettlingTime);
     NEAP_CO_LET(const auto peers, co_await environment_.etcd().AdmitMember(config_.peer));
     Entry entry;
     for (const Address& peer : peers) {
