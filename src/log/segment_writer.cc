@@ -54,6 +54,7 @@ Task<Result<>> SegmentWriter::Start(FoundSegments found,
   for (bool warned = false;; co_await io::Sleep(runtime_, kFullDiskPause)) {
     const Result<> made = co_await MakeSpare(kLeastSegmentBytes);
     if (made) break;
+    if (made.error().kind == ErrorKind::kNotFound) co_return made;  // No room brings a folder back.
     if (!co_await WaitsForRoom(made.error(), kLeastSegmentBytes, warned)) co_return made;
   }
   current_ = std::move(spare_);
