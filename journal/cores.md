@@ -29,6 +29,34 @@ As a default it multiplies syncs, links, idle cost and the operator's list of ho
 A glance takes no references to cached pages, since all cores would contend for the count of a hot run's root. It caches nothing either.
 A miss is read from the page cache at the desk, and one batch in 64 takes its misses to the loop so that the cache still learns.
 
+## What it gained
+Medians of three runs, with 256 connections and 64 skewed tenants. [Performance](../docs/performance.md#requests-on-eight-cores) has the ranges and the method.
+
+| | aim | no pipeline | pipeline 16 |
+| --- | --- | --- | --- |
+| GETs, 8 cores over 1 | 6 | 6.96 | 7.43 |
+| GETs over Kvrocks | 2 and 4 | 1.43 | 3.12 |
+| GETs over Valkey | 1.5 and 3 | 0.81 | 2.48 |
+| SETs, 8 cores over 1 | 4, pipelined | 1.07 | 1.37 |
+| SETs over Kvrocks | 5 and 20 | 1.77 | 12.6 |
+| SETs over Valkey | 3 and 8 | 1.46 | 6.13 |
+| SETs with four hosts on each machine, over one | | 1.72 | 1.28 |
+
+Only the first aim is reached. One hot database is faster at every mix, and a quiet host is unchanged.
+
+**Reads** now cost on eight cores what they cost on one, so what is left is the cost of a GET. The profiles are from a busy machine. Without a pipeline,
+71% of the time is the kernel's and 22% is Neap's own code. Twice Kvrocks would allow 16 us for a GET, which is about the kernel's part alone. With a pipeline
+the time goes to memory: copying values 14%, searching blocks 16%, filters and index pages 8%. Prefetching across a batch was not tried.
+
+**Writes** gained far less than I had guessed. I expected the loop to spend 4 us on a SET once its system calls were gone. On the busy machine it spent 20. Its profile is
+flat, and looks like cache misses: a write waits for its commit in a dozen coroutine frames, which are cold by the time that 255 others have had their turn.
+A third was sleeping and waking. Four hosts on each machine stand in for four shards with a log each, and gave 1.3 to 1.7 times. All twelve
+synced to one disk, and 256 connections that each wait for a commit can't go much faster, so that understates what shards could do on separate machines.
+The next things to try are joining several connections' writes into one transaction, and then shards.
+
+**Mixed pipelines** at first went to the loop whole. With 5% SETs the desks then answered 44% of the commands. They now keep the reads at both ends, and
+answer 86%. The rate went from 567,000 a second, in one run, to 758,000.
+
 ## Safety
 The thread that renews leases is the one that owns the data. A desk checks the lease while the loop stands still, so that moment lies within the
 request, and the state is that of the moment. A desk that sticks during a visit stops the loop, and the host loses its leases as a frozen one does.
