@@ -404,3 +404,54 @@ outages may restart a catch-up's bound more than twice.
 
 Another checker ran 4c1d465 with 90 s of faults for each of seeds 9701, 9702 and, with `--large`, 9703: 868,000 operations and 68 faults.
 Every history was linearizable, and all 4,360 markers were purged in time. Simulated seeds 220000 to 220599 pass at 9476460.
+
+## The fifth audit
+
+Made by a model that had written none of the code, after short leases, desks, several data folders, large entries in parts, collections,
+scripts, messages, receipts and the rotation of credentials. **At a69bfeb no write was lost, no read was wrong, and no purge was late or falsely claimed.**
+Each seed ran once, two side by side on six cores of a busy machine, with data in memory.
+
+| seed | kind | faults for | faults | operations ok |
+| --- | --- | --- | --- | --- |
+| 9801 | the fault run | 100 s | 24 | 183,319 |
+| 9802 | with desks forced on every host | 100 s | 30 | 243,425 |
+| 9803 | `--large` | 100 s | 22 | 374,313 |
+| 9804 | `--upgrade-from` 27fa33d | 120 s | 52 | 279,496 |
+| 9811 | a second checker, with two folders a host | 100 s | 26 | 242,685 |
+| 9812 | the same, through all three steps of `credentials rotate` | 100 s | 29 | 289,244 |
+| 9813 | with one folder | 100 s | 26 | 357,406 |
+| 9814 | with two, and hosts started while one is away | 120 s | 15 | 655,041 |
+
+The fault run's histories were linearizable, its 4,247 markers were purged in time, and its 222 claims were true. Every database took writes
+within 1.5 s of the last fault. Simulated seeds 9800000 to 9800599 passed, with 12,633 faults.
+
+The second checker shares no code with the project, and is not in the repository. It forces desks, and kills, stops and freezes primaries.
+
+| promise | result |
+| --- | --- |
+| a script is one transaction, and applies at most once | held: 149,694 scripts that each wrote five types |
+| reads are the latest, also at desks | held: 1,211,484, and 1,044 more that were sent to a frozen host just before it woke |
+| `BLMOVE` and a stream's group lose no job | held: over 21,000 jobs each. `BLPOP` lost one of as many, in a run where pops had unknown outcomes, as the manual allows |
+| a large write takes effect all at once | held: 1,163 transactions with values of 140 KB to 12 MiB, and 832 reads |
+| subscribers hear every message, once and in order | held: 51,889 deliveries |
+| members, names, scripts and messages are purged; no false claim | held: 478,007 markers from messages and 1,253 deletions, drawn from 84 pairs of a type and a way to delete. They were searched for at 378 claims and at the deadline. The same search found all 64,919 members that were kept |
+| a receipt verifies, and a changed one does not | held: 40 |
+| failover | writes paused for 0.19 to 0.26 s in 14 kills, and for 1.07 to 1.20 s in 10 freezes, with four databases |
+
+Not checked on real processes: peak, waste, failover with hundreds of replicas, how soon a slow host steps aside, tenants' shares and limits, wrong
+clocks, full disks, a lost catalog, a missing `fsync`, slices of full size, `upgrade --finish`, and that old credentials are refused after a rotation.
+
+### Changed tests
+
+| change | as strict? |
+| --- | --- |
+| `test_upgrade.py` required that no rewrite move, and now that none come earlier | **no.** The first form failed three of four runs: 8 of 12 rewrites came up to 0.2 N later, though before their deadlines. Only phases are promised to stay. The looser form then caught a real bug, fixed in a69bfeb |
+| `ButNoFurtherThanAPoolOfTwiceTheLoadCanTake` got four times the keys | **no**, so its own workload is back, and passes. It has little margin: started two intervals later, its peak is 2.28 against 2.2 |
+| The simulation lets `doctor` blame a host whose files vanished while its disk is stalled or out of inodes | slightly looser, for a host that has two real faults |
+| It also lets a host with two folders and any fault be called down, or short of a folder | looser for those hosts: a wrong cause could pass, but not a wrong host |
+| The simulated operator drops what is set aside | yes: only under a frozen name that is no tenant's and no kept copy's |
+| `test_like_redis.py` waits out probation | every reply is still compared, but no longer across the handover that ends a probation |
+| The test of balancing waits for its purges | the assertions are the same. It no longer meets a size that the controller measured before a flush, and keeps for ten minutes |
+| The stranger in etcd's test keeps its own authority; Prometheus's metrics are waited for; long floods run side by side; a start fails by write errors, not a full disk | yes |
+| Slow hosts are also tried while busy and with lost packets, and must stop leading | stricter |
+| Two new tests in `pool_events_test.cc` were enlarged before they were committed | they can fail: with too slow a worker they are 21 to 224 s late, against 15 s. They pass from half to 1.25 times their size. At 1.5 times, the pool that should be too small is never late |
