@@ -49,3 +49,17 @@ Copies go 64 KiB at a time, and a large block is decoded on another thread. So a
 times. A host that forwards a large value still sends it whole.
 
 `--max-ops` is still charged the estimate of a command's time, not the clock.
+
+## What is left
+
+`neighbours` was run only on a machine that was three times overloaded, once, where the quiet tenant's write p99 alone was 7 ms. That
+flatters the ratios. Beside it were long `RANGE`s at 1.3, `DELRANGE`s at 1.8 and `SET`s of 16 MiB at 5.3. The aim is 1.5.
+
+Sampling each turn of over 2 ms found these still:
+
+| turn | the loop's own time |
+| --- | --- |
+| a memtable's table of keys doubles | up to 9 ms |
+| mimalloc gives pages back | 3 to 7 ms |
+| a loop that is late lets out eight parts at once, into fresh memory | up to 10 ms |
+| `RANGE` copies a large value, and so does a host that forwards one | by its size |
