@@ -438,6 +438,9 @@ The second checker shares no code with the project, and is not in the repository
 | a receipt verifies, and a changed one does not | held: 40 |
 | failover | writes paused for 0.19 to 0.26 s in 14 kills, and for 1.07 to 1.20 s in 10 freezes, with four databases |
 
+Three fixes followed. The last, "Let the loop turn between a blocked client's fruitless waits", mends a spin that none of these runs had shown.
+With all three, the fault run passed seed 9805 (28 faults, 179,857 operations), and the second checker seed 9815 (6 faults, 255,889 operations).
+
 Not checked on real processes: peak, waste, failover with hundreds of replicas, how soon a slow host steps aside, tenants' shares and limits, wrong
 clocks, full disks, a lost catalog, a missing `fsync`, slices of full size, `upgrade --finish`, and that old credentials are refused after a rotation.
 
@@ -452,6 +455,6 @@ clocks, full disks, a lost catalog, a missing `fsync`, slices of full size, `upg
 | The simulated operator drops what is set aside | yes: only under a frozen name that is no tenant's and no kept copy's |
 | `test_like_redis.py` waits out probation | every reply is still compared, but no longer across the handover that ends a probation |
 | The test of balancing waits for its purges | the assertions are the same. It no longer meets a size that the controller measured before a flush, and keeps for ten minutes |
-| The stranger in etcd's test keeps its own authority; Prometheus's metrics are waited for; long floods run side by side; a start fails by write errors, not a full disk | yes |
+| The stranger in etcd's test keeps its own authority; Prometheus's metrics are waited for; long floods run side by side; a start fails by write errors, not a full disk; queues are read back from each host in turn | yes |
 | Slow hosts are also tried while busy and with lost packets, and must stop leading | stricter |
 | Two new tests in `pool_events_test.cc` were enlarged before they were committed | they can fail: with too slow a worker they are 21 to 224 s late, against 15 s. They pass from half to 1.25 times their size. At 1.5 times, the pool that should be too small is never late |
