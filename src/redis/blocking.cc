@@ -15,6 +15,8 @@ namespace {
 constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 // Between tries, while the database has no primary.
 constexpr Duration kPause = 100ms;
+// A wait ends at once while some transaction holds writers off, and that one needs the loop to end.
+constexpr Duration kLeastWait = 1ms;
 
 Task<Result<>> AwaitHangUp(Session& session) {
   co_await session.pipe.AwaitHangUp();
@@ -98,6 +100,7 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
   const Instant since = runtime.WallTime();
   const Uptime began = runtime.Now();
   std::vector<std::string> resolved;
+  std::optional<Uptime> waited_from;
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session.batch.Add(access, session.profile.family, words);
     std::optional<Footer> footer = co_await RunAlone(session, {.may_wait = true});
@@ -110,6 +113,10 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
     }
     const Uptime deadline = blocked.vigil.most > 0s ? began + blocked.vigil.most : Uptime::max();
     blocked.vigil.since = since;
+    if (waited_from && runtime.Now() - *waited_from < kLeastWait) {
+      co_await io::Sleep(runtime, kLeastWait);
+    }
+    waited_from = runtime.Now();
     for (;;) {
       blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
       if (blocked.vigil.most <= 0s) co_return session.reply().NullArray();
