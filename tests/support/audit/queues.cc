@@ -73,7 +73,8 @@ Task<Result<>> Queues::Consume(redis::Client& client, Kind kind) {
 }
 
 Task<Result<>> Queues::Check() {
-  redis::Client client(runtime_, network_, AnyHost());
+  // Each host in turn, since some may be gone for good.
+  redis::Client client(runtime_, network_, hosts_[checks_++ % hosts_.size()]);
   NEAP_CO_TRY(co_await client.LogIn(tenant_.name, tenant_.password, patience_));
   constexpr std::string_view kReadAll =
       "for i, key in ipairs(KEYS) do KEYS[i] = redis.call('LRANGE', key, 0, -1) end return KEYS";

@@ -39,6 +39,7 @@ class Queues {
   io::Runtime& runtime_;
   io::Network& network_;
   std::vector<Address> hosts_;
+  std::size_t checks_ = 0;
   Tenant tenant_;
   Duration patience_;
   std::array<Queue, 2> queues_{{{"Popped"}, {"Moved"}}};
