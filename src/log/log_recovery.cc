@@ -35,6 +35,7 @@ class Log::Recovery final : BatchVisitor {
       spdlog::error("the log is damaged: it ends before record {}", checkpointed_);
       found.lost = true;
       found.next_lsn = checkpointed_ + 1;
+      found.last_batch.reset();  // Only the end of the log is written anew.
     }
     if (found.next_lsn > kMaxLsnAtOpen) {
       co_return Fail(ErrorKind::kDamaged, "the log ends at an impossible record, {}",
