@@ -12,3 +12,19 @@ CI runs 100 seeds. In 11,000 new ones 7 failed, and after those fixes 2 in the n
 | `status` called an emptied catalog whole | Every host was down too, so none could contradict it | it counts the hosts that the cluster file names |
 | the catalog lacked a database | The simulated operator never dropped a replica that was set aside | it does, as the manual says |
 | `doctor` blamed a sound disk, twice | Its files had been removed under a host that could not put them back. `doctor` was right | the check knows of that fault |
+
+Later sweeps, once hosts had desks, folders and collections:
+
+| the check that failed | cause | fix |
+| --- | --- | --- |
+| the simulation never ended | A blocked pop's wait ends at once while a transaction holds writers off. It tried again without letting the loop turn | a pause of 1 ms after a fruitless wait |
+| a host never started | It was waiting for room for its log when its folder was removed | it gives up, and starts again |
+| the queues could not be read back | The checker chose a host at random, and chose a destroyed one four times | it takes them in turn |
+
+Seeds 410001 to 430000 then ran on 454586b, and three still fail. No acknowledged write is lost in them.
+
+| seed | what happens | as far as is known |
+| --- | --- | --- |
+| 419260 | a database stays unavailable | Every host restarted. All three lack one file, which only the primary seems to have had, for an edit that had not committed. That copy is found damaged just after the election, and nothing drops the edit |
+| 415141 | with etcd emptied and a host paused, `status` leaves out a database that takes no writes | not traced |
+| 429081 | with a full disk and a wrong clock, `status` calls a database late and unflushed, but not stalled | not traced |
