@@ -97,5 +97,11 @@ On one quiet machine of 32 cores, single pairs of 40 s gave 1.03 / 1.08 for a pe
 gave 1.57, and `catch-up` 4.9 while an idle pool could still call small slices forward without limit. It no longer can, but small slices are
 still felt: their deadlines leave no time for pacing, and what to do about their many small files is open.
 
+After jobs took [larger steps](loose-blocks.md#large-steps-for-paced-jobs), one pair of 85 s on a quiet VM gave 1.06 / 1.49 for a purge. Three clusters at once on
+its disk gave about 0.1, which means nothing: all three stalled for 5 s in their calm windows. A later VM was starved of CPU, with a p99 of 40 ms and
+no rewrite. There a purge gave 1.27 to 1.36, and a periodic rewrite 1.50 and 1.57. Nine quiet pairs of the final code are still to be run.
+
+Beside three other clusters, single runs on the disk gave 2.0 for `steady` and 2.3 for `catch-up`.
+
 The measurement is itself a limit. On the shared machines a second's p99 drifted between 1 and 7 ms with no rewrite running, so single pairs
 say little, and the control's vary by a tenth either way.

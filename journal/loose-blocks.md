@@ -114,8 +114,8 @@ What is left is 6,000 calls of the disk, each with a timer and two changes of th
 
 ## The worker at 1 KB
 
-It is about 5 times RocksDB, where the aim was 7. A job of 690 MB takes it 0.31 s, from 0.4; RocksDB's cheapest round took 1.5 s on that
-day's VM and 2.2 s on an earlier one, which moves the ratio more than any change here did. The profile is flat:
+The aim was 7 times RocksDB. The first result was 5.7; after the changes above, two runs on another VM gave 4.7 and 5.1, and three on a starved one 4.0 to 4.7.
+A job of 690 MB took 0.4, 0.31 and 0.5 s on those, so the machine moves the ratio more than any change did. Old and new side by side cost the same. The profile is flat:
 
 | the kernel: waking threads, and TCP | TLS | the allocator | expanding keys | encoding | `memmove` | XXH3 | merging, filters and the rest |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -127,6 +127,17 @@ day's VM and 2.2 s on an earlier one, which moves the ratio more than any change
 | steps on the worker's loop, with no change of thread | 0.088 s against 0.084, the medians of 15 rounds side by side | no |
 
 What remains is for each block, and a block holds only 16 such values. Larger blocks would help, but every `GET` that misses the cache checks a whole one.
+
+## Against the first release
+
+A cell is 2ea9431, which rewrites as 27fa33d does, and then the final code. They ran on different VMs, each beside RocksDB.
+
+| values | the worker's speed, over RocksDB's | all nodes' CPU, over three RocksDBs' | bytes sent |
+| --- | --- | --- | --- |
+| plain 100 B | 1.77, 4.64 | 0.63, 0.21 | 3.34, 0.32 |
+| plain 1 KB | 1.12, 4.55 | 1.36, 0.47 | 3.18, 0.09 |
+| JSON 100 B | 1.33, 5.01 | 0.58, 0.15 | 4.11, 0.62 |
+| JSON 1 KB | 0.72, 9.19 | 1.19, 0.19 | 4.08, 0.15 |
 
 ## What it costs
 
