@@ -292,6 +292,22 @@ TEST_F(LogTest, ADamagedCheckpointCostsOneDatabaseOnce) {
   EXPECT_THAT(host.lost, IsEmpty());
 }
 
+TEST_F(LogTest, ALogThatEndsBeforeACheckpointOpensAndReportsItsLoss) {
+  host.Commit(kA, "a1");
+  auto older = host.disk.TakeImage().files;
+  for (const char* text : {"a2", "a3", "a4"}) host.Commit(kA, text);
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
+  ASSERT_TRUE(RebootWith([&](auto& files) {
+    older[CheckpointPath(kA)] = files[CheckpointPath(kA)];
+    files = older;
+  }));
+  EXPECT_TRUE(host.lost_any);
+
+  host.Commit(kA, "a5");
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_THAT(host.records[kA], testing::Contains("a5"));
+}
+
 TEST_F(LogTest, ALaterVersionsFileIsRefusedAndLeftAlone) {
   host.Commit(kA, "a");
   ASSERT_TRUE(host.world.Run(host.log->Scour(kA)));
