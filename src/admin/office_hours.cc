@@ -20,7 +20,7 @@ Result<> CheckInterval(const std::optional<schedule::OfficeHours>& hours, Durati
 
 Task<Result<>> CheckOfficeHours(Cluster& cluster, schedule::OfficeHours hours,
                                 std::optional<double> fullness) {
-  NEAP_CO_TRY(RequireNewestFormat(cluster, "office hours"));
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV2, "office hours"));
   NEAP_CO_LET(const auto clock, schedule::PoolClock::For(hours));
   NEAP_CO_LET(const auto records,
               co_await cluster.Persevere([&] { return cluster.catalog().List(); }));

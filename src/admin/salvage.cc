@@ -10,7 +10,7 @@
 namespace neap::admin {
 
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
-  NEAP_CO_TRY(RequireNewestFormat(cluster, "db salvage"));
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV2, "db salvage"));
   NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
   NEAP_CO_LET(const Verification verification, co_await VerifyDatabase(cluster, name));
   const std::vector<NodeName> members = Members(record);

@@ -65,10 +65,10 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
   co_return Upgrade{kNewestFormat};
 }
 
-Result<> RequireNewestFormat(Cluster& cluster, std::string_view what) {
-  if (cluster.runtime().format() == kNewestFormat) return {};
+Result<> RequireFormat(Cluster& cluster, Format format, std::string_view what) {
+  if (cluster.runtime().format() >= format) return {};
   return Fail(ErrorKind::kInvalid, "{} needs format {}. Run `neap upgrade --finish` first", what,
-              NumberOf(kNewestFormat));
+              NumberOf(format));
 }
 
 }  // namespace neap::admin

@@ -31,6 +31,6 @@ struct Upgrade {
 Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster);
 
 // For a command that can't work before the upgrade is finished. `what` names it in the error.
-[[nodiscard]] Result<> RequireNewestFormat(Cluster& cluster, std::string_view what);
+[[nodiscard]] Result<> RequireFormat(Cluster& cluster, Format format, std::string_view what);
 
 }  // namespace neap::admin

@@ -4,17 +4,20 @@
 // end and still read what an earlier one wrote. Integers are varints. Strings and vectors start
 // with their length; optionals and variants with a tag. Decoding is safe on any input.
 //
-// A struct that has grown since format 1 says how many fields it had then:
+// A struct that has grown says how many fields it had in each format after which it grew:
 //
 //   static constexpr std::size_t kFieldsInV1 = 3;
+//   static constexpr std::size_t kFieldsInV2 = 5;
 //
-// Later fields are left out while they are at their defaults, so format 1 can read the struct until
-// one is set. Set one only when the cluster is at format 2. A report or a hint, whose reader can do
-// without them, may always set them, and has them dropped from format 1 if it also says:
+// Later fields are left out while they are at their defaults, so an earlier format can read the
+// struct until one is set. Set one only when the cluster is at its format. A report or a hint,
+// whose reader can do without them, may always set them, and has them dropped from an earlier
+// format if it also says:
 //
 //   static constexpr bool kAdvisory = true;
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <chrono>
@@ -109,17 +112,32 @@ class Encoder {
 
  private:
   template <PlainStruct T>
-  [[nodiscard]] std::size_t CountFields(const T& record) const {
+  static constexpr std::size_t FieldsIn(Format format) {
     if constexpr (requires { T::kFieldsInV1; }) {
-      if (format_ == Format::kV1 && requires { T::kAdvisory; }) return T::kFieldsInV1;
-      static const T kDefault{};
-      const std::size_t fields = EndOfChanges<T::kFieldsInV1>(record, kDefault);
-      // Even for format 1: a peer that heard first of the rise may have passed the field on. The
-      // simulation checks that there is no other cause.
-      if (fields > T::kFieldsInV1) Rare<"codec: a field of format 2">();
-      return fields;
+      if (format == Format::kV1) return T::kFieldsInV1;
+    }
+    if constexpr (requires { T::kFieldsInV2; }) {
+      if (format <= Format::kV2) return T::kFieldsInV2;
     }
     return boost::pfr::tuple_size_v<T>;
+  }
+
+  template <PlainStruct T>
+  [[nodiscard]] std::size_t CountFields(const T& record) const {
+    constexpr std::size_t kFirst = FieldsIn<T>(Format::kV1);
+    if constexpr (kFirst < boost::pfr::tuple_size_v<T>) {
+      static const T kDefault{};
+      std::size_t fields = EndOfChanges<kFirst>(record, kDefault);
+      if (requires { T::kAdvisory; }) fields = std::min(fields, FieldsIn<T>(format_));
+      // Even for an earlier format: a peer that heard first of the rise may have passed the field
+      // on. The simulation checks that there is no other cause.
+      if (fields > kFirst) Rare<"codec: a field of format 2">();
+      if constexpr (requires { T::kFieldsInV2; }) {
+        if (fields > T::kFieldsInV2) Rare<"codec: a field of format 3">();
+      }
+      return fields;
+    }
+    return kFirst;
   }
 
   // The index after the last field from `First` on that differs from the default, or else `First`.

@@ -8,9 +8,9 @@
 
 namespace neap {
 
-enum class Format : std::uint8_t { kV1 = 1, kV2 = 2 };
+enum class Format : std::uint8_t { kV1 = 1, kV2 = 2, kV3 = 3 };
 
-inline constexpr Format kNewestFormat = Format::kV2;
+inline constexpr Format kNewestFormat = Format::kV3;
 
 constexpr int NumberOf(Format format) { return static_cast<int>(format); }
 

@@ -7,12 +7,13 @@
 
 namespace neap {
 
-// "0.2.0"
+// "0.3.0"
 [[nodiscard]] const char* Version();
 
 // The newest format, of those that this program knows, that a node of that version can read.
 [[nodiscard]] constexpr Format NewestFormatOf(std::string_view version) {
-  return version.starts_with("0.1.") ? Format::kV1 : Format::kV2;
+  if (version.starts_with("0.1.")) return Format::kV1;
+  return version.starts_with("0.2.") ? Format::kV2 : Format::kV3;
 }
 
 }  // namespace neap

@@ -89,6 +89,32 @@ TEST(Codec, FormatOneDropsOnlyWhatIsAdvisory) {
   EXPECT_EQ(Encode(Grown{.rounds = 2}, Format::kV1), Encode(Grown{.rounds = 2}));
 }
 
+struct TwiceGrownReport {
+  static constexpr std::size_t kFieldsInV1 = 1;
+  static constexpr std::size_t kFieldsInV2 = 2;
+  static constexpr bool kAdvisory = true;
+
+  bool flag = false;
+  int count = 0;
+  int latest = 0;
+};
+
+struct LateGrower {
+  static constexpr std::size_t kFieldsInV2 = 1;
+
+  bool flag = false;
+  int latest = 0;
+};
+
+TEST(Codec, EachFormatGetsTheFieldsThatItHad) {
+  const TwiceGrownReport report{true, 7, 9};
+  EXPECT_EQ(Encode(report, Format::kV1), Encode(Earlier{true}));
+  EXPECT_EQ(Encode(report, Format::kV2), Encode(GrownReport{true, 7}));
+  EXPECT_EQ(Decode<TwiceGrownReport>(Bytes(Encode(report))).value().latest, 9);
+  EXPECT_EQ(Encode(LateGrower{true}), Encode(Earlier{true}));
+  EXPECT_EQ(Decode<LateGrower>(Bytes(Encode(LateGrower{true, 9}))).value().latest, 9);
+}
+
 TEST(Codec, TellsALaterVersionFromDamage) {
   const std::string whole = Encode(Sample());
   EXPECT_EQ(DecodeSound<Earlier>(Bytes(whole)).error().kind, ErrorKind::kTooNew);

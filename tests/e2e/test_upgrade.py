@@ -110,7 +110,7 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
                 cluster.neap("upgrade", "--finish")
             cluster.start("worker-1", new)
             wait_until(lambda: not cluster.neap("upgrade")["waiting_for"])
-            assert cluster.neap("upgrade", "--finish")["format"] == 2
+            assert cluster.neap("upgrade", "--finish")["format"] == 3
             purge_and_read(cluster, cold, 2)
             restart(cluster, "host-0", new)
             purge_and_read(cluster, cold, 3)
@@ -148,5 +148,5 @@ def test_an_upgrade_brings_no_rewrite_forward(old_cluster):
 
 def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):
     assert shared_cluster.json("upgrade") == {
-        "format": 2, "newest_format": 2, "finished": True, "waiting_for": []}
+        "format": 3, "newest_format": 3, "finished": True, "waiting_for": []}
     assert shared_cluster.json("upgrade", "--finish")["finished"]

@@ -132,11 +132,11 @@ TEST_F(FolderTest, NewCredentialsKeepTheFoldersEvenAfterTheCatalogWasReplaced) {
 
 TEST_F(FolderTest, AFolderThatIsTooNewIsRefusedAndLeftAlone) {
   Image image = Stop(0);
-  const std::string lines = "format 3\nhost host-0\nshards 8\n";
+  const std::string lines = "format 4\nhost host-0\nshards 8\n";
   image.files[kLabelPath] = fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
   StartOn(0, image);
   world.RunFor(5s);
-  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 3"));
+  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 4"));
   EXPECT_EQ(Stop(0).files, image.files);
 }
 
@@ -171,14 +171,14 @@ TEST_F(FolderTest, TheFormatRisesOnlyOnceItIsStoredAndThenNeedsNoCatalog) {
   world.RunFor(10s);
   EXPECT_EQ(runtime.format(), Format::kV1);
   disk(5).conditions().write_error_chance = 0;
-  ASSERT_TRUE(world.RunUntil([&] { return runtime.format() == Format::kV2; }, 10s));
+  ASSERT_TRUE(world.RunUntil([&] { return runtime.format() == kNewestFormat; }, 10s));
 
   const Image image = Stop(5);
   runtime.set_format(Format::kV1);
   world.consensus().SetDown(true);
   StartOn(5, image);
   world.RunFor(1s);
-  EXPECT_EQ(runtime.format(), Format::kV2);
+  EXPECT_EQ(runtime.format(), kNewestFormat);
 }
 
 }  // namespace

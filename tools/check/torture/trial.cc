@@ -58,7 +58,7 @@ class Trial {
     spdlog::info("{}", setup_.Describe());
     Result<> lived = Storm().and_then([&] { return Recover(); }).and_then([&] { return Rest(); });
     // Hosts report less in format 1.
-    if (lived && cluster_.format == kNewestFormat && world_.random().Chance(kInquestShare))
+    if (lived && cluster_.format >= Format::kV2 && world_.random().Chance(kInquestShare))
       lived = Relapse();
     if (!lived) TraceReplicas(cluster_);
     // A wrong answer matters more than whatever else went wrong.

@@ -7,19 +7,26 @@
 namespace neap::torture {
 namespace {
 
-std::uint64_t CountLaterFields() { return rare_count<"codec: a field of format 2">; }
+// How often a field has been encoded that `format` does not have.
+std::uint64_t CountLaterFields(Format format) {
+  return format == Format::kV1 ? rare_count<"codec: a field of format 2">
+                               : rare_count<"codec: a field of format 3">;
+}
 
 }  // namespace
 
-Upgrader::Upgrader(Cluster& cluster) : cluster_(cluster), later_fields_(CountLaterFields()) {
+Upgrader::Upgrader(Cluster& cluster)
+    : cluster_(cluster), later_fields_(CountLaterFields(cluster.format)) {
   if (const std::optional<Duration> delay = cluster.setup().upgrade_after) {
     scope_.Spawn(FinishAfter(*delay));
   }
 }
 
 Result<> Upgrader::Check() const {
-  if (cluster_.format > Format::kV1 || CountLaterFields() == later_fields_) return {};
-  return Fail(ErrorKind::kInvalid, "a field of format 2 was written before the upgrade");
+  if (cluster_.format == kNewestFormat || CountLaterFields(cluster_.format) == later_fields_)
+    return {};
+  return Fail(ErrorKind::kInvalid, "a field that format {} lacks was written before the upgrade",
+              NumberOf(cluster_.format));
 }
 
 Task<> Upgrader::FinishAfter(Duration delay) {

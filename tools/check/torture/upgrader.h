@@ -1,5 +1,5 @@
-// tools/check/torture/upgrader.h: keeps a trial that begins at format 1 there, perhaps for good.
-// Until it raises the format, no node may store or send what the first release could not read.
+// tools/check/torture/upgrader.h: keeps a trial that begins at an earlier format there, perhaps for
+// good. Until it raises the format, no node may store or send what that release could not read.
 #pragma once
 
 #include "torture/cluster.h"
