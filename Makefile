@@ -4,6 +4,7 @@
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
 #   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
+#   make promises   audits real nodes against the saved list of promises, as root; PROMISES='--seed 1'
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
 #   make lint       runs `style` (clang-format, flake8, mypy, ESLint and ShellCheck) and the much slower `tidy`
 #   make package    builds a .deb in build/
@@ -24,7 +25,7 @@ CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
 THREADED := --label-regex '^os$$'
 
-.PHONY: neap configure demo test faults bench lint style tidy package clean
+.PHONY: neap configure demo test faults promises bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -50,6 +51,10 @@ faults: configure
 	@$(NEED) test
 	cmake --build $(BUILD) -j $(JOBS) --target neap neap-garbling audit
 	$(PYTHON) -m tools.check.faults --build $(BUILD) $(FAULTS)
+
+promises: neap
+	@$(NEED) test
+	$(PYTHON) -m tools.check.promises --neap $(BUILD)/neap $(PROMISES)
 
 bench: configure
 	@$(NEED) test

@@ -1,0 +1,1 @@
+"""The audit: real nodes fail under load, and the record is held against PROMISES.md."""

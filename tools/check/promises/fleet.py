@@ -1,0 +1,420 @@
+"""The nodes, each a process with a network namespace and disks of its own, and the levers that make
+them fail.
+
+This runs inside the namespaces that __main__.py makes, so its mounts, links, firewall rules and
+processes all end with it. """
+import contextlib
+import glob
+import json
+import mmap
+import os
+import random
+import re
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from .record import Pen
+from .wire import ADDRESS, ETCD, HOSTS, NODES, SUBNET, WORKERS
+
+WRITE, SYNC, READ, RENAME, UNLINK, CREATE, SYNC_FOLDER = (
+    1 << bit for bit in range(7)
+)  # As in shim.c.
+FAIL, DONE_ANYWAY, STALL, LAG = range(1, 5)
+TWO_DISKS = HOSTS[3:]
+RESTLESS = HOSTS[
+    1::2
+]  # These keep moving connections to desks and back. The others open desks only under load.
+DISK_SIZE = "512m"
+
+
+def shell(*words: str, lines: Sequence[str] = ()) -> None:
+    subprocess.run(words, input="\n".join(lines) + "\n", text=True, check=True)
+
+
+def until(attempt: Callable[..., Any], seconds: float, pause: float = 0.1) -> Any:
+    """What attempt() returns, as soon as that is true, or else at the end."""
+    end = time.time() + seconds
+    while not (result := attempt()) and time.time() < end:
+        time.sleep(pause)
+    return result
+
+
+class Knobs:
+    """One host's side of shim.c."""
+
+    RULES, SPANS, END = 32, 32 + 8 * 128, 32 + 8 * 128 + 2048 * 40
+
+    def __init__(self, path: str, sync_us: int) -> None:
+        self.path, self.lock = path, threading.Lock()
+        with open(path, "w+b") as file:
+            file.truncate(self.END)
+            self.bytes = mmap.mmap(file.fileno(), self.END)
+        struct.pack_into("q", self.bytes, 8, sync_us)
+
+    def skew(self, seconds: int) -> None:
+        self.bytes[:8] = struct.pack("q", seconds)
+
+    def hits(self) -> int:
+        return int(struct.unpack_from("q", self.bytes, 16)[0])
+
+    @contextlib.contextmanager
+    def rule(self, path: str, calls: int, how: int, share: float = 1.0) -> Iterator[None]:
+        with self.lock:
+            at = next(
+                at
+                for at in range(self.RULES, self.SPANS, 128)
+                if self.bytes[at:at + 4] == bytes(4)
+            )
+            self.bytes[at + 4:at + 128] = struct.pack(
+                "2i116s", how, int(share * 1000), path.encode()
+            )
+            self.bytes[at:at + 4] = struct.pack("i", calls)
+        try:
+            yield
+        finally:
+            self.bytes[at:at + 4] = bytes(4)
+
+    def take_unsynced(self) -> list[tuple[int, ...]]:
+        spans = [span[:4] for span in struct.iter_unpack("5q", self.bytes[self.SPANS:]) if span[0]]
+        self.bytes[self.SPANS:] = bytes(self.END - self.SPANS)
+        return spans
+
+
+class Fleet:
+    def __init__(
+        self, program: str, scratch: str, logs: str, pen: Pen, memory: str, sync_us: int
+    ) -> None:
+        self.program, self.scratch, self.logs, self.pen = program, scratch, logs, pen
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.meant_to_run: set[str] = set()
+        self.cuts: list[tuple[str, str, int]] = []
+        self.lock = threading.RLock()
+        self.excused_until = dict.fromkeys(
+            NODES, 0.0
+        )  # A host may exit if all of its folders fail.
+        self.disks = {
+            host: [f"{scratch}/disks/{host}{letter}" for letter in "ab"[:1 + (host in TWO_DISKS)]]
+            for host in HOSTS
+        }
+        self.knobs = {host: Knobs(f"{scratch}/{host}.knobs", sync_us) for host in HOSTS}
+        os.makedirs(f"{scratch}/pids")
+        for disk in sum(self.disks.values(), []):
+            os.makedirs(disk)
+            shell("mount", "-t", "tmpfs", "-o", "size=" + DISK_SIZE, "disk", disk)
+        shell(
+            "gcc",
+            "-O1",
+            "-shared",
+            "-fPIC",
+            os.path.dirname(os.path.abspath(__file__)) + "/shim.c",
+            "-o",
+            scratch + "/shim.so",
+        )
+        self._wire_up()
+        subprocess.run(
+            [
+                program,
+                "init",
+                "--dir",
+                scratch + "/setup",
+                "--data",
+                scratch + "/data",
+                "--no-client-tls",
+                "--memory",
+                memory,
+                "--cache",
+                "4MiB",
+                "--hosts",
+                ",".join(f"{ADDRESS[host]}@{host}" for host in HOSTS),
+                "--workers",
+                ",".join(ADDRESS[node] for node in WORKERS),
+                "--etcd",
+                ",".join(ADDRESS[node] for node in ETCD),
+            ],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
+
+    def _wire_up(self) -> None:
+        shell(
+            "ip",
+            "-batch",
+            "-",
+            lines=[
+                "link set lo up",
+                "link add switch address 02:00:00:00:07:fe up type bridge",
+                f"address add {SUBNET}254/24 dev switch",
+            ],
+        )
+        for node in NODES:
+            open(net := f"{self.scratch}/{node}.net", "w").close()
+            shell("unshare", "--net=" + net, "true")
+            shell(
+                "ip",
+                "-batch",
+                "-",
+                lines=[
+                    f"link add {node} type veth peer name wire netns {net}",
+                    f"link set {node} master switch up",
+                ],
+            )
+            shell(
+                *self._on(node),
+                "ip",
+                "-batch",
+                "-",
+                lines=[
+                    "link set lo up",
+                    "link set wire up",
+                    f"address add {ADDRESS[node]}/24 dev wire",
+                ],
+            )
+
+    def _on(self, node: str) -> list[str]:
+        return ["nsenter", f"--net={self.scratch}/{node}.net"]
+
+    def folders(self, host: str) -> list[str]:
+        return [disk + "/neap" for disk in self.disks[host]]
+
+    def deaths(self, host: str) -> int:
+        """How many times in a row it has died, by its own count."""
+        with contextlib.suppress(OSError, ValueError), open(
+            self.folders(host)[0] + "/starts"
+        ) as file:
+            return int(file.read()) - 1
+        return 0
+
+    def files(self, host: str, kind: str = "files") -> list[str]:
+        return [path for folder in self.folders(host) for path in glob.glob(f"{folder}/{kind}/*")]
+
+    # Processes
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            role, environment = node.split("-")[0], dict(
+                os.environ, GOMAXPROCS="2", NEAP_DUMPABLE="true"
+            )
+            flags = ["--slots", "8"] if role == "worker" else []
+            if role == "host":
+                flags = [
+                    "--dir",
+                    *self.folders(node),
+                    "--cores",
+                    "3",
+                    "--restless",
+                    str(node in RESTLESS).lower(),
+                ]
+                environment.update(
+                    LD_PRELOAD=self.scratch + "/shim.so",
+                    KNOBS=self.knobs[node].path,
+                    ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0",
+                )
+            with self.lock, open(f"{self.logs}/{node}.log", "ab") as log:
+                self.kill(node)
+                self.processes[node] = subprocess.Popen(
+                    [
+                        *self._on(node),
+                        self.program,
+                        "serve",
+                        role,
+                        "--config",
+                        f"{self.scratch}/setup/machines/{ADDRESS[node]}/{node}.toml",
+                        *flags,
+                    ],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env=environment,
+                    start_new_session=True,
+                )
+                self.meant_to_run.add(node)
+                with open(f"{self.scratch}/pids/{node}", "w") as file:
+                    file.write(str(self.processes[node].pid))
+
+    def signal(self, number: int, *nodes: str) -> None:
+        with self.lock:
+            if number in (signal.SIGKILL, signal.SIGTERM):
+                self.meant_to_run -= set(nodes)
+            for node in self.processes.keys() & nodes:
+                self.processes[node].send_signal(number)
+
+    def kill(self, *nodes: str) -> None:
+        self.signal(signal.SIGKILL, *nodes)
+        for node in self.processes.keys() & nodes:
+            self.processes[node].wait()
+
+    def stop(self, node: str) -> None:
+        """SIGTERM, and a wait for the end."""
+        self.signal(signal.SIGTERM, node)
+        until(lambda: self.processes[node].poll() is not None, 45, 0.02)
+        if (code := self.processes[node].poll()) not in (0, -signal.SIGTERM):
+            self.pen(
+                "exit",
+                node=node,
+                code=code,
+                asked=True,
+                excused=time.time() < self.excused_until[node],
+            )
+        self.kill(node)
+
+    def freeze(self, node: str) -> None:
+        """Returns once all of its threads have stopped."""
+
+        def stopped() -> bool:
+            with contextlib.suppress(OSError):
+                return all(
+                    open(path).read().rsplit(")", 1)[1].split()[0] in "TZ"
+                    for path in glob.glob(f"/proc/{self.processes[node].pid}/task/*/stat")
+                )
+            return False
+
+        self.signal(signal.SIGSTOP, node)
+        until(stopped, 5, 0.002)
+
+    def supervise(self) -> None:
+        """Notes any node that ends by itself, and starts it again, as systemd would."""
+        while True:
+            time.sleep(0.5)
+            with self.lock:
+                for node in list(self.meant_to_run):
+                    if (code := self.processes[node].poll()) is not None:
+                        with open(f"{self.logs}/{node}.log", errors="replace") as log:
+                            last = "".join(log.readlines()[-1:]).strip()[-300:]
+                        self.pen(
+                            "exit",
+                            node=node,
+                            code=code,
+                            last=last,
+                            excused=code == 1 and time.time() < self.excused_until[node],
+                        )
+                        self.pen.say(f"{node} ended by itself with {code}: {last}")
+                        self.start(node)
+
+    # Disks and links
+
+    def drop_unsynced(self, host: str, chance: random.Random) -> None:
+        """What a power loss does to a dead host's files: all or some of the bytes that no sync
+        covered turn back into zeros."""
+        paths = {}
+        for path in self.files(host, "*") + [
+            path for folder in self.folders(host) for path in glob.glob(folder + "/*")
+        ]:
+            paths[(info := os.stat(path)).st_dev, info.st_ino] = path
+        share, dropped = chance.choice((1, 1, 0.5)), 0
+        for size, device, inode, at in self.knobs[host].take_unsynced():
+            if (path := paths.get((device, inode), "")) and chance.random() < share:
+                torn = chance.choice((0, 0, chance.randrange(size))) // 512 * 512
+                with contextlib.suppress(OSError), open(path, "r+b") as file:
+                    dropped += (
+                        os.pwrite(
+                            file.fileno(),
+                            bytes(max(0, min(size, os.path.getsize(path) - at) - torn)),
+                            at + torn,
+                        )
+                        > 0
+                    )
+        self.pen("count", what="unsynced writes dropped", n=dropped)
+
+    @contextlib.contextmanager
+    def cut(self, links: list[tuple[str, str]], percent: int) -> Iterator[None]:
+        """Drops that much of what the first node of each pair sends to the second. Clients and
+        operators still reach both."""
+        lossy = [(*link, percent) for link in links]
+
+        def apply(added: list[tuple[str, str, int]], removed: list[tuple[str, str, int]]) -> None:
+            with self.lock:
+                self.cuts += added
+                for link in removed:
+                    self.cuts.remove(link)
+                for node in {receiver for _, receiver, _ in lossy}:
+                    drops = "".join(
+                        f"ip saddr {ADDRESS[sender]} numgen random mod 100 <= {share - 1} drop; "
+                        for sender, receiver, share in self.cuts
+                        if receiver == node
+                    )
+                    shell(
+                        *self._on(node),
+                        "nft",
+                        "-f",
+                        "-",
+                        lines=[
+                            "flush ruleset",
+                            "table ip cuts { chain arrivals { type filter hook input priority 0; "
+                            + drops
+                            + "}; }",
+                        ],
+                    )
+
+        apply(lossy, [])
+        try:
+            yield
+        finally:
+            apply([], lossy)
+
+    # Asking
+
+    def neap(self, *words: Any, limit: float = 60) -> tuple[int | None, Any, str]:
+        """Runs an operator's command, and kills it after `limit` seconds. Returns its exit code,
+        its JSON and its complaint."""
+        began = time.time()
+        try:
+            done = subprocess.run(
+                [
+                    self.program,
+                    *map(str, words),
+                    "--json",
+                    "--cluster",
+                    self.scratch + "/setup/cluster.json",
+                ],
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                text=True,
+                errors="replace",
+                timeout=limit,
+            )
+            code, printed, complaint = done.returncode, done.stdout, done.stderr.strip()[-400:]
+        except subprocess.TimeoutExpired:
+            code, printed, complaint = None, "", f"killed after {limit:.2f} s"
+        self.pen(
+            "command",
+            words=list(map(str, words)),
+            t0=began,
+            code=code,
+            said=complaint if code != 0 else "",
+        )
+        try:
+            return code, json.loads(printed), complaint
+        except ValueError:
+            return code, None, complaint
+
+    def ask(self, *words: Any, limit: float = 60) -> Any:
+        """The JSON of a command that succeeded, or None."""
+        code, printed, _ = self.neap(*words, limit=limit)
+        return (printed if printed is not None else {}) if code == 0 else None
+
+    def http(self, node: str, path: str) -> str:
+        with contextlib.suppress(OSError), socket.create_connection(
+            (ADDRESS[node], 7400 + (node in HOSTS)), 1
+        ) as link:
+            link.sendall(f"GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n".encode())
+            return link.makefile("rb").read().decode("latin-1")
+        return ""
+
+    def ready(self, node: str) -> bool:
+        return " 200 " in self.http(node, "/ready")[:20]
+
+    def metric(self, node: str, name: str) -> float:
+        return sum(
+            map(
+                float,
+                re.findall(
+                    rf"(?m)^neap_[a-z]+_{name}(?:{{.*}})? (\S+)", self.http(node, "/metrics")
+                ),
+            )
+        )

@@ -1,0 +1,424 @@
+"""One trial, from an empty cluster to a full record: drills, then rounds of overlapping faults,
+then calm."""
+import argparse
+import itertools
+import multiprocessing
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator, Sequence
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+from . import cells, chores, drills, faults, record, steady, sweeper, tenants, wire
+from .fleet import RESTLESS, Fleet, shell, until
+from .wire import HOSTS, NODES, WORKERS
+
+DATABASES = list(tenants.TENANTS)
+DEADLINE_S = 1.05 * tenants.INTERVAL_S + 5
+
+
+class Stuck(Exception):
+    """The cluster did not recover, so the trial can't go on."""
+
+
+def dealer(
+    seed: int, deck: list[Callable[..., Any]], only: Sequence[str]
+) -> Iterator[Callable[..., Any]]:
+    """Cards in a seeded order, each once before any comes twice."""
+    deck = [card for card in deck if card.__name__ in only] or deck
+    for deal in itertools.count():
+        yield from random.Random(f"{seed} {deal}").sample(deck, len(deck))
+
+
+class Trial:
+    REPLACE_AFTER_S = 6
+
+    def __init__(self, options: argparse.Namespace, scratch: str, logs: str) -> None:
+        self.options, self.seed, self.pen = options, options.seed, record.Pen(scratch)
+        self.chance = self.chance_for("trial")
+        self.shown: dict[str, Any] = {}
+        memory, sync_us = self.chance.choice(("8MiB", "32MiB", "256MiB")), self.chance.choice(
+            (100, 500, 1500)
+        )
+        self.intervals = {db: tenant.interval_s for db, tenant in tenants.TENANTS.items()}
+        if options.crowded:
+            self.intervals["sliced"] = tenants.INTERVAL_S
+        self.pen(
+            "trial",
+            seed=self.seed,
+            interval=tenants.INTERVAL_S,
+            intervals=self.intervals,
+            program=options.neap,
+            memory=memory,
+            sync_us=sync_us,
+        )
+        self.fleet = Fleet(options.neap, scratch, logs, self.pen, memory, sync_us)
+        self.stop_load, self.stop_sweeps, self.urgent = (multiprocessing.Event() for _ in range(3))
+        self.levers, self.operator = faults.Levers(self.fleet, self.pen), chores.Operator(
+            self.fleet, self.pen, self.urgent
+        )
+        self.damage = faults.Damage(self.levers)
+
+    def chance_for(self, *purpose: Any) -> random.Random:
+        """What one step draws does not depend on how the others turned out."""
+        return random.Random(f"{self.seed} {purpose}")
+
+    def thread(self, function: Any, *arguments: Any) -> threading.Thread:
+        def guarded() -> None:
+            try:
+                function(*arguments)
+            except Exception:
+                self.pen("mishap", text=traceback.format_exc())
+                traceback.print_exc()
+
+        (thread := threading.Thread(target=guarded, daemon=True)).start()
+        return thread
+
+    def run(self) -> None:
+        self.set_up()
+        load = [
+            self.fork(
+                tenants.run_all,
+                db,
+                tenants.loops_of(db, self.seed),
+                self.seed,
+                self.pen,
+                self.stop_load,
+            )
+            for db in DATABASES
+        ]
+        load.append(
+            self.fork(tenants.run_all, "hot", [tenants.flood], -self.seed, self.pen, self.stop_load)
+        )
+        sweeps = self.fork(
+            sweeper.Sweeper(self.fleet, self.pen).run, DATABASES, self.stop_sweeps, self.urgent
+        )
+        self.fork(sweeper.watch_lag, self.pen, self.stop_sweeps)
+        self.thread(self.fleet.supervise)
+        self.thread(self.count_desks)
+        self.thread(steady.run, self.options.neap, self.fleet.scratch + "/steady", self.pen)
+        try:
+            time.sleep(4)
+            self.drills()
+            self.storm()
+            self.calm(load, sweeps)
+            self.pen("finished")
+        except Stuck as why:
+            self.pen.say(f"giving up: {why}")
+        finally:
+            self.stop_load.set()
+            self.stop_sweeps.set()
+            for process in load + [sweeps]:
+                process.join(30)
+            drills.check_diagnostics(self.fleet, self.pen)
+            self.fleet.kill(*NODES)
+
+    def fork(self, function: Any, *arguments: Any) -> BaseProcess:
+        (
+            process := multiprocessing.get_context("fork").Process(
+                target=function, args=arguments, daemon=True
+            )
+        ).start()
+        return process
+
+    def set_up(self) -> None:
+        self.fleet.start(*NODES)
+        if not until(lambda: all(map(self.fleet.ready, HOSTS + WORKERS)), 60):
+            raise RuntimeError("the nodes did not start: see their logs")
+        self.fleet.ask(
+            "cluster",
+            "set",
+            "--replace-after",
+            f"{self.REPLACE_AFTER_S}s",
+            "--interval",
+            f"{tenants.INTERVAL_S}s",
+            "--yes",
+        )
+        for db, tenant in tenants.TENANTS.items():
+            code, _, complaint = self.fleet.neap(
+                "db",
+                "create",
+                db,
+                "--families",
+                tenants.FAMILIES,
+                "--password",
+                wire.password(db),
+                "--compression",
+                tenant.compression,
+                "--slice-size",
+                tenant.slice_size,
+                "--interval",
+                f"{self.intervals[db]}s",
+            )
+            if code != 0 or not tenants.prepare(db):
+                raise RuntimeError(f"{db} could not be set up: {complaint}")
+        self.recover("the start", time.time())
+
+    def count_desks(self) -> None:
+        last = dict.fromkeys(HOSTS, 0.0)
+        while True:
+            time.sleep(2)
+            for host in HOSTS:
+                if now := self.fleet.metric(host, "desk_commands_total"):
+                    what = (
+                        "reads at desks" if host in RESTLESS else "reads at desks that load opened"
+                    )
+                    self.pen(
+                        "count", what=what, n=int(now - last[host] if now >= last[host] else now)
+                    )
+                    last[host] = now
+
+    def recover(self, after: str, ended: float, victim: str | None = None) -> None:
+        """Notes how long after `ended` each database takes a write, and waits until all have every
+        copy, undamaged."""
+
+        def first_write(db: str) -> Any:
+            return (
+                wire.Roamer(db, timeouts=(2,)).insist([["SET", "probe", "x"], ["GET", "00000"]], 23)
+                and time.time() - ended
+            )
+
+        for db, seconds in zip(DATABASES, drills.side_by_side(first_write, DATABASES)):
+            shown = {} if seconds else self.fleet.ask("db", "show", db) or {}
+            self.pen(
+                "recovery",
+                db=db,
+                after=after,
+                t0=ended,
+                seconds=seconds,
+                victim=victim,
+                in_sync=shown.get("in_sync"),
+                why=shown.get("why_unavailable"),
+            )
+            if not seconds:
+                self.pen.say(
+                    f"!! {db} does not serve: {shown.get('why_unavailable')}; in sync:"
+                    f" {shown.get('in_sync')}"
+                )
+                self.pen("diagnosis", db=db, shown=shown, why=self.fleet.ask("why", db))
+                code, _, complaint = self.fleet.neap(
+                    "db", "accept-loss", db, "--yes", "--timeout", "20s"
+                )
+                self.pen.say(f"`db accept-loss` exits {code}: {complaint}")
+                if code != 0:
+                    for (
+                        undo
+                    ) in (
+                        self.damage.undos
+                    ):  # No operator could do this, but it lets the trial go on.
+                        undo()
+                    first_write(db)
+        for host in HOSTS:
+            if self.fleet.deaths(host) >= 2 and until(lambda: self.fleet.ready(host), 5):
+                with self.levers.stopped(
+                    host
+                ):  # Or it would be kept from leading for up to 40 s, and nothing would settle.
+                    pass
+                until(lambda: self.fleet.ready(host), 10)
+        self.pen("serving")
+
+    def settle(self, verify: bool) -> None:
+        problems: list[Any] = []
+
+        def whole() -> bool:
+            self.shown = {one["name"]: one for one in self.fleet.ask("db", "list") or []}
+            return all(
+                self.shown.get(db, {}).get("state") == "serving" for db in DATABASES
+            ) and all(map(self.fleet.ready, HOSTS))
+
+        def sound() -> bool:
+            nonlocal problems
+            problems = [
+                one[1:]
+                for one in drills.side_by_side(
+                    lambda db: self.fleet.neap("db", "verify", db), DATABASES
+                )
+                if one[0] != 0
+            ]
+            return not problems
+
+        settled = until(lambda: whole() and (not verify or sound()), 90, 0.2)
+        states = {
+            db: (one["state"], one["in_sync"])
+            for db, one in self.shown.items()
+            if one["state"] != "serving"
+        }
+        self.pen.probe(
+            "S14",
+            settled,
+            f"within 90 s every copy is back in sync and passes `db verify`: {states} {problems}",
+        )
+        if not settled:
+            self.pen(
+                "diagnosis",
+                why=[self.fleet.ask("why", db) for db in states],
+                doctor=self.fleet.neap("doctor")[1],
+            )
+            raise Stuck(states)
+        self.pen("settled")
+
+    def drills(self) -> None:
+        """As many as fit the time. Consecutive seeds begin at different ones."""
+        deck, end = drills.Drills(self).deck(), time.time() + self.options.drills
+        deck = [drill for drill in deck if drill.__name__ in self.options.only] or deck
+        for number in itertools.count(self.seed * 5):
+            self.settle(verify=False)
+            if time.time() > end:
+                return
+            self.pen.say(f"drill: {(drill := deck[number % len(deck)]).__name__}")
+            drill(self.chance_for("drill", number))
+            self.recover(drill.__name__, time.time())
+
+    def storm(self) -> None:
+        """Each round has an operator at work, damage to one host's data, and several faults that
+        overlap."""
+
+        def mishap(make: Callable[..., Any], chance: random.Random) -> None:
+            time.sleep(chance.uniform(0, 5))
+            with make(chance):
+                time.sleep(chance.uniform(0, chance.choice((1, 3, 6, 9))))
+
+        only, operator = self.options.only, self.operator
+        damages, mishaps = dealer(self.seed, self.damage.deck(), only), dealer(
+            self.seed, faults.Mishaps(self.levers).deck(), only
+        )
+        errands = [
+            dealer(self.seed, deck, only)
+            for deck in (
+                [operator.move, operator.move, operator.drain, operator.change_settings],
+                [operator.clone, operator.back_up_and_restore],
+                [operator.purge],
+                [operator.purge, operator.short_lived],
+            )
+        ]
+
+        def plan(number: int) -> tuple[Callable[..., Any], str]:
+            self.damage.prepare(
+                damage := next(damages), victim := self.chance_for("victim", number).choice(HOSTS)
+            )
+            return damage, victim
+
+        end, upcoming = time.time() + self.options.storm, plan(0)
+        for number in itertools.count():
+            if time.time() > end:
+                return
+            (damage, victim), upcoming = upcoming, plan(number + 1)
+            chance = self.chance_for("round", number)
+            self.fleet.ask(
+                "pool", "set", "--worker-rate", chance.choice(("0", "0", "48MiB")), limit=5
+            )
+
+            def errand(deal: Iterator[Callable[..., Any]], chance: random.Random) -> None:
+                for _ in range(2):
+                    time.sleep(chance.uniform(0, 3))
+                    next(deal)(chance)
+
+            working = [
+                self.thread(errand, deal, self.chance_for("errand", number, i))
+                for i, deal in enumerate(errands)
+            ]
+            self.pen.say(f"round {number}: {damage.__name__} on {victim}")
+            damage(victim, chance)
+            for thread in [
+                self.thread(mishap, next(mishaps), self.chance_for("mishap", number, i))
+                for i in range(chance.choice((3, 5, 7)))
+            ]:
+                thread.join()
+            self.recover(f"round {number} ({damage.__name__})", time.time(), victim)
+            for thread in working:
+                thread.join()
+            self.settle(verify=True)
+
+    def calm(self, load: list[BaseProcess], sweeps: BaseProcess) -> None:
+        """No operator purges anything from here on, so the deadline is kept by periodic rewrites
+        alone."""
+        self.pen.say("calm")
+        self.fleet.ask("pool", "set", "--worker-rate", "0")
+        members = until(
+            lambda: all(
+                one["up"] for one in (self.fleet.ask("status") or {}).get("etcd", [{"up": False}])
+            ),
+            30,
+            0.5,
+        )
+        if "an etcd member emptied" in self.levers.inflicted:
+            self.pen.probe(
+                "S18", members, "all of etcd's members are up once the faults have stopped"
+            )
+        lodger = self.thread(
+            drills.check_tenants, self.fleet, self.pen, self.operator, self.chance_for("tenants")
+        )
+        time.sleep(tenants.INTERVAL_S)
+        self.stop_load.set()
+        for process in load:
+            process.join(30)
+        lodger.join()
+        time.sleep(DEADLINE_S + 1.5)
+        self.pen("end of the wait", rewrites=self.fleet.ask("rewrites"))
+        self.stop_sweeps.set()
+        sweeps.join(30)
+        with self.levers.killed(NODES, "power loss of all", self.chance):
+            pass
+        self.recover("the last power loss", time.time())
+        drills.side_by_side(self.read_back, DATABASES)
+        self.settle(verify=True)
+
+    def read_back(self, db: str) -> None:
+        """Every cell that there has been, the counter, the cold rows, and a SCAN of it all."""
+        ages = range(int(time.time() - self.pen.began) + 1)
+        names = (
+            {cells.hot_cell(slot, age) for slot in range(cells.SLOTS) for age in ages}
+            | set(map(cells.large_cell, ages))
+            | {"whole"}
+        )
+        roamer = wire.Roamer(db)
+        for cell in map(cells.Cell, sorted(names)) if tenants.TENANTS[db].clients else ():
+
+            def read() -> bool:
+                op = dict(cell=cell.name, form="multi", cmds=cell.dump())
+                if (link := roamer.connected()) and not cells.perform(
+                    link, db, [op], self.pen, final=True
+                ):
+                    roamer.leave()
+                return op.get("out") == "ok" and not any(
+                    wire.outcome(one) != "ok" for one in op["reply"]
+                )
+
+            if not until(read, 20):
+                return self.pen.probe("B1", False, f"{cell.name} of {db} can't be read at the end")
+        self.pen("tick", db=db, final=True, **roamer.ask("INCR", "tick"))
+        self.pen.probe(
+            "B1",
+            (wrong := tenants.cold_rows_are_right(db)) == [0],
+            f"wrong cold rows in {db} at the end: {wrong}",
+        )
+        with wire.Link(self.chance.choice(HOSTS), db) as link:
+            keys, cursor = [], ""
+            while cursor != "0":
+                cursor, page = link.call("SCAN", cursor or 0, "COUNT", 300)
+                keys += page
+            self.pen.probe(
+                "W18",
+                keys == sorted(set(keys)) == link.call("KEYS", "*")
+                and len(keys) == link.call("DBSIZE"),
+                f"SCAN, KEYS and DBSIZE agree on {db}'s {len(keys)} keys",
+            )
+        asked = time.time()
+        if shown := self.fleet.ask("db", "show", db):
+            sweeper.note_claim(self.pen, shown, asked, "db show")
+
+
+def main(options: argparse.Namespace) -> None:
+    """Runs as the first process of new network, mount and process namespaces."""
+    scratch = options.inside
+    shell("mount", "-t", "tmpfs", "-o", "size=4g", "scratch", scratch)
+    trial = Trial(options, scratch, options.out + "/logs")
+    try:
+        trial.run()
+    except Exception:
+        trial.pen("mishap", text=traceback.format_exc())
+        traceback.print_exc()
+    finally:
+        trial.pen.bind(options.out + "/record.jsonl.gz")
