@@ -1,8 +1,8 @@
 """Holds Neap to PROMISES.md, by what clients send and get back while real nodes fail.
 
-    python3 -m tools.check.promises            one trial with a random seed, of about five minutes
+    python3 -m tools.check.promises            one trial with a random seed, of about eight minutes
     ... --seed 7 --neap PATH    a seed fixes the faults and the requests, but not their timing
-    ... --only roll_back        aims at some of faults.py, drills.py and chores.py, by name
+    ... --only roll_back        aims at some faults, drills or chores, by their functions' names
     ... --judge RECORD          judges a saved record again
     ... --self-test RECORD      forges a saved record in many ways, and shows that each is noticed
 
@@ -35,6 +35,10 @@ def parse() -> argparse.Namespace:
                         "(default: neap-audit-SEED in the temporary folder)")
     parser.add_argument("--drills", type=float, default=75, metavar="SECONDS",
                         help="time for single faults (default: 75)")
+    parser.add_argument("--aimed", type=float, default=120, metavar="SECONDS",
+                        help="time for mix-ups, ways out and lasting faults (default: 120)")
+    parser.add_argument("--upgrade-from",   metavar="PROGRAM",
+                        help="start on this earlier program, and upgrade under load")
     parser.add_argument("--storm", type=float, default=120, metavar="SECONDS",
                         help="time for overlapping faults (default: 120)")
     parser.add_argument("--crowded", action="store_true",

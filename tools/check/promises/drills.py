@@ -48,7 +48,7 @@ class Drills:
     def deck(self) -> list[Callable[..., Any]]:
         return [
             getattr(self, name)
-            for name in vars(Drills)
+            for name in vars(type(self))
             if not name.startswith("_") and name != "deck"
         ]
 
@@ -112,9 +112,8 @@ class Drills:
                 for kind in ("unavailable", "slowed")
                 for one in status["databases"][kind]
             }
-            if not status["databases"][
-                "complete"
-            ]:  # It can't name what it has said may be out of sight.
+            # It can't name what it has said may be out of sight.
+            if not status["databases"]["complete"]:
                 named |= set(databases) - {
                     one["name"] for one in self.fleet.ask("db", "list") or []
                 }
@@ -131,6 +130,16 @@ class Drills:
                 f" {status['databases']['complete']}"
                 * bool(unnamed),
             )
+        told = {db: self._silent_about(db) for db in before if db in named}
+        for db in stuck().keys() & told.keys() if told else ():
+            self.pen.probe("S11", not told[db], f"{what}: {db} takes no writes, and {told[db]}")
+
+    def _silent_about(self, db: str) -> str:
+        """Which of `why` and `doctor` finds nothing wrong. `why` may fail to find it at all."""
+        code, why, _ = self.fleet.neap("why", db)
+        if code == 0 and not any(one["severity"] == "problem" for one in why["findings"]):
+            return f"`why` says {why['findings']}"
+        return "`doctor` exits 0" * (self.fleet.neap("doctor")[0] == 0)
 
     def kill_a_primary(self, chance: random.Random) -> None:
         host = self.trial.shown[db := chance.choice(DATABASES)]["primary"]

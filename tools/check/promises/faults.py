@@ -71,6 +71,15 @@ class Levers:
             for node in free:
                 self.taken[node, using].release()
 
+    def note_its_start(self, host: str) -> None:
+        """Claims of purging cover a disk that has gone back from then on."""
+
+        def wait() -> None:
+            until(lambda: self.fleet.ready(host), 600)
+            self.pen("started", host=host)
+
+        threading.Thread(target=wait, daemon=True).start()
+
     @contextlib.contextmanager
     def killed(
         self, nodes: Sequence[str], kind: str = "kill -9", power: random.Random | None = None
@@ -224,6 +233,15 @@ class Mishaps:
 
     def kill_the_pool(self, chance: random.Random) -> Fault:
         return self.levers.killed(WORKERS, "pool killed")
+
+    @contextlib.contextmanager
+    def pause_the_pool(self, chance: random.Random) -> Iterator[None]:
+        with self.levers.fault("pool paused", ["pool"]) as free:
+            if free:
+                self.fleet.neap("pool", "pause", limit=5)
+            yield
+            if free:  # A pause that timed out may still have been stored.
+                until(lambda: self.fleet.ask("pool", "resume", limit=10) is not None, 90)
 
     def stop_a_node(self, chance: random.Random) -> Fault:
         return self.levers.stopped(chance.choice(HOSTS + HOSTS + WORKERS))
@@ -400,12 +418,7 @@ class Damage:
             for i, folder in disks:
                 shutil.rmtree(folder)
                 shutil.copytree(f"{image}/{i}", folder)
-
-        def note_its_start() -> None:
-            until(lambda: self.fleet.ready(host), 600)
-            self.pen("started", host=host)
-
-        threading.Thread(target=note_its_start, daemon=True).start()
+        self.levers.note_its_start(host)
 
     def prepare(self, damage: Callable[..., None], host: str) -> None:
         """Called a round before that damage is done."""

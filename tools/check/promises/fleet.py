@@ -10,6 +10,7 @@ import mmap
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -20,7 +21,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from .record import Pen
-from .wire import ADDRESS, ETCD, HOSTS, NODES, SUBNET, WORKERS
+from .wire import ADDRESS, ETCD, HOSTS, NODES, SUBNET, TWIN, WORKERS
 
 WRITE, SYNC, READ, RENAME, UNLINK, CREATE, SYNC_FOLDER = (
     1 << bit for bit in range(7)
@@ -88,8 +89,11 @@ class Knobs:
 
 class Fleet:
     def __init__(
-        self, program: str, scratch: str, logs: str, pen: Pen, memory: str, sync_us: int
+        self, program: str, scratch: str, logs: str, pen: Pen, memory: str, sync_us: int,
+        earlier_program: str | None = None,
     ) -> None:
+        self.earlier_program = earlier_program or program
+        self.on_earlier_program = set(NODES) if earlier_program else set()
         self.program, self.scratch, self.logs, self.pen = program, scratch, logs, pen
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.meant_to_run: set[str] = set()
@@ -119,7 +123,7 @@ class Fleet:
         self._wire_up()
         subprocess.run(
             [
-                program,
+                self.earlier_program,
                 "init",
                 "--dir",
                 scratch + "/setup",
@@ -152,7 +156,7 @@ class Fleet:
                 f"address add {SUBNET}254/24 dev switch",
             ],
         )
-        for node in NODES:
+        for node in ADDRESS:
             open(net := f"{self.scratch}/{node}.net", "w").close()
             shell("unshare", "--net=" + net, "true")
             shell(
@@ -195,47 +199,46 @@ class Fleet:
 
     # Processes
 
+    def _serve(self, node: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
+        environment = dict(os.environ, GOMAXPROCS="2", NEAP_DUMPABLE="true")
+        if node in HOSTS:
+            flags += ("--cores", "3", "--restless", str(node in RESTLESS).lower())
+            environment.update(LD_PRELOAD=self.scratch + "/shim.so", KNOBS=self.knobs[node].path,
+                               ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0")
+        if machine != node:
+            del environment["KNOBS"]
+        program = self.earlier_program if node in self.on_earlier_program else self.program
+        config = f"{self.scratch}/setup/machines/{ADDRESS[node]}/{node}.toml"
+        with open(f"{self.logs}/{machine}.log", "ab") as log:
+            return subprocess.Popen(
+                [*self._on(machine), program, "serve", node.split("-")[0], "--config", config,
+                 *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
+                start_new_session=True)
+
     def start(self, *nodes: str) -> None:
         for node in nodes:
-            role, environment = node.split("-")[0], dict(
-                os.environ, GOMAXPROCS="2", NEAP_DUMPABLE="true"
-            )
-            flags = ["--slots", "8"] if role == "worker" else []
-            if role == "host":
-                flags = [
-                    "--dir",
-                    *self.folders(node),
-                    "--cores",
-                    "3",
-                    "--restless",
-                    str(node in RESTLESS).lower(),
-                ]
-                environment.update(
-                    LD_PRELOAD=self.scratch + "/shim.so",
-                    KNOBS=self.knobs[node].path,
-                    ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0",
-                )
-            with self.lock, open(f"{self.logs}/{node}.log", "ab") as log:
+            flags = ["--slots", "8"] if node in WORKERS else []
+            flags += ["--dir", *self.folders(node)] if node in HOSTS else []
+            with self.lock:
                 self.kill(node)
-                self.processes[node] = subprocess.Popen(
-                    [
-                        *self._on(node),
-                        self.program,
-                        "serve",
-                        role,
-                        "--config",
-                        f"{self.scratch}/setup/machines/{ADDRESS[node]}/{node}.toml",
-                        *flags,
-                    ],
-                    stdin=subprocess.DEVNULL,
-                    stdout=log,
-                    stderr=log,
-                    env=environment,
-                    start_new_session=True,
-                )
+                self.processes[node] = self._serve(node, node, *flags)
                 self.meant_to_run.add(node)
                 with open(f"{self.scratch}/pids/{node}", "w") as file:
                     file.write(str(self.processes[node].pid))
+
+    @contextlib.contextmanager
+    def twin_of(self, host: str) -> Iterator[None]:
+        """Runs a copy of a frozen host's folders, under its name, on the spare machine."""
+        copies = [shutil.copytree(folder, f"{self.scratch}/twin/{number}")
+                  for number, folder in enumerate(self.folders(host))]
+        places = [f"--{flag}={ADDRESS[TWIN]}:{7400 + number}"
+                  for number, flag in enumerate(("client", "http", "peer"))]
+        with self._serve(host, TWIN, *places, "--dir", *copies) as twin:
+            try:
+                yield
+            finally:
+                twin.kill()
+        shutil.rmtree(self.scratch + "/twin")
 
     def signal(self, number: int, *nodes: str) -> None:
         with self.lock:
@@ -279,6 +282,7 @@ class Fleet:
 
     def supervise(self) -> None:
         """Notes any node that ends by itself, and starts it again, as systemd would."""
+        quiet_until = dict.fromkeys(NODES, 0.0)
         while True:
             time.sleep(0.5)
             with self.lock:
@@ -293,7 +297,9 @@ class Fleet:
                             last=last,
                             excused=code == 1 and time.time() < self.excused_until[node],
                         )
-                        self.pen.say(f"{node} ended by itself with {code}: {last}")
+                        if time.time() > quiet_until[node]:  # One that refuses to start repeats.
+                            self.pen.say(f"{node} ended by itself with {code}: {last}")
+                        quiet_until[node] = time.time() + 3
                         self.start(node)
 
     # Disks and links
@@ -359,19 +365,17 @@ class Fleet:
 
     # Asking
 
+    def command(self, *words: Any) -> list[str]:
+        program = self.earlier_program if self.on_earlier_program else self.program
+        return [program, *map(str, words), "--json", f"--cluster={self.scratch}/setup/cluster.json"]
+
     def neap(self, *words: Any, limit: float = 60) -> tuple[int | None, Any, str]:
         """Runs an operator's command, and kills it after `limit` seconds. Returns its exit code,
         its JSON and its complaint."""
         began = time.time()
         try:
             done = subprocess.run(
-                [
-                    self.program,
-                    *map(str, words),
-                    "--json",
-                    "--cluster",
-                    self.scratch + "/setup/cluster.json",
-                ],
+                self.command(*words),
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
                 text=True,
@@ -400,7 +404,7 @@ class Fleet:
 
     def http(self, node: str, path: str) -> str:
         with contextlib.suppress(OSError), socket.create_connection(
-            (ADDRESS[node], 7400 + (node in HOSTS)), 1
+            (ADDRESS[node], 7400 + (node not in WORKERS)), 1
         ) as link:
             link.sendall(f"GET {path} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n".encode())
             return link.makefile("rb").read().decode("latin-1")

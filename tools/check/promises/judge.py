@@ -404,6 +404,9 @@ class Judge:
                     f"{about}, though it was due by {self.at(max(due, excuse))}",
                 )
 
+        for window in events["steadfast"]:
+            self.steadfast(window, [pair for pair in sightings if pair[0]["node"] != window["but"]])
+
         seen = {marker["id"] for _, marker in sightings}
         latest = {
             source: {
@@ -439,6 +442,19 @@ class Judge:
                     ("B9 P1" if due > excuse else "B9 P2") + kind_of(marker), what
                 )
         self.verdicts.checked("P3", "claims", len(events["claim"]))
+
+    def steadfast(self, window: Event, sightings: list[tuple[Event, Event]]) -> None:
+        """Deadlines on the sound hosts, while one fault lasts. Its failover is an outage."""
+        for sighting, marker in sightings:
+            db, last = marker["db"], min(sighting["last"], window["t"])
+            due = max((marker["deleted"] or math.inf) + self.deadline_s(db),
+                      window["t0"] + 0.6 * self.intervals[db] + 5)
+            if last > due >= sighting["first"]:
+                self.verdicts.broken("B9 P1" + kind_of(marker), (
+                    f"while {window['what']}, {marker['what']} of {db} is in {sighting['path']} at "
+                    f"{self.at(last)}, though it was due by {self.at(due)}"))
+            elif window["t0"] < sighting["last"] and due < window["t"]:
+                self.verdicts.checked("P1", "sightings that ended in time while a fault lasted")
 
     def rewrites(self) -> None:
         names = {prefix: db for db, prefix in self.database_ids().items()}

@@ -208,6 +208,12 @@ def a_missed_deadline(events: Record) -> None:
     )
 
 
+@forgery("P1", "purging")
+def a_deadline_missed_while_a_fault_lasted(events: Record) -> None:
+    window = first(events["steadfast"])
+    linger(events, first(events["marker"], lambda marker: marker["db"] == "quiet"), window["t"])
+
+
 @forgery("B4", "rewrites")
 def a_file_that_was_never_rewritten(events: Record) -> None:
     events["run file"].append(

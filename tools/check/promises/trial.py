@@ -13,6 +13,9 @@ from typing import Any
 
 from . import cells, chores, drills, faults, record, steady, sweeper, tenants, wire
 from .fleet import RESTLESS, Fleet, shell, until
+from .lasting import Lasting
+from .mixups import Mixups
+from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
 
 DATABASES = list(tenants.TENANTS)
@@ -54,7 +57,8 @@ class Trial:
             memory=memory,
             sync_us=sync_us,
         )
-        self.fleet = Fleet(options.neap, scratch, logs, self.pen, memory, sync_us)
+        self.fleet = Fleet(options.neap, scratch, logs, self.pen, memory, sync_us,
+                           options.upgrade_from)
         self.stop_load, self.stop_sweeps, self.urgent = (multiprocessing.Event() for _ in range(3))
         self.levers, self.operator = faults.Levers(self.fleet, self.pen), chores.Operator(
             self.fleet, self.pen, self.urgent
@@ -101,8 +105,14 @@ class Trial:
         self.thread(steady.run, self.options.neap, self.fleet.scratch + "/steady", self.pen)
         try:
             time.sleep(4)
-            self.drills()
+            if self.options.upgrade_from:
+                self.roll_forward()
+            self.drills([drills.Drills], self.options.drills)
+            self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
+            finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
+            if finishing:
+                finishing.join()
             self.calm(load, sweeps)
             self.pen("finished")
         except Stuck as why:
@@ -259,9 +269,10 @@ class Trial:
             raise Stuck(states)
         self.pen("settled")
 
-    def drills(self) -> None:
+    def drills(self, kinds: Sequence[type[drills.Drills]], seconds: float) -> None:
         """As many as fit the time. Consecutive seeds begin at different ones."""
-        deck, end = drills.Drills(self).deck(), time.time() + self.options.drills
+        decks = itertools.zip_longest(*(kind(self).deck() for kind in kinds))
+        deck, end = [drill for some in decks for drill in some if drill], time.time() + seconds
         deck = [drill for drill in deck if drill.__name__ in self.options.only] or deck
         for number in itertools.count(self.seed * 5):
             self.settle(verify=False)
@@ -270,6 +281,20 @@ class Trial:
             self.pen.say(f"drill: {(drill := deck[number % len(deck)]).__name__}")
             drill(self.chance_for("drill", number))
             self.recover(drill.__name__, time.time())
+
+    def roll_forward(self) -> None:
+        """Restarts one node at a time on the new program. The cluster keeps its old format."""
+        for node in self.chance.sample(NODES, len(NODES)):
+            with self.levers.stopped(node):
+                self.fleet.on_earlier_program.remove(node)
+            self.recover(f"the upgrade of {node}", time.time())
+            self.settle(verify=False)
+
+    def finish_the_upgrade(self) -> None:
+        """At some moment of the storm when every node can be heard."""
+        time.sleep(self.chance_for("upgrade").uniform(0, self.options.storm / 2))
+        done = until(lambda: self.fleet.ask("upgrade", "--finish", limit=20), 180, 0.5)
+        self.pen.probe("W25", done, f"`upgrade --finish` says {done}")
 
     def storm(self) -> None:
         """Each round has an operator at work, damage to one host's data, and several faults that
@@ -395,10 +420,7 @@ class Trial:
             f"wrong cold rows in {db} at the end: {wrong}",
         )
         with wire.Link(self.chance.choice(HOSTS), db) as link:
-            keys, cursor = [], ""
-            while cursor != "0":
-                cursor, page = link.call("SCAN", cursor or 0, "COUNT", 300)
-                keys += page
+            keys = link.scan(300)
             self.pen.probe(
                 "W18",
                 keys == sorted(set(keys)) == link.call("KEYS", "*")

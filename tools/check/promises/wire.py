@@ -19,7 +19,8 @@ HOSTS = [f"host-{i}" for i in range(5)]
 WORKERS = [f"worker-{i}" for i in range(2)]
 ETCD = [f"etcd-{i}" for i in range(3)]
 NODES = HOSTS + WORKERS + ETCD
-ADDRESS = {node: SUBNET + str(i + 1) for i, node in enumerate(NODES)}
+TWIN = "twin"  # A spare machine, for a copy of a host.
+ADDRESS = {node: SUBNET + str(i + 1) for i, node in enumerate([*NODES, TWIN])}
 CLIENT_PORT = 7400
 LONGEST_VALUE = 6 << 20
 # Errors that answer a command on its merits. Any other is a refusal, after which the command must
@@ -166,6 +167,14 @@ class Link:
     def pipeline(self, commands: Sequence[Command]) -> list[Any]:
         self.send(*commands)
         return [self.read() for _ in commands]
+
+    def scan(self, count: int) -> list[str]:
+        """The keys of a whole SCAN, or as far as it gets."""
+        keys, cursor = [], ""
+        while cursor != "0" and not error(page := self.call("SCAN", cursor or 0, "COUNT", count)):
+            cursor = page[0]
+            keys += page[1]
+        return keys
 
     def close(self) -> None:
         self.replies.close()

@@ -1,0 +1,159 @@
+"""Drills in which a host's folder is mounted late, replaced, forgotten or copied."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator, Sequence
+
+from .drills import Drills
+from .fleet import DISK_SIZE, TWO_DISKS, shell, until
+from .wire import HOSTS, TWIN
+from .witness import Witness
+
+
+class Mixups(Drills):
+    @contextlib.contextmanager
+    def _may_exit(self, hosts: Sequence[str]) -> Iterator[None]:
+        """It is as right for a host to refuse such a folder, and exit."""
+        self.fleet.excused_until |= dict.fromkeys(hosts, float("inf"))
+        yield
+        self.fleet.excused_until |= dict.fromkeys(hosts, time.time() + 5)
+
+    @contextlib.contextmanager
+    def _bare(self, disks: Sequence[str]) -> Iterator[list[str]]:
+        """Hides the disks under empty ones, as if they were not mounted. Yields paths to them."""
+        handles = [os.open(disk, os.O_RDONLY) for disk in disks]
+        for disk in disks:
+            shell("mount", "-t", "tmpfs", "-o", "size=" + DISK_SIZE, "bare", disk)
+        yield [f"/proc/self/fd/{handle}/neap" for handle in handles]
+        for disk, handle in zip(disks, handles):
+            shell("umount", "--lazy", disk)
+            os.close(handle)
+
+    def _refilled(self, host: str, witness: Witness) -> bool:
+        """False if it has refused its folder."""
+        if not until(lambda: self.fleet.ready(host), 8):
+            return False
+        self.trial.settle(verify=False)
+        return witness.neap("move", "--to", host, "--timeout", "10s")[0] == 0
+
+    def _restart_on_old_disks(self, hosts: Sequence[str]) -> None:
+        self.fleet.start(*hosts)
+        for host in hosts:
+            self.levers.note_its_start(host)
+
+    def mount_every_disk_late(self, chance: random.Random) -> None:
+        """After a power loss all hosts start on bare mount points. The disks appear under them."""
+        witness = Witness(self.trial.operator)
+        witness.fill("unflushed")
+        disks = [disk for host in HOSTS for disk in self.fleet.disks[host]]
+        with self._may_exit(HOSTS), self.levers.fault("disks mounted late", HOSTS, using="disk"):
+            with contextlib.ExitStack() as late:
+                with self.levers.killed(HOSTS, "power loss of all", chance):
+                    for host in HOSTS:
+                        self.pen("rolling back", host=host)
+                    late.enter_context(self._bare(disks))
+                time.sleep(chance.choice((0.3, 2, 5)))
+            time.sleep(chance.choice((0.5, 3, 5)))
+            self._restart_on_old_disks(HOSTS)
+        witness.testify("B1", "every disk was mounted late")
+        self.trial.operator.drop(chance, witness.name)
+
+    def mount_one_hosts_disks_late(self, chance: random.Random) -> None:
+        """It is refilled on the bare mount point. Its disks then appear under it."""
+        witness = Witness(self.trial.operator)
+        host = chance.choice(witness.shown()["in_sync"])
+        disks = self.fleet.disks[host]
+        with self._may_exit([host]), self.levers.fault("disks mounted late", [host], using="disk"):
+            with contextlib.ExitStack() as late:
+                with self.levers.killed([host]):
+                    hidden = late.enter_context(self._bare(disks))
+                self._refilled(host, witness)
+                witness.fill("later")
+                witness.delete_the_secret()
+                witness.purge_must_name(host, hidden, f"{host} has started without its disks")
+                self.pen("rolling back", host=host)
+            time.sleep(chance.choice((0.2, 3)))
+            witness.purge_must_name(host, self.fleet.folders(host), f"{host}'s disks are back")
+            self._restart_on_old_disks([host])
+        witness.testify("W22", f"{host}'s disks were mounted late")
+        self.trial.operator.drop(chance, witness.name)
+
+    def bring_back_two_forgotten_folders(self, chance: random.Random) -> None:
+        """Two hosts are refilled in turn without their disks. Both then start on those disks,
+        while the others are paused."""
+        witness = Witness(self.trial.operator)
+        pair = chance.sample(witness.shown()["in_sync"], 2)
+        others = [host for host in HOSTS if host not in pair]
+        with self._may_exit(pair), self.levers.fault("folders forgotten", pair, using="disk"):
+            with contextlib.ExitStack() as late:
+                for host in pair:
+                    with self.levers.killed([host]):
+                        late.enter_context(self._bare(self.fleet.disks[host]))
+                    if not self._refilled(host, witness):
+                        break
+                witness.fill("later")
+                witness.delete_the_secret()
+                self.fleet.kill(*pair)
+                for host in pair:
+                    self.pen("rolling back", host=host)
+            with self.levers.paused(others):
+                self._restart_on_old_disks(pair)
+                wrong = witness.read(6, pair)
+                self.pen.probe("B3", not wrong, f"{pair} are back on forgotten folders, and give "
+                               f"{len(wrong or {})} wrong answers")
+        witness.testify("B1", f"{pair} came back on forgotten folders")
+        self.trial.operator.drop(chance, witness.name)
+
+    def put_copies_in_the_folders_places(self, chance: random.Random) -> None:
+        """On each of a database's hosts in turn, while it runs. Then all lose power."""
+        witness, way = Witness(self.trial.operator), chance.choice(("renamed", "copied"))
+        for host in witness.shown()["in_sync"]:
+            with self._may_exit([host]), self.levers.fault(f"a copy {way} into place", [host]):
+                self.fleet.freeze(host)
+                for folder in self.fleet.folders(host):
+                    shutil.copytree(folder, folder + ".copy")
+                    if way == "renamed":
+                        shutil.rmtree(folder)
+                        os.rename(folder + ".copy", folder)
+                    else:
+                        shell("cp", "-a", "--remove-destination", folder + ".copy/.", folder)
+                        shutil.rmtree(folder + ".copy")
+                self.fleet.signal(signal.SIGCONT, host)
+                time.sleep(3)
+                if host in TWO_DISKS:  # It may be doing without them: see docs/disks.md.
+                    self.fleet.start(host)
+            self.trial.settle(verify=True)
+        witness.fill("later")
+        with self.levers.killed(HOSTS, "power loss of all", chance):
+            pass
+        witness.testify("B1", f"copies were {way} into the folders' places")
+        self.trial.operator.drop(chance, witness.name)
+
+    def start_a_copy_of_a_frozen_host(self, chance: random.Random) -> None:
+        """The copy takes over on another machine. The original thaws, and clients still reach it.
+        What the copy stored is lost with it, so the host is left with an old disk."""
+        witness = Witness(self.trial.operator)
+        host = witness.shown()["primary"]
+        others = [one for one in HOSTS if one != host]
+        with self._may_exit([host]), self.levers.fault("a copy of a host started", [host]):
+            self.fleet.freeze(host)
+            self.pen("rolling back", host=host)
+            with self.fleet.twin_of(host):
+                until(lambda: self.fleet.ready(TWIN), 10)
+                witness.fill("first", hosts=others + [TWIN])
+                cut = [(one, host) for one in self.fleet.processes if one != host]
+                with self.fleet.cut(cut * chance.randrange(2), 100):
+                    self.fleet.signal(signal.SIGCONT, host)
+                    wrong = witness.read(3, [host])
+                    self.pen.probe("W23", not wrong, f"{host} gives {len(wrong or {})} stale "
+                                   "answers after a copy of it has taken over")
+                    if wrong is not None:
+                        witness.fill("through the original", 10, [host])
+                self.fleet.kill(host)
+            self._restart_on_old_disks([host])
+        witness.testify("W23", f"a copy of {host} had taken over")
+        self.trial.operator.drop(chance, witness.name)
