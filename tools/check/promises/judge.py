@@ -304,7 +304,7 @@ class Judge:
             prefixes[databases.get(sighting["id"])].update(
                 re.findall("/files/([0-9a-f]{16})", sighting["path"])
             )
-        return {db: counts.most_common(1)[0][0] for db, counts in prefixes.items() if counts}
+        return {db: seen.most_common(1)[0][0] for db, seen in prefixes.items() if db and seen}
 
     def purging(self) -> None:
         events = self.events
@@ -458,6 +458,8 @@ class Judge:
 
     def rewrites(self) -> None:
         names = {prefix: db for db, prefix in self.database_ids().items()}
+        for witness in self.events["witness"]:
+            names[witness["id"]], self.intervals[witness["db"]] = witness["db"], witness["interval"]
         for file in self.events["run file"]:
             db = names.get(os.path.basename(file["path"])[:16], "a copy")
             self.verdicts.checked("B4 W6", "run files watched")

@@ -28,6 +28,7 @@ class Witness:
         self.write([["SET", "secret", self.secret]])
         self.fill("first", rows)
         self.neap("purge", "--wait")
+        self.pen("witness", db=self.name, id=self.shown()["id"], interval=7 * 86400)
 
     def neap(self, command: str, *flags: str) -> tuple[int | None, Any, str]:
         return self.fleet.neap("db", command, self.name, *flags)
