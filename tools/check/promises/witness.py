@@ -28,7 +28,9 @@ class Witness:
         self.write([["SET", "secret", self.secret]])
         self.fill("first", rows)
         self.neap("purge", "--wait")
-        self.pen("witness", db=self.name, id=self.shown()["id"], interval=7 * 86400)
+        folders = [folder + "/files" for host in HOSTS for folder in self.fleet.folders(host)]
+        for path in self.files_with(self.secret, *folders)[:1]:  # Its name begins with the id.
+            self.pen("witness", db=self.name, id=os.path.basename(path)[:16], interval=7 * 86400)
 
     def neap(self, command: str, *flags: str) -> tuple[int | None, Any, str]:
         return self.fleet.neap("db", command, self.name, *flags)
