@@ -227,7 +227,8 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
     co_return Fail(ErrorKind::kNotFound,
                    "that folder is not a whole backup: its file index is missing");
   if (index->format > cluster.runtime().format()) {
-    NEAP_CO_TRY(RequireNewestFormat(cluster, "restoring a backup from an upgraded cluster"));
+    NEAP_CO_TRY(
+        RequireFormat(cluster, index->format, "restoring a backup from an upgraded cluster"));
   }
   Database draft{.name = std::move(name),
                  .settings = index->settings,
