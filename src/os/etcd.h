@@ -35,7 +35,11 @@ class Etcd final : public io::Consensus {
   // These name a member by its peer address, and are safe to repeat.
   Task<Result<>> RemoveMember(Address peer);
   // Lets it join with an empty folder, under a new id. Returns all that are members then.
-  Task<Result<std::vector<Address>>> AdmitMember(Address peer);
+  struct Peer {
+    Address address;
+    bool started = false;
+  };
+  Task<Result<std::vector<Peer>>> AdmitMember(Address peer);
 
  private:
   using Json = EtcdGateway::Json;

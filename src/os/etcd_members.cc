@@ -10,6 +10,9 @@ constexpr std::string_view kScheme = "https://";
 
 Json UrlsOf(const Address& peer) { return Json::array({std::string(kScheme) + peer}); }
 
+// One that was added has none until it serves.
+bool Started(const Json& member) { return member.contains("clientURLs"); }
+
 Task<Result<Json>> ListMembers(EtcdGateway& gateway) {
   NEAP_CO_LET(const Json list, co_await gateway.Read("/v3/cluster/member/list", Json::object()));
   co_return Field(list, "members");
@@ -52,21 +55,21 @@ Task<Result<>> Etcd::RemoveMember(Address peer) {
   co_return {};
 }
 
-Task<Result<std::vector<Address>>> Etcd::AdmitMember(Address peer) {
+Task<Result<std::vector<Etcd::Peer>>> Etcd::AdmitMember(Address peer) {
   NEAP_CO_LET(Json members, co_await ListMembers(gateway_));
   const auto own = std::ranges::find_if(
       members, [&](const Json& member) { return Field(member, "peerURLs") == UrlsOf(peer); });
-  // One without them was added, and has yet to start.
-  if (own == members.end() || own->contains("clientURLs")) {
+  if (own == members.end() || Started(*own)) {
     if (own != members.end()) NEAP_CO_TRY(co_await Remove(gateway_, *own));
     NEAP_CO_LET(const Json added,
                 co_await gateway_.Write("/v3/cluster/member/add", {{"peerURLs", UrlsOf(peer)}}));
     members = Field(added, "members");
   }
-  std::vector<Address> peers;
+  std::vector<Peer> peers;
   for (const Json& member : members) {
     for (const Json& url : Field(member, "peerURLs")) {
-      if (url.is_string()) peers.push_back(url.get<std::string>().substr(kScheme.size()));
+      if (!url.is_string()) continue;
+      peers.push_back({url.get<std::string>().substr(kScheme.size()), Started(member)});
     }
   }
   co_return peers;

@@ -101,6 +101,70 @@ def test_two_of_five_members_come_back_empty(start_cluster):
     cluster.run("db", "set", "acme", "--interval", "1h")
 
 
+# Stands before etcd. Members that come within 5 s of each other go on at the same moment.
+TOGETHER = """#!/bin/bash
+if [ "$1" != --version ]; then
+  touch "$0.$$"
+  until begun=("$0".*); [ ${#begun[@]} -ge 2 ] || [ $SECONDS -ge 5 ]; do sleep 0.005; done
+  ls "$0".* | wc -l >>"$(dirname "$0")/arrivals"
+fi
+exec %s "$@"
+"""
+
+
+def test_empty_members_that_are_admitted_together_start_one_at_a_time(
+        start_cluster, tmp_path, monkeypatch):
+    # Without this check etcd always admits both at once, which is otherwise a matter of luck.
+    monkeypatch.setenv("ETCD_STRICT_RECONFIG_CHECK", "false")
+    cluster = start_cluster("--etcd-members", 5, "--workers", 0)
+    (tmp_path / "etcd").write_text(TOGETHER % shutil.which("etcd"))
+    (tmp_path / "etcd").chmod(0o700)
+    empty = ["etcd-0", "etcd-1"]
+    cluster.kill(*empty)
+    for member in empty:
+        shutil.rmtree(cluster.node(member)["dir"])
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    with contextlib.ExitStack() as running:
+        members = {}
+
+        def joined():
+            for name in empty:
+                if name not in members or members[name].poll() is not None:  # As systemd would.
+                    members[name] = running.enter_context(subprocess.Popen(
+                        [NEAP, "serve", "etcd", "--config", cluster.dir / f"config/{name}.toml"]))
+                    running.callback(members[name].kill)
+            return members_up(cluster) == 5
+
+        wait_until(joined)
+    assert (tmp_path / "arrivals").read_text().split()[0] == "1"
+
+
+def test_most_members_are_given_other_machines(tmp_path, port):
+    init(tmp_path, port)
+    cluster = Cluster(tmp_path)
+    replace = ["etcd", "replace", "--dir", tmp_path, "--port", port, "--majority-lost"]
+
+    def start_all(running):
+        for config in tmp_path.glob("machines/*/*.toml"):
+            running.enter_context(serving(config))
+
+    with contextlib.ExitStack() as running:
+        start_all(running)
+        wait_until(lambda: all_ready(cluster))
+        cluster.create("acme").set("kept", "yes")
+        assert "has a majority" in refusal(*replace, "etcd-1", "--to", "127.0.0.4")
+    neap(*replace, "etcd-1", "--to", "127.0.0.4")
+    neap(*replace, "etcd-2", "--to", "127.0.0.5")
+    shutil.rmtree(tmp_path / "machines" / MACHINES[0] / "data/etcd-0")
+    with contextlib.ExitStack() as running:
+        start_all(running)
+        wait_until(lambda: all_ready(cluster))
+        assert members_up(cluster) == 3
+        cluster.run("catalog", "rebuild")
+        wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "healthy")
+        assert cluster.redis("acme").get("kept") == b"yes"
+
+
 def test_a_member_is_given_another_machine(tmp_path, port):
     init(tmp_path, port)
     cluster = Cluster(tmp_path)

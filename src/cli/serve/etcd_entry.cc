@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kAskLimit = 1500ms;
 constexpr Duration kAskPause = 100ms;
 constexpr Duration kSettlingTime = 1s;
+// A member that has not served this long after it stopped waiting has died.
+constexpr Duration kStartLimit = 20s;
 constexpr Duration kQuietWait = 5s;
 constexpr Duration kReminderPause = 30s;
 // For its last answers to leave.
@@ -74,11 +76,28 @@ class Waiting {
     co_await io::Sleep(runtime_, kSettlingTime);
     NEAP_CO_LET(const auto peers, co_await environment_.etcd().AdmitMember(config_.peer));
     Entry entry;
-    for (const Address& peer : peers) {
+    for (const auto& [peer, started] : peers) {
       const auto known = std::ranges::find(addresses_, peer, [](auto& one) { return one.second; });
-      entry.members.push_back((known == addresses_.end() ? peer : known->first) + "=" + peer);
+      const NodeName member = known == addresses_.end() ? peer : known->first;
+      if (!started && peer != config_.peer && co_await GoesFirst(peer)) {
+        co_return Fail(ErrorKind::kUnavailable, "{} is joining first", member);
+      }
+      entry.members.push_back(member + "=" + peer);
     }
     co_return entry;
+  }
+
+  // A new member opens its peer port, and asks every other for its version before it answers
+  // there. etcd 3.4 puts no limit on that, so two that start together wait for each other for ever.
+  // Of those that still wait, the lowest address goes first. One that doesn't may be starting.
+  Task<bool> GoesFirst(Address peer) {
+    const bool waits = (co_await dialer_.Call(peer, own_, kAskLimit)).has_value();
+    if (waits) {
+      silent_since_.erase(peer);
+      co_return peer < config_.peer;
+    }
+    const Uptime since = silent_since_.try_emplace(peer, runtime_.Now()).first->second;
+    co_return runtime_.Now() - since < kStartLimit;
   }
 
   Task<Result<Entry>> BeginAfresh() {
@@ -122,6 +141,7 @@ class Waiting {
   const Empty own_;
   std::map<NodeName, Address> addresses_;
   std::map<NodeName, std::string> shares_;
+  std::map<Address, Uptime> silent_since_;
   std::string obstacle_;
   rpc::Handlers handlers_;
   rpc::Dialer dialer_{runtime_, environment_.network()};

@@ -23,14 +23,27 @@ struct ReplaceOptions {
   NodeName member;
   std::string machine;
   int port = kFirstPort;
+  bool majority_lost = false;
 };
 
 Task<Result<>> Dismiss(os::Environment& environment, Address peer) {
   io::Runtime& runtime = environment.runtime();
   for (const Uptime end = runtime.Now() + kPatience;; co_await io::Sleep(runtime, kRetryPause)) {
     Result<> removed = co_await environment.etcd().RemoveMember(peer);
-    if (removed || runtime.Now() >= end) co_return removed;
+    if (removed) co_return {};
+    if (runtime.Now() >= end) {
+      co_return Fail(removed.error().kind,
+                     "etcd did not let the member go: {}. If most of its members are gone for "
+                     "good, add --majority-lost",
+                     removed.error().message);
+    }
   }
+}
+
+// An etcd that works would go on counting the old member, and never let the new one in.
+Task<Result<>> CheckLost(os::Environment& environment) {
+  if (!co_await environment.consensus().Get("/")) co_return {};
+  co_return Fail(ErrorKind::kInvalid, "etcd has a majority, so leave out --majority-lost");
 }
 
 Result<> Replace(const ReplaceOptions& options) {
@@ -50,7 +63,8 @@ Result<> Replace(const ReplaceOptions& options) {
     NEAP_TRY(MoveNode(cluster, *member, options.machine, options.port));
     NEAP_LET(const ClusterFile before, ReadClusterFile(site.cluster_file()));
     NEAP_LET(const auto environment, os::Environment::Open(before.access));
-    NEAP_TRY(environment->runtime().Run(Dismiss(*environment, old_peer)));
+    NEAP_TRY(environment->runtime().Run(options.majority_lost ? CheckLost(*environment)
+                                                              : Dismiss(*environment, old_peer)));
 
     // Until the site's own cluster file is written, a repeat does all of this again.
     NodeConfig moved = ConfigFor(cluster, *member, "");
@@ -63,6 +77,15 @@ Result<> Replace(const ReplaceOptions& options) {
     }
     NEAP_TRY(site.Write(cluster));
     fs::remove(old_file);
+  }
+  if (options.majority_lost) {
+    fmt::print(
+        "{} now belongs on {}. Once each member that is gone has a machine:\n"
+        "1. Stop the members that are left, and empty their data folders.\n"
+        "2. Copy each machine's folder to /etc/neap there, and start every member.\n"
+        "3. Restart the other nodes, and run `neap catalog rebuild`.\n",
+        options.member, options.machine);
+    return {};
   }
   fmt::print(
       "{0} now belongs on {1}.\n"
@@ -86,6 +109,8 @@ void AddEtcdCommands(CLI::App& neap) {
   AddPath(command, "--dir", options.dir, "The folder that `neap init` made")->required();
   AddCount(command, "--port", options.port, 1, UINT16_MAX,
            "The first port on that machine (default: 7400)");
+  command.add_flag("--majority-lost", options.majority_lost,
+                   "Most members are gone for good, so etcd will begin afresh");
 }
 
 }  // namespace neap::cli
