@@ -253,6 +253,7 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
 void FileFolder::MarkSound(StoredFile& file, std::uint64_t size_bytes) {
   file.size_bytes_ = size_bytes;
   file.state_ = StoredFile::State::kSound;
+  file.ruined_ = false;
   repaired_.NotifyAll();
 }
 

@@ -164,6 +164,7 @@ Task<Result<>> FileStore::Check(FileRef file, FileInfo info, ErrandRef errand) {
     verified_bytes_ += chunk.size();
   }
   if (FileInfo{info.id, file->size_bytes(), checksum.value()} == info) co_return {};
+  file->set_ruined();
   co_return Fail(ErrorKind::kDamaged, "{} does not match its checksum",
                  folder_.PathOf(file->db(), info.id));
 }

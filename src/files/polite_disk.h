@@ -40,6 +40,7 @@ class PoliteDisk final : public io::Disk {
     return disk_.List(std::move(path));
   }
   Task<Result<io::DiskSpace>> Space() override { return disk_.Space(); }
+  [[nodiscard]] Oldest OldestCalls() const override { return disk_.OldestCalls(); }
 
  private:
   class File;

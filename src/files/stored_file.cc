@@ -40,6 +40,7 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
   if (bytes && bytes->size() == size) co_return bytes;
 
   Rare<"files: unreadable">();
+  if (bytes || !descriptor) set_ruined();
   folder_->ReportDamage(db_, id_);
   co_return Fail(ErrorKind::kDamaged, "cannot read {}: {}", folder_->PathOf(db_, id_),
                  bytes ? "it is too short" : bytes.error().message);

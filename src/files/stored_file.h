@@ -44,6 +44,9 @@ class StoredFile : public internal::Linked {
   // No manifest names it any more. Once nothing refers to it, it must be freed `within` that time.
   void Retire(Duration within);
   [[nodiscard]] bool retired() const { return retired_; }
+  // Its bytes are known to be wrong or gone. A damaged file may only have failed to be read.
+  [[nodiscard]] bool ruined() const { return state_ == State::kDamaged && ruined_; }
+  void set_ruined() { ruined_ = true; }
   // Of the errand that wrote it, as they were by the end. Other replicas fetch it on like terms.
   [[nodiscard]] const Terms& terms() const { return terms_; }
 
@@ -72,6 +75,7 @@ class StoredFile : public internal::Linked {
   State state_ = State::kAbsent;
   bool read_lately_ = false;
   bool retired_ = false;
+  bool ruined_ = false;
 };
 
 using FileRef = std::shared_ptr<StoredFile>;

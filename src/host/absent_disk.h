@@ -25,6 +25,7 @@ class AbsentDisk final : public io::Disk {
     return Refuse<std::vector<io::FolderEntry>>();
   }
   Task<Result<io::DiskSpace>> Space() override { return Refuse<io::DiskSpace>(); }
+  [[nodiscard]] Oldest OldestCalls() const override { return {}; }
 
  private:
   template <class T>

@@ -18,6 +18,9 @@ constexpr Duration kHopelessFailure = 20s;
 // To count as sound again it must work for as long as it failed, up to this.
 constexpr Duration kLongestProof = 10s;
 
+// One that was given up costs a restart of the whole host to take back.
+constexpr int kProbesToReturn = 5;
+
 constexpr const char* kFilesFolder = "files";
 // A whole page, which can then bypass the page cache, so that reading it back reaches the device.
 constexpr std::size_t kProbeBytes = 4 * kKiB;
@@ -29,6 +32,14 @@ Task<> Checkup::Run() {
     co_await io::Sleep(context_.runtime, kPause);
     if (context_.failure) co_return;
     Judge(co_await Examine());
+  }
+}
+
+Task<> Checkup::AwaitMended() {
+  for (int passed = 0; passed < kProbesToReturn;) {
+    co_await io::Sleep(context_.runtime, kPause);
+    const bool works = (co_await folder_.Check()).value_or(false) && co_await Probe();
+    passed = works ? passed + 1 : 0;
   }
 }
 

@@ -23,6 +23,8 @@ class Checkup {
 
   // Once the replicas are open. It returns if the folder is given up.
   Task<> Run();
+  // For a folder that was given up: returns once it is back, and has worked for a while.
+  Task<> AwaitMended();
 
   // The latest error, while the disk counts as failing. Otherwise empty.
   [[nodiscard]] std::string trouble() const { return context_.condition.failing ? error_ : ""; }

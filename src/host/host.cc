@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/rare.h"
 #include "base/version.h"
 #include "host/descriptors.h"
 #include "host/figures.h"
@@ -20,6 +21,10 @@ constexpr std::size_t kReplicasPerPrimary = 3;
 constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
 
 constexpr Duration kHandOverStall = 2s;
+// A handover takes about so many commits, one after the other.
+constexpr int kCommitsPerHandOver = 10;
+// By then every host that forwards to this one has heard that it is leaving.
+constexpr Duration kLeastNotice = (replication::kTicksPerPing + 1) * replication::kTick;
 constexpr Duration kLongestScrubPause = 10s;
 
 // Each folder has an equal part of the memory and the descriptors.
@@ -37,6 +42,13 @@ files::FileStore::Options FileOptions(const Options& options, std::size_t folder
 engine::MemoryBudget::Limits MemoryLimits(const Options& options, std::size_t folders) {
   const std::size_t bytes = MemoryForEach(options, folders);
   return {bytes, std::min(bytes / 4, kLargestFlushBytes)};
+}
+
+// To end a wait on one folder that would hold up work on the others.
+template <class T>
+Task<T> OnceStalled(const replication::Context& folder) {
+  while (!folder.stalled()) co_await io::Sleep(folder.runtime, replication::kSilence);
+  co_return T{};
 }
 
 // For records of numbers, and of such records.
@@ -133,7 +145,17 @@ Task<Result<>> Host::Serve() {
   wardens_.Start();
   scope_.Spawn(Scrub());
   gait_.Start(handlers_);
-  co_return Failure(co_await WhenEither(replicas_.Run(handlers_), volumes_.Keep(replicas_)));
+  co_return Failure(co_await WhenEither(
+      WhenEither(replicas_.Run(handlers_), volumes_.Keep(replicas_)), StopForMendedFolder()));
+}
+
+Task<Error> Host::StopForMendedFolder() {
+  const std::string path = co_await wardens_.AwaitMended();
+  Rare<"host: it stopped to take back a folder">();
+  co_await HandOver();
+  co_return Error{
+      ErrorKind::kSystem,
+      fmt::format("the data folder {} works again. Start this host to take it back", path)};
 }
 
 // Any will say that it has no file of a database that is not here.
@@ -218,14 +240,16 @@ Task<> Host::Scrub() {
     }
     last = next->first;
     rested_since = runtime_.Now();
-    if (!next->second->context().stalled()) {
-      const Verified verified = co_await VerifyFiles(next->second, Awaited::kSkip, share);
+    if (const replication::Context& folder = next->second->context(); !folder.stalled()) {
+      const Verified verified = co_await WhenEither(
+          VerifyFiles(next->second, Awaited::kSkip, share), OnceStalled<Verified>(folder));
       for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
     }
     if (all.upper_bound(last) != all.end()) continue;
     // Once in each pass. It reports and mends what it finds.
     for (replication::Context& folder : replicas_.contexts()) {
-      if (!folder.stalled()) (void)co_await folder.log.VerifySegments();
+      if (folder.stalled()) continue;
+      (void)co_await WhenEither(folder.log.VerifySegments(), OnceStalled<Result<>>(folder));
     }
   }
 }
@@ -258,9 +282,15 @@ std::size_t Host::CountDuties() const {
 
 Task<> Host::HandOver() {
   replicas_.SetCondition(&replication::Condition::leaving, true);
+  Duration patience = kHandOverStall;
+  for (const replication::Context& folder : replicas_.contexts()) {
+    const Duration commit = std::min<Duration>(folder.log.sync_times().recent, 1s);
+    patience = std::max(patience, kHandOverStall + (kCommitsPerHandOver * commit));
+  }
   std::size_t duties = CountDuties();
-  for (Uptime progressed = runtime_.Now();
-       duties > 0 && runtime_.Now() - progressed < kHandOverStall;) {
+  const Uptime began = runtime_.Now();
+  for (Uptime progressed = began; (duties > 0 && runtime_.Now() - progressed < patience) ||
+                                  runtime_.Now() - began < kLeastNotice;) {
     co_await io::Sleep(runtime_, replication::kTick);
     if (const std::size_t left = CountDuties(); left < std::exchange(duties, left)) {
       progressed = runtime_.Now();

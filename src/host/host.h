@@ -68,6 +68,7 @@ class Host {
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
   Task<> FollowDirectory();
+  Task<Error> StopForMendedFolder();
   Task<> Scrub();
   [[nodiscard]] std::size_t CountDuties() const;
 

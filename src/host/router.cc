@@ -5,6 +5,7 @@
 #include "base/rare.h"
 #include "host/forwarding.h"
 #include "redis/limits.h"
+#include "redis/pending_batch.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -25,6 +26,15 @@ struct ClaimedReply {
   std::string text;
   tenancy::Claim claim;
 };
+
+redis::Batch EmptyRead(redis::Login login) {
+  redis::PendingBatch steps;
+  steps.Add(redis::Access::kRead, 0, std::array<std::string_view, 2>{redis::kReplyStep, "+OK\r\n"});
+  redis::Batch batch = steps.Seal({.room_bytes = redis::kGuaranteedBytes});
+  batch.operations = 0;
+  batch.login = login;
+  return batch;
+}
 
 Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
   co_return co_await window.AwaitOpen(kForwardedBytes);
@@ -285,6 +295,13 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   // Over a link, so that a frozen primary is given up as soon as its backups give it up.
   const std::shared_ptr<replication::Link> link = context_.links.To(host);
   const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
+  // A write that met its exit would have an unknown outcome. A read can be sent again, and if that
+  // finds it still leading, it has yet to hand over, and so will be there for the write.
+  if (batch.writes && link->channel() != nullptr && link->condition(0).leaving) {
+    std::string nothing;
+    Attempt asked = co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try);
+    if (!asked || *asked) co_return asked;
+  }
   if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
 
   io::Runtime& runtime = context_.runtime;

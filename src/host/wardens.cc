@@ -8,7 +8,7 @@
 namespace neap::host {
 namespace {
 
-// A log that is stuck for so long is taken to stay so.
+// A disk that is stuck for so long is taken to stay so.
 constexpr Duration kHopelessStall = 20s;
 
 Task<Result<>> MakeRoom(RoomKeeper& room) {
@@ -51,8 +51,14 @@ void Wardens::Start() {
   for (Warden& warden : wardens_) {
     if (warden.context.failure) continue;
     warden.room.Start();
-    scope_.Spawn(warden.checkup.Run());
+    scope_.Spawn(Watch(warden));
   }
+}
+
+Task<> Wardens::Watch(Warden& warden) {
+  co_await warden.checkup.Run();
+  co_await warden.checkup.AwaitMended();
+  mended_.Set(warden.context.path);
 }
 
 bool Wardens::NearlyFull() const {
@@ -84,7 +90,7 @@ control::Usage Wardens::Usage() const {
 Result<> Wardens::CheckWorthKeeping(const Warden& warden) const {
   const replication::Context& context = warden.context;
   if (context.failure) return Fail(ErrorKind::kSystem, "{}", context.failure->message);
-  if (wardens_.size() > 1 && context.log.stalled_for() >= kHopelessStall) {
+  if (context.stalled_for() >= kHopelessStall) {
     return Fail(ErrorKind::kSystem, "its disk is stalled");
   }
   NEAP_TRY(warden.checkup.CheckWorthKeeping());
@@ -134,7 +140,7 @@ void Wardens::Describe(HostReport& report) const {
     }
     report.condition.failing |= context.condition.failing;
     report.condition.slow |= context.condition.slow;
-    report.log_stalled_for = std::max(report.log_stalled_for, context.log.stalled_for());
+    report.log_stalled_for = std::max(report.log_stalled_for, context.stalled_for());
     report.log_memory_bytes += context.memory_bytes;
     const log::SyncTimes& syncs = context.log.sync_times();
     report.syncs.recent = std::max(report.syncs.recent, syncs.recent);

@@ -23,6 +23,9 @@ class Wardens {
   Task<> MakeRoomToStart();
   // Once they are open.
   void Start();
+  // Returns the path of a folder that failed while in use, once it works again. Only a new start
+  // can tell what its log has. One that failed at this start would most likely do so again.
+  Task<std::string> AwaitMended() { return mended_.Get(); }
 
   // Whether the host should be given no more replicas.
   [[nodiscard]] bool NearlyFull() const;
@@ -45,6 +48,7 @@ class Wardens {
     Checkup checkup;
   };
 
+  Task<> Watch(Warden& warden);
   [[nodiscard]] Result<> CheckWorthKeeping(const Warden& warden) const;
   [[nodiscard]] FolderReport Describe(const Warden& warden) const;
 
@@ -52,6 +56,7 @@ class Wardens {
   replication::Replicas& replicas_;
   const Gait& gait_;
   std::deque<Warden> wardens_;
+  Promise<std::string> mended_;
   Scope scope_;
 };
 

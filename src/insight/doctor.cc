@@ -112,7 +112,8 @@ void CheckSyncs(const Survey& survey, Findings& findings) {
     if (!report) continue;
     if (const Duration stall = report->log_stalled_for; stall > replication::kLogStall) {
       slow.Add(node.name, ToSeconds(stall), Severity::kProblem,
-               fmt::format("{} has waited {} for an fsync.", node.name, FormatDuration(stall)));
+               fmt::format("{} has waited {} for an fsync or a read.", node.name,
+                           FormatDuration(stall)));
     } else if (const Duration recent = report->syncs.recent; recent > kSlowSync) {
       slow.Add(node.name, ToSeconds(recent), Severity::kWarning,
                fmt::format("Recent fsyncs on {} took {} each.", node.name, FormatDuration(recent)));

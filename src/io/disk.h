@@ -15,6 +15,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace neap::io {
 
@@ -87,6 +88,13 @@ class Disk {
   virtual Task<Result<std::vector<FolderEntry>>> List(std::string path) = 0;
 
   virtual Task<Result<DiskSpace>> Space() = 0;
+
+  // The age of the oldest call that has yet to return, even if its caller has given up.
+  struct Oldest {
+    Duration prompt{};  // Of those that tenants wait for: commits, reads and openings.
+    Duration bulk{};
+  };
+  [[nodiscard]] virtual Oldest OldestCalls() const = 0;
 };
 
 }  // namespace neap::io

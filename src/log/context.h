@@ -38,7 +38,8 @@ struct Context {
   // Held to read, replace or remove a checkpoint or an old segment. A file that is open is not
   // gone, even if it has been removed.
   Semaphore files{1};
-  bool has_stray_bytes = false;  // Of a torn write, found by Open. They may be any tenant's.
+  std::uint64_t read_at_open = 0;  // Checkpoints and batches.
+  bool has_stray_bytes = false;    // Of a torn write, found by Open. They may be any tenant's.
 };
 
 }  // namespace neap::log

@@ -29,6 +29,8 @@ class Log {
 
   // Comes first. All that it replays is durable on return, even after a failed sync last time.
   Task<Result<>> Open();
+  // It rises for as long as Open gets on.
+  [[nodiscard]] std::uint64_t opening_progress() const { return context_.read_at_open; }
 
   // `data_from` is the time of the oldest tenant write in the record, if any. While the database
   // has such writes in the log, the record's segment is freed, and the database's checkpoint

@@ -119,6 +119,7 @@ class Log::Recovery final : BatchVisitor {
   }
 
   Result<> Replay(const Checkpoint& checkpoint) {
+    ++context_.read_at_open;
     Database& database = context_.Track(checkpoint.db);
     database.checkpointed = database.last = checkpoint.last;
     database.erased = checkpoint.erased;
@@ -131,6 +132,7 @@ class Log::Recovery final : BatchVisitor {
   }
 
   Result<> Replay(const Batch& batch, std::uint64_t segment) override {
+    ++context_.read_at_open;
     const Instant now = context_.runtime.WallTime();
     const Duration age = now - std::clamp(batch.written, now - kLongest, now);
     if (batch.keep_at_most <= kLongest) {
@@ -144,6 +146,7 @@ class Log::Recovery final : BatchVisitor {
   }
 
   void OnSuperseded(const Batch& batch, std::uint64_t segment) override {
+    ++context_.read_at_open;
     for (std::size_t i = 0; i < batch.records.size(); ++i) {
       Place(PlaceOf(batch, i, segment), batch.records[i]);
     }

@@ -253,6 +253,12 @@ class Disk final : public io::Disk {
     });
   }
 
+  [[nodiscard]] Oldest OldestCalls() const override {
+    return {std::max(threads_.commit.OldestWork(), threads_.read.OldestWork()),
+            std::max({threads_.bulk.OldestWork(), threads_.names.OldestWork(),
+                      threads_.removals.OldestWork()})};
+  }
+
  private:
   [[nodiscard]] std::string Full(std::string_view path) const {
     return fmt::format("{}/{}", root_.native(), path);

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "os/runtime.h"
@@ -33,10 +34,17 @@ void ThreadPool::Submit(Callback work, Callback done) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
   jobs_.push_back({std::move(work), std::move(done)});
-  const std::size_t wanted = std::min(busy_ + jobs_.size(), max_threads_);
+  const std::size_t wanted = std::min(busy_since_.size() + jobs_.size(), max_threads_);
   lock.unlock();
   if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
   changed_.notify_one();
+}
+
+Duration ThreadPool::OldestWork() const {
+  const std::lock_guard lock(mutex_);
+  if (busy_since_.empty()) return {};
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
+                                              busy_since_.front());
 }
 
 void ThreadPool::Serve() {
@@ -50,14 +58,14 @@ void ThreadPool::Serve() {
     if (stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
-    ++busy_;
+    const auto began = busy_since_.emplace_back(std::chrono::steady_clock::now());
     lock.unlock();
 
     job.work();
 
     // Idle before the loop hears of it, or a job that follows this one would start a new thread.
     lock.lock();
-    --busy_;
+    busy_since_.erase(std::ranges::find(busy_since_, began));
     lock.unlock();
     runtime_.Post([job = std::move(job)] { job.done(); });
   }

@@ -2,6 +2,7 @@
 // idle process has none.
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "base/sync.h"
+#include "base/time.h"
 
 namespace neap::os {
 
@@ -48,6 +50,9 @@ class ThreadPool {
     co_return co_await outcome.Get();
   }
 
+  // How long the work that started first, and has yet to end, has been running.
+  [[nodiscard]] Duration OldestWork() const;
+
  private:
   struct Job {
     Callback work;
@@ -62,10 +67,10 @@ class ThreadPool {
   const Urgency urgency_;
   std::vector<std::thread> threads_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
-  std::size_t busy_ = 0;
+  std::vector<std::chrono::steady_clock::time_point> busy_since_;  // The earliest first.
   bool stopping_ = false;
 };
 

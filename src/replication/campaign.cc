@@ -72,7 +72,8 @@ Vote Replica::OwnVote() const {
           .led = primary_ ? primary_->Accompanied() : backup_ || Named(),
           .willing = able && CanCommitItsLog(),
           .furnished = store_.furnished(),
-          .willing_with_less = able};
+          .willing_with_less = able,
+          .intact = store_.intact()};
 }
 
 Result<Vote> Replica::OnPoll(Poll poll) {
@@ -233,7 +234,7 @@ Task<> Replica::Vet() {
 Task<> Replica::TakeOffice() {
   const catalog::Config config = record().config;
   Votes votes = {{context_.self, OwnVote()}};
-  if (!Excused() && !HasEverything(config, votes, context_.self)) {
+  if (!Excused() && (!HasEverything(config, votes, context_.self) || HasDamagedEdit())) {
     // The first poll came before the fence, so the old primary may have committed more since.
     Rare<"replication: a primary recovered from restarted replicas">();
     votes = co_await Canvass("");
@@ -261,7 +262,25 @@ void Replica::SpendEpoch(const Votes& votes) {
     Rare<"replication: an operator accepted loss">();
     spdlog::warn("{}: leading by an operator's override; writes may have been lost", record().name);
   }
-  if (Excused() || HasEverything(config, votes, context_.self)) Lead();
+  if (!Excused() && !HasEverything(config, votes, context_.self)) return;
+  if (HasDamagedEdit()) DropDamagedEdit(votes);
+  Lead();
+}
+
+bool Replica::HasDamagedEdit() const {
+  return store_.FirstLostEdit().value_or(kMaxIndex) <= store_.furnished();
+}
+
+// If it is kept, it commits once some member has given a sound copy of its file.
+void Replica::DropDamagedEdit(const Votes& votes) {
+  const catalog::Config& config = record().config;
+  if (const LogIndex before = *store_.FirstLostEdit() - 1;
+      UncommittedAfter(config, votes, before)) {
+    Rare<"replication: an inherited edit was dropped for a damaged file">();
+    store_.TruncateAfter(before);
+  } else if (LastCopy(record())) {
+    store_.TruncateAfter(store_.intact());
+  }
 }
 
 void Replica::Lead() {

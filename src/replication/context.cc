@@ -1,5 +1,7 @@
 #include "replication/context.h"
 
+#include <algorithm>
+
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -21,7 +23,12 @@ Context::Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t
       folder(number),
       log(its_log) {}
 
-bool Context::stalled() const { return failure || log.stalled_for() >= kLogStall; }
+Duration Context::stalled_for() const {
+  const auto [prompt, bulk] = files.errands().disk().OldestCalls();
+  return std::max({log.stalled_for(), prompt, bulk >= kBulkStall ? bulk : Duration::zero()});
+}
+
+bool Context::stalled() const { return failure || stalled_for() >= kLogStall; }
 
 Task<Result<catalog::Database>> Context::Swap(catalog::Database current, catalog::Database next) {
   if (commons.wound_back.empty()) {

@@ -75,6 +75,8 @@ struct Storage {
 struct Context : Services, Storage {
   Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number);
 
+  // How long its disk has held up a commit or another call, if that is long enough to count.
+  [[nodiscard]] Duration stalled_for() const;
   // Whether its replicas must take no part, for now or for good.
   [[nodiscard]] bool stalled() const;
 

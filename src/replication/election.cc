@@ -73,14 +73,25 @@ bool HasEverything(const catalog::Config& config, const Votes& votes, const Node
 }
 
 // Every in-sync replica held each committed entry, with its files. One may have lost some since,
-// but not two.
+// but not two. Two damaged copies are no proof, since both replicas did get the file.
+bool UncommittedAfter(const catalog::Config& config, const Votes& votes, LogIndex index) {
+  std::size_t lacking = 0;
+  std::size_t damaged = 0;
+  for (const NodeName& witness : Witnesses(config, votes)) {
+    const Vote& vote = votes.at(witness);
+    if (vote.furnished && *vote.furnished <= index) {
+      ++lacking;
+    } else if (vote.intact && *vote.intact <= index) {
+      ++damaged;
+    }
+  }
+  return lacking > 0 && lacking + damaged >= 2;
+}
+
 bool MayDropUnfurnished(const catalog::Config& config, const Votes& votes,
                         const NodeName& candidate) {
   const std::optional<LogIndex> own = votes.at(candidate).furnished;
-  return own && std::ranges::any_of(Witnesses(config, votes), [&](const NodeName& witness) {
-           const std::optional<LogIndex> theirs = votes.at(witness).furnished;
-           return witness != candidate && theirs && *theirs <= *own;
-         });
+  return own && UncommittedAfter(config, votes, *own);
 }
 
 // A former primary stays a holder until it has stopped serving and erased its replica. An unsound

@@ -20,8 +20,10 @@ using Votes = std::map<NodeName, Vote>;
 [[nodiscard]] bool HasEverything(const catalog::Config& config, const Votes& votes,
                                  const NodeName& candidate);
 
-// Whether the candidate's entries are surely uncommitted from the first whose files it lacks. The
-// votes must have been cast after a fence.
+// Whether no entry after `index` can have committed. The votes must have been cast after a fence.
+[[nodiscard]] bool UncommittedAfter(const catalog::Config& config, const Votes& votes,
+                                    LogIndex index);
+// The same, from the first entry whose files the candidate lacks.
 [[nodiscard]] bool MayDropUnfurnished(const catalog::Config& config, const Votes& votes,
                                       const NodeName& candidate);
 

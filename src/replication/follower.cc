@@ -18,7 +18,7 @@ constexpr Duration kLinkFullPause = 1ms;
 // be down meanwhile. So it gets little time at first, and more if it is large or has timed out.
 constexpr double kRestoreBytesPerSecond = 10 * kMiB;
 constexpr Duration kLongestRestore = 1min;
-// A transfer that stalls fails by itself, and one to a host that dies fails with the link.
+// The wait ends sooner if the link fails, or the follower is evicted.
 constexpr Duration kStockLimit = 1h;
 
 }  // namespace

@@ -105,6 +105,15 @@ Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
   return timekeeper.Hear(now, own.Read(), {clocks.data(), clocks.size()});
 }
 
+// Its link may stay up though its folder has stuck, and its answer never come.
+Task<Result<Stocked>> Followers::OnceExcused(NodeName name) {
+  for (const Follower* follower = Find(name); follower != nullptr && follower->required;
+       follower = Find(name)) {
+    co_await changed_.Wait();
+  }
+  co_return Fail(ErrorKind::kUnavailable, "{} is no longer in sync", name);
+}
+
 Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose paced) {
   if (files.empty()) co_return {};
   bool of_job = true;
@@ -127,9 +136,9 @@ Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose pac
       all_supplied = false;
       if (follower.channel() == nullptr) continue;
       asked.push_back(follower.name());
-      calls.push_back(follower.Supply(
-          {store_.id(), files, context_.files.Floor(store_.id()).value_or(Instant{}), of_job,
-           std::max(due - context_.runtime.Now(), Duration::zero())}));
+      const Stock stock{store_.id(), files, context_.files.Floor(store_.id()).value_or(Instant{}),
+                        of_job, std::max(due - context_.runtime.Now(), Duration::zero())};
+      calls.push_back(WhenEither(follower.Supply(stock), OnceExcused(follower.name())));
     }
     if (all_supplied) co_return {};
     if (calls.empty()) co_await changed_.Wait();
@@ -145,7 +154,7 @@ Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose pac
       } else if (replies[i].error().kind == ErrorKind::kSystem) {
         follower->Expel();
         failure = replies[i].error();
-      } else if (follower->channel() != nullptr) {
+      } else if (follower->required && follower->channel() != nullptr) {
         failure = replies[i].error();
       }
     }

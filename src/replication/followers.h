@@ -12,6 +12,11 @@ namespace neap::replication {
 // How many copies a write needs.
 [[nodiscard]] std::size_t Quorum(const catalog::Database& record);
 
+// Whether one replica is in sync where a write needs two, which only accepting loss brings about.
+[[nodiscard]] inline bool LastCopy(const catalog::Database& record) {
+  return record.config.in_sync.size() == 1 && Quorum(record) > 1;
+}
+
 class Followers {
  public:
   Followers(Context& context, const Store& store, Follower::Leader& leader);
@@ -51,6 +56,7 @@ class Followers {
 
  private:
   [[nodiscard]] Reading Hear(Timekeeper& timekeeper, WaryClock& own) const;
+  Task<Result<Stocked>> OnceExcused(NodeName name);
 
   Context& context_;
   const Store& store_;

@@ -36,6 +36,10 @@ class Holdings {
   [[nodiscard]] bool absent(FileId id) const { return absent_.contains(id); }
   // Absent or damaged, and so being fetched.
   [[nodiscard]] bool missing(FileId id) const { return absent(id) || damaged_.contains(id); }
+  // Absent, or known to be wrong. A read error, which may strike every host at once, is neither.
+  [[nodiscard]] bool gone(FileId id) const {
+    return absent(id) || (damaged_.contains(id) && needed_.at(id).file->ruined());
+  }
   [[nodiscard]] std::size_t missing_files() const { return absent_.size() + damaged_.size(); }
   [[nodiscard]] std::uint64_t absent_bytes() const;
   // Why its files could not be fetched, if the disk has no room for them.

@@ -51,9 +51,17 @@ Task<> Membership::Step() {
   const catalog::Database& record = store_.record();
   // An entry can be taken back only in a later epoch, by a replica that knows it to be uncommitted.
   // A primary knows that of its own entries, and a backup that stayed up of those it never held.
+  // Failing those, the votes for a new epoch may show it.
   if (const std::optional<LogIndex> lost = LostEdit()) {
-    if (store_.history().at(*lost).epoch == record.config.epoch) co_return co_await BeginAnew();
+    const Uptime now = context_.runtime.Now();
+    edit_lost_since_ = edit_lost_since_.value_or(now);
+    if (store_.history().at(*lost).epoch == record.config.epoch ||
+        now - *edit_lost_since_ >= kHeadStart) {
+      co_return co_await BeginAnew();
+    }
     AskForTakeOver();
+  } else {
+    edit_lost_since_.reset();
   }
   if (std::vector<NodeName> next = NextInSync();
       !std::ranges::is_permutation(next, record.config.in_sync)) {
@@ -113,7 +121,7 @@ bool Membership::Admissible(const Follower& follower) const {
 // Whether nothing will need doing until something changes.
 bool Membership::Steady() const {
   // Nothing tells of a file that is found damaged.
-  if (store_.record().config.in_sync.size() == 1 && Blocked()) return false;
+  if (LastCopy(store_.record())) return false;
   return std::ranges::all_of(followers_, [this](const Follower& follower) {
     if (!follower.sound()) return !InSync(follower.name()) && (follower.failing() || !Blocked());
     const bool preferred = follower.name() == store_.record().wanted.front();
@@ -234,12 +242,7 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
 Task<> Membership::HandOver() {
   const std::optional<NodeName> asked = Heir();
   if (!asked || !co_await CatalogAnswers() || !co_await Sounded(*asked)) co_return;
-  bool quiet = co_await leader_.Pause();
-  // A slow host's writes are slow to end too, and serving on is no better than waiting for them.
-  const Uptime given_up = context_.runtime.Now() + kLongestSlowDrain;
-  while (!quiet && context_.condition.slow && context_.runtime.Now() < given_up) {
-    quiet = co_await leader_.Pause();
-  }
+  const bool quiet = co_await leader_.Pause();
   if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
     Rare<"replication: a primary handed over">();
     ++context_.counters.handovers;
@@ -313,7 +316,9 @@ Task<> Membership::Propose(catalog::Database next) {
 std::optional<LogIndex> Membership::LostEdit() const {
   const std::optional<LogIndex> edit = store_.FirstLostEdit();
   const auto stuck = [&](const Follower& follower) {
-    return InSync(follower.name()) && follower.channel() != nullptr && follower.failing() &&
+    const bool awaited = InSync(follower.name()) ||
+                         (LastCopy(store_.record()) && store_.intact() < store_.furnished());
+    return awaited && follower.channel() != nullptr && follower.failing() &&
            follower.held() < *edit;
   };
   return edit && Blocked() && std::ranges::any_of(followers_, stuck) ? edit : std::nullopt;
@@ -326,10 +331,8 @@ Task<> Membership::BeginAnew() {
   return Propose(std::move(next));
 }
 
-// Only accepting loss leaves one replica in sync where a write needs two.
 bool Membership::LastCopyIsIncomplete() const {
-  return store_.record().config.in_sync.size() == 1 && Blocked() &&
-         store_.holdings().missing_files() > 0;
+  return LastCopy(store_.record()) && store_.holdings().missing_files() > 0;
 }
 
 // No backup could ever catch up, and for want of one file the database would serve none of its

@@ -87,6 +87,7 @@ class Membership {
     Uptime evicted{};
   };
   std::map<NodeName, Probation> probation_;
+  std::optional<Uptime> edit_lost_since_;
   std::string obstacle_;
   Semaphore::Permit turn_;  // For the next step.
 

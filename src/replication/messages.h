@@ -145,6 +145,10 @@ struct Vote {
 
   std::optional<LogIndex> furnished;  // It has its entries up to here, and the files that they add.
   bool willing_with_less = false;     // If it may drop the entries after that.
+
+  static constexpr std::size_t kFieldsInV2 = 7;
+
+  std::optional<LogIndex> intact;  // And up to here, none of those files is known to be wrong.
 };
 
 // Also a fence: the receiver stops backing any primary older than the one in `record`.

@@ -304,8 +304,9 @@ Task<bool> Primary::Pause() {
   const Uptime deadline = context_.runtime.Now() + kDrainLimit;
   while (store_.history().committed() < in_flight) {
     const Duration left = deadline - context_.runtime.Now();
-    if (left <= Duration::zero()) co_return false;
-    co_await io::WaitAtMost(context_.runtime, left, committed_);
+    // The change that unblocks them can't be made until this returns.
+    if (left <= Duration::zero() || !serving()) co_return false;
+    co_await io::WaitAtMost(context_.runtime, std::min(left, kTick), committed_);
   }
   co_return true;
 }

@@ -83,6 +83,8 @@ class Replica final : Session::Watcher {
   Task<> Vet();
   Task<> TakeOffice();
   void SpendEpoch(const Votes& votes);
+  [[nodiscard]] bool HasDamagedEdit() const;
+  void DropDamagedEdit(const Votes& votes);
   void Lead();
 
   Failure Refuse(std::string_view message, std::string_view why);

@@ -10,8 +10,18 @@
 namespace neap::replication {
 namespace {
 
-// Longer than the largest log takes to replay. A host with one folder waits for ever.
+// Without progress. A host with one folder waits for ever.
 constexpr Duration kOpenLimit = 1min;
+
+Task<Result<>> OnceOpeningSticks(const Context& folder) {
+  std::uint64_t progress = 0;
+  for (Uptime moved = folder.runtime.Now(); folder.runtime.Now() - moved < kOpenLimit;) {
+    co_await io::Sleep(folder.runtime, kSilence);
+    const std::uint64_t now = folder.log.opening_progress();
+    if (std::exchange(progress, now) != now) moved = folder.runtime.Now();
+  }
+  co_return Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(kOpenLimit));
+}
 
 Context& Furnish(std::deque<Shelf>& shelves, Replicas& replicas, Commons& commons,
                  const std::vector<Storage>& folders, std::uint64_t log_bytes) {
@@ -58,7 +68,7 @@ Task<Result<>> Replicas::Open() {
 }
 
 Task<Result<>> Replicas::OpenOneOfSeveral(Shelf& shelf) {
-  const Result<> opened = co_await io::WithTimeout(context_.runtime, kOpenLimit, shelf.Open());
+  const Result<> opened = co_await WhenEither(shelf.Open(), OnceOpeningSticks(shelf.context()));
   if (opened || !IsDisksFault(opened.error())) co_return opened;
   shelf.Abandon();
   std::erase_if(replicas_,

@@ -15,7 +15,7 @@ Condition Told(const Condition* own) {
 }  // namespace
 
 void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
-  if (muted_()) return channel.Close({ErrorKind::kUnknown, "this host's log is stalled"});
+  if (muted_()) return channel.Close({ErrorKind::kUnknown, "this host's disk is stalled"});
   Session& session = Open(channel);
   const Duration lease = std::clamp(ping.lease.value_or(kLease), kShortLease, kLease);
   session.granted_until_ = std::max(session.granted_until_, runtime_.Now() + AtMost(lease));

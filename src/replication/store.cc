@@ -101,11 +101,6 @@ std::optional<LogIndex> Store::FirstEditAdding(bool (Holdings::*such)(FileId) co
   return std::nullopt;
 }
 
-LogIndex Store::furnished() const {
-  const std::optional<LogIndex> unfurnished = FirstEditAdding(&Holdings::absent);
-  return unfurnished ? *unfurnished - 1 : history_.last().index;
-}
-
 bool Store::complete() const {
   return holdings_.complete() ||
          std::cmp_equal(holdings_.missing_files(), std::ranges::count_if(lost_, [this](FileId id) {

@@ -42,7 +42,9 @@ class Store {
   [[nodiscard]] std::vector<FileInfo> NeededFiles() const;
 
   // No uncommitted edit up to here adds a file that is absent.
-  [[nodiscard]] LogIndex furnished() const;
+  [[nodiscard]] LogIndex furnished() const { return Before(FirstEditAdding(&Holdings::absent)); }
+  // Nor one that is known to be wrong.
+  [[nodiscard]] LogIndex intact() const { return Before(FirstEditAdding(&Holdings::gone)); }
   // The first uncommitted edit that adds a file which this replica could not give to another.
   [[nodiscard]] std::optional<LogIndex> FirstLostEdit() const {
     return FirstEditAdding(&Holdings::missing);
@@ -111,6 +113,9 @@ class Store {
   void Write(std::string_view record, std::optional<Instant> data_from = std::nullopt);
   void Replace(History history);
   [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
+  [[nodiscard]] LogIndex Before(std::optional<LogIndex> entry) const {
+    return entry ? *entry - 1 : history_.last().index;
+  }
   [[nodiscard]] Instant ManifestFloor() const;
   void Retire(std::vector<files::FileRef> files);
   void CountMemory();

@@ -44,8 +44,10 @@ inline constexpr Duration kSilence = kSilentTicks * kTick;
 // A link that nothing uses is closed after this.
 inline constexpr int kUnusedTicks = 50;
 
-// A host whose log has been stuck this long falls silent, so that others take over from it.
+// A host whose commit or read has been stuck this long falls silent, so that others take over from
+// it. Other calls get longer, since a sound disk may take seconds to list or free much.
 inline constexpr Duration kLogStall = 3s;
+inline constexpr Duration kBulkStall = 10s;
 
 // How long an in-sync backup that can be heard may take to catch up before it is evicted.
 inline constexpr Duration kCatchUp = 5s;
@@ -82,13 +84,13 @@ static_assert(kFirstProbation < kLongestProbation && kLongestProbation < kForgiv
 
 // A client's request ends within this, which is less than stock clients wait before they resend.
 inline constexpr Duration kRequestLimit = 4s;
-// A handover waits this long for the requests in flight, or on a slow host the second.
-inline constexpr Duration kDrainLimit = 150ms;
-inline constexpr Duration kLongestSlowDrain = 2s;
+// A handover waits this long for the writes in flight. Any new write would have waited for them
+// too.
+inline constexpr Duration kDrainLimit = 2s;
 // It then holds requests back for no longer, even if the catalog is slow to answer.
 inline constexpr Duration kLongestPause = 1s;
 // So that neither a handover nor a failover makes a request fail that had not been logged.
-static_assert(kLongestSlowDrain + kDrainLimit + kLongestPause < kRequestLimit);
+static_assert(kDrainLimit + kLongestPause < kRequestLimit);
 static_assert(kSilence + kPollLimit + kHeadStart + kGrant < kRequestLimit);
 
 }  // namespace neap::replication

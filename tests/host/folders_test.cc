@@ -142,6 +142,52 @@ TEST_F(Folders, OneThatSticksHoldsUpNoOtherAndComesBackByItself) {
   EXPECT_TRUE(Settled(Beta()));
 }
 
+TEST_F(Folders, ABackupsThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
+  ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
+    std::swap(record.wanted[0], record.wanted[1]);
+    return {};
+  })));
+  world.RunFor(5s);
+  cluster.Use("beta");
+  ASSERT_EQ(cluster.Do(1, {"SET", "k", "top-secret"}), "OK");
+  ASSERT_TRUE(world.RunUntil([&] {
+    return std::ranges::any_of(disk(1).Paths(), [](const std::string& path) {
+      return path.starts_with("files/") && path.ends_with(".part");
+    });
+  }));
+  disk(1).Stall(1h);
+  world.RunFor(5s);
+  ASSERT_EQ(cluster.Do(1, {"DEL", "k"}), "1");
+  world.RunFor(Cluster::kPurgeBound + 5s);
+  EXPECT_THAT(cluster.machine(1).disk().Search("top-secret"), IsEmpty());
+}
+
+TEST_F(Folders, OneThatWorksAgainAfterAnErrorHasTheHostStopInOrderToTakeItBack) {
+  Break(disk(1));
+  WriteFor("beta", 15s);
+  ExpectAway();
+  ASSERT_EQ(cluster.exit(0), "");
+  disk(1).conditions() = {};
+  EXPECT_LT(WriteFor("acme", 10s), 300ms);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("disk-1 works again"));
+  Restart({0, 1});
+  EXPECT_TRUE(Settled(Beta()) && Settled(cluster.Record()));
+  ExpectNothingLost();
+}
+
+TEST_F(Folders, OneWhoseLogTakesOverAMinuteToOpenIsNotGivenUp) {
+  cluster.machine(0).Kill();
+  disk(1).conditions().latency = {4s, 4s};
+  cluster.Start(0, cluster.OptionsOf(0), {0, 1});
+  const Duration began = world.elapsed();
+  const auto& folder = *std::next(cluster.replicas(0).contexts().begin());
+  world.RunFor(7s);  // Its label has a limit of its own.
+  disk(1).conditions().latency = {8s, 8s};
+  ASSERT_TRUE(world.RunUntil([&] { return folder.failure || cluster.replicas(0).all_opened(); }));
+  EXPECT_FALSE(folder.failure);
+  EXPECT_GT(world.elapsed() - began, 80s);
+}
+
 TEST_F(Folders, OneThatIsSlowStepsAsideAlone) {
   const Duration usual = WriteFor("beta", 10s);
   disk(1).conditions().sync_latency = {300ms, 300ms};

@@ -48,6 +48,24 @@ TEST(Election, AnEditWithoutItsFilesIsDroppedOnlyIfASecondWitnessNeverHeldIt) {
             "b");
 }
 
+TEST(Election, ADamagedCopyOfAnEditsFileCountsOnlyBesideAWitnessThatNeverHeldIt) {
+  const auto vote = [](LogIndex furnished, LogIndex intact) {
+    Vote cast = Restarted(9);
+    cast.furnished = furnished;
+    cast.intact = intact;
+    return cast;
+  };
+  const auto uncommitted = [](const Votes& votes) {
+    return UncommittedAfter(kRecord.config, votes, 8);
+  };
+  EXPECT_TRUE(uncommitted({{"a", vote(9, 8)}, {"b", vote(8, 8)}}));
+  EXPECT_FALSE(uncommitted({{"a", vote(9, 8)}, {"b", vote(9, 8)}}));
+  EXPECT_FALSE(uncommitted({{"a", vote(9, 9)}, {"b", vote(8, 8)}}));
+  Vote emptied = Unsound();
+  emptied.furnished = 0;
+  EXPECT_FALSE(uncommitted({{"a", vote(9, 8)}, {"b", emptied}}));
+}
+
 TEST(Election, ALeaseIsKnownToBeOverOnlyIfEveryHolderHasAnsweredSoundly) {
   catalog::Database record = kRecord;
   record.holders = {{"a"}, {"b"}, {"c"}};

@@ -28,7 +28,10 @@ Failure Broken(const std::string& path) {
 template <class Work>
 Task<std::invoke_result_t<Work>> Disk::Later(Latency latency, Work work) {
   const Promise<std::invoke_result_t<Work>> outcome;
-  const Duration stall = std::max(stalled_until_ - runtime_.timeline().now(), 0us);
+  const Duration now = runtime_.timeline().now();
+  const Duration stall = std::max(stalled_until_ - now, 0us);
+  if (now >= stuck_until_) stuck_since_ = now;
+  stuck_until_ = std::max(stuck_until_, now + stall);
   runtime_.After(stall + latency.Draw(random_),
                  [outcome, work = std::move(work)] { outcome.Set(work()); });
   co_return co_await outcome.Get();
@@ -251,6 +254,11 @@ Result<> Disk::Report(const std::string& path) {
   if (!Fails(conditions_.late_error_chance, path)) return {};
   Rare<"sim: a change that failed took effect">();
   return Broken(path);
+}
+
+io::Disk::Oldest Disk::OldestCalls() const {
+  const Duration now = runtime_.timeline().now();
+  return {.prompt = now < stuck_until_ ? now - stuck_since_ : 0us};
 }
 
 void Disk::Stall(Duration duration) { stalled_until_ = runtime_.timeline().now() + duration; }

@@ -44,6 +44,8 @@ class Disk final : public io::Disk {
   Task<Result<>> SyncFolder(std::string path) override;
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override;
   Task<Result<io::DiskSpace>> Space() override;
+  // Of those that Stall holds up. All count as prompt.
+  [[nodiscard]] Oldest OldestCalls() const override;
 
   [[nodiscard]] Conditions& conditions() { return conditions_; }
   // Operations that start from now on end no sooner than `duration` from now.
@@ -91,6 +93,8 @@ class Disk final : public io::Disk {
   Conditions conditions_;
   FileSystem files_;
   Duration stalled_until_{};
+  Duration stuck_since_{};
+  Duration stuck_until_{};
   std::uint64_t file_syncs_ = 0;
   std::size_t open_files_ = 0;
 };
