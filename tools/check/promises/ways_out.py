@@ -126,7 +126,7 @@ class WaysOut(Drills):
                     shutil.rmtree(f"{self.fleet.scratch}/data/{member}")
         with self.levers.fault("catalog empty", ["catalog"]):
             def rebuilt() -> bool:
-                printed = self.fleet.ask("catalog", "rebuild", "--timeout", "15s")
+                printed = self.fleet.neap("catalog", "rebuild", "--timeout", "15s")[1]
                 return bool(printed) and not printed["unheard"] and all(
                     witness.name in str(one) for one in printed["frozen"])
 
