@@ -74,6 +74,23 @@ Task<> Inquest::Probe(Tenant tenant, Address host) {
   }
 }
 
+// It may have come back since the last probe, and then the reports were right. A write that has to
+// wait for a new primary, or for a backup to be evicted, shows no such thing.
+Task<Result<>> Inquest::UnlessItServes(Tenant tenant, Result<> verdict) {
+  const auto members = [&] {
+    const catalog::Config config = cluster_.Record(tenant.id).value_or(catalog::Database{}).config;
+    return std::pair(config.primary, config.in_sync);
+  };
+  const auto before = members();
+  const Uptime asked = runtime_.Now();
+  Scope writes;
+  for (const Address& host : cluster_.ClientAddresses()) writes.Spawn(Probe(tenant, host));
+  while (last_write_.at(tenant.id) < asked && runtime_.Now() < asked + kProbeGap)
+    co_await io::Sleep(runtime_, 1ms);
+  if (last_write_.at(tenant.id) >= asked && members() == before) co_return {};
+  co_return verdict;
+}
+
 Inquest::Symptoms Inquest::Examine(const Tenant& tenant) const {
   Symptoms symptoms;
   if (runtime_.Now() - last_write_.at(tenant.id) > kNoWritesFor)
@@ -168,13 +185,17 @@ Task<Result<>> Inquest::Hold(bool data_was_lost) {
     co_return Fail(ErrorKind::kDamaged, "doctor blames what is sound: {}{}", finding.topic,
                    Text({finding}));
   }
+  std::vector<Task<Result<>>> doubts;
   for (const Tenant& tenant : cluster_.tenants()) {
     for (const Symptom symptom : Examine(tenant)) {
-      if (before[tenant.id].contains(symptom))
-        NEAP_CO_TRY(Judge(tenant, symptom, reports, !data_was_lost));
+      if (!before[tenant.id].contains(symptom)) continue;
+      Result<> verdict = Judge(tenant, symptom, reports, !data_was_lost);
+      if (verdict) continue;
+      if (symptom != Symptom::kNoWrites) co_return verdict;
+      doubts.push_back(UnlessItServes(tenant, std::move(verdict)));
     }
   }
-  co_return {};
+  co_return co_await AllSucceed(std::move(doubts));
 }
 
 }  // namespace neap::torture

@@ -31,6 +31,7 @@ class Inquest {
   struct Reports;
 
   Task<> Probe(Tenant tenant, Address host);
+  Task<Result<>> UnlessItServes(Tenant tenant, Result<> verdict);
   [[nodiscard]] Symptoms Examine(const Tenant& tenant) const;
   Task<Reports> Ask(admin::Cluster& session);
   [[nodiscard]] Result<> Judge(const Tenant& tenant, Symptom symptom, const Reports& reports,
