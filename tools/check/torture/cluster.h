@@ -41,6 +41,7 @@ struct Node {
   bool destroyed = false;
   bool stripped = false;     // A fault that lasts removed files under its running process.
   bool garbling = false;     // A worker's patches may copy the wrong bytes.
+  bool crawling = false;     // A worker reads a few bytes a second.
   bool removed = false;      // An operator has set about removing it, at some time.
   bool rolled_back = false;  // Its disk has brought back data that no promise covers.
 };

@@ -25,6 +25,7 @@ Culprits::Culprits(Cluster& cluster) {
   }
   const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
   if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
+  if (std::ranges::any_of(cluster.workers(), &Node::crawling)) Add("", {"pool"}, false);
   AddCatalog(cluster);
   AddMoves(cluster);
 }
@@ -52,12 +53,6 @@ void Culprits::AddDisk(const Node& host) {
     Add(host.name(), {"disk errors", "fsync", "log", "deaths", "down"}, chance == 1);
   }
   if (host.disk_lost) Add(host.name(), {"folder", "disk errors", "fsync", "log", "down"}, true);
-  // Any trouble with one of two disks has it restarted.
-  const auto its_own = [&](const auto& fault) { return fault.second == host.name(); };
-  if (host.folders > 1 &&
-      (host.stripped || disk.stalled() || std::ranges::any_of(faults_, its_own))) {
-    Add(host.name(), {"folder", "down"}, false);
-  }
   if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
   if (now.sync_latency.spike_chance > 0) Add(host.name(), {"fsync"}, false);
   if (now.capacity_bytes < sound.capacity_bytes) {
@@ -68,6 +63,10 @@ void Culprits::AddDisk(const Node& host) {
   // It puts back files that have vanished, if its disk lets it.
   if (host.stripped && (no_inodes || disk.stalled()))
     Add(host.name(), {"disk errors", "log"}, true);
+  // A host does without one of two folders whose disk has failed it, and is then restarted.
+  if (host.folders > 1 &&
+      (host.stripped || disk.stalled() || faults_.contains({"log", host.name()})))
+    Add(host.name(), {"folder", "down"}, false);
 }
 
 void Culprits::AddNetwork(Cluster& cluster, const Node& node) {
@@ -103,7 +102,9 @@ void Culprits::AddMoves(Cluster& cluster) {
 }
 
 bool Culprits::NamedBy(const insight::Finding& finding) const {
-  return faults_.contains({finding.topic, ""}) ||
+  // `why` tells of a pool that is too slow within its finding of lateness.
+  const bool slow_pool = finding.what.find("too little to keep deadlines") != std::string::npos;
+  return faults_.contains({slow_pool ? "pool" : finding.topic, ""}) ||
          std::ranges::any_of(finding.names, [&](const NodeName& name) {
            return faults_.contains({finding.topic, name});
          });

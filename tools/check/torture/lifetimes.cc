@@ -7,8 +7,7 @@ namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kLookGap = 200ms;
-// A life may start by a clock that is a tolerance slow, and end by one that is as much fast.
-constexpr Duration kMostEarly = 2 * replication::kClockTolerance + 4 * kClockError;
+constexpr Duration kMostEarly = 200ms;  // As docs/promises.md says.
 constexpr Duration kStandstill = 1s;
 
 }  // namespace

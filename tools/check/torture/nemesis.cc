@@ -11,8 +11,8 @@
 namespace neap::torture {
 namespace {
 
-// Leases allow for clocks whose rates differ by far more.
-constexpr double kMostDrift = 0.01;
+// Either way, so that one clock runs nearly the 10% slower than another that leases allow for.
+constexpr double kMostDrift = 0.045;
 
 // A host takes a moment to notice that they are gone.
 bool HasItsFiles(const Node& host) {
@@ -188,7 +188,7 @@ void Nemesis::Limp(Node& host) {
 // The rest of its host goes on, and keeps its leases.
 void Nemesis::StickDesk(Node& host) {
   const std::vector<sim::Annex*>& annexes = host.machine.network().annexes();
-  if (persistent_ || annexes.empty()) return;
+  if (annexes.empty()) return;
   const Duration lasts = random_.Between(1ms, random_.Chance(0.5) ? 200ms : 5s);
   annexes[random_.Below(annexes.size())]->Stick(lasts);
   stalls_end_ = std::max(stalls_end_, world_.elapsed() + lasts);
@@ -196,18 +196,18 @@ void Nemesis::StickDesk(Node& host) {
   spdlog::warn("FAULT a desk of {} is stuck for {:.3f} s", host.name(), ToSeconds(lasts));
 }
 
-// It is a fault of jobs, so an inquest would find no machine to blame.
 void Nemesis::GarblePatches(Node&) {
   Node& worker = AnyWorker();
-  if (persistent_ || std::exchange(worker.garbling, true)) return;
+  if (std::exchange(worker.garbling, true)) return;
   Inflict(worker.name() + " sends wrong patches", [&worker] { worker.garbling = false; });
 }
 
 // It still answers its pings.
 void Nemesis::Crawl(Node& worker) {
-  if (persistent_) return;
   if (worker.worker != nullptr) worker.worker->SetRate(1 + random_.Below(2 * kKiB));
+  worker.crawling = true;
   Inflict(worker.name() + " crawls", [&worker] {
+    worker.crawling = false;
     if (worker.worker != nullptr) worker.worker->SetRate(0);
   });
 }

@@ -14,8 +14,9 @@
 
 namespace neap::torture {
 
-// No right clock is further than this from the truth.
-inline constexpr Duration kClockError = 20ms;
+// No right clock is further than this from the truth, so that two are nearly the 100 ms apart that
+// docs/promises.md allows.
+inline constexpr Duration kClockError = 48ms;
 
 struct Setup {
   static Setup Draw(Random& random);
