@@ -14,7 +14,7 @@ from subprocess import DEVNULL
 
 from . import tenants, wire
 from .drills import DATABASES, Drills, try_write
-from .fleet import READ, STALL, SYNC, SYNC_FOLDER, WRITE, until
+from .fleet import FAIL, READ, STALL, SYNC, SYNC_FOLDER, TWO_DISKS, WRITE, until
 from .wire import HOSTS
 from .witness import Witness
 
@@ -47,9 +47,25 @@ class Lasting(Drills):
                                f"{what}, and a database that is only read serves")
                 failing = [db for db in DATABASES if wire.error(try_write(db, others, 3))]
                 self.pen.probe("S19", not failing, f"{what}, and these take no writes: {failing}")
-                findings = self.fleet.neap("doctor")[1]
-                self.pen.probe("S11", host in str(findings), f"{what}. `doctor`: {findings}")
+            findings = (self.fleet.neap("doctor")[1] or {}).get("findings", [])
+            self.pen.probe("S11", any(host in one["names"] for one in findings),
+                           f"{what}, and `doctor` finds {findings}")
         self.trial.operator.drop(chance, witness.name)
+
+    def fail_one_disk_of_two_now_and_then(self, chance: random.Random) -> None:
+        """Nobody restarts the host. Its other disk's replicas must not be affected."""
+        host = chance.choice(TWO_DISKS)
+        disk, share = chance.choice(self.fleet.disks[host]), chance.choice((0.02, 0.2))
+        with self.levers.fault("failed syncs", [host], disk, using="disk"):
+            pids = {self.fleet.processes[host].pid}
+            with self.fleet.knobs[host].rule(disk + "/neap/log", SYNC, FAIL, share):
+                for _ in range(25):
+                    time.sleep(1)
+                    pids.add(self.fleet.processes[host].pid)
+            self.pen.probe("S4", len(pids) == 1, f"while {share:.0%} of the syncs of one of its "
+                           f"two disks failed, {host} restarted {len(pids) - 1} times in 25 s")
+            self.trial.recover("failed syncs", time.time())
+            self.fleet.start(host)
 
     def leave_a_host_cut_off(self, chance: random.Random) -> None:
         host = self._primary(chance)
