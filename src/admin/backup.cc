@@ -27,6 +27,11 @@ std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
   return bytes;
 }
 
+Result<> CheckRestorable(const BackupIndex& index) {
+  const engine::Manifest& manifest = index.image.manifest;
+  return engine::CheckManifest(manifest, index.settings.all_families(), manifest.flushed_index);
+}
+
 class Download {
  public:
   Download(Cluster& cluster, BackupFolder& folder, DbId id)
@@ -35,6 +40,8 @@ class Download {
   Task<Result<BackupSummary>> Run() {
     NEAP_CO_LET(present_, co_await folder_.Prepare());
     NEAP_CO_LET(const BackupIndex index, co_await cluster_.Persevere([&] { return Attempt(); }));
+    // The last backup goes only for one that a restore would take.
+    NEAP_CO_TRY(CheckRestorable(index));
     NEAP_CO_TRY(co_await folder_.Commit(index));
     co_return summary_;
   }
@@ -127,6 +134,8 @@ class Upload {
       return folder_.Read(request.file, request.offset, size_bytes);
     });
   }
+
+  [[nodiscard]] const std::vector<FileInfo>& files() const { return files_; }
 
   Task<Result<>> Check() {
     co_return co_await ForEach(files_.size(), kFilesAtOnce, [&](std::size_t i) {
@@ -230,6 +239,7 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
     NEAP_CO_TRY(
         RequireFormat(cluster, index->format, "restoring a backup from an upgraded cluster"));
   }
+  NEAP_CO_TRY(CheckRestorable(*index));
   Database draft{.name = std::move(name),
                  .settings = index->settings,
                  .passwords = index->passwords,
@@ -253,21 +263,17 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   Upload upload(cluster, backup, std::move(index->image));
   NEAP_CO_TRY(co_await upload.Check());
   NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
-  // A repeat must not seem to have set another password.
-  if (copy.resumed) {
-    NEAP_CO_TRY(co_await cluster.Update(copy.record.id, [&](Database& record) -> Result<> {
-      NEAP_TRY(StillThere(record));
-      record.passwords = passwords;
-      return {};
-    }));
-  }
   if (copy.existed && password) {
     catalog::PasswordChecker checker(cluster.runtime());
     if (!co_await checker.Accepts(copy.record.passwords, *password))
       co_return Taken(copy.record.name);
   }
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
-  NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
+  const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };
+  // If it had no data as this began, nobody has used it, though a rewrite may have changed its
+  // files.
+  const bool unused = copy.record.config.in_sync.empty();
+  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), passwords));
   restored.copy = std::move(copy);
   co_return restored;
 }

@@ -35,19 +35,6 @@ Task<Result<std::vector<FileInfo>>> FilesNow(Cluster& cluster, DbId id) {
   co_return engine::Files(exported.image.manifest);
 }
 
-// The cluster goes on with a copy whose command was cut off, so its moment may be long past. It is
-// as good as a new one only if its source still has the very same files.
-Task<Result<>> FinishCopyOf(Cluster& cluster, DbId source, Created& copy) {
-  if (copy.resumed) {
-    NEAP_CO_TRY(co_await AwaitServing(cluster, copy.record.id));
-    NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, copy.record.id));
-    NEAP_CO_LET(const auto current, co_await FilesNow(cluster, source));
-    copy.existed = copied != current;
-  }
-  NEAP_CO_LET(copy.record, co_await FinishCopy(cluster, copy.record.id));
-  co_return {};
-}
-
 // How far a new clone's rewrites may settle after their phases, so that its kin don't crowd the
 // pool.
 Task<Result<double>> BandOfClone(Cluster& cluster, const Database& source) {
@@ -92,10 +79,11 @@ class Creation {
                                  [&](std::size_t i) { return Await(created_[i]); }));
     const auto stale = std::ranges::find_if(created_, &Created::existed);
     if (stale == created_.end() || request_.if_not_exists) co_return {};
-    co_return Fail(ErrorKind::kInvalid,
-                   "there is already a database named '{}': a whole copy of {} as it was when an "
-                   "earlier run was cut off. For a fresh one, drop it first",
-                   stale->record.name, request_.from.value_or(""));
+    co_return Fail(
+        ErrorKind::kInvalid,
+        "there is already a database named '{}': a whole copy of {} as it was when an "
+        "earlier run was cut off. Its password is unchanged. For a fresh one, drop it first",
+        stale->record.name, request_.from.value_or(""));
   }
 
  private:
@@ -132,6 +120,10 @@ class Creation {
     return draft;
   }
 
+  Result<Password> NextPassword() {
+    return chosen_ ? *chosen_ : MakePassword({}, cluster_.runtime().random());
+  }
+
   Task<Result<>> Add(const std::string& name) {
     Database draft = Draft(name);
     const Database* existing = admitter_.Existing(name);
@@ -139,28 +131,27 @@ class Creation {
       created_.push_back({.record = *existing, .existed = true});
       co_return {};
     }
-    NEAP_CO_LET(Password password,
-                chosen_ ? *chosen_ : MakePassword({}, cluster_.runtime().random()));
+    if (existing != nullptr) {
+      created_.push_back({.record = *existing, .resumed = true});
+      co_return {};
+    }
+    NEAP_CO_LET(Password password, NextPassword());
     draft.id = DbId{cluster_.runtime().random().Next()};
     draft.passwords = {password.hash};
-    // The run that was cut off never told anyone the password that it generated.
-    const auto rekey = [&](Database& record) -> Result<> {
-      record.passwords = draft.passwords;
-      return {};
-    };
-    NEAP_CO_LET(Database record,
-                co_await (existing != nullptr ? cluster_.Update(existing->id, rekey)
-                                              : admitter_.Admit(draft)));
-    created_.push_back({.record = std::move(record),
-                        .generated_password = std::move(password.generated),
-                        .resumed = existing != nullptr});
+    NEAP_CO_LET(Database record, co_await admitter_.Admit(draft));
+    created_.push_back(
+        {.record = std::move(record), .generated_password = std::move(password.generated)});
     cluster_.Report(fmt::format("created {} of {}", created_.size(), request_.names.size()));
     co_return {};
   }
 
   Task<Result<>> Await(Created& one) {
     if (one.record.origin && one.record.origin == model_.origin) {
-      NEAP_CO_TRY(co_await FinishCopyOf(cluster_, *model_.origin->source, one));
+      // The run that was cut off may never have told anyone the password that it generated.
+      NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
+      const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
+      NEAP_CO_TRY(co_await FinishCopy(cluster_, one, original, {password.hash}));
+      if (one.resumed && !one.existed) one.generated_password = std::move(password.generated);
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }
@@ -199,7 +190,8 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
   NEAP_CO_TRY(co_await cluster.Persevere([&] {
     return cluster.catalog().NoteClone(original.settings.identity.phase_seed, clone.record.id);
   }));
-  NEAP_CO_TRY(co_await FinishCopyOf(cluster, original.id, clone));
+  const auto files = [&] { return FilesNow(cluster, original.id); };
+  NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.passwords));
   co_return clone;
 }
 
@@ -223,14 +215,37 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
   co_return Created{std::move(record)};
 }
 
-Task<Result<Database>> FinishCopy(Cluster& cluster, DbId id) {
+// The cluster goes on with a copy whose command was cut off, so its moment may be long past, and it
+// may have been in use since.
+Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
+                          std::vector<catalog::PasswordHash> passwords) {
+  const DbId id = copy.record.id;
   NEAP_CO_TRY(co_await AwaitServing(cluster, id));
-  co_return co_await cluster.Update(id, [](Database& record) -> Result<> {
-    // Until it has an in-sync set, a new primary would need the origin to start from.
-    if (record.config.in_sync.empty()) return NotYet("{}: it has yet to commit", record.name);
-    record.origin.reset();
-    return {};
-  });
+  if (copy.resumed && original) {
+    NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, id));
+    NEAP_CO_LET(const auto current, co_await original());
+    copy.existed = copied != current;
+  }
+  const bool rekey = copy.resumed && !copy.existed;
+  NEAP_CO_LET(copy.record, co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    NEAP_TRY(StillThere(record));
+    if (rekey && record.origin) record.passwords = passwords;
+    return EndCopying(record);
+  }));
+  if (!rekey) co_return {};
+  // Somebody else may have finished it meanwhile.
+  copy.existed = copy.record.passwords != passwords;
+  co_await AwaitHeard(cluster, copy.record);
+  co_return {};
+}
+
+Result<> EndCopying(Database& record) {
+  // Until it has an in-sync set, a new primary would need the origin to start from.
+  if (record.origin && record.config.in_sync.empty()) {
+    return NotYet("{} is a copy that has yet to get its data", record.name);
+  }
+  record.origin.reset();
+  return {};
 }
 
 }  // namespace neap::admin

@@ -2,7 +2,8 @@
 //
 // A copy is a record with an `origin`; its first primary fetches the data itself. The command that
 // sees it serve clears the origin. So running one again finishes an unfinished copy. A repeat says
-// that the copy existed if it had been finished, or if it may lack a write that its source has.
+// that the copy existed if it had been finished, or if its data may differ from its source's. It
+// then sets no password. Giving a copy a password finishes it, so that no repeat undoes that.
 #pragma once
 
 #include <optional>
@@ -42,7 +43,12 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
 // Places the draft and adds it to the catalog, or returns the copy of `source` that has its name.
 // `source` is any number that tells this source from all others.
 Task<Result<Created>> BeginCopy(Cluster& cluster, catalog::Database draft, std::uint64_t source);
-// Waits for it to serve.
-Task<Result<catalog::Database>> FinishCopy(Cluster& cluster, DbId id);
+// Waits for it to serve. One that an earlier run began `existed`, unless it has the very files that
+// `original` gives, or that is null. Only then does it get the passwords.
+using FilesOf = std::function<Task<Result<std::vector<FileInfo>>>()>;
+Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
+                          std::vector<catalog::PasswordHash> passwords);
+// Marks it as finished, if it is a copy. kUnavailable until it has its data.
+[[nodiscard]] Result<> EndCopying(catalog::Database& record);
 
 }  // namespace neap::admin

@@ -18,7 +18,8 @@ struct Exported {
   std::shared_ptr<rpc::Channel> channel;  // To read the image's files by.
 };
 
-// One attempt. The image has every write that was acknowledged before the call.
+// One attempt. The image has every write that was acknowledged before the call, and the record has
+// the families of the image's moment.
 Task<Result<Exported>> Export(Cluster& cluster, DbId id);
 
 }  // namespace neap::admin

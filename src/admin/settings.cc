@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/creating.h"
 #include "admin/office_hours.h"
 #include "admin/waiting.h"
 #include "base/units.h"
@@ -66,6 +67,7 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const Database
               co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
                 NEAP_TRY(StillThere(record));
                 if (change.password) {
+                  NEAP_TRY(EndCopying(record));
                   catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
                 }
                 if (change.unpin) record.pinned = false;

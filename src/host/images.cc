@@ -31,14 +31,42 @@ Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc
 
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
                                     files::FileStore& store, rpc::Peer primary, DbId from,
-                                    DbId into, Duration interval) {
+                                    DbId into, Duration interval, Task<Result<>> vet) {
   const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2s));
   CopiedImage copy;
   NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
+  NEAP_CO_TRY(co_await vet);
   NEAP_CO_LET(copy.files,
               co_await CopyFiles(store, *channel, copy.image.manifest, from, into, interval));
   co_return copy;
+}
+
+Task<Result<>> MatchFamilies(catalog::Catalog& catalog, catalog::Database copy, DbId source) {
+  NEAP_CO_LET(const catalog::Database original, co_await catalog.Get(source));
+  const engine::Settings& own = copy.settings;
+  std::vector<std::string> families = original.settings.families;
+  if (std::ranges::mismatch(families, own.families).in1 == families.end()) co_return {};
+  const auto lacks = [](const std::vector<std::string>& names, const std::string& name) {
+    return std::ranges::count(names, name) == 0;
+  };
+  for (const std::string& name : own.families) {
+    if (lacks(families, name)) families.push_back(name);
+  }
+  catalog::Database next = copy;
+  engine::Settings& settings = next.settings;
+  settings.retention.clear();
+  for (const std::string& name : families) {
+    settings.retention.push_back(
+        (lacks(own.families, name) ? original.settings : own).RetentionOf(name));
+  }
+  while (!settings.retention.empty() && settings.retention.back() == engine::Retention{}) {
+    settings.retention.pop_back();
+  }
+  settings.added_families += families.size() - own.families.size();
+  settings.families = std::move(families);
+  if (copy.config.in_sync.empty()) NEAP_CO_TRY(co_await catalog.Swap(copy, std::move(next)));
+  co_return Fail(ErrorKind::kUnavailable, "its source, {}, has new column families", original.name);
 }
 
 void Loans::Lend(rpc::Channel& borrower, std::vector<files::FileRef> files,

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "files/file_store.h"
 #include "host/api.h"
 
@@ -21,10 +22,15 @@ Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc
                                                     const engine::Manifest& manifest, DbId from,
                                                     DbId into, Duration interval);
 
-// Exports `from` at its primary's address, and copies the files.
+// Exports `from` at its primary's address, and copies the files unless `vet` then fails.
 Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
                                     files::FileStore& store, rpc::Peer primary, DbId from,
-                                    DbId into, Duration interval);
+                                    DbId into, Duration interval, Task<Result<>> vet);
+
+// A manifest knows families by number. So a copy that has no data yet needs those of its source
+// first, as they are once the source has been exported. If it lacks any, this gives it them and
+// fails.
+Task<Result<>> MatchFamilies(catalog::Catalog& catalog, catalog::Database copy, DbId source);
 
 // The exporting side: keeps files on disk while a channel is busy copying them.
 class Loans {

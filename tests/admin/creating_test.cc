@@ -75,10 +75,12 @@ TEST_F(CreatingTest, NorDoesATenantMadeFromATemplateThatHasChangedSince) {
   std::vector<Created> created;
   CutOff(CreateDatabases(rig.admin(), request, created), "tenant");
   rig.Fill(0, 1, "second");
+  const auto passwords = rig.Show("tenant").record.passwords;
   created.clear();
   EXPECT_FALSE(rig.world().Run(CreateDatabases(rig.admin(), request, created)));
   ASSERT_EQ(created.size(), 1);
-  EXPECT_NE(created.front().generated_password, "");
+  EXPECT_EQ(created.front().generated_password, "");
+  EXPECT_EQ(rig.Show("tenant").record.passwords, passwords);
 }
 
 TEST_F(CreatingTest, ANamesakeIsRefusedTheFolderOfTheFirst) {

@@ -1,0 +1,140 @@
+// A copy's settings and files are of one moment, and a repeat of its command claims no more.
+#include <gmock/gmock.h>
+
+#include "catalog/layout.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::ElementsAre;
+
+class CopiesTest : public testing::Test {
+ protected:
+  CopiesTest() {
+    rig_.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+    rig_.Fill(0, 20, "first");
+  }
+
+  template <class T>
+  void Begin(Task<Result<T>> command) {
+    rig_.desk().Spawn([](auto task, std::optional<bool>& done) -> Task<> {
+      done = (co_await task).has_value();
+    }(std::move(command), done_));
+  }
+  void AwaitName(const std::string& name) {
+    const std::string key = catalog::layout::NameKey(name);
+    ASSERT_TRUE(
+        rig_.world().RunUntil([&] { return rig_.world().consensus().Get(key).has_value(); }));
+  }
+  // The operator's machine dies, and the cluster finishes the copy.
+  void CutOffOnceItHasItsData(const std::string& name) {
+    AwaitName(name);
+    while (rig_.Must(rig_.admin().Find(name)).config.primary.empty()) continue;
+    rig_.desk().LosePower();
+    rig_.world().RunFor(2s);
+    rig_.Reconnect();
+    ASSERT_TRUE(rig_.Show(name).record.origin);
+  }
+
+  void AddFamilyWithAKey() {
+    rig_.Change([this](catalog::Database& record) {
+      record.settings.families.emplace_back("events");
+      ++record.settings.added_families;
+      events_ = std::to_string(record.settings.families.size() - 1);
+    });
+    rig_.world().RunFor(500ms);
+    ASSERT_EQ(rig_.Do(0, {"MOVE", "key-0", events_}), "1");
+  }
+  void ExpectFamilyWithAKey(const std::string& name) {
+    EXPECT_EQ(rig_.Show(name).record.settings.families, rig_.Record().settings.families);
+    rig_.Use(name);
+    rig_.Do(0, {"SET", "key-0", "another"});
+    EXPECT_EQ(rig_.Do(0, {"MOVE", "key-0", events_}), "0");
+  }
+
+  std::vector<catalog::PasswordHash> ChangePassword(const std::string& name) {
+    const auto hash = MakePassword("changed", rig_.world().random())->hash;
+    rig_.Must(ChangeDatabase(rig_.admin(), name, {.password = hash}));
+    return {hash};
+  }
+
+  Rig rig_;
+  std::optional<bool> done_;
+  std::string events_;
+};
+
+TEST_F(CopiesTest, ABackupHasAFamilyThatWasAddedAsItBegan) {
+  rig_.desk().network().Cut(rig_.machine(0).network());
+  Begin(BackUp(rig_.admin(), "acme", rig_.desk().disk()));
+  rig_.world().RunFor(100ms);
+  AddFamilyWithAKey();
+  rig_.desk().network().HealAll();
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
+  ASSERT_TRUE(*done_);
+  rig_.Must(Restore(rig_.admin(), "back", rig_.desk().disk(), {}));
+  ExpectFamilyWithAKey("back");
+}
+
+TEST_F(CopiesTest, SoHasAClone) {
+  Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
+  AwaitName("copy");
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig_.machine(host).disk().conditions().failing_paths = "files/";
+    rig_.machine(host).disk().conditions().write_error_chance = 1;
+  }
+  AddFamilyWithAKey();
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig_.machine(host).disk().conditions().write_error_chance = 0;
+  }
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
+  ASSERT_TRUE(*done_);
+  ExpectFamilyWithAKey("copy");
+}
+
+TEST_F(CopiesTest, ARepeatedRestoreDoesNotClaimADatabaseThatHasChanged) {
+  rig_.Must(BackUp(rig_.admin(), "acme", rig_.desk().disk()));
+  Begin(Restore(rig_.admin(), "back", rig_.desk().disk(), {}));
+  CutOffOnceItHasItsData("back");
+  rig_.Use("back");
+  ASSERT_EQ(rig_.Do(0, {"FLUSHDB"}), "OK");
+  const Created copy = rig_.Must(Restore(rig_.admin(), "back", rig_.desk().disk(), "other")).copy;
+  EXPECT_TRUE(copy.existed);
+  EXPECT_EQ(copy.record.passwords, rig_.Record().passwords);
+}
+
+TEST_F(CopiesTest, NoRepeatUndoesANewPassword) {
+  const CreateRequest request{.names = {"tenant"}, .from = "acme", .if_not_exists = true};
+  std::vector<Created> created;
+  Begin(CreateDatabases(rig_.admin(), request, created));
+  CutOffOnceItHasItsData("tenant");
+  const auto passwords = ChangePassword("tenant");
+  created.clear();
+  rig_.Must(CreateDatabases(rig_.admin(), request, created));
+  EXPECT_THAT(created, ElementsAre(testing::Field(&Created::existed, true)));
+  EXPECT_EQ(rig_.Show("tenant").record.passwords, passwords);
+}
+
+TEST_F(CopiesTest, ARepeatGivesAnUntouchedTenantAPasswordThatItTells) {
+  const CreateRequest request{.names = {"tenant"}, .from = "acme"};
+  std::vector<Created> created;
+  Begin(CreateDatabases(rig_.admin(), request, created));
+  CutOffOnceItHasItsData("tenant");
+  created.clear();
+  rig_.Must(CreateDatabases(rig_.admin(), request, created));
+  catalog::PasswordChecker checker(rig_.desk().runtime());
+  EXPECT_TRUE(rig_.world().Run(
+      checker.Accepts(rig_.Show("tenant").record.passwords, created.at(0).generated_password)));
+}
+
+TEST_F(CopiesTest, ARepeatedCloneHasItsSourcesPasswordOfToday) {
+  Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
+  CutOffOnceItHasItsData("copy");
+  const auto passwords = ChangePassword("acme");
+  const Created copy = rig_.Must(CloneDatabase(rig_.admin(), "acme", "copy"));
+  EXPECT_FALSE(copy.existed);
+  EXPECT_EQ(copy.record.passwords, passwords);
+}
+
+}  // namespace
+}  // namespace neap::admin
