@@ -29,6 +29,10 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   for (const auto& [file, copies] : damaged_copies) {
     if (copies == members.size()) lost.push_back(file);
   }
+  if (!lost.empty() && members.size() > 1) {
+    NEAP_CO_TRY(
+        RequireFormat(cluster, Format::kV3, "saving the sound parts of each replica's copy"));
+  }
   co_return lost;
 }
 

@@ -12,7 +12,8 @@ namespace neap::admin {
 // Reads every replica. Fails if one does not answer, since it might have a sound copy.
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name);
 
-// The keys that cannot be read because of these files become absent, for good.
+// Puts each file together from the replicas' copies, as far as it can. The keys that still cannot
+// be read become absent, for good. A file that is made whole is not counted.
 Task<Result<engine::Salvaged>> SalvageFiles(Cluster& cluster, std::string name,
                                             std::vector<FileId> files);
 

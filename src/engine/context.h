@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/meter.h"
 #include "base/time.h"
 #include "engine/journal.h"
 #include "engine/manifest.h"
@@ -29,6 +30,7 @@ struct Context {
   const Settings& settings;
   const Manifest& manifest;
   Journal& journal;
+  Meter& chores;  // For every scan that is no tenant's.
   // The time of the transaction that is holding off writers. Nothing may expire under it either.
   std::optional<Instant> exclusive_since;
   Instant in_service{};  // When the engine was started.

@@ -125,7 +125,8 @@ Task<Result<bool>> Drainer::Choose(FamilyIndex family, const LiveTopRun& top, st
        (next = std::find_if(next, slices.end(), lacks)) != slices.end();) {
     NEAP_CO_TRY(co_await top.run->Open());
     NEAP_CO_LET(const Place from, co_await tree_.Locate(*next));
-    const std::unique_ptr<table::Cursor> cursor = top.run->reader().Scan(from.bounds.start);
+    const std::unique_ptr<table::Cursor> cursor =
+        top.run->reader().Scan(from.bounds.start, table::Contents::kKeysAndValues, context_.chores);
     if (cursor->blocked()) NEAP_CO_TRY(co_await cursor->Load());
     if (cursor->done()) break;
     NEAP_CO_LET(const Place place, co_await tree_.Locate(family, cursor->entry().key));

@@ -128,7 +128,8 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
     }
   }
 
-  // Nothing suspends until every excerpt is cut, so they are all of this moment.
+  // Nothing suspends until every excerpt is cut, so they are all of this moment. So are the bounds:
+  // a read that opens a repaired file moves one, and a key would then go to two slices or to none.
   const Moment moment{context_.Horizon(), context_.journal.last().index};
   std::vector<std::pair<SliceRef, Excerpt>> parts;
   std::erase_if(ready, [&](const Reserving& request) {
@@ -161,9 +162,7 @@ Task<Result<>> Editor::Ready(Reserving& request) {
     Rare<"engine: slice begun during a join">();
     co_return Fail(ErrorKind::kUnavailable, "a flush began a slice between those being joined");
   }
-  for (const SliceRef& slice : slices) {
-    NEAP_CO_LET(request.places.emplace_back(), co_await tree_.Locate(slice));
-  }
+  for (const SliceRef& slice : slices) NEAP_CO_TRY(co_await tree_.Locate(slice));
   co_await memtables_.active()->Order(slices.front()->family,
                                       [this] { return io::Yield(context_.shared.runtime); });
   co_return {};
@@ -171,8 +170,9 @@ Task<Result<>> Editor::Ready(Reserving& request) {
 
 std::optional<std::vector<Excerpt>> Editor::Unflushed(const Reserving& request) const {
   std::vector<Excerpt> excerpts;
-  for (const Place& place : request.places) {
-    FamilyKeys* keys = memtables_.active()->keys(place.slice->family);
+  for (const SliceRef& slice : request.slices) {
+    const Place place = tree_.PlaceOf(slice);
+    FamilyKeys* keys = memtables_.active()->keys(slice->family);
     Excerpt& excerpt = excerpts.emplace_back();
     if (keys != nullptr) excerpt = keys->Cut(place.bounds, {.visits = request.most_keys});
     if (excerpt.stop) return std::nullopt;

@@ -75,7 +75,6 @@ class Editor {
     std::size_t most_keys = 0;
     Instant recent{};
     Instant latest{};
-    std::vector<Place> places;
     Promise<Result<std::unique_ptr<Reservation>>> done;
   };
   struct Running {
@@ -90,7 +89,7 @@ class Editor {
   Task<Result<>> InstallAll(const std::vector<Installing>& batch);
   Task<> ReserveAll(std::vector<Reserving> batch);
   Task<Result<>> Ready(Reserving& request);
-  // Each slice's unflushed writes, unless they are too many.
+  // Each slice's unflushed writes, by its bounds of this moment, unless they are too many.
   [[nodiscard]] std::optional<std::vector<Excerpt>> Unflushed(const Reserving& request) const;
 
   const Context& context_;

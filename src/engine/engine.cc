@@ -6,6 +6,7 @@
 #include "base/rare.h"
 #include "engine/agenda.h"
 #include "engine/attempt.h"
+#include "engine/chore_meter.h"
 #include "engine/context.h"
 #include "engine/dead_space.h"
 #include "engine/flusher.h"
@@ -47,7 +48,9 @@ class Turn {
 
 // Each part's tasks use only the parts before it, so they can be destroyed in reverse at any time.
 struct Engine::Parts {
-  explicit Parts(const Context& given) : context(given) {}
+  Parts(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
+        Journal& journal)
+      : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
   Task<Result<LogIndex>> Try(Intent intent, Body body);
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
@@ -55,6 +58,7 @@ struct Engine::Parts {
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, Fence* fence);
 
+  ChoreMeter chores;
   Context context;
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
   Watchlist watchlist{context.shared.runtime.random().Next()};
@@ -63,7 +67,8 @@ struct Engine::Parts {
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
   // Its transactions are never slowed, so they wait in none of the later parts.
-  Orphans orphans{context, memtables, tree, [this](Body body) { return Try({}, body); }};
+  Orphans orphans{context, memtables, tree,
+                  [this](Body body) { return Try({.meter = &chores}, body); }};
   Editor editor{context, memtables, tree};
   Salvager salvager{context, tree, editor};
   Drainer drainer{context, tree, editor};
@@ -83,7 +88,7 @@ struct Engine::Parts {
 
 Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
                Journal& journal)
-    : parts_(std::make_unique<Parts>(Context{shared, db, settings, manifest, journal})) {}
+    : parts_(std::make_unique<Parts>(shared, db, settings, manifest, journal)) {}
 
 Engine::~Engine() = default;
 
@@ -219,8 +224,8 @@ Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }
 
 Task<Result<Snapshot>> Engine::TakeSnapshot() { co_return co_await parts_->flusher.TakeSnapshot(); }
 
-Task<Result<Salvaged>> Engine::Salvage(std::vector<FileId> files) {
-  co_return co_await parts_->salvager.SalvageOne(files);
+Task<Result<Salvaged>> Engine::Salvage(std::vector<FileId> files, Mend mend) {
+  co_return co_await parts_->salvager.SalvageOne(files, mend);
 }
 
 std::size_t Engine::memory_bytes() const { return parts_->memtables.memory_bytes(); }

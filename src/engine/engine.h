@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -43,6 +44,9 @@ struct Snapshot {
   std::vector<files::FileRef> files;  // They stay on disk while this lives.
 };
 
+// Puts together as much of a file as any replica has. Null if none has a byte of it.
+using Mend = std::function<Task<Result<files::FileRef>>(FileInfo)>;
+
 // Cancel every task that is in one of its calls before destroying it.
 class Engine {
  public:
@@ -81,8 +85,9 @@ class Engine {
   Task<Result<>> Flush();
   // Flushes, and returns a moment during the call.
   Task<Result<Snapshot>> TakeSnapshot();
-  // Gives up what cannot be read of one of these files. Call it until it finds none.
-  Task<Result<Salvaged>> Salvage(std::vector<FileId> files);
+  // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
+  // finds none. With no `mend`, there is no other copy.
+  Task<Result<Salvaged>> Salvage(std::vector<FileId> files, Mend mend = nullptr);
 
   // Of unflushed writes.
   [[nodiscard]] std::size_t memory_bytes() const;

@@ -118,8 +118,11 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   DropCovered(stack.runs, deleted, place.bounds);
 
   Newer newer{std::move(excerpt), {}, std::move(place.bounds), std::move(deleted)};
-  for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
-  const bool owed = !newer.runs.empty();
+  const bool owed = !tree_.Above(slice).empty();
+  // Nothing in the top is left to take in then, and so it need not be readable.
+  if (!CoversAll(newer.deleted, newer.bounds)) {
+    for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
+  }
   if (options_.fold && (owed || has_news)) {
     const auto end =
         stack.runs.begin() + static_cast<std::ptrdiff_t>(CountFolded(slice, stack.runs));

@@ -14,6 +14,13 @@ namespace {
 constexpr std::size_t kIdsAtOnce = 16;
 constexpr std::size_t kVisitsAtOnce = 256;
 
+// The id that a value would name if it were a head.
+std::optional<CollectionId> IdNamedBy(const Bytes& value) {
+  Decoder decoder(value);
+  const auto head = decoder.Take<Head>();
+  return decoder.failed() ? std::nullopt : head.id;
+}
+
 }  // namespace
 
 Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
@@ -32,6 +39,7 @@ Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
     }
     NEAP_CO_TRY(co_await ReapWithin(std::move(place.bounds)));
   }
+  if (!ownerless_.empty()) NEAP_CO_TRY(co_await Reunite());
   co_return began;
 }
 
@@ -59,12 +67,23 @@ Task<Result<>> Orphans::ReapUnflushed(std::shared_ptr<Memtable> memtable) {
   co_return co_await Judge(ids, 1);
 }
 
-// It steps from id to id, so a collection of any size costs one look.
+// It steps from id to id, so a live collection of any size costs one look.
 Task<Result<>> Orphans::ReapWithin(KeyRange range) {
   const KeyRange all = AllMembers();
   range.start = std::max(range.start, all.start);
   range.end = range.end ? std::min(range.end, all.end) : all.end;
   Ids ids;
+  for (;;) {
+    NEAP_CO_LET(const std::optional<std::string> key, co_await FirstMember(range));
+    if (!key) co_return co_await Judge(ids, 1);
+    const std::optional<CollectionId> id = IdOfMember(*key);
+    if (id) ids.insert(*id);
+    range.start = id ? *MembersOf(*id).end : *key + '\0';
+    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
+  }
+}
+
+Task<Result<std::optional<std::string>>> Orphans::FirstMember(KeyRange range) {
   for (Page page{.next = range.start}; page.next;) {
     range.start = *std::move(page.next);
     NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
@@ -72,20 +91,19 @@ Task<Result<>> Orphans::ReapWithin(KeyRange range) {
           page, co_await transaction.Scan(transaction.hidden_family(), range, 1, Contents::kKeys));
       co_return {};
     }));
-    if (const auto id = page.items.empty() ? std::nullopt : IdOfMember(page.items[0].key.view())) {
-      ids.insert(*id);
-      page.next = MembersOf(*id).end;
-    }
-    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
+    if (!page.items.empty()) co_return std::string(page.items[0].key.view());
   }
-  co_return co_await Judge(ids, 1);
+  co_return std::nullopt;
 }
 
 Task<Result<>> Orphans::Judge(Ids& ids, std::size_t at_least) {
   if (ids.size() < at_least) co_return {};
+  Ids unknown;
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+    unknown.clear();
     for (const CollectionId id : ids) {
-      NEAP_CO_LET(const Expiry end, co_await EndOf(transaction, id));
+      NEAP_CO_LET(const std::optional<Expiry> end, co_await EndOf(transaction, id));
+      if (!end) unknown.insert(id);
       if (end != Expiry::min()) continue;
       Rare<"engine: orphans were deleted">();
       transaction.DeleteRange(transaction.hidden_family(), MembersOf(id));
@@ -93,25 +111,79 @@ Task<Result<>> Orphans::Judge(Ids& ids, std::size_t at_least) {
     co_return {};
   }));
   ids.clear();
+  // As a rule the whole collection has been deleted since its member was seen.
+  for (const CollectionId id : unknown) {
+    NEAP_CO_LET(const auto member, co_await FirstMember(MembersOf(id)));
+    if (member) ownerless_.insert(id);
+  }
   co_await io::Yield(context_.shared.runtime);
   co_return {};
 }
 
+// A head that moves writes its id's first entry. So one whose entry is still missing at the end has
+// stood still throughout the search, and can't have been passed over.
+Task<Result<>> Orphans::Reunite() {
+  const Semaphore::Permit permit = co_await reuniting_.Acquire();
+  const Ids ids = ownerless_;
+  if (ids.empty()) co_return {};
+  Rare<"engine: searched for the heads of ownerless members">();
+  NEAP_CO_LET(const auto heads, co_await FindHeads(ids));
+  for (const CollectionId id : ids) {
+    NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+      const FamilyIndex hidden = transaction.hidden_family();
+      NEAP_CO_LET(std::optional<Expiry> end, co_await EndOf(transaction, id));
+      if (const auto head = heads.find(id); !end && head != heads.end()) {
+        const auto& [family, key] = head->second;
+        transaction.Put(hidden, PrefixOf(id), Encode(Owner{family, key}), std::nullopt);
+        NEAP_CO_LET(end, co_await EndOf(transaction, id));
+      }
+      if (!end || end == Expiry::min()) transaction.DeleteRange(hidden, MembersOf(id));
+      co_return {};
+    }));
+    ownerless_.erase(id);
+  }
+  co_return {};
+}
+
+Task<Result<std::map<CollectionId, Orphans::Name>>> Orphans::FindHeads(const Ids& ids) {
+  std::map<CollectionId, Name> heads;
+  for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+    if (family == context_.settings.hidden_family()) continue;
+    for (Page page{.next = ""}; page.next && heads.size() < ids.size();) {
+      const KeyRange rest{*std::move(page.next)};
+      NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+        NEAP_CO_LET(
+            page, co_await transaction.Scan(family, rest, kVisitsAtOnce, Contents::kKeysAndValues));
+        for (const Page::Item& item : page.items) {
+          const std::optional<CollectionId> id = IdNamedBy(item.value);
+          if (!id || !ids.contains(*id)) continue;
+          // A string may look like a head.
+          NEAP_CO_LET(const auto value, co_await transaction.Get(family, item.key.view()));
+          if (value && value->typed) heads[*id] = {family, std::string(item.key.view())};
+        }
+        co_return {};
+      }));
+    }
+  }
+  co_return heads;
+}
+
 Task<Result<Expiry>> Orphans::EndOf(std::string_view key) {
   const std::optional<CollectionId> id = IdOfMember(key);
-  Expiry end = Expiry::max();
-  if (!id) co_return end;
+  std::optional<Expiry> end;
+  if (!id) co_return Expiry::max();
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
     NEAP_CO_LET(end, co_await EndOf(transaction, *id));
     co_return {};
   }));
-  co_return end;
+  co_return end.value_or(Expiry::max());
 }
 
-Task<Result<Expiry>> Orphans::EndOf(Transaction& transaction, CollectionId id) const {
+Task<Result<std::optional<Expiry>>> Orphans::EndOf(Transaction& transaction,
+                                                   CollectionId id) const {
   const std::string prefix = PrefixOf(id);
   NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
-  if (!first) co_return Expiry::min();
+  if (!first) co_return std::nullopt;
   NEAP_CO_LET(const Owner owner, Decode<Owner>(first->bytes));
   if (owner.family == transaction.hidden_family() || owner.family >= transaction.all_families()) {
     co_return Fail(ErrorKind::kDamaged, "a collection's members name no family of the database");

@@ -3,9 +3,13 @@
 // SET, DELRANGE and expiry end a collection without looking at it. Its members lie in other slices,
 // and a rewrite of those would keep them. So they are looked for before each such rewrite, which
 // then purges only through the time when the search began.
+//
+// An id's first entry names its key. If a salvage has given that entry up, the members may well be
+// alive. Every family is then searched for a head that names the id, and the entry is put back.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -29,22 +33,31 @@ class Orphans {
   // come to. Returns a time: none is left of a collection that ended before then.
   Task<Result<Instant>> Reap(std::vector<SliceRef> slices);
   // When the collection that has this key of the hidden family ends, if nothing more is written.
-  // Expiry::min() if it has ended.
+  // Expiry::min() if it has ended, and Expiry::max() if that is not known.
   Task<Result<Expiry>> EndOf(std::string_view key);
 
  private:
   using Ids = std::set<CollectionId>;
+  using Name = std::pair<FamilyIndex, std::string>;
 
   Task<Result<>> ReapUnflushed(std::shared_ptr<Memtable> memtable);
   Task<Result<>> ReapWithin(KeyRange range);
   // Judges them in one transaction, once there are `at_least`, and forgets them.
   Task<Result<>> Judge(Ids& ids, std::size_t at_least);
-  Task<Result<Expiry>> EndOf(Transaction& transaction, CollectionId id) const;
+  // Absent if the id has no first entry.
+  Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
+  // The first live key of the hidden family in the range.
+  Task<Result<std::optional<std::string>>> FirstMember(KeyRange range);
+  // Gives each ownerless id its first entry back, or deletes its members if no head names it.
+  Task<Result<>> Reunite();
+  Task<Result<std::map<CollectionId, Name>>> FindHeads(const Ids& ids);
 
   const Context& context_;
   const Memtables& memtables_;
   Tree& tree_;
   Transact transact_;
+  Ids ownerless_;           // They have members, and no first entry.
+  Semaphore reuniting_{1};  // One search of the database serves all the rewrites that wait for it.
 };
 
 }  // namespace neap::engine

@@ -33,7 +33,7 @@ Task<> PruneTombstones(const Context& context, Excerpt& excerpt, Runs older) {
     if (entry.tombstone) {
       if (!cursor) {
         std::vector<table::MergingCursor::Layer> layers;
-        AddLayers(layers, older, entry.key, table::Contents::kKeys);
+        AddLayers(layers, older, entry.key, table::Contents::kKeys, context.chores);
         cursor.emplace(std::move(layers));
       } else if (cursor->ready() && cursor->entry().key < entry.key) {
         cursor->SkipTo(entry.key);

@@ -120,13 +120,13 @@ Task<Result<table::Found>> Tree::Get(FamilyIndex family, table::Probe probe) {
   co_return co_await GetFrom(runs, probe);
 }
 
-Task<Result<Place>> Tree::Locate(FamilyIndex family, std::string_view key) {
+Task<Result<Place>> Tree::Locate(FamilyIndex family, std::string_view key, Guess guess) {
   // An edit may come during each wait, so the search starts again after it.
   while (!slices(family).empty()) {
     const Route route = Search(family, key);
     if (!route.arrived) {
       NEAP_CO_TRY(co_await OpenAllReadable(route.slice->runs));
-    } else if (IsBlind(*route.slice) && MustNotGuess(*route.slice)) {
+    } else if (guess == Guess::kIfSafe && IsBlind(*route.slice) && MustNotGuess(*route.slice)) {
       NEAP_CO_TRY(co_await OpenAll(route.slice->runs));
     } else {
       // A search that arrives has passed the next slice too.

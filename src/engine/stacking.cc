@@ -13,11 +13,11 @@ namespace neap::engine {
 namespace {
 
 // Runs can only be read on the loop, so it copies their entries.
-Task<Result<>> AddMerged(RunBuilder& builder, const Newer& newer) {
+Task<Result<>> AddMerged(RunBuilder& builder, const Newer& newer, Meter& meter) {
   NEAP_CO_TRY(co_await OpenAll(newer.runs));
   std::vector<table::MergingCursor::Layer> layers;
   layers.push_back({newer.excerpt.Scan(), &newer.deleted});
-  AddLayers(layers, newer.runs, newer.bounds.start, table::Contents::kKeysAndValues);
+  AddLayers(layers, newer.runs, newer.bounds.start, table::Contents::kKeysAndValues, meter);
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !newer.bounds.EndsAfter(cursor.entry().key)) break;
@@ -83,20 +83,23 @@ Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Ins
   RunBuilder builder(context, Reach(older), floor);
   co_await builder.ChooseSymbols(newer.excerpt, older);
   if (!newer.excerpt.deleted.empty()) newer.deleted = co_await TakeDeleted(runtime, newer.excerpt);
-  NEAP_CO_TRY(
-      co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt) : AddMerged(builder, newer)));
+  NEAP_CO_TRY(co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt)
+                                           : AddMerged(builder, newer, context.chores)));
   table::RangeSet deleted = co_await JoinDeleted(runtime, std::move(newer.deleted), newer.runs);
   NEAP_CO_LET(RunRef run, co_await builder.Finish(std::move(deleted)));
   if (run) older.insert(older.begin(), std::move(run));
   co_return older;
 }
 
-void DropCovered(Runs& runs, const table::RangeSet& deleted, const table::KeyRange& bounds) {
+bool CoversAll(const table::RangeSet& deleted, const table::KeyRange& bounds) {
   const table::KeyRange* range = deleted.From(bounds.start);
-  if (range == nullptr) return;
-  if (range->start <= bounds.start && (!range->end || (bounds.end && *bounds.end <= *range->end))) {
-    return runs.clear();
-  }
+  return range != nullptr && range->start <= bounds.start &&
+         (!range->end || (bounds.end && *bounds.end <= *range->end));
+}
+
+void DropCovered(Runs& runs, const table::RangeSet& deleted, const table::KeyRange& bounds) {
+  if (deleted.From(bounds.start) == nullptr) return;
+  if (CoversAll(deleted, bounds)) return runs.clear();
   Runs left = Uncovered(runs, runs.size(), deleted);
   if (std::ranges::any_of(left, &RunFile::reserved)) {
     left = Uncovered(runs, std::ranges::count(runs, false, &RunFile::reserved), deleted);

@@ -27,6 +27,7 @@ Task<table::RangeSet> JoinDeleted(io::Runtime& runtime, table::RangeSet deleted,
 // be open or unreadable. `floor` is as in files::FileStore.
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor);
 
+[[nodiscard]] bool CoversAll(const table::RangeSet& deleted, const table::KeyRange& bounds);
 // Removes the runs that `deleted` leaves nothing of, from a slice with these bounds. A rewrite's
 // inputs go together or not at all.
 void DropCovered(Runs& runs, const table::RangeSet& deleted, const table::KeyRange& bounds);

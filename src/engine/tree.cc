@@ -20,6 +20,12 @@ void CheckOrder(const std::vector<Stack>& stacks) {
   }
 }
 
+// As far as their runs are open.
+bool ReachesInto(RunSpan left, RunSpan right) {
+  const std::optional<std::string_view> least = LeastKey(right);
+  return least && LeastKey(left) && GreatestKey(left) >= *least;
+}
+
 Splice Describe(const Change& change) {
   CheckOrder(change.after);
   Splice splice{.family = change.family};
@@ -90,7 +96,36 @@ Runs Tree::Layers(const LiveSlice& slice) const {
   return runs;
 }
 
+// A key in two slices would outlive a delete, which reaches only one. An overlap that is there
+// already is let be, or the slices could never be rewritten.
+Result<> Tree::CheckNeighbours(const Draft& draft) const {
+  std::map<const LiveSlice*, const Change*> changed;
+  for (const Change& change : draft.changes) {
+    for (const SliceRef& slice : change.before) changed[slice.get()] = &change;
+  }
+  const auto next_runs = [&](const SliceRef& slice, bool last) -> RunSpan {
+    const auto found = changed.find(slice.get());
+    if (found == changed.end()) return slice->runs;
+    const std::vector<Stack>& after = found->second->after;
+    return after.empty() ? RunSpan() : (last ? after.back() : after.front()).runs;
+  };
+  const auto come_to_overlap = [&](const SliceRef& left, const SliceRef& right) {
+    return left && right && ReachesInto(next_runs(left, true), next_runs(right, false)) &&
+           !ReachesInto(left->runs, right->runs);
+  };
+  for (const Change& change : draft.changes) {
+    if (change.before.empty()) continue;
+    const SliceRef& first = change.before.front();
+    const SliceRef& last = change.before.back();
+    if (come_to_overlap(Before(*first), first) || come_to_overlap(last, After(*last))) {
+      return Fail(ErrorKind::kUnavailable, "an edit would have made two slices overlap");
+    }
+  }
+  return {};
+}
+
 Task<Result<>> Tree::Commit(Draft draft) {
+  NEAP_CO_TRY(CheckNeighbours(draft));
   NEAP_CHECK(!std::exchange(committing_, true));
   Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
   for (const Change& change : draft.changes) {

@@ -89,6 +89,9 @@ struct Draft {
   std::optional<schedule::DatabaseState> schedule;
 };
 
+// When a blind slice's bound is guessed. Only a salvage may guess always.
+enum class Guess : std::uint8_t { kIfSafe, kAlways };
+
 class Tree {
  public:
   // Told of each slice that an edit removed, and then of each that it made or changed.
@@ -121,10 +124,15 @@ class Tree {
   Task<Result<table::Found>> Get(FamilyIndex family, table::Probe probe);
 
   // `key` must stay valid until the task ends.
-  Task<Result<Place>> Locate(FamilyIndex family, std::string_view key);
+  Task<Result<Place>> Locate(FamilyIndex family, std::string_view key,
+                             Guess guess = Guess::kIfSafe);
   // These two are for the Editor's steps. The place's bounds are fit to take in the top by.
   Task<Result<Place>> Locate(SliceRef slice);
+  // Fails if the draft would make a slice reach into its neighbour.
   Task<Result<>> Commit(Draft draft);
+  // Once Locate has returned for the slice, and until the next edit. A guessed bound may move up
+  // during any wait, so bounds that must fit each other are taken with none between them.
+  [[nodiscard]] Place PlaceOf(const SliceRef& slice) const;
 
   // Follows the manifest. Returns false if the edit did not change that.
   bool Apply(const Edit& edit, const Observer& observer);
@@ -154,9 +162,9 @@ class Tree {
   [[nodiscard]] const SliceRef& Anchor(const LiveSlice& slice) const;
   // Whether guessing a blind slice's bound could send a key to the wrong runs.
   [[nodiscard]] bool MustNotGuess(const LiveSlice& blind) const;
-  // These need the anchors' runs to have been tried.
+  // It needs the anchor's runs to have been tried.
   [[nodiscard]] std::string StartOf(const LiveSlice& slice) const;
-  [[nodiscard]] Place PlaceOf(const SliceRef& slice) const;
+  [[nodiscard]] Result<> CheckNeighbours(const Draft& draft) const;
 
   [[nodiscard]] RunRef Adopt(const Run& record, RunsById& leaving);
   void Release(RunRef run, RunsById& leaving);

@@ -45,11 +45,58 @@ class Fetcher::Claim {
 Fetcher::Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder)
     : runtime_(runtime), folder_(folder), prompt_(runtime, network), bulk_(runtime, network) {}
 
-Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand) {
-  while (in_transfer_.contains(file.get())) {
-    in_transfer_.at(file.get())->Hasten(errand->time_left());
+Task<> Fetcher::AwaitOthers(const StoredFile& file, const Errand& errand) {
+  while (in_transfer_.contains(&file)) {
+    in_transfer_.at(&file)->Hasten(errand.time_left());
     co_await transfer_ended_.Wait();
   }
+}
+
+Task<Result<>> Fetcher::Mend(FileRef file, FileInfo info, std::vector<Address> peers,
+                             Mending mending, Mender mender, ErrandRef errand) {
+  co_await AwaitOthers(*file, *errand);
+  if (folder_.Find(file->db(), file->id())) co_return {};
+  const Claim claim(*this, file.get(), errand);
+  std::vector<Remains> copies{std::bind_front(&StoredFile::ReadRemains, file)};
+  for (const Address& peer : peers) {
+    const bool needed = mending == Mending::kBest;
+    const Result<Bytes> first = co_await ReadFrom(peer, {file->db(), info.id, 0, 1},
+                                                  needed ? kLastPatience : 2 * kFirstPatience);
+    if (!first && needed) co_return Failure(first.error());
+    if (!first || first->empty()) continue;
+    copies.emplace_back([this, peer, db = file->db(), id = info.id](auto offset, auto size) {
+      return ReadFrom(peer, {db, id, offset, size}, kLastPatience);
+    });
+  }
+  FileWriter writer(folder_, file, std::move(errand));
+  NEAP_CO_TRY(co_await mender(std::move(copies), writer));
+  if (writer.info() == info) {
+    Rare<"files: mended from damaged copies">();
+    NEAP_CO_TRY(co_await writer.Finish());
+  } else if (mending == Mending::kBest && writer.info().size_bytes == info.size_bytes) {
+    NEAP_CO_TRY(co_await writer.FinishDamaged());
+  }
+  co_return {};
+}
+
+Task<Result<Bytes>> Fetcher::ReadFrom(Address peer, ReadRemains request, Duration patience) {
+  std::string bytes;
+  const std::uint64_t wanted_bytes = request.size_bytes;
+  for (bool more = true; more && bytes.size() < wanted_bytes; request.offset += kChunkBytes) {
+    request.size_bytes = std::min<std::uint64_t>(wanted_bytes - bytes.size(), kChunkBytes);
+    const Result<Bytes> chunk = co_await bulk_.Call(peer, request, patience);
+    if (!chunk) {
+      co_return Fail(ErrorKind::kUnavailable, "{} may have a sound part of {}: {}", peer,
+                     folder_.PathOf(request.db, request.file), chunk.error().message);
+    }
+    bytes += chunk->view().substr(0, request.size_bytes);
+    more = chunk->size() >= request.size_bytes;
+  }
+  co_return Bytes(std::move(bytes));
+}
+
+Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand) {
+  if (in_transfer_.contains(file.get())) co_await AwaitOthers(*file, *errand);
   if (folder_.Find(file->db(), file->id())) co_return {};
   const Claim claim(*this, file.get(), errand);
   const Kind kind{info.size_bytes > kSmallFileBytes, errand->time_left() > kLeisure};

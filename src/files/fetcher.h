@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -41,6 +42,29 @@ struct DoubtFile {
   FileInfo info;
 };
 
+// From format 3. Asks for up to kChunkBytes of a copy that may be damaged. The reply is short if
+// the copy is, and empty if there is none.
+struct ReadRemains {
+  static constexpr rpc::Type kType = 23;
+  using Reply = Bytes;
+
+  DbId db{};
+  FileId file{};
+  std::uint64_t offset = 0;
+  std::uint64_t size_bytes = 0;
+};
+
+// Reads one replica's copy of a file, as StoredFile::ReadRemains does.
+using Remains = std::function<Task<Result<Bytes>>(std::uint64_t offset, std::size_t size)>;
+// Writes a file from what remains of its copies, of which this host's comes first. Or it writes
+// nothing.
+using Mender = std::function<Task<Result<>>(std::vector<Remains> copies, FileWriter& writer)>;
+
+enum class Mending : std::uint8_t {
+  kWhole,  // From the peers that answer. Nothing changes unless all of the file is there.
+  kBest,   // Every peer must answer. What is written replaces this host's copy, though damaged.
+};
+
 // Where a file can be had.
 struct Supply {
   DbId db{};  // Whose it is there.
@@ -56,6 +80,9 @@ class Fetcher {
 
   // Makes `file` sound, unless another call has by then.
   Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand);
+  // Likewise, if `mender` can. It is no failure if it can't.
+  Task<Result<>> Mend(FileRef file, FileInfo info, std::vector<Address> peers, Mending mending,
+                      Mender mender, ErrandRef errand);
 
  private:
   // A transfer waits only behind those of its own kind from the same host. So a source that stalls
@@ -82,6 +109,8 @@ class Fetcher {
   };
   class Claim;
 
+  Task<> AwaitOthers(const StoredFile& file, const Errand& errand);
+  Task<Result<Bytes>> ReadFrom(Address peer, ReadRemains request, Duration patience);
   Task<Result<>> Copy(Transfer& transfer);
   Task<Result<>> FollowRecipe(Transfer& transfer, Source source);
   // The outer error is this host's, and the inner the source's.

@@ -246,7 +246,12 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
   NEAP_CO_TRY(renamed);
   NEAP_CO_TRY(co_await Sync());
   draft.named = true;
-  MarkSound(file, size_bytes);
+  if (draft.damaged) {
+    file.size_bytes_ = size_bytes;
+    file.state_ = StoredFile::State::kDamaged;
+  } else {
+    MarkSound(file, size_bytes);
+  }
   co_return {};
 }
 

@@ -29,6 +29,7 @@ class FileFolder {
     bool busy = false;             // With a task of the folder's.
     bool started = false;
     bool named = false;
+    bool damaged = false;
     Signal idle;
   };
 

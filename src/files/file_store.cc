@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRecheckWithin = 20s;
 // A large file that really is damaged must not keep the disk busy.
 constexpr int kRestPerReading = 4;
+constexpr Duration kLeastMendRest = 5s;
 
 // A larger file is no flush's, so it is not in the page cache. Reading it through that would have
 // the kernel read ahead in lumps, whatever the pace.
@@ -44,6 +45,12 @@ void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(Db
       [store_of](rpc::Channel&, ReadRecipe request) -> Task<Result<ReadRecipe::Reply>> {
         co_return store_of(request.db).recipes_.Serve(request);
       });
+  handlers.On<ReadRemains>([store_of](rpc::Channel&, ReadRemains request) -> Task<Result<Bytes>> {
+    const FileRef file = store_of(request.db).FindEvenIfDamaged(request.db, request.file);
+    if (!file) co_return Bytes();
+    co_return co_await file->ReadRemains(request.offset,
+                                         std::min<std::uint64_t>(request.size_bytes, kChunkBytes));
+  });
   handlers.On<DoubtFile>([store_of](rpc::Channel&, DoubtFile doubt) -> Task<Result<rpc::Done>> {
     FileStore& store = store_of(doubt.db);
     if (store.rechecking_.size() < kMostRechecks &&
@@ -115,6 +122,22 @@ Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply
   }
   NEAP_CO_TRY(fetched);
   co_return file;
+}
+
+Task<Result<FileRef>> FileStore::Mend(DbId db, FileInfo info, std::vector<Address> peers,
+                                      Mending mending, Mender mender, ErrandRef errand) {
+  if (!errand) errand = errands_.Begin({});
+  const FileRef file = co_await folder_.Claim(db, info.id, Instant{});
+  const Uptime began = runtime_.Now();
+  if (mending == Mending::kBest || began >= file->mend_after_) {
+    if (runtime_.format() < Format::kV3) peers.clear();
+    const Result<> tried = co_await fetcher_.Mend(file, info, std::move(peers), mending,
+                                                  std::move(mender), std::move(errand));
+    file->mend_after_ =
+        runtime_.Now() + kLeastMendRest + kRestPerReading * (runtime_.Now() - began);
+    NEAP_CO_TRY(tried);
+  }
+  co_return FindEvenIfDamaged(db, info.id);
 }
 
 Task<bool> FileStore::ReadAgain(FileRef file, FileInfo info, ErrandRef errand) {

@@ -67,6 +67,12 @@ class FileStore {
   // The same, perhaps from another database, or over a channel that outlives the call.
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
+  // For a file that no peer has a sound copy of. Before format 3 it asks no peer. Returns this
+  // host's copy, which may still be damaged, or null if it has none. With Mending::kWhole it rests
+  // between tries.
+  Task<Result<FileRef>> Mend(DbId db, FileInfo info, std::vector<Address> peers, Mending mending,
+                             Mender mender, ErrandRef errand = nullptr);
+
   // Reads all of the file, unless it is retired meanwhile. Fails with kNotFound, or with kDamaged,
   // which it also reports.
   Task<Result<>> Verify(DbId db, FileInfo info, ErrandRef errand = nullptr);

@@ -38,6 +38,11 @@ class FileWriter {
   }
   // The file and its name are durable on return.
   Task<Result<WrittenFile>> Finish();
+  // The same for a copy that is known to be damaged, and still counts as such.
+  Task<Result<WrittenFile>> FinishDamaged() {
+    draft_->damaged = true;
+    return Finish();
+  }
 
  private:
   Task<Result<Appender*>> Output();

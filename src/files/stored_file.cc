@@ -46,6 +46,25 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
                  bytes ? "it is too short" : bytes.error().message);
 }
 
+Task<Result<Bytes>> StoredFile::ReadRemains(std::uint64_t offset, std::size_t size) {
+  constexpr std::size_t kSectorBytes = 4 * kKiB;
+  if (state_ == State::kAbsent || offset >= size_bytes_) co_return Bytes();
+  size = std::min(size, size_bytes_ - offset);
+  const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
+  if (!descriptor && descriptor.error().kind == ErrorKind::kNotFound) co_return Bytes();
+  NEAP_CO_TRY(descriptor);
+  if (auto bytes = co_await (*descriptor)->Read(offset, size, io::Lane::kBulk)) co_return bytes;
+  std::string remains;
+  while (remains.size() < size) {
+    const std::uint64_t at = offset + remains.size();
+    const std::size_t end = std::min(size, remains.size() + kSectorBytes - (at % kSectorBytes));
+    const auto sector = co_await (*descriptor)->Read(at, end - remains.size(), io::Lane::kBulk);
+    if (sector) remains += sector->view();
+    remains.resize(end);
+  }
+  co_return Bytes(std::move(remains));
+}
+
 void StoredFile::Track(const std::shared_ptr<io::File>& descriptor) {
   std::erase_if(descriptors_, std::mem_fn(&std::weak_ptr<io::File>::expired));
   descriptors_.push_back(descriptor);

@@ -29,6 +29,9 @@ class StoredFile : public internal::Linked {
   // Returns fewer bytes only at size_bytes(). If the file is missing, short or unreadable, this
   // reports the damage and fails with kDamaged. Keep a ref until it returns.
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane);
+  // The same for a file that may be damaged. What can't be read is zeros, and a missing file ends
+  // at once.
+  Task<Result<Bytes>> ReadRemains(std::uint64_t offset, std::size_t size);
   // All the bytes, if the file is open and they can be had without waiting.
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size);
   // The same, for other threads while the loop stands still. It does not keep the file open.
@@ -52,6 +55,7 @@ class StoredFile : public internal::Linked {
 
  private:
   friend class FileFolder;
+  friend class FileStore;
   friend class FileWriter;
 
   enum class State : std::uint8_t { kAbsent, kSound, kDamaged };
@@ -67,6 +71,7 @@ class StoredFile : public internal::Linked {
   Space::Share passage_;
   Terms terms_;
   Duration free_within_{};
+  Uptime mend_after_{};                   // See FileStore::Mend.
   std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.
   std::shared_ptr<io::File> descriptor_;  // While the folder lists it as open.
   // All that may still be open: an operation whose caller was cancelled keeps one until it ends.

@@ -247,7 +247,7 @@ struct Verify {
   DbId id{};
 };
 
-// To the primary, at format 2. Gives up what it cannot read of one of the files.
+// To the primary, at format 2. Gives up what no replica can read of one of the files.
 struct Salvage {
   static constexpr rpc::Type kType = 68;
   using Reply = engine::Salvaged;

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "host/figures.h"
 #include "host/reach.h"
+#include "table/mending.h"
 
 namespace neap::host {
 namespace {
@@ -164,9 +165,16 @@ Task<Result<Verified>> Office::Answer(Verify request) {
 }
 
 Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
+  NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
+  const auto mend = [&](FileInfo file) -> Task<Result<files::FileRef>> {
+    files::FileStore& store = replica->context().files;
+    std::ignore = co_await store.Verify(request.id, file);  // A restart forgets what is damaged.
+    co_return co_await table::Mend(context_.runtime, store, request.id, file,
+                                   replica->store().holdings().Peers(), files::Mending::kBest);
+  };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
-    NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files));
+    NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
     co_return {};
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));

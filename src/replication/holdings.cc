@@ -8,6 +8,7 @@
 #include "io/patience.h"
 #include "replication/followers.h"
 #include "replication/timing.h"
+#include "table/mending.h"
 
 namespace neap::replication {
 namespace {
@@ -209,8 +210,14 @@ Task<Result<>> Holdings::AwaitRelease(FileId id) {
 }
 
 Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
-  NEAP_CO_LET(files::FileRef file, co_await context_.files.Fetch(record_.id, info, Peers(),
-                                                                 Instant{}, std::move(errand)));
+  Result<files::FileRef> fetched =
+      co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}, errand);
+  if (!fetched && damaged_.contains(info.id)) {
+    NEAP_CO_TRY(co_await table::Mend(context_.runtime, context_.files, record_.id, info, Peers(),
+                                     files::Mending::kWhole, std::move(errand)));
+    if (files::FileRef mended = context_.files.Find(record_.id, info.id)) fetched = mended;
+  }
+  NEAP_CO_LET(files::FileRef file, std::move(fetched));
   if (damaged_.erase(info.id) > 0) {
     Rare<"replication: a damaged file was fetched from a peer">();
     ++context_.counters.files_repaired;

@@ -57,6 +57,9 @@ class Holdings {
 
   void Clear();
 
+  // The other members, the primary first.
+  [[nodiscard]] std::vector<Address> Peers() const;
+
  private:
   struct Needed {
     FileInfo info;
@@ -68,7 +71,6 @@ class Holdings {
     std::vector<files::FileRef> files;
   };
 
-  [[nodiscard]] std::vector<Address> Peers() const;
   void Adopt(Needed& needed, files::FileRef file);
   void StartMending();
   Task<> Mend();

@@ -238,6 +238,8 @@ class Run::Scanner final : public Cursor {
   }
 
   Task<Result<>> Load() override {
+    // A merge may load any number of blocks, all hidden by newer runs, on its way to one entry.
+    if (meter_.MustRest()) co_await meter_.Rest();
     if (!index_ || Before(index_->children().back().last_key, target_)) {
       NEAP_CO_LET(const Ref<Index> root,
                   co_await run_->LoadPage<Index>(run_->root_line_, run_->root_slot_));
@@ -247,6 +249,7 @@ class Run::Scanner final : public Cursor {
     const Child& line = Descend(*index_);
     // A large value has a block to itself, whose line says all the rest.
     if (contents_ == Contents::kKeys && line.entries == 1) {
+      meter_.Spend(line.first_key.size());
       block_ = nullptr;
       entry_ = {line.first_key, {}, line.first_expiry, line.tombstones > 0};
       state_ = State::kReady;

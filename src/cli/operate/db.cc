@@ -308,15 +308,19 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
   std::string text =
       fmt::format("Every file of {} has a sound copy. Nothing changed.\n", options.name);
   if (!lost.empty()) {
-    NEAP_CO_TRY(
-        Confirm(fmt::format("give up {} of '{}' that no replica has a sound copy of. The keys "
-                            "that cannot be read now will be deleted for good",
-                            Count(lost.size(), "file"), options.name),
-                options.yes));
+    NEAP_CO_TRY(Confirm(
+        fmt::format("give up {} of '{}' that no replica has a sound copy of. Each part that any "
+                    "replica has is kept. The keys that still cannot be read will be deleted for "
+                    "good, and if a file's index is lost, that may be a whole column family",
+                    Count(lost.size(), "file"), options.name),
+        options.yes));
     NEAP_CO_LET(salvaged, co_await admin::SalvageFiles(cluster, options.name, lost));
     text =
-        fmt::format("Replaced {} of {}. The keys in {} of its data are gone.\n",
-                    Count(salvaged.files, "file"), options.name, FormatSize(salvaged.lost_bytes));
+        salvaged.files == 0
+            ? fmt::format("Every file of {} has been mended. No key was given up.\n", options.name)
+            : fmt::format("Replaced {} of {}. The keys in {} of its data are gone.\n",
+                          Count(salvaged.files, "file"), options.name,
+                          FormatSize(salvaged.lost_bytes));
   }
   co_return Outcome{
       {{"name", options.name}, {"files", salvaged.files}, {"lost_bytes", salvaged.lost_bytes}},

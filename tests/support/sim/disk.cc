@@ -65,6 +65,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     if (offset + size > inode_->cached().size()) return std::nullopt;
     if (disk_.Fails(disk_.conditions_.read_error_chance, path_)) return std::nullopt;
     if (!disk_.random_.Chance(disk_.conditions_.cache_hit_chance)) return std::nullopt;
+    disk_.cached_read_bytes_ += size;
     return Copy(offset, size);
   }
 

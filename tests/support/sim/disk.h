@@ -73,6 +73,8 @@ class Disk final : public io::Disk {
   // grows.
   [[nodiscard]] ChangeNumber changes() const { return files_.changes(); }
   [[nodiscard]] std::uint64_t file_syncs() const { return file_syncs_; }
+  // No time passes for these, so it shows how long a loop was held.
+  [[nodiscard]] std::uint64_t cached_read_bytes() const { return cached_read_bytes_; }
   [[nodiscard]] std::size_t open_files() const { return open_files_; }
 
  private:
@@ -96,6 +98,7 @@ class Disk final : public io::Disk {
   Duration stuck_since_{};
   Duration stuck_until_{};
   std::uint64_t file_syncs_ = 0;
+  std::uint64_t cached_read_bytes_ = 0;
   std::size_t open_files_ = 0;
 };
 

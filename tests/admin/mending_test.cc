@@ -1,0 +1,130 @@
+// A file that is damaged on every replica is put together from what is left of the copies.
+#include <gmock/gmock.h>
+
+#include "admin/salvage.h"
+#include "admin/verify.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+constexpr std::size_t kKeys = 1200;  // Enough for two sections.
+
+class Mending : public testing::Test {
+ protected:
+  Mending() {
+    rig_.Change([](catalog::Database& record) {
+      record.settings.interval = 24h;
+      record.settings.slice_bytes = kGiB;
+      record.settings.compression = Compression::kNone;
+    });
+    std::vector<std::string> command = {"MSET"};
+    for (std::size_t key = 0; key < kKeys; ++key)
+      command.insert(command.end(), {Key(key), Value(key)});
+    EXPECT_EQ(rig_.Do(0, command), "OK");
+    rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+    rig_.world().RunFor(1s);
+    for (const std::string& path : disk(0).Paths()) {
+      if (path.starts_with("files/")) path_ = path;
+    }
+    size_ = disk(0).Contents(path_).size();
+  }
+
+  static std::string Key(std::size_t key) { return fmt::format("key-{:04}", key); }
+  static std::string Value(std::size_t key) { return Key(key) + std::string(300, 'v'); }
+  sim::Disk& disk(std::size_t host) { return rig_.machine(host).disk(); }
+
+  void Spoil(std::size_t host, std::size_t first, std::size_t bytes = 4) {
+    for (std::size_t at = first; at < first + bytes; ++at) disk(host).FlipBit(path_, at, at % 8);
+  }
+  void SpoilAll(std::size_t first, std::size_t bytes) {
+    for (std::size_t host = 0; host < 3; ++host) Spoil(host, first, bytes);
+  }
+  // So that no cache answers.
+  void Restart() {
+    rig_.RestartEverything();
+    ASSERT_TRUE(rig_.Settle());
+    rig_.Reconnect();
+  }
+
+  std::size_t CountKept() {
+    std::size_t kept = 0;
+    for (std::size_t key = 0; key < kKeys; key += 10) {
+      kept += rig_.Do(0, {"GET", Key(key)}) == Value(key) ? 10 : 0;
+    }
+    return kept;
+  }
+  void ExpectMendsItself() {
+    Restart();
+    rig_.Must(VerifyDatabase(rig_.admin(), "acme"));
+    rig_.world().RunFor(20s);
+    EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+    EXPECT_EQ(CountKept(), kKeys);
+  }
+
+  Rig rig_;
+  std::string path_;
+  std::size_t size_ = 0;
+};
+
+TEST_F(Mending, TakesEachPartFromACopyThatHasIt) {
+  Spoil(0, size_ - 60, 60);
+  Spoil(1, 100);
+  Spoil(2, size_ / 2);
+  ExpectMendsItself();
+}
+
+TEST_F(Mending, CombinesVersionsOfOneBlock) {
+  Spoil(0, 100);
+  Spoil(1, 200);
+  disk(2).RemoveAll(path_);
+  ExpectMendsItself();
+}
+
+TEST_F(Mending, RebuildsAnEndThatNoCopyHas) {
+  SpoilAll(size_ - 110, 110);
+  ExpectMendsItself();
+}
+
+TEST_F(Mending, CorrectsOneBitOfAnIndexPage) {
+  SpoilAll(size_ - 300, 1);
+  ExpectMendsItself();
+}
+
+class MendingBeforeASalvage : public Mending {
+ protected:
+  void ExpectOneBlockIsLost() {
+    const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+    EXPECT_LT(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).lost_bytes, 20 * kKiB);
+    EXPECT_THAT(CountKept(), testing::AllOf(testing::Gt(kKeys - 100), testing::Lt(kKeys)));
+    EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+  }
+};
+
+TEST_F(MendingBeforeASalvage, LosesOnlyTheBlockThatNoCopyHas) {
+  SpoilAll(100, 4);
+  Spoil(0, size_ / 2, size_ / 2);
+  Spoil(1, size_ / 4);
+  Restart();
+  ExpectOneBlockIsLost();
+}
+
+TEST_F(MendingBeforeASalvage, DoesWithoutThePrimarysCopy) {
+  SpoilAll(100, 4);
+  Restart();
+  disk(0).RemoveAll(path_);
+  ExpectOneBlockIsLost();
+}
+
+TEST_F(MendingBeforeASalvage, GivesNothingUpWhileAReplicaIsSilent) {
+  SpoilAll(100, 4);
+  Restart();
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  rig_.machine(2).LosePower();
+  const auto salvaged = rig_.world().Run(SalvageFiles(rig_.admin(), "acme", lost));
+  ASSERT_FALSE(salvaged);
+  EXPECT_THAT(salvaged.error().message, testing::HasSubstr("may have a sound part"));
+}
+
+}  // namespace
+}  // namespace neap::admin
