@@ -327,8 +327,18 @@ KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
 }
 
 void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
-  NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && entry.value.size() <= kMaxValueBytes);
-  Add(family, Retained(family, entry));
+  if (Admit(entry.key.size(), entry.value.size())) Add(family, Retained(family, entry));
+}
+
+bool Attempt::Admit(std::size_t key_bytes, std::size_t value_bytes) {
+  oversized_ = oversized_ || key_bytes > kMaxKeyBytes || value_bytes > kMaxValueBytes;
+  return !oversized_;
+}
+
+Result<> Attempt::CheckSizes() const {
+  if (!oversized_) return {};
+  return Fail(ErrorKind::kInvalid, "a key or a value is too long: the limits are {} KiB and {} MiB",
+              kMaxKeyBytes / kKiB, kMaxValueBytes / kMiB);
 }
 
 table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) const {
@@ -344,7 +354,7 @@ Task<> Attempt::PutGradually(FamilyIndex family, table::Entry entry,
                              std::span<const std::string_view> pieces) {
   const std::size_t value_bytes = neap::SizeBytes(pieces);
   NEAP_CHECK(family < tree_.families());
-  NEAP_CHECK(entry.key.size() <= kMaxKeyBytes && value_bytes <= kMaxValueBytes);
+  if (!Admit(entry.key.size(), value_bytes)) co_return;
   if (!Pay(entry.key.size()) || !meter_.Take(value_bytes)) co_return;
   co_await AppendWriteGradually(writes_, family, Retained(family, entry), pieces,
                                 meter_.breather());

@@ -62,6 +62,8 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool Outdated() const;
   // Fails if a key that it found alive may have expired more than kMostLag ago.
   [[nodiscard]] Result<> CheckAlive() const;
+  // Fails if it was given more to put than can be stored. A command should have refused that.
+  [[nodiscard]] Result<> CheckSizes() const;
 
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
@@ -82,6 +84,7 @@ class Attempt final : public Transaction {
 
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry) const;
+  bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
   // Its own writes so far.
@@ -120,6 +123,7 @@ class Attempt final : public Transaction {
   Mark start_;
 
   std::string writes_;
+  bool oversized_ = false;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
   std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.

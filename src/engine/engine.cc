@@ -151,6 +151,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter);
     if (again) context.exclusive_since = attempt.now();
     NEAP_CO_TRY(co_await body(attempt));
+    NEAP_CO_TRY(attempt.CheckSizes());
     if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await quota.Vet(attempt));
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);

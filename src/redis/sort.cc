@@ -35,6 +35,7 @@ Result<Options> ParseOptions(Args words, bool may_store) {
       NEAP_LET(options.limit, ToInteger(words[++i]));
     } else if (left >= 1 && may_store && IsWord(words[i], "store")) {
       options.store = words[++i];
+      NEAP_TRY(collections::CheckKey(words[i]));
     } else if (left >= 1 && IsWord(words[i], "by")) {
       options.by = words[++i];
       options.sorts = options.sorts && words[i].find('*') != std::string_view::npos;

@@ -2,6 +2,7 @@
 #include "redis/script/libraries.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 extern "C" {
@@ -135,6 +136,18 @@ int Repeat(lua_State* lua) {
   return BecomeGuarded(lua);
 }
 
+// The library negates a negative width, which overflows for the least, and then writes that many.
+int ToHex(lua_State* lua) {
+  if (!lua_isnone(lua, 2)) {
+    // Adding this leaves a number's lowest 32 bits at the end of its mantissa, as `bit` does.
+    constexpr double kShifter = 0x1.8p52;
+    const auto bits = std::bit_cast<std::uint64_t>(luaL_checknumber(lua, 2) + kShifter);
+    lua_pushinteger(lua, std::clamp(static_cast<std::int32_t>(bits), -8, 8));
+    lua_replace(lua, 2);
+  }
+  return BecomeGuarded(lua);
+}
+
 // Lua's own uses the C library's generator, which the whole process shares.
 int DrawRandom(lua_State* lua) {
   const double fraction = Sandbox::Of(lua).random().Fraction();
@@ -214,6 +227,7 @@ int OpenLibraries(lua_State* lua) {
   AddFunctions(lua, {{"random", DrawRandom}, {"randomseed", SeedRandom}});
   Publish(lua, "math");
   Open(lua, luaopen_bit, "bit");
+  Guard(lua, {{"tohex", ToHex}});
   Publish(lua, "bit");
 
   for (const auto& [name, add] : {std::pair("cjson", &AddJson),
