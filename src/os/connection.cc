@@ -23,6 +23,13 @@ constexpr int kTenantUnsentBytes = 256 * kKiB;
 
 // A step of TLS takes about a millisecond, and heartbeats must get through a storm of them.
 constexpr int kHandshakeStepsPerTurn = 4;
+// Tiny records, or those with no data, take far longer to unwrap than their bytes account for. A
+// connection that sends them is read in sips. So are all that are open to anyone, for the rest of a
+// turn in which too many have begun to.
+constexpr std::size_t kSipBytes = 512;
+constexpr Duration kMostWastePerTurn = 2ms;
+constexpr Duration kUsualUnwrap = 10us;
+constexpr std::size_t kUsualBytesPerMicrosecond = 256;
 constexpr Duration kHandshakeLimit = 10s;
 constexpr Duration kLingerLimit = 5s;
 // Each keeps a descriptor, and anyone can have connections refused as fast as they like.
@@ -108,6 +115,14 @@ Connection::Shared::Shared(Runtime& loop)
       resolver(loop.AddPool("resolve", 8)),
       wire(std::make_unique_for_overwrite<char[]>(kReadBytes)),
       scratch(std::make_unique_for_overwrite<char[]>(kScratchBytes)) {}
+
+void Connection::Shared::ResetAtNextTurn() {
+  if (next_turn.pending()) return;
+  next_turn.Set(Duration::zero(), [this] {
+    handshake_steps = 0;
+    wasted = {};
+  });
+}
 
 std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket,
                                                std::unique_ptr<Guard> guard) {
@@ -236,14 +251,15 @@ void Connection::UpdateWatch() {
 void Connection::Receive() {
   if (guard_ && state_ == State::kShakingHands) {
     if (shared_->handshake_steps == kHandshakeStepsPerTurn) return;  // epoll will say so again.
-    if (shared_->handshake_steps++ == 0) {
-      shared_->next_turn.Set(Duration::zero(),
-                             [&shared = *shared_] { shared.handshake_steps = 0; });
-    }
+    ++shared_->handshake_steps;
+    shared_->ResetAtNextTurn();
   }
   std::span<char> room = receiver_ != nullptr ? receiver_->Room() : std::span<char>();
   if (room.empty()) room = {shared_->wire.get(), kReadBytes};
-  const std::size_t appetite = receiver_ != nullptr ? receiver_->appetite_bytes() : SIZE_MAX;
+  std::size_t appetite = receiver_ != nullptr ? receiver_->appetite_bytes() : SIZE_MAX;
+  if (wasteful_ || (shared_->wasted > kMostWastePerTurn && guard_ && guard_->open_to_all())) {
+    appetite = std::min(appetite, kSipBytes);
+  }
   const ssize_t count =
       recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
   if (count > 0) return Deliver({room.data(), static_cast<std::size_t>(count)});
@@ -259,11 +275,25 @@ void Connection::OnEnded() {
   if (receiver_ != nullptr) std::exchange(receiver_, nullptr)->OnClosed(*ended_);
 }
 
+Result<std::string_view> Connection::Unwrap(std::string_view wire, std::string& reply) {
+  const std::span scratch(shared_->scratch.get(), kScratchBytes);
+  if (state_ != State::kOpen || !guard_->open_to_all()) return guard_->Unwrap(wire, scratch, reply);
+  const Uptime began = shared_->runtime.Now();
+  Result<std::string_view> plain = guard_->Unwrap(wire, scratch, reply);
+  const Duration waste = shared_->runtime.Now() - began - kUsualUnwrap -
+                         Duration(wire.size() / kUsualBytesPerMicrosecond);
+  if (!std::exchange(wasteful_, waste > 0us) && wasteful_) {
+    shared_->wasted += waste;
+    shared_->ResetAtNextTurn();
+  }
+  return plain;
+}
+
 void Connection::Deliver(std::string_view wire) {
   Result<std::string_view> plain = wire;
   if (guard_) {
     std::string reply;
-    plain = guard_->Unwrap(wire, {shared_->scratch.get(), kScratchBytes}, reply);
+    plain = Unwrap(wire, reply);
     if (!reply.empty()) Send(Bytes(std::move(reply)));
     if (!plain) return Break(plain.error());
     if (state_ == State::kShakingHands && guard_->established()) OnEstablished();

@@ -24,6 +24,8 @@ class Connection final {
   struct Shared {
     explicit Shared(Runtime& loop);
 
+    void ResetAtNextTurn();
+
     Runtime& runtime;
     ThreadPool& resolver;
     // Every connection reads into these, so an idle one holds no buffer.
@@ -32,8 +34,10 @@ class Connection final {
     // Those whose streams are gone, while they send their last bytes.
     std::list<Connection> closing;
     std::size_t lingering = 0;  // Those of them that are waited for.
-    // Steps of handshakes taken in this turn of the loop.
+    // In this turn of the loop: steps of handshakes, and the time that unwrapping took beyond
+    // what its bytes account for.
     int handshake_steps = 0;
+    Duration wasted{};
     io::Timer next_turn{runtime};
   };
 
@@ -64,6 +68,7 @@ class Connection final {
 
   void Receive();
   void Deliver(std::string_view wire);
+  Result<std::string_view> Unwrap(std::string_view wire, std::string& reply);
   void OnEnded();
 
   void Write(Bytes bytes);
@@ -89,6 +94,7 @@ class Connection final {
   bool had_to_wait_ = false;
   bool said_farewell_ = false;
   bool lingers_ = false;
+  bool wasteful_ = false;       // Its last read was.
   std::optional<Error> ended_;  // Why nothing more will arrive.
   std::optional<std::list<Connection>::iterator> closing_;
 

@@ -30,6 +30,9 @@ class Guard {
   // The other side has been accepted. The calls below need that.
   [[nodiscard]] virtual bool established() const = 0;
 
+  // Anyone would be accepted, and may send whatever takes longest to unwrap.
+  [[nodiscard]] virtual bool open_to_all() const { return false; }
+
   // The other side has sent its Farewell.
   [[nodiscard]] virtual bool ended() const { return false; }
 

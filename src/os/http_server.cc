@@ -77,6 +77,12 @@ void HttpServer::Admit(std::unique_ptr<io::Stream> stream) {
   client->scope.Spawn(Serve(client, std::move(stream)));
 }
 
+// One request is begun in each turn of the loop, over all connections.
+Task<> HttpServer::AwaitTurn() {
+  const Semaphore::Permit first = co_await line_.Acquire();
+  co_await io::Yield(runtime_);
+}
+
 Task<> HttpServer::Serve(std::list<Client>::iterator client, std::unique_ptr<io::Stream> stream) {
   HttpSocket socket(std::move(stream));
   for (bool keep_alive = true; keep_alive;) {
@@ -91,13 +97,14 @@ Task<> HttpServer::Serve(std::list<Client>::iterator client, std::unique_ptr<io:
       break;
     }
 
+    co_await AwaitTurn();
+    client->answering = true;
     const http::verb method = parser.get().method();
     HttpResponse response{.status = 405, .headers = {{"Allow", "GET, HEAD"}}};
     if (method == http::verb::get || method == http::verb::head) {
-      client->answering = true;
       response = co_await handler_(Describe(parser.get()));
-      client->answering = false;
     }
+    client->answering = false;
     clients_.splice(clients_.end(), clients_, client);
     keep_alive = parser.keep_alive();
     auto message = Compose(std::move(response), keep_alive);

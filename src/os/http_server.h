@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 
+#include "base/sync.h"
 #include "io/network.h"
 #include "io/runtime.h"
 
@@ -44,10 +45,12 @@ class HttpServer {
   };
 
   void Admit(std::unique_ptr<io::Stream> stream);
+  Task<> AwaitTurn();
   Task<> Serve(std::list<Client>::iterator client, std::unique_ptr<io::Stream> stream);
 
   io::Runtime& runtime_;
   Handler handler_;
+  Semaphore line_{1};
   std::list<Client> clients_;  // The one that was last heard from is last.
   std::unique_ptr<io::Listener> listener_;
 };

@@ -41,9 +41,12 @@ class HttpSocket final : private io::Stream::Receiver {
       boost::system::error_code error = http::error::need_more;
       if (!received_.empty()) {
         parser.eager(true);
-        const std::size_t used = parser.put(boost::asio::buffer(received_), error);
+        const std::size_t used = parser.put(boost::asio::buffer(received_, kPieceBytes), error);
         received_.erase(0, used);
         if (used > 0 && error == http::error::need_more) co_return {};
+        if (error == http::error::need_more && received_.size() >= kPieceBytes) {
+          error = http::error::header_limit;
+        }
       }
       if (!error) co_return {};
       if (error != http::error::need_more) {
@@ -65,6 +68,9 @@ class HttpSocket final : private io::Stream::Receiver {
 
  private:
   static constexpr std::size_t kReadAheadBytes = 64 * kKiB;
+  // The most that the parser is shown at once. It has no limit of its own for a chunk's header or
+  // for the trailers, and throws if a field is twice this long.
+  static constexpr std::size_t kPieceBytes = 32 * kKiB;
 
   void OnData(std::string_view bytes) override {
     received_ += bytes;

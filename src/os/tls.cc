@@ -51,24 +51,34 @@ class TlsGuard final : public Guard {
     BIO_set_init(bio, 1);
     SSL_set_bio(session_.get(), bio, bio);
     SSL_set_verify(session_.get(), verify, nullptr);
+    SSL_set_msg_callback(session_.get(), OnMessage);
+    SSL_set_msg_callback_arg(session_.get(), this);
     (side == Side::kDialer ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
   }
 
   Result<std::string_view> Unwrap(std::string_view wire, std::span<char> scratch,
                                   std::string& reply) override {
     wire_ = {wire, &reply};
+    key_updates_ = 0;
     std::size_t filled = 0;
     std::size_t count = 0;
     while (SSL_read_ex(session_.get(), &scratch[filled], scratch.size() - filled, &count) == 1) {
       filled += count;
     }
     const int why = SSL_get_error(session_.get(), 0);
+    if (key_updates_ > kMostKeyUpdates) {
+      ERR_clear_error();
+      return Fail(ErrorKind::kInvalid, "TLS failed: the other side changes its key too often");
+    }
     if (why != SSL_ERROR_WANT_READ && why != SSL_ERROR_ZERO_RETURN) return Failed();
     established_ = established_ || SSL_is_init_finished(session_.get()) == 1;
     return std::string_view(scratch.data(), filled);
   }
 
   [[nodiscard]] bool established() const override { return established_; }
+  [[nodiscard]] bool open_to_all() const override {
+    return SSL_get_verify_mode(session_.get()) == SSL_VERIFY_NONE;
+  }
   [[nodiscard]] bool ended() const override {
     return (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
   }
@@ -92,6 +102,16 @@ class TlsGuard final : public Guard {
 
  private:
   static constexpr std::size_t kRecordOverheadBytes = 32;
+  // In one read. Each costs as much as 10 KiB of data, and a real peer sends one in gigabytes.
+  static constexpr int kMostKeyUpdates = 16;
+
+  static void OnMessage(int sent, int /*version*/, int type, const void* bytes, std::size_t size,
+                        SSL* /*session*/, void* self) {
+    if (sent != 0 || type != SSL3_RT_HANDSHAKE || size == 0) return;
+    if (*static_cast<const unsigned char*>(bytes) != SSL3_MT_KEY_UPDATE) return;
+    TlsGuard& guard = *static_cast<TlsGuard*>(self);
+    if (++guard.key_updates_ > kMostKeyUpdates) guard.wire_.in = {};
+  }
 
   [[nodiscard]] Failure Failed() const {
     const std::string reason = TakeOpenSslError();
@@ -108,6 +128,7 @@ class TlsGuard final : public Guard {
   Wire wire_;
   Owned<SSL, SSL_free> session_;
   bool established_ = false;
+  int key_updates_ = 0;
 };
 
 }  // namespace
