@@ -39,13 +39,15 @@ Result<> Combine(const std::vector<fs::path>& authorities, const fs::path& folde
 Result<> Remove(const fs::path& folder) {
   std::error_code error;
   fs::remove_all(folder, error);
-  if (!error) return {};
+  if (!error) return SyncFolder(fs::absolute(folder).parent_path());
   return Fail(ErrorKind::kSystem, "cannot remove {}: {}", folder.native(), error.message());
 }
 
-Rotation After(Rotation step) {
-  return step == Rotation::kOldAccepted ? Rotation::kNone
-                                        : static_cast<Rotation>(static_cast<int>(step) + 1);
+// Its shape is no proof: it may be what is left of a former authority.
+bool IsFirstStepFrom(const fs::path& authority, const fs::path& next) {
+  const Result<std::string> key = ReadFile(authority / kAuthorityKeyFile);
+  const Result<std::string> its_key = ReadFile(next / kAuthorityKeyFile);
+  return key && its_key && *key == *its_key && RotationOf(next) == Rotation::kNewAccepted;
 }
 
 }  // namespace
@@ -60,8 +62,9 @@ Result<Rotation> RotationOf(const fs::path& authority) {
 
 Result<> PrepareNextStep(const fs::path& authority, const fs::path& next) {
   NEAP_LET(const Rotation step, RotationOf(authority));
-  // Some machines may have been given that one already.
-  if (const Result<Rotation> made = RotationOf(next); made && *made == After(step)) return {};
+  // Some machines may have been given that one already. The later steps come out the same each
+  // time.
+  if (step == Rotation::kNone && IsFirstStepFrom(authority, next)) return {};
   NEAP_TRY(Remove(next));
   NEAP_TRY(CreatePrivateFolder(next));
   NEAP_LET(const std::uint64_t id, ReadClusterId(authority));

@@ -19,7 +19,7 @@ enum class Rotation : std::uint8_t {
 
 Result<Rotation> RotationOf(const std::filesystem::path& authority);
 
-// Makes `next` an authority folder that is one step further, unless an earlier call has.
+// Makes `next` an authority folder that is one step further. Repeating it gives the same.
 Result<> PrepareNextStep(const std::filesystem::path& authority, const std::filesystem::path& next);
 // Puts it in the other's place, at a stroke.
 Result<> TakeNextStep(const std::filesystem::path& authority, const std::filesystem::path& next);

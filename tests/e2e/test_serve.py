@@ -74,6 +74,15 @@ def test_init_run_again_keeps_every_file_and_where_data_goes(tmp_path, port):
     assert "Give --data" in again(run=refusal)
 
 
+def test_init_run_again_makes_no_second_authority(tmp_path, port):
+    init(tmp_path / "site", port)
+    (tmp_path / "site/authority").rename(tmp_path / "safe")
+    more = [*MACHINES, "127.0.0.4"]
+    assert "authority is missing" in init(tmp_path / "site", port, hosts=more, run=refusal)
+    assert not (tmp_path / "site/authority").exists()
+    assert not (tmp_path / "site/machines/127.0.0.4").exists()
+
+
 @pytest.fixture
 def config(tmp_path, port):
     init(tmp_path, port)

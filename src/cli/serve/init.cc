@@ -97,6 +97,13 @@ Result<> Init(const InitOptions& options) {
   NEAP_LET(const ClusterFile cluster, Plan(options));
   NEAP_LET(const Common common, FindCommon(options, cluster));
   const Site site(options.dir);
+  // The cluster file is written after the authority. A new one would be another cluster's.
+  if (fs::exists(site.cluster_file()) && !fs::exists(site.authority() / os::kAuthorityFile)) {
+    return Fail(
+        ErrorKind::kInvalid,
+        "{} is missing, and new machines need this cluster's own. Put it back, and run this again",
+        site.authority().native());
+  }
   NEAP_TRY(os::CreateAuthority(site.authority()));
 
   std::map<std::string, std::string> nodes_on;
