@@ -19,23 +19,6 @@ Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   co_return view;
 }
 
-// One wrong clock, even the operator's, must not decide. If it were behind, the purge would leave
-// recent deletions; if ahead of the database's time, it would keep every slice due.
-Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
-  std::vector<Instant> clocks = {cluster.runtime().WallTime()};
-  for (const auto& report : co_await cluster.CallAll(Members(record), host::DescribeHost{})) {
-    if (report) clocks.push_back(report->wall_time);
-  }
-  // The time of a database with one copy is its host's.
-  if (clocks.size() == 1 || record.wanted.size() == 1) co_return clocks.back();
-  std::ranges::sort(clocks, std::greater());
-  if (clocks.size() > 2) co_return clocks[1];
-  if (clocks[0] - clocks[1] < replication::kClockSlack) co_return clocks[0];
-  co_return NotYet(
-      "{}: only one of its hosts answers, and that one's clock differs from this machine's",
-      record.name);
-}
-
 bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
   return view.engine() != nullptr &&
          std::ranges::any_of(view.engine()->families, [&](const engine::FamilyReport& family) {
@@ -90,6 +73,23 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
 }
 
 }  // namespace
+
+// One wrong clock, even the operator's, must not decide. If it were behind, the purge would leave
+// recent deletions; if ahead of the database's time, it would keep every slice due.
+Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
+  std::vector<Instant> clocks = {cluster.runtime().WallTime()};
+  for (const auto& report : co_await cluster.CallAll(Members(record), host::DescribeHost{})) {
+    if (report) clocks.push_back(report->wall_time);
+  }
+  // The time of a database with one copy is its host's.
+  if (clocks.size() == 1 || record.wanted.size() == 1) co_return clocks.back();
+  std::ranges::sort(clocks, std::greater());
+  if (clocks.size() > 2) co_return clocks[1];
+  if (clocks[0] - clocks[1] < replication::kClockSlack) co_return clocks[0];
+  co_return NotYet(
+      "{}: only one of its hosts answers, and that one's clock differs from this machine's",
+      record.name);
+}
 
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {

@@ -16,6 +16,9 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 // told still stands when a holder can no longer be asked.
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
 
+// The database's time, by its hosts' clocks and this machine's.
+Task<Result<Instant>> TimeOf(Cluster& cluster, const catalog::Database& record);
+
 // It lists the whole catalog.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
 

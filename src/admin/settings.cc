@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/creating.h"
+#include "admin/erasing.h"
 #include "admin/office_hours.h"
 #include "admin/waiting.h"
 #include "base/units.h"
@@ -61,8 +62,16 @@ Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& rec
   co_return NotYet("'{}' has yet to open '{}'", record.name, last);
 }
 
+// Hosts hold an overlap to their own time, and the operator's clock may be the one that is wrong.
+Task<Result<Instant>> OverlapStart(Cluster& cluster, DbId id, const DatabaseChange& change) {
+  if (!change.password || change.overlap == 0s) co_return cluster.runtime().WallTime();
+  NEAP_CO_LET(const catalog::Database record,
+              co_await cluster.Persevere([&] { return cluster.catalog().Get(id); }));
+  co_return co_await cluster.Persevere([&] { return TimeOf(cluster, record); });
+}
+
 Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const DatabaseChange& change) {
-  const Instant now = cluster.runtime().WallTime();
+  NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, id, change));
   NEAP_CO_LET(catalog::Database changed,
               co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
                 NEAP_TRY(StillThere(record));

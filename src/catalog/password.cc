@@ -88,12 +88,24 @@ std::string PasswordChecker::QuickDigest(std::string_view password, std::string_
 }
 
 Task<std::optional<PasswordHash>> PasswordChecker::Accepts(std::vector<PasswordHash> hashes,
-                                                           std::string password) {
+                                                           std::string password,
+                                                           std::optional<Instant> now) {
   for (const PasswordHash& hash : hashes) {
-    if (hash.until && *hash.until <= runtime_.WallTime()) continue;
+    if (hash.until && *hash.until <= now.value_or(runtime_.WallTime())) continue;
     if (co_await Matches(hash, password)) co_return hash;
   }
   co_return std::nullopt;
+}
+
+std::shared_ptr<Semaphore> PasswordChecker::LineFor(const PasswordHash& hash) {
+  if (const auto found = lines_.find(hash.digest);
+      found != lines_.end() && !found->second.expired()) {
+    return found->second.lock();
+  }
+  std::erase_if(lines_, [](const auto& each) { return each.second.expired(); });
+  const auto line = std::make_shared<Semaphore>(1);
+  lines_[hash.digest] = line;
+  return line;
 }
 
 Task<bool> PasswordChecker::Matches(const PasswordHash& hash, const std::string& password) {
@@ -101,7 +113,13 @@ Task<bool> PasswordChecker::Matches(const PasswordHash& hash, const std::string&
   if (hash.rounds <= 1) co_return SameInConstantTime(quick, hash.digest);
 
   // Those ahead in the queue may be about to learn this very password, so look again after it.
+  std::shared_ptr<Semaphore> line;
+  Semaphore::Permit first;
   Semaphore::Permit permit;
+  if (!known_.contains(hash.digest)) {
+    line = LineFor(hash);
+    first = co_await line->Acquire();
+  }
   if (!known_.contains(hash.digest)) permit = co_await stretching_.Acquire();
   if (const auto known = known_.find(hash.digest); known != known_.end()) {
     co_return SameInConstantTime(quick, known->second);

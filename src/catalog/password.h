@@ -36,17 +36,21 @@ class PasswordChecker {
  public:
   explicit PasswordChecker(io::Runtime& runtime);
 
-  // The one that matches, if any does and is still good.
-  Task<std::optional<PasswordHash>> Accepts(std::vector<PasswordHash> hashes, std::string password);
+  // The one that matches, if any does and is still good at `now`, or else by this machine's clock.
+  Task<std::optional<PasswordHash>> Accepts(std::vector<PasswordHash> hashes, std::string password,
+                                            std::optional<Instant> now = {});
 
  private:
   Task<bool> Matches(const PasswordHash& hash, const std::string& password);
+  [[nodiscard]] std::shared_ptr<Semaphore> LineFor(const PasswordHash& hash);
   [[nodiscard]] std::string QuickDigest(std::string_view password, std::string_view salt);
 
   io::Runtime& runtime_;
   std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> hmac_;
   // A flood of logins takes no more of the background threads than this.
   Semaphore stretching_{4};
+  // Tries at one hash wait here first, so that no more than one is ahead of another database's.
+  std::map<std::string, std::weak_ptr<Semaphore>> lines_;
   // From a stretched digest to the one-round digest of the password that matched it.
   std::map<std::string, std::string> known_;
 };

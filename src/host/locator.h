@@ -23,6 +23,7 @@ struct Route {
   bool from_catalog = false;  // When it was last looked up.
   bool used = false;          // Someone has given its password here.
   bool sought = false;        // The hosts are being asked for it, or were a moment ago.
+  bool shut = false;          // It was dropped, and its connections have had time to hear so.
 };
 
 // How hard to look for a name.

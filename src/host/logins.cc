@@ -22,12 +22,23 @@ redis::Login LoginWith(const catalog::PasswordHash& password, const catalog::Dat
   return {.password = Fingerprint(password), .version = record.version};
 }
 
-// A dropped database has no passwords. Its clients stay connected, to be told what happened.
-bool Revoked(const redis::Login& login, const catalog::Database& record, Instant now) {
+// A dropped database has no passwords. Its clients stay connected a while, to be told what
+// happened.
+bool Logins::Revoked(const redis::Login& login, const catalog::Database& record) const {
   if (record.version < login.version || record.dropped) return false;
   return std::ranges::none_of(record.passwords, [&](const catalog::PasswordHash& password) {
-    return Fingerprint(password) == login.password && now < password.until.value_or(Instant::max());
+    return Fingerprint(password) == login.password &&
+           (!password.until || time_.Now() < *password.until);
   });
+}
+
+Task<Instant> Logins::TimeFor(const catalog::Database& record) {
+  const auto ends = [](const catalog::PasswordHash& password) {
+    return password.until.has_value();
+  };
+  if (std::ranges::none_of(record.passwords, ends)) co_return context_.runtime.WallTime();
+  co_await time_.Consult(catalog::Members(record));
+  co_return time_.Now();
 }
 
 struct Logins::Follower {
@@ -50,19 +61,28 @@ std::shared_ptr<void> Logins::Follow(const std::shared_ptr<Route>& route) {
 
 Task<> Logins::Poll(std::shared_ptr<Route> route) {
   while (!route->record.dropped) {
+    // Meanwhile, so that asking for the time puts off no news.
+    Scope consulting;
+    consulting.Spawn([](Task<Instant> time) -> Task<> { co_await time; }(TimeFor(route->record)));
     co_await io::Sleep(context_.runtime, kPollPause);
-    const replication::Replica* const own = replicas_.Find(route->record.id);
-    const bool member = own != nullptr;
-    if (member) route->Learn(own->record());
-    const NodeName primary = route->record.config.primary;
-    if (primary == context_.self || co_await Ask(primary, *route) || member) continue;
-
-    bool answered = false;
-    for (const NodeName& host : catalog::Members(route->record)) {
-      if (!answered && host != primary) answered = co_await Ask(host, *route);
-    }
-    if (!answered) co_await locator_.Refresh(route);
+    co_await Update(route);
   }
+  co_await io::Sleep(context_.runtime, redis::kLoginTime);
+  route->shut = true;
+}
+
+Task<> Logins::Update(std::shared_ptr<Route> route) {
+  const replication::Replica* const own = replicas_.Find(route->record.id);
+  const bool member = own != nullptr;
+  if (member) route->Learn(own->record());
+  // The route may still name this host, after its replica has gone.
+  const NodeName primary = route->record.config.primary;
+  if ((primary != context_.self && co_await Ask(primary, *route)) || member) co_return;
+
+  for (const NodeName& host : catalog::Members(route->record)) {
+    if (host != primary && co_await Ask(host, *route)) co_return;
+  }
+  co_await locator_.Refresh(route);
 }
 
 Task<bool> Logins::Ask(NodeName host, Route& route) {

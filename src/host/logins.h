@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "host/common_time.h"
 #include "host/locator.h"
 #include "redis/backend.h"
 
@@ -15,8 +16,6 @@ namespace neap::host {
 
 [[nodiscard]] redis::Login LoginWith(const catalog::PasswordHash& password,
                                      const catalog::Database& record);
-// A record from before the login says nothing against it.
-[[nodiscard]] bool Revoked(const redis::Login& login, const catalog::Database& record, Instant now);
 
 class Logins {
  public:
@@ -25,16 +24,22 @@ class Logins {
 
   // Keeps the route's record recent for as long as the result is held. That must not outlive this.
   [[nodiscard]] std::shared_ptr<void> Follow(const std::shared_ptr<Route>& route);
+  // A record from before the login says nothing against it.
+  [[nodiscard]] bool Revoked(const redis::Login& login, const catalog::Database& record) const;
+  // The time to hold the record's old passwords to.
+  Task<Instant> TimeFor(const catalog::Database& record);
 
  private:
   struct Follower;
 
   Task<> Poll(std::shared_ptr<Route> route);
+  Task<> Update(std::shared_ptr<Route> route);
   Task<bool> Ask(NodeName host, Route& route);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
   Locator& locator_;
+  CommonTime time_{context_};
   std::map<const Route*, std::weak_ptr<Follower>> followers_;
 };
 

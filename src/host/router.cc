@@ -49,7 +49,7 @@ class Router::Tenant final : public redis::Tenant {
         route_(std::move(route)),
         login_(login),
         following_(router.logins_.Follow(route_)),
-        share_(router.shares_.Of(route_->record.name)) {}
+        share_(router.shares_.Of(route_->record.name, route_->record.id)) {}
 
   [[nodiscard]] DbId id() const override { return route_->record.id; }
   [[nodiscard]] const std::string& name() const override { return route_->record.name; }
@@ -58,7 +58,7 @@ class Router::Tenant final : public redis::Tenant {
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override {
-    return Revoked(login_, route_->record, router_.context_.runtime.WallTime());
+    return route_->shut || router_.logins_.Revoked(login_, route_->record);
   }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
     return router_.Run(*this, batch, out);
@@ -90,7 +90,7 @@ Task<Result<Router::Forwarded>> Router::Answer(const rpc::Channel& channel, Forw
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
-  const auto share = shares_.Of(replicas_.Find(forward.id)->record().name);
+  const auto share = shares_.Of(replicas_.Find(forward.id)->record().name, forward.id);
   const std::size_t size = forward.batch.commands.size();
   tenancy::Claim request(tenancy::Use::kReplies, share->account);
   if (size > redis::kGuaranteedBytes && !request.TryResize(size)) co_return request.Refusal(size);
@@ -119,7 +119,8 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
     const bool final = effort == Effort::kNamesake || !route || (*route)->from_catalog;
     if (route) {
       const catalog::Database& record = (*route)->record;
-      if (const auto given = co_await passwords_.Accepts(record.passwords, password)) {
+      const Instant now = co_await logins_.TimeFor(record);
+      if (const auto given = co_await passwords_.Accepts(record.passwords, password, now)) {
         (*route)->used = true;
         co_return std::make_unique<Tenant>(*this, *route, LoginWith(*given, record));
       }
@@ -128,8 +129,9 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
   }
 }
 
-Task<Result<redis::Whereabouts>> Router::Locate(std::string database) {
+Task<Result<redis::Whereabouts>> Router::Locate(std::string database, DbId id) {
   NEAP_CO_LET(const std::shared_ptr<Route> route, co_await locator_.FindRecent(database));
+  if (route->record.id != id) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
   const catalog::Config& config = route->record.config;
   const catalog::Node* const primary = context_.directory.Find(config.primary);
   if (primary == nullptr) co_return Fail(ErrorKind::kUnavailable, "it has no primary yet");
@@ -148,7 +150,7 @@ bool Router::Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth dept
   const catalog::Database& record = replica->record();
   // Rations can be spent only on the loop.
   if (record.dropped || record.settings.max_operations_per_s > 0) return false;
-  if (Revoked(batch.login, record, context_.runtime.WallTime())) return false;
+  if (logins_.Revoked(batch.login, record)) return false;
   return replica->primary()->Glance(depth, [&](engine::Transaction& transaction) {
     return redis::Execute(batch, transaction, out);
   });
@@ -232,8 +234,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
                                       tenancy::Tab& tab, engine::Fence* fence) {
   if (replicas_.PrimaryOf(id) != nullptr) {
     const catalog::Database& record = replicas_.Find(id)->record();
-    if (batch.login != redis::Login{} &&
-        Revoked(batch.login, record, context_.runtime.WallTime())) {
+    if (batch.login != redis::Login{} && logins_.Revoked(batch.login, record)) {
       co_return Fail(ErrorKind::kInvalid,
                      "the password that this connection gave has been changed");
     }
@@ -313,6 +314,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   Result<Forwarded> reply =
       co_await channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
+    // It may be what stopped that host, and would then stop the next.
+    if (!batch.writes && redis::HasScript(batch)) {
+      co_return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
+    }
     if (!batch.writes) {
       Rare<"host: a forwarded read was sent again">();
       co_return unreachable();

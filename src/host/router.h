@@ -31,7 +31,7 @@ class Router final : public redis::Backend {
 
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
-  Task<Result<redis::Whereabouts>> Locate(std::string database) override;
+  Task<Result<redis::Whereabouts>> Locate(std::string database, DbId id) override;
   [[nodiscard]] bool Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
                             std::string& out) const override;
   void OnGlanced(DbId db) override;

@@ -50,6 +50,9 @@ struct Venue {
 Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out,
                        Venue venue = {});
 
+// Whether any of its steps runs a tenant's own code.
+[[nodiscard]] bool HasScript(const Batch& batch);
+
 // One connection's way to its database.
 class Tenant {
  public:
@@ -59,7 +62,8 @@ class Tenant {
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
   [[nodiscard]] virtual Login login() const = 0;
-  // The password that it gave has been changed, and any overlap is over.
+  // The password that it gave has been changed, and any overlap is over. Or its database was
+  // dropped a while ago.
   [[nodiscard]] virtual bool revoked() const = 0;
 
   // Executes the batch on the primary, and appends its result to `out` once that is safe to tell.
@@ -79,7 +83,8 @@ class Backend {
   // kInvalid if there is no such database or the password is wrong; they look alike.
   virtual Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database,
                                                       std::string password) = 0;
-  virtual Task<Result<Whereabouts>> Locate(std::string database) = 0;
+  // kNotFound if the name has gone to another database than `id`.
+  virtual Task<Result<Whereabouts>> Locate(std::string database, DbId id) = 0;
 
   // As Tenant::Run, for a batch that only reads, during an annex's visit. Returns false if it can't
   // be answered here and at once, and `out` is then of no use.

@@ -14,8 +14,8 @@ Seat::~Seat() {
   --commons_.counters.connections;
 }
 
-bool Seat::MayJoin(const std::string& tenant) const {
-  const auto found = commons_.present.find(tenant);
+bool Seat::MayJoin(const Tenant& tenant) const {
+  const auto found = commons_.present.find(tenant.id());
   if (found == commons_.present.end()) return true;
   const std::size_t logged_in = commons_.counters.connections - commons_.guests.size();
   const std::size_t held = found->second.connections;
@@ -26,11 +26,12 @@ bool Seat::MayJoin(const std::string& tenant) const {
   return false;
 }
 
-void Seat::Join(const std::string& tenant) {
+void Seat::Join(const Tenant& tenant) {
   Leave();
   commons_.guests.erase(id_);
-  presence_ = &*commons_.present.try_emplace(tenant).first;
-  if (presence().connections++ == 0) presence().share = commons_.shares.Of(tenant);
+  presence_ = &*commons_.present.try_emplace(tenant.id()).first;
+  if (presence().connections++ == 0)
+    presence().share = commons_.shares.Of(tenant.name(), tenant.id());
   tenancy::Share& share = *presence().share;
   requests = Buffer(tenancy::Use::kRequests, share.account);
   replies = Buffer(tenancy::Use::kReplies, share.account);
@@ -40,7 +41,7 @@ void Seat::Join(const std::string& tenant) {
 void Seat::Leave() {
   if (presence_ == nullptr) return;
   pace = tenancy::Pace(commons_.shares.guests());
-  if (--presence().connections == 0) commons_.present.erase(std::string(presence_->first));
+  if (--presence().connections == 0) commons_.present.erase(DbId{presence_->first});
   presence_ = nullptr;
   commons_.guests.insert(id_);
 }

@@ -42,8 +42,8 @@ struct Commons {
   Desks desks{runtime, backend, counters, options};
   Cursors cursors{runtime, shares};
   pubsub::Listeners listeners{runtime};
-  std::map<std::string, Presence> present;
-  std::set<ConnectionId> guests;  // Those that have not logged in, oldest first.
+  std::map<DbId, Presence> present;  // Not by name, which may go to another database.
+  std::set<ConnectionId> guests;     // Those that have not logged in, oldest first.
 };
 
 // What a connection buffers in one direction. All but kGuaranteedBytes is claimed from its tenant.
@@ -81,8 +81,8 @@ class Seat {
   ~Seat();
 
   // Whether the tenant may have another connection.
-  [[nodiscard]] bool MayJoin(const std::string& tenant) const;
-  void Join(const std::string& tenant);
+  [[nodiscard]] bool MayJoin(const Tenant& tenant) const;
+  void Join(const Tenant& tenant);
   // What it still buffers stays on that tenant's account.
   void Leave();
 
@@ -99,7 +99,7 @@ class Seat {
  private:
   Commons& commons_;
   ConnectionId id_;
-  std::map<std::string, Presence>::value_type* presence_ = nullptr;
+  std::map<DbId, Presence>::value_type* presence_ = nullptr;
 };
 
 }  // namespace neap::redis

@@ -15,7 +15,7 @@ std::uint64_t Cursors::Draw() {
   return 1 + runtime_.random().Below(kLargestExact);
 }
 
-void Cursors::Save(const std::string& tenant, Bookmark bookmark) {
+void Cursors::Save(const std::string& tenant, Bookmark bookmark, DbId db) {
   const Uptime now = runtime_.Now();
   while (!entries_.empty() && entries_.front().saved + kLifetime < now) Forget(entries_.front());
 
@@ -29,7 +29,7 @@ void Cursors::Save(const std::string& tenant, Bookmark bookmark) {
   if (!entries_.push_back(std::move(entry)).second) return;
   // The client has been given the cursor, so it is kept even if the account is full.
   tenancy::Claim& claim =
-      claims_.try_emplace(tenant, tenancy::Use::kRequests, shares_.Of(tenant)->account)
+      claims_.try_emplace(tenant, tenancy::Use::kRequests, shares_.Of(tenant, db)->account)
           .first->second;
   claim.Resize(claim.bytes() + bytes);
   bytes_ += bytes;

@@ -29,7 +29,8 @@ class Cursors {
 
   // Random, so that one from another host or from before a restart is not taken for one of ours.
   [[nodiscard]] std::uint64_t Draw();
-  void Save(const std::string& tenant, Bookmark bookmark);
+  // `db` is whose memory it takes.
+  void Save(const std::string& tenant, Bookmark bookmark, DbId db = {});
   // The key to go on from. The cursor still works afterwards, for a client that has to retry.
   [[nodiscard]] std::optional<std::string> Use(const std::string& tenant, FamilyIndex family,
                                                std::uint64_t cursor);

@@ -116,6 +116,17 @@ const CommandTable<DataCommand>& InternalSteps() {
   return table;
 }
 
+bool HasScript(const Batch& batch) {
+  Decoder decoder(batch.commands);
+  std::ignore = decoder.Take<Header>();
+  const CommandTable<DataCommand> scripts{ScriptCommands()};
+  for (Step step; !decoder.failed() && !decoder.rest().empty();) {
+    decoder.Get(step);
+    if (!step.args.empty() && scripts.Find(step.args[0]) != nullptr) return true;
+  }
+  return false;
+}
+
 Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std::string& out,
                        Venue venue) {
   Decoder decoder(batch.commands);

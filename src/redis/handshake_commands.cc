@@ -40,22 +40,22 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     co_return false;
   }
 
-  const std::string& name = (*tenant)->name();
-  if (!session.tenant || session.tenant->name() != name) {
-    if (!session.seat.MayJoin(name)) {
-      ++commons.counters.limit_refusals;
-      session.reply().Error("ERR max number of clients reached");
-      session.quitting = true;
-      co_return false;
-    }
+  const bool joins = !session.tenant || session.tenant->id() != (*tenant)->id();
+  if (joins && !session.seat.MayJoin(**tenant)) {
+    ++commons.counters.limit_refusals;
+    session.reply().Error("ERR max number of clients reached");
+    session.quitting = true;
+    co_return false;
+  }
+  if (!session.tenant || session.tenant->name() != (*tenant)->name()) {
     session.LogOut();
-    session.seat.Join(name);
-  } else if (session.tenant->id() != (*tenant)->id()) {
+  } else if (joins) {
     // It was dropped and created again, perhaps with fewer families. Every watched key is gone.
     UnsubscribeFromAll(session);
     session.watches = {.failed = session.watches.failed || !session.watches.keys.empty()};
     if (session.profile.family >= (*tenant)->families()) session.profile.family = 0;
   }
+  if (joins) session.seat.Join(**tenant);
   session.tenant = std::move(*tenant);
   co_return true;
 }

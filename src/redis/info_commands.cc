@@ -57,7 +57,8 @@ Task<> Wait(Session& session, Args args) {
   const Result<Duration> timeout =
       ToInteger(args[1]).and_then([args](auto) { return ToTimeout(args[2], kMilliseconds); });
   if (!timeout) co_return session.reply().Error(timeout.error().message);
-  const auto where = co_await session.commons.backend.Locate(session.tenant->name());
+  const auto where =
+      co_await session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
   where ? session.reply().Integer(where->backups.size())
         : session.reply().Error(NotDone(where.error()));
 }

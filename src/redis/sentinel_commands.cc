@@ -70,7 +70,8 @@ Task<> Sentinel(Session& session, Args args) {
   if (args.size() == 3 && args[2] != session.tenant->name()) {
     co_return address ? reply.NullArray() : reply.Error("ERR No such master with that name");
   }
-  const auto where = co_await session.commons.backend.Locate(session.tenant->name());
+  const auto where =
+      co_await session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
   if (!where) {
     reply.Error(NotDone(where.error()));
   } else if (address) {

@@ -190,7 +190,7 @@ Task<Result<Footer>> Session::Submit(Header header) {
   times.Add(took);
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
-      commons.cursors.Save(tenant->name(), std::move(bookmark));
+      commons.cursors.Save(tenant->name(), std::move(bookmark), tenant->id());
     }
     co_return footer;
   }

@@ -38,9 +38,9 @@ void Announce(const Presence& presence, const std::string& name, const Address& 
   }
 }
 
-Task<> WatchPrimary(Commons& commons, const Presence& presence, std::string name) {
+Task<> WatchPrimary(Commons& commons, const Presence& presence, std::string name, DbId id) {
   for (Address primary;; co_await io::Sleep(commons.runtime, kPrimaryPollPeriod)) {
-    const auto where = co_await commons.backend.Locate(name);
+    const auto where = co_await commons.backend.Locate(name, id);
     if (!where || where->primary == primary) continue;
     if (!primary.empty()) {
       Rare<"redis: a new primary is announced">();
@@ -89,7 +89,8 @@ void UpdatePresence(Session& session) {
   if (presence.subscribers.empty()) {
     presence.primary_watch.Cancel();
   } else if (presence.primary_watch.empty()) {
-    presence.primary_watch.Spawn(WatchPrimary(session.commons, presence, session.tenant->name()));
+    presence.primary_watch.Spawn(
+        WatchPrimary(session.commons, presence, session.tenant->name(), session.tenant->id()));
   }
 }
 

@@ -5,17 +5,18 @@
 
 namespace neap::tenancy {
 
-std::shared_ptr<Share> Shares::Of(const std::string& tenant) {
-  if (const auto found = by_name_.find(tenant); found != by_name_.end()) return found->second;
+std::shared_ptr<Share> Shares::Of(const std::string& tenant, DbId id) {
+  const std::pair key(tenant, id);
+  if (const auto found = by_tenant_.find(key); found != by_tenant_.end()) return found->second;
   if (turns_.runtime().Now() >= next_sweep_) Sweep();
-  return by_name_[tenant] = std::make_shared<Share>(turns_, treasury_);
+  return by_tenant_[key] = std::make_shared<Share>(turns_, treasury_);
 }
 
 void Shares::Sweep() {
-  absl::erase_if(by_name_, [](const auto& each) {
-    const auto& [name, share] = each;
+  absl::erase_if(by_tenant_, [](const auto& each) {
+    const auto& [key, share] = each;
     return share.use_count() == 1 && share->account.use_count() == 1 &&
-           share->account->Shortages(name).empty();
+           share->account->Shortages(key.first).empty();
   });
   next_sweep_ = turns_.runtime().Now() + kShortageMemory;
 }
@@ -23,8 +24,8 @@ void Shares::Sweep() {
 std::vector<Shortage> Shares::Shortages() const {
   constexpr std::size_t kMostReported = 256;
   std::vector<Shortage> all;
-  for (const auto& [name, share] : by_name_) {
-    std::ranges::move(share->account->Shortages(name), std::back_inserter(all));
+  for (const auto& [key, share] : by_tenant_) {
+    std::ranges::move(share->account->Shortages(key.first), std::back_inserter(all));
   }
   std::ranges::sort(all, [](const Shortage& a, const Shortage& b) {
     return std::tie(b.refusals, b.waits, a.tenant, a.want) <

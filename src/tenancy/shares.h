@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tenancy/account.h"
@@ -35,8 +36,9 @@ class Shares {
   Shares(io::Runtime& runtime, std::size_t memory_bytes)
       : treasury_(std::make_shared<Treasury>(memory_bytes)), turns_(runtime) {}
 
-  // One that nobody holds is forgotten after a while.
-  [[nodiscard]] std::shared_ptr<Share> Of(const std::string& tenant);
+  // One that nobody holds is forgotten after a while. `id` tells apart those of one name, since a
+  // dropped database's clients may still be connected.
+  [[nodiscard]] std::shared_ptr<Share> Of(const std::string& tenant, DbId id = {});
   [[nodiscard]] Turns::Line& guests() { return guests_; }
 
   [[nodiscard]] std::size_t held_bytes() const { return treasury_->held_bytes; }
@@ -49,7 +51,7 @@ class Shares {
   std::shared_ptr<Treasury> treasury_;
   Turns turns_;
   Turns::Line guests_{turns_, Turns::Line::Of::kGuests};
-  absl::flat_hash_map<std::string, std::shared_ptr<Share>> by_name_;
+  absl::flat_hash_map<std::pair<std::string, DbId>, std::shared_ptr<Share>> by_tenant_;
   Uptime next_sweep_{};
 };
 

@@ -38,6 +38,19 @@ TEST_F(PasswordTest, IsSaltedAndGeneratedAfresh) {
   EXPECT_NE(GeneratePassword(), GeneratePassword());
 }
 
+TEST_F(PasswordTest, WrongOnesForOneDatabaseDoNotHoldUpAnother) {
+  std::size_t refused = 0;
+  const auto guess = [&](PasswordHash hash) -> Task<> {
+    refused += co_await checker.Accepts({hash}, "wrong") ? 0 : 1;
+  };
+  const PasswordHash besieged = Hash("forgotten", 2);
+  Scope guesses;
+  for (int i = 0; i < 1000; ++i) guesses.Spawn(guess(besieged));
+  hashes = {Hash("secret", 2)};
+  EXPECT_TRUE(Accepts("secret"));
+  EXPECT_LT(refused, 50);
+}
+
 TEST_F(PasswordTest, TheOldOneWorksOnlyDuringTheOverlap) {
   hashes = {Hash("first")};
   ChangePassword(hashes, Hash("second"), world.WallTime(), 1min);

@@ -176,7 +176,7 @@ class MemoryBackend final : public Backend {
     co_return std::make_unique<MemoryTenant>(*this, database);
   }
 
-  Task<Result<Whereabouts>> Locate(std::string database) override {
+  Task<Result<Whereabouts>> Locate(std::string database, DbId /*id*/) override {
     ++locates;
     co_return databases.at(database).whereabouts;
   }
