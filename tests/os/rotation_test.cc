@@ -46,13 +46,13 @@ TEST_F(RotationTest, TakesNothingFromWhatIsLeftOfAFormerAuthority) {
     copy(former, next);
     fs::remove_all(next / gone);
     Step();
-    EXPECT_THAT(Must(ReadSecrets(authority)), Not(testing::Contains(leaked))) << gone;
+    EXPECT_THAT(Must(ReadSecrets(authority)), testing::Not(testing::Contains(leaked))) << gone;
     EXPECT_NE(Must(ReadFile(authority / kAuthorityKeyFile)), leaked_key) << gone;
   }
   // Nor does the next rotation begin from it.
   copy(former, next);
   Step();
-  EXPECT_THAT(Must(ReadSecrets(authority)), Not(testing::Contains(leaked)));
+  EXPECT_THAT(Must(ReadSecrets(authority)), testing::Not(testing::Contains(leaked)));
 }
 
 }  // namespace
