@@ -9,6 +9,8 @@
 namespace neap::redis {
 namespace {
 
+constexpr std::size_t kShortReplyBytes = 64;
+
 // Other names for commands of the first format.
 std::span<const DataCommand> Aliases(const CommandTable<DataCommand>& first) {
   const auto alias = [&first](std::string_view name, std::string_view of) {
@@ -81,7 +83,10 @@ bool Call::PayForReply(std::size_t more_bytes) {
 }
 
 bool Call::Fits(std::size_t more_bytes) {
-  if (more_bytes <= room_bytes()) return PayForReply(more_bytes);
+  // An empty string or a null takes room too, but a short reply need not ask for that.
+  const bool is_short = reply.position() - reply_start < kShortReplyBytes;
+  if (std::max<std::size_t>(more_bytes, is_short ? 0 : 1) <= room_bytes())
+    return PayForReply(more_bytes);
   out_of_room = true;
   return false;
 }
@@ -93,14 +98,14 @@ bool Call::ReplyBytes(std::string_view bytes) {
 }
 
 bool Call::ReplyText(std::optional<std::string_view> text) {
-  if (!text) reply.Null();
-  return !text || ReplyBytes(*text);
+  if (text) return ReplyBytes(*text);
+  if (!Fits(0)) return false;
+  reply.Null();
+  return true;
 }
 
 bool Call::ReplyValue(const std::optional<engine::Value>& value) {
-  if (value) return ReplyBytes(value->bytes.view());
-  reply.Null();
-  return true;
+  return ReplyText(value ? std::optional(value->bytes.view()) : std::nullopt);
 }
 
 const CommandTable<DataCommand>& DataCommands(Format format) {

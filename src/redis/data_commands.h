@@ -83,6 +83,7 @@ struct Call {
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
   std::size_t written_before = 0;
+  bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
   bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
   bool out_of_room = false;  // Then it is left, if it may be.

@@ -111,8 +111,8 @@ Task<Result<>> Sorting::Read() {
     co_return co_await list.ForEach({0, list.size()}, direction,
                                     [&](const Item& each) { return add(each.value); });
   }
-  // A set has no order of its own to store.
-  if (!options_.sorts && options_.store) {
+  // A set has no order of its own to store, or for a script to act on.
+  if (!options_.sorts && (options_.store || call_.in_script)) {
     options_.sorts = options_.by_text = true;
     options_.by.reset();
   }

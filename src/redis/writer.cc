@@ -23,11 +23,11 @@ void Writer::Double(double number) {
   out_.append(",").append(text.view()).append("\r\n");
 }
 
-void Writer::Text(std::string_view text) {
+void Writer::Text(std::string_view text, std::string_view format) {
   if (!resp3_) return Bulk(text);
-  constexpr std::string_view kFormat = "txt:";
-  Line('=', kFormat.size() + text.size());
-  out_.append(kFormat).append(text).append("\r\n");
+  const std::string label = fmt::format("{:<3}:", format.substr(0, 3));
+  Line('=', label.size() + text.size());
+  out_.append(label).append(text).append("\r\n");
 }
 
 }  // namespace neap::redis

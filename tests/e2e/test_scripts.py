@@ -42,6 +42,14 @@ local t = {} t[1] = t return cmsgpack.pack(t)
 return {{cmsgpack.unpack_one('\1\2\3', 1)}, {cmsgpack.unpack_limit('\1\2\3', 5)}}
 return struct.pack('>bHi3<I2lfd!4Bic2sx', -1, 258, -2, 258, -3, 0.5, 0.1, 1, 2, 'abc', 'z')
 return {struct.size('!8bdh'), struct.unpack('>hBc0sd', struct.pack('>hBc0sd', -2, 2, 'ab', 'c', 4))}
+local t = {} for i = 1, 7997 do t[i] = i end return redis.call('RPUSH', 'many', unpack(t))
+return {{big_number='18446744073709551616'}, {big_number='1\r\n2'}, {big_number=3}}
+return {{verbatim_string={format='md', string='\n'}}, {verbatim_string={format='text', string=''}}}
+return {{verbatim_string={format='txt'}}, {verbatim_string='a', 1}, {verbatim_string={string='a'}}}
+return {type(rawget(_G, 'cjson')), type(rawget(string, 'rep')), type(next(bit)), rawget(_G, 'no')}
+local t = {} for name in pairs(bit) do t[#t + 1] = name end table.sort(t) return t
+local t = setmetatable({}, {__view=1}) rawset(t, 1, 'a') for k, v in pairs(t) do return {k, v} end
+redis.call('SADD', 's', 'cy', 'al', 'bo', 'di') return redis.call('SORT', 's', 'BY', 'nosort')
 return {('a b c'):gsub('%w', {a=1, b=false}), ('abc'):gsub('', '-'), ('ab'):gsub('.', string.upper)}
 """.strip().split("\n") + ["#!lua flags=no-writes\nreturn redis.pcall('DEL', 'a')"]
 
@@ -110,9 +118,20 @@ def test_a_script_reaches_nothing_outside(client):
     assert is_error(client("EVAL", b"\x1bLuaQ\0", 0), "ERR Error compiling")
     for attempt in ("getmetatable('').__index.len = nil", "setmetatable(_G, {})",
                     "table.insert(math, 1)", "rawset(redis, 'call', 1)",
+                    "select(2, pairs(string)).len = nil", "rawget(_G, 'string').len = nil",
                     "return string.dump(type)"):
         assert client("EVAL", attempt, 0)[0] == "-", attempt
     assert client("EVAL", "return {('ab'):len(), #math}", 0) == ("*", [(":", 2), (":", 0)])
+
+
+def test_a_cursor_from_another_run_is_refused(client):
+    client("MSET", *(word for n in range(50) for word in (n, n)))
+    _, ((_, cursor), _) = client("EVAL", "return redis.call('SCAN', 0)", 0)
+    again = "redis.call('SCAN', 0) return redis.call('SCAN', ARGV[1])"
+    assert is_error(client("EVAL", again, 0, cursor), "ERR invalid cursor")
+    count = """local at, count = 0, 0 repeat local page = redis.call('SCAN', tostring(at))
+               at, count = tonumber(page[1]), count + #page[2] until at == 0 return count"""
+    assert client("EVAL", count, 0) == (":", 50)
 
 
 def test_a_runaway_is_stopped_and_changes_nothing(client):

@@ -13,6 +13,8 @@ namespace {
 constexpr char kScriptMark = 's';
 // For one that only EVAL has sent. Some programs put their data in the text.
 constexpr std::chrono::milliseconds kUnloadedLife = 24h;
+// Each use gives it that long again. It gets this much more, so that few uses store anything.
+constexpr std::chrono::milliseconds kRenewalSlack = 10min;
 
 std::string KeyOf(std::string_view sha) {
   return kScriptMark + absl::AsciiStrToLower(std::string(sha.substr(0, sizeof(script::Sha) + 1)));
@@ -76,8 +78,12 @@ Task<Result<>> Eval(Call& call) {
                   .arguments = words.subspan(keys),
                   .read_only = ReadOnly};
   NEAP_CO_TRY(co_await Perform(job));
-  if (!stored && job.compiled && !ReadOnly) {
-    transaction.Put(transaction.hidden_family(), key, call.args[1], call.now() + kUnloadedLife);
+  if (ReadOnly || !job.compiled) co_return {};
+  const engine::Expiry until = call.now() + kUnloadedLife;
+  if (!stored) {
+    transaction.Put(transaction.hidden_family(), key, call.args[1], until);
+  } else if (stored->expiry && *stored->expiry < until) {
+    transaction.Put(transaction.hidden_family(), key, stored->bytes.view(), until + kRenewalSlack);
   }
   co_return {};
 }

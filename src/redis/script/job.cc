@@ -11,6 +11,8 @@ namespace neap::redis::script {
 namespace {
 
 constexpr std::size_t kCommandCost = kOperationCost;
+// Lua writes a number with 14 digits at most.
+constexpr std::uint64_t kMostCursors = 90'000'000'000'000;
 
 // The commands that the client's host answers for a client, and the primary for a script.
 Task<Result<>> RunAsHost(Job& job, Call& call) {
@@ -25,14 +27,15 @@ Task<Result<>> RunAsHost(Job& job, Call& call) {
   } else if (IsWord(args[0], "dbsize")) {
     co_return co_await InternalSteps().Find("dbsize")->run(call);
   } else if (IsWord(args[0], "scan")) {
-    const auto cursor = ParseInteger(args[1]).value_or(-1);
-    if (cursor < 0 || cursor > std::ssize(job.bookmarks)) {
+    if (job.first_cursor == 0) job.first_cursor = 1 + (call.transaction.Draw() % kMostCursors);
+    const std::uint64_t cursor = ParseInteger(args[1]).value_or(-1);
+    if (cursor != 0 && cursor - job.first_cursor >= job.bookmarks.size()) {
       co_return Refusal(
           "ERR invalid cursor: in a script, a cursor lasts only until the script ends");
     }
-    const std::string next = std::to_string(job.bookmarks.size() + 1);
+    const std::string next = std::to_string(job.first_cursor + job.bookmarks.size());
     std::vector<std::string_view> words{kScanStep, next, {}};
-    if (cursor > 0) words[2] = job.bookmarks[cursor - 1];
+    if (cursor > 0) words[2] = job.bookmarks[cursor - job.first_cursor];
     words.insert(words.end(), args.begin() + 2, args.end());
     call.args = words;
     NEAP_CO_TRY(co_await InternalSteps().Find(kScanStep)->run(call));
@@ -82,7 +85,8 @@ Task<Result<>> Job::RunCommand() {
   Call inner{.transaction = call.transaction,
              .reply = Writer(answer, protocol),
              .family = family,
-             .reply_limit = kMaxMessageBytes};
+             .reply_limit = kMaxMessageBytes,
+             .in_script = true};
   inner.Begin(words);
   NEAP_CO_TRY(inner.Conclude(co_await Dispatch(*this, inner)));
   if (!inner.PayForReply(0) || meter.starved()) co_return Meter::Starved();

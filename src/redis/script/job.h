@@ -35,7 +35,9 @@ struct Job {
   std::string answer;
   std::size_t paid_bytes = 0;  // For that.
   int failed_line = 0;
-  // SCAN's cursors last as long as the run. Each is a place in here, from 1.
+  // SCAN's cursors last as long as the run. Each is a place in here, counted from a random
+  // number, so that another run's is not taken for one of them.
+  std::uint64_t first_cursor = 0;
   std::vector<std::string> bookmarks;
 };
 

@@ -13,8 +13,8 @@ namespace neap::redis::script {
 namespace {
 
 constexpr const char* kEnvironment = "environment";
-// The metatable of each read-only view has this field.
-constexpr const char* kViewMark = "__view";
+// Its address is a key in the metatable of each read-only view, for the table that is behind it.
+char view_key = 0;
 
 constexpr std::uint64_t kElementCost = 16;
 
@@ -58,16 +58,41 @@ void MakeView(lua_State* lua) {
   lua_pushvalue(lua, -3);
   lua_setfield(lua, -2, "__index");
   AddFunctions(lua, {{"__newindex", RefuseWrite}});
-  for (const char* field : {"__metatable", kViewMark}) {
-    lua_pushboolean(lua, 0);
-    lua_setfield(lua, -2, field);
-  }
+  lua_pushboolean(lua, 0);
+  lua_setfield(lua, -2, "__metatable");
+  lua_pushlightuserdata(lua, &view_key);
+  lua_pushvalue(lua, -4);
+  lua_rawset(lua, -3);
   lua_setmetatable(lua, -2);
   lua_remove(lua, -2);
 }
 
-int RawSet(lua_State* lua) {
-  return luaL_getmetafield(lua, 1, kViewMark) != 0 ? RefuseWrite(lua) : BecomeGuarded(lua);
+// If the first argument is a view, pushes the table that is behind it.
+bool PushViewed(lua_State* lua) {
+  if (!lua_istable(lua, 1) || lua_getmetatable(lua, 1) == 0) return false;
+  lua_pushlightuserdata(lua, &view_key);
+  lua_rawget(lua, -2);
+  lua_remove(lua, -2);
+  if (lua_istable(lua, -1)) return true;
+  lua_pop(lua, 1);
+  return false;
+}
+
+int RawSet(lua_State* lua) { return PushViewed(lua) ? RefuseWrite(lua) : BecomeGuarded(lua); }
+
+// For a function that reads a table raw, and does not give the table itself away.
+int SeeThrough(lua_State* lua) {
+  if (PushViewed(lua)) lua_replace(lua, 1);
+  return BecomeGuarded(lua);
+}
+
+// Its upvalues are Lua's own `next`, and one that sees through views.
+int Pairs(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  lua_pushvalue(lua, lua_upvalueindex(PushViewed(lua) ? 2 : 1));
+  lua_pushvalue(lua, 1);
+  lua_pushnil(lua);
+  return 3;
 }
 
 // An error from redis.call is a table. Scripts that catch one expect its text.
@@ -202,10 +227,18 @@ int OpenLibraries(lua_State* lua) {
   Open(lua, luaopen_base, "_G");
   Remove(lua, {"coroutine", "dofile", "getfenv", "load", "loadfile", "loadstring", "newproxy",
                "print", "setfenv"});
+  lua_getfield(lua, -1, "next");
+  lua_insert(lua, -2);
   Guard(lua, {{"collectgarbage", CollectGarbage},
+              {"next", SeeThrough},
               {"pcall", ProtectedCall},
+              {"rawget", SeeThrough},
               {"rawset", RawSet},
               {"unpack", Unpack}});
+  lua_insert(lua, -2);
+  lua_getfield(lua, -2, "next");
+  lua_pushcclosure(lua, Pairs, 2);
+  lua_setfield(lua, -2, "pairs");
 
   Open(lua, luaopen_table, "table");
   Remove(lua, {"foreach", "foreachi", "setn"});

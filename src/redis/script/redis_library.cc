@@ -1,4 +1,5 @@
 // The `redis` table, and running a script from its text to its reply.
+#include "redis/limits.h"
 #include "redis/script/job.h"
 #include "redis/script/libraries.h"
 #include "redis/session_commands.h"
@@ -13,6 +14,7 @@ Job& JobOf(lua_State* lua) { return *static_cast<Job*>(Sandbox::Of(lua).job()); 
 template <bool Raises>
 int Finish(lua_State* lua, std::string_view resp) {
   const bool failed = resp.starts_with('-');
+  lua_settop(lua, 0);  // The arguments may have left no room for a reply.
   PushReply(lua, resp);
   return failed && Raises ? lua_error(lua) : 1;
 }
@@ -21,6 +23,7 @@ template <bool Raises>
 int CallCommand(lua_State* lua) {
   Job& job = JobOf(lua);
   job.words.clear();
+  std::size_t size_bytes = 0;
   for (int index = 1; index <= lua_gettop(lua); ++index) {
     if (lua_type(lua, index) == LUA_TNUMBER) {
       Push(lua, DoubleText(lua_tonumber(lua, index)).view());
@@ -31,6 +34,12 @@ int CallCommand(lua_State* lua) {
                             "-ERR Lua redis lib command arguments must be strings or integers\r\n");
     }
     job.words.push_back(ToText(lua, index));
+    // One string may be given many times.
+    size_bytes += job.words.back().size();
+    if (size_bytes > kMaxMessageBytes) {
+      static_assert(kMaxMessageBytes == 64 * kMiB);
+      return Finish<Raises>(lua, "-ERR request is too large: the limit is 64 MiB\r\n");
+    }
     if (job.words.back().size() > engine::kMaxValueBytes) {
       return Finish<Raises>(lua,
                             "-ERR string exceeds maximum allowed size (proto-max-bulk-len)\r\n");

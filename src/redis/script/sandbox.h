@@ -1,9 +1,9 @@
 // redis/script/sandbox.h: a Lua state that pays for its time and memory, and can wait.
 //
-// Lua runs on a fiber. It leaves that to rest, to have a command run, or because it is past a
-// limit. Then it is simply never resumed, so no script can catch being stopped. For that reason,
-// and because Lua raises errors by longjmp, code that Lua calls must hold nothing with a
-// destructor.
+// Lua runs on a fiber. It leaves that to rest, to have a command run, when it is interrupted, or
+// because it is past a limit. Then it is simply never resumed, so no script can catch being
+// stopped. For that reason, and because Lua raises errors by longjmp, code that Lua calls must hold
+// nothing with a destructor. Any call into Lua may be where it is suspended.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -17,6 +17,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "redis/script/fiber.h"
+#include "redis/script/heap.h"
 
 namespace neap::redis::script {
 
@@ -30,12 +31,11 @@ class Sandbox {
   Sandbox() = default;
   Sandbox(const Sandbox&) = delete;
   Sandbox& operator=(const Sandbox&) = delete;
-  ~Sandbox();
 
   // Calls `body`, for which job() is then `job`. If it fails or is cancelled, the sandbox can only
   // be destroyed. A kInvalid error is a reply for the client.
   Task<Result<>> Run(Meter& meter, std::uint64_t seed, lua_CFunction body, void* job);
-  [[nodiscard]] std::size_t memory_bytes() const { return heap_bytes_ + text_.capacity(); }
+  [[nodiscard]] std::size_t memory_bytes() const { return heap_.bytes() + text_.capacity(); }
 
   // The rest is for the functions that Lua calls.
 
@@ -55,19 +55,28 @@ class Sandbox {
   void PushText() { lua_pushlstring(lua_, text_.data(), text_.size()); }
 
  private:
-  enum class Pause : std::uint8_t { kDone, kFailed, kRest, kErrand, kStarved, kTime, kMemory };
+  enum class Pause : std::uint8_t {
+    kDone,
+    kFailed,
+    kRest,
+    kErrand,
+    kInterrupted,
+    kStarved,
+    kTime,
+    kMemory
+  };
 
   static void Main(void* self);
   static void* Allocate(void* self, void* block, std::size_t old_bytes, std::size_t new_bytes);
   static void Hook(lua_State* lua, lua_Debug* event);
   void Grow(std::size_t bytes);
-  void SetHook();
+  [[nodiscard]] bool OutOfTime() const;
+  void Resume();
   void Suspend(Pause why);
 
   lua_State* lua_ = nullptr;
-  std::size_t heap_bytes_ = 0;
+  Heap heap_;
   std::string text_;
-  int hook_period_ = 0;
 
   // Of the present run.
   Meter* meter_ = nullptr;

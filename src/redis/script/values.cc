@@ -1,4 +1,5 @@
 // Redis's rules for turning a reply into a Lua value, and a script's result into a reply.
+#include <algorithm>
 #include <charconv>
 #include <cstdlib>
 
@@ -32,6 +33,32 @@ void WriteLine(Call& call, char type, std::string_view text) {
   if (call.Fits(text.size() + kLineBytes)) call.reply.Words(type, text);
 }
 
+// Its number is at the top of the stack.
+void WriteBigNumber(lua_State* lua, Call& call) {
+  const std::string_view number = ToText(lua, -1);
+  if (call.reply.protocol() == Protocol::kResp3) return WriteLine(call, '(', number);
+  std::string line(number);
+  std::ranges::replace_if(line, [](char c) { return c == '\r' || c == '\n'; }, ' ');
+  call.ReplyBytes(line);
+}
+
+// Whether the table at the top of the stack stands for a verbatim string. If so it is written.
+bool WriteVerbatim(lua_State* lua, Call& call) {
+  const int top = lua_gettop(lua);
+  bool whole =
+      PushField(lua, "verbatim_string", LUA_TTABLE) && PushField(lua, "format", LUA_TSTRING);
+  if (whole) {
+    lua_insert(lua, -2);
+    whole = PushField(lua, "string", LUA_TSTRING);
+  }
+  if (whole) {
+    const std::string_view text = ToText(lua, -1);
+    if (call.Fits(text.size() + kLineBytes)) call.reply.Text(text, ToText(lua, -3));
+  }
+  lua_settop(lua, top);
+  return whole;
+}
+
 void WritePairs(lua_State* lua, Job& job, int depth, bool with_values) {
   const std::size_t size = ShapeOf(lua).size;
   with_values ? job.call.reply.Map(size) : job.call.reply.Set(size);
@@ -53,6 +80,10 @@ void WriteTable(lua_State* lua, Job& job, int depth) {
     WriteLine(call, '+', ToText(lua, -1));
   } else if (PushField(lua, "double", LUA_TNUMBER)) {
     call.reply.Double(lua_tonumber(lua, -1));
+  } else if (PushField(lua, "big_number", LUA_TSTRING)) {
+    WriteBigNumber(lua, call);
+  } else if (WriteVerbatim(lua, call)) {
+    return;
   } else if (PushField(lua, "map", LUA_TTABLE)) {
     WritePairs(lua, job, depth, /*with_values=*/true);
   } else if (PushField(lua, "set", LUA_TTABLE)) {

@@ -1,0 +1,115 @@
+"""No request holds a host's loop for long, or takes memory that is on nobody's account."""
+
+import contextlib
+import os
+import threading
+from pathlib import Path
+
+import pytest
+
+from resp import OK, encode, is_error, log_in
+from tools.local_cluster import wait_until
+
+# Of the loop's own processor time, which a busy machine does not add to.
+LONGEST_WAIT_S = 0.4
+
+
+def alike(number):
+    """Of 64 bytes, Lua hashes only every third from the end."""
+    return b"x" * 57 + b"x%02dx%02dx" % divmod(number, 100)
+
+
+# Each spends seconds within one of Lua's instructions, or one call into its library.
+STUCK = {
+    "numerals": ["local s, t = ('0'):rep(4e6), {} for i = 1, 7000 do t[i] = s end "
+                 "return math.max(unpack(t))"],
+    "rehash": ["""local size, t = 2^17, {}
+                  for i = 0, size do
+                    local high = 0x3ff00000 + i
+                    local low = (i % 16384 * (2 * size - 1) - high) % 2^32
+                    t[struct.unpack('<d', struct.pack('<I4I4', low, high))] = true
+                  end"""],
+    "compiling": ["local a " + ("if a" + " or a" * 60_000 + " then end ") * 3],
+    "arguments": ["return 1", *map(alike, range(5000)), *[alike(0)] * 245_000],
+    "comparing": ["local s = ('\\0'):rep(1e6) while true do " + "if s < s then end " * 600 + "end"],
+    "repeating": ["return (''):rep(9e8)"],
+    "shifting": ["table.insert({}, -6e7, 1)"],
+    "arithmetic": ["local s, n = ('0'):rep(8e6) while true do " + "n = -s " * 600 + "end"],
+}
+
+
+@pytest.fixture(scope="module")
+def neighbours(shared_cluster):
+    """Both have host-0 as their primary."""
+    for name in ("greedy", "quiet"):
+        shared_cluster.create(name)
+        shared_cluster.run("db", "move", name, "--to", "host-0")
+    return shared_cluster
+
+
+def loop_seconds(pid):
+    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+@contextlib.contextmanager
+def holding_nobody_up(cluster):
+    """The host may work only so long between two answers to a neighbour that is waiting."""
+    pid, neighbour = cluster.node("host-0")["pid"], log_in(cluster, "quiet")
+    waits, leaving = [], threading.Event()
+
+    def ask():
+        while not leaving.wait(0.002) or not waits:
+            before = loop_seconds(pid)
+            neighbour("PING")
+            waits.append(loop_seconds(pid) - before)
+
+    thread = threading.Thread(target=ask)
+    thread.start()
+    try:
+        yield
+    finally:
+        leaving.set()
+        thread.join()
+    assert max(waits) < LONGEST_WAIT_S
+
+
+def run_stuck(client, name):
+    script, *arguments = STUCK[name]
+    return client("EVAL", script, 0, *arguments)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("name", STUCK)
+def test_a_script_that_is_stuck_inside_lua_holds_nobody_up(neighbours, name):
+    with holding_nobody_up(neighbours):
+        run_stuck(log_in(neighbours, "greedy"), name)
+
+
+@pytest.mark.parametrize("name", ["numerals", "comparing", "arithmetic"])
+def test_it_is_stopped_and_the_next_script_runs(neighbours, name):
+    client = log_in(neighbours, "greedy")
+    reply = run_stuck(client, name)
+    # On a crowded machine a request's time may be up before the script has had its second.
+    assert b"was stopped" in reply[1] or is_error(reply, "TRYAGAIN it took"), reply
+    wait_until(lambda: client("EVAL", "return redis.call('SET', 'k', 1)", 0) == OK)
+
+
+def test_one_that_is_interrupted_goes_on_where_it_was(neighbours):
+    client = log_in(neighbours, "greedy")
+    script = """local t = {} for i = 1, 40 do t[i] = ('0'):rep(5e4) .. i .. '.5' end
+                for i = 41, 200 do t[i] = t[i - 40] end return tostring(math.max(unpack(t)))"""
+    for _ in range(10):
+        reply = wait_until(lambda: (got := client("EVAL_RO", script, 0))[0] != "-" and got)
+        assert reply == ("$", b"40.5")
+
+
+@pytest.mark.release_only
+def test_a_reply_of_empty_strings_or_nulls_keeps_to_the_limit(neighbours):
+    client = log_in(neighbours, "greedy")
+    wait_until(lambda: client("SADD", "empty", "")[0] == ":")
+    wait_until(lambda: client("RPUSH", "list", *range(3800))[0] == ":")
+    for command in (["SRANDMEMBER", "empty", -12_000_000],
+                    ["SORT_RO", "list", *["GET", "none"] * 3800]):
+        client.socket.sendall(encode(*command))
+        assert client.stream.readline().startswith((b"-ERR reply is too large", b"-TRYAGAIN"))
