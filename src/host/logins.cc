@@ -32,6 +32,17 @@ bool Logins::Revoked(const redis::Login& login, const catalog::Database& record)
   });
 }
 
+bool Logins::MustClose(const redis::Login& login, const Route& route) const {
+  const auto given = [&](const catalog::PasswordHash& password) {
+    return Fingerprint(password) == login.password;
+  };
+  if (route.shut) return true;
+  if (route.timed_version < route.record.version &&
+      std::ranges::any_of(route.record.passwords, given))
+    return false;
+  return Revoked(login, route.record);
+}
+
 Task<Instant> Logins::TimeFor(const catalog::Database& record) {
   const auto ends = [](const catalog::PasswordHash& password) {
     return password.until.has_value();
@@ -63,12 +74,18 @@ Task<> Logins::Poll(std::shared_ptr<Route> route) {
   while (!route->record.dropped) {
     // Meanwhile, so that asking for the time puts off no news.
     Scope consulting;
-    consulting.Spawn([](Task<Instant> time) -> Task<> { co_await time; }(TimeFor(route->record)));
+    consulting.Spawn(CheckTime(*route));
     co_await io::Sleep(context_.runtime, kPollPause);
     co_await Update(route);
   }
   co_await io::Sleep(context_.runtime, redis::kLoginTime);
   route->shut = true;
+}
+
+Task<> Logins::CheckTime(Route& route) {
+  const std::uint64_t version = route.record.version;
+  co_await TimeFor(route.record);
+  route.timed_version = version;
 }
 
 Task<> Logins::Update(std::shared_ptr<Route> route) {

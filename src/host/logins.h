@@ -26,6 +26,8 @@ class Logins {
   [[nodiscard]] std::shared_ptr<void> Follow(const std::shared_ptr<Route>& route);
   // A record from before the login says nothing against it.
   [[nodiscard]] bool Revoked(const redis::Login& login, const catalog::Database& record) const;
+  // The same, but it takes no overlap for ended before other clocks have been asked.
+  [[nodiscard]] bool MustClose(const redis::Login& login, const Route& route) const;
   // The time to hold the record's old passwords to.
   Task<Instant> TimeFor(const catalog::Database& record);
 
@@ -33,6 +35,7 @@ class Logins {
   struct Follower;
 
   Task<> Poll(std::shared_ptr<Route> route);
+  Task<> CheckTime(Route& route);
   Task<> Update(std::shared_ptr<Route> route);
   Task<bool> Ask(NodeName host, Route& route);
 

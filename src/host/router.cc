@@ -57,9 +57,7 @@ class Router::Tenant final : public redis::Tenant {
     return route_->record.settings.families.size();
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
-  [[nodiscard]] bool revoked() const override {
-    return route_->shut || router_.logins_.Revoked(login_, route_->record);
-  }
+  [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
     return router_.Run(*this, batch, out);
   }

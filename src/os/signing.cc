@@ -45,9 +45,9 @@ std::string WordsOf(std::string_view message) {
 
 // The signature covers one part of a message, and S/MIME ignores whatever is written around that.
 bool HasNothingElse(std::string_view message, CMS_ContentInfo* signature, std::string_view text) {
+  constexpr int kFlags = CMS_DETACHED | CMS_TEXT | CMS_REUSE_DIGEST;
   const Bio bare(BIO_new(BIO_s_mem()));
-  return SMIME_write_CMS(bare.get(), signature, Reading(text).get(), CMS_DETACHED | CMS_TEXT) ==
-             1 &&
+  return SMIME_write_CMS(bare.get(), signature, Reading(text).get(), kFlags) == 1 &&
          WordsOf(TextOf(bare)) == WordsOf(message);
 }
 
