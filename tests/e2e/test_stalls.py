@@ -32,6 +32,8 @@ STUCK = {
     "compiling": ["local a " + ("if a" + " or a" * 60_000 + " then end ") * 3],
     "arguments": ["return 1", *map(alike, range(5000)), *[alike(0)] * 245_000],
     "comparing": ["local s = ('\\0'):rep(1e6) while true do " + "if s < s then end " * 600 + "end"],
+    "formatting": ["local f, t = ('%99.99f'):rep(7000), {} for i = 1, 7000 do t[i] = 1e308 end "
+                   "while true do f:format(unpack(t)) end"],
     "repeating": ["return (''):rep(9e8)"],
     "shifting": ["table.insert({}, -6e7, 1)"],
     "arithmetic": ["local s, n = ('0'):rep(8e6) while true do " + "n = -s " * 600 + "end"],
@@ -86,7 +88,7 @@ def test_a_script_that_is_stuck_inside_lua_holds_nobody_up(neighbours, name):
         run_stuck(log_in(neighbours, "greedy"), name)
 
 
-@pytest.mark.parametrize("name", ["numerals", "comparing", "arithmetic"])
+@pytest.mark.parametrize("name", ["numerals", "comparing", "arithmetic", "formatting"])
 def test_it_is_stopped_and_the_next_script_runs(neighbours, name):
     client = log_in(neighbours, "greedy")
     reply = run_stuck(client, name)

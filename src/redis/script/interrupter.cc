@@ -4,7 +4,6 @@
 #include <link.h>
 #include <ucontext.h>
 #include <unistd.h>
-#include <unwind.h>
 
 #include <cerrno>
 #include <csignal>
@@ -47,6 +46,7 @@ struct Ticker {
   volatile bool ticked;
   void (*volatile suspend)(void*);  // Null unless a script is running.
   void* volatile argument;
+  const volatile bool* volatile exposed;
 };
 constinit thread_local Ticker ticker{};
 
@@ -75,36 +75,21 @@ Code CodeWith(const char* function) {
   return code;
 }
 
-NEAP_IN_HANDLER bool InCLibrary(std::uintptr_t address) {
-  return c_code.Has(address) || math_code.Has(address);
-}
-
-// A walk up the stack, from the handler to whoever called into the C library.
-struct Walk {
-  NEAP_IN_HANDLER static _Unwind_Reason_Code Step(_Unwind_Context* frame, void* self) {
-    Walk& walk = *static_cast<Walk*>(self);
-    const std::uintptr_t address = _Unwind_GetIP(frame);
-    walk.past_handler = walk.past_handler || address == walk.interrupted;
-    if (!walk.past_handler || InCLibrary(address)) return _URC_NO_REASON;
-    walk.caller = address;
-    return _URC_END_OF_STACK;
-  }
-
-  std::uintptr_t interrupted;
-  bool past_handler;
-  std::uintptr_t caller;
-};
-
-NEAP_IN_HANDLER bool InLua(const ucontext_t& context) {
+NEAP_IN_HANDLER bool MaySuspend(const ucontext_t& context) {
 #ifdef __aarch64__
   const std::uintptr_t address = context.uc_mcontext.pc;
 #else
   const std::uintptr_t address = context.uc_mcontext.gregs[REG_RIP];
 #endif
-  if (!InCLibrary(address)) return lua_code.Has(address);
-  Walk walk{address, false, 0};
-  _Unwind_Backtrace(Walk::Step, &walk);
-  return lua_code.Has(walk.caller);
+  return lua_code.Has(address) ||
+         (*ticker.exposed && (c_code.Has(address) || math_code.Has(address)));
+}
+
+void Unblock() {
+  sigset_t signal;
+  sigemptyset(&signal);
+  sigaddset(&signal, kSignal);
+  pthread_sigmask(SIG_UNBLOCK, &signal, nullptr);
 }
 
 NEAP_IN_HANDLER void Arm() {
@@ -119,8 +104,11 @@ NEAP_IN_HANDLER void OnTick(int /*signal*/, siginfo_t* cause, void* context) {
   const bool missed = ticker.ticked;
   ticker.ticked = true;
   ticker.armed = false;
-  if (ticker.suspend != nullptr) {
-    missed&& InLua(*static_cast<ucontext_t*>(context)) ? ticker.suspend(ticker.argument) : Arm();
+  if (ticker.suspend != nullptr && missed && MaySuspend(*static_cast<ucontext_t*>(context))) {
+    Unblock();  // Returning would do that, but this may never return.
+    ticker.suspend(ticker.argument);
+  } else if (ticker.suspend != nullptr) {
+    Arm();
   }
   errno = error;
 }
@@ -131,8 +119,7 @@ bool InstallHandler() {
   math_code = CodeWith("pow");
   struct sigaction action{};
   action.sa_sigaction = OnTick;
-  // A handler that suspends may never return, so it must not block the signal.
-  action.sa_flags = SA_SIGINFO | SA_RESTART | SA_NODEFER;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
   // The thread sanitizer's would put off each signal until Lua next called out.
   return reinterpret_cast<decltype(&sigaction)>(Find("sigaction"))(kSignal, &action, nullptr) == 0;
 }
@@ -151,10 +138,7 @@ Result<> Interrupter::Prepare() {
     return Fail(ErrorKind::kUnavailable, "the host cannot make a timer for scripts: {}",
                 std::generic_category().message(errno));
   }
-  sigset_t signal;
-  sigemptyset(&signal);
-  sigaddset(&signal, kSignal);
-  pthread_sigmask(SIG_UNBLOCK, &signal, nullptr);
+  Unblock();
   ticker.made = true;
   return {};
 }
@@ -166,7 +150,8 @@ bool Interrupter::Ticked() {
 }
 
 // The timer is left to run out, so that a stream of small scripts sets it once for each tick.
-Interrupter::Interrupter(void (*suspend)(void*), void* argument) {
+Interrupter::Interrupter(void (*suspend)(void*), void* argument, const volatile bool& exposed) {
+  ticker.exposed = &exposed;
   ticker.argument = argument;
   ticker.suspend = suspend;
   if (!ticker.armed) Arm();

@@ -19,6 +19,13 @@ int Finish(lua_State* lua, std::string_view resp) {
   return failed && Raises ? lua_error(lua) : 1;
 }
 
+void AddWord(lua_State* lua, int index) {
+  const std::string_view word = ToText(lua, index);
+  Job& job = JobOf(lua);
+  const Sandbox::Shield shield(Sandbox::Of(lua));
+  job.words.push_back(word);
+}
+
 template <bool Raises>
 int CallCommand(lua_State* lua) {
   Job& job = JobOf(lua);
@@ -33,7 +40,7 @@ int CallCommand(lua_State* lua) {
       return Finish<Raises>(lua,
                             "-ERR Lua redis lib command arguments must be strings or integers\r\n");
     }
-    job.words.push_back(ToText(lua, index));
+    AddWord(lua, index);
     // One string may be given many times.
     size_bytes += job.words.back().size();
     if (size_bytes > kMaxMessageBytes) {
@@ -74,7 +81,10 @@ int Sha1Hex(lua_State* lua) {
   if (lua_gettop(lua) != 1) return Finish<true>(lua, "-ERR wrong number of arguments\r\n");
   const std::string_view text = ToText(lua, 1);
   Sandbox::Of(lua).Spend(kOperationCost + text.size());
-  const Sha sha = ShaOf(text);
+  const Sha sha = [text](Sandbox& sandbox) {
+    const Sandbox::Shield shield(sandbox);
+    return ShaOf(text);
+  }(Sandbox::Of(lua));
   Push(lua, {sha.data(), sha.size()});
   return 1;
 }
@@ -130,7 +140,10 @@ bool PushCompiled(lua_State* lua, Job& job) {
   sandbox.BeginText();
   sandbox.Append(' ');
   sandbox.Append(job.text);
-  if (luaL_loadbuffer(lua, sandbox.text().data(), sandbox.text().size(), kChunkName) != 0) {
+  sandbox.Expose(true);
+  const int failed = luaL_loadbuffer(lua, sandbox.text().data(), sandbox.text().size(), kChunkName);
+  sandbox.Expose(false);
+  if (failed != 0) {
     const std::string_view error = Excerpt(ToText(lua, -1), kKiB);
     job.call.reply.Error("ERR Error compiling script (new function): {}", error);
     return false;
@@ -160,9 +173,12 @@ int RunJob(lua_State* lua) {
   const int handler = lua_gettop(lua);
   job.compiled = PushCompiled(lua, job);
   if (!job.compiled || job.only_compiles) return 0;
+  Sandbox::Of(lua).Expose(true);
   SetWords(lua, "KEYS", job.keys);
   SetWords(lua, "ARGV", job.arguments);
-  lua_pcall(lua, 0, 1, handler) == 0 ? WriteResult(lua, job, 0) : WriteError(lua, job);
+  const int failed = lua_pcall(lua, 0, 1, handler);
+  Sandbox::Of(lua).Expose(false);
+  failed == 0 ? WriteResult(lua, job, 0) : WriteError(lua, job);
   return 0;
 }
 

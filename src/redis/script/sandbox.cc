@@ -77,7 +77,7 @@ void Sandbox::Resume() {
     static_cast<Sandbox*>(self)->Suspend(Pause::kInterrupted);
   };
   if (Interrupter::Ticked()) meter_->End();
-  const Interrupter interrupter(suspend, this);
+  const Interrupter interrupter(suspend, this, exposed_);
   fiber_.Resume();
 }
 
@@ -89,6 +89,7 @@ void Sandbox::Main(void* self) {
   for (;;) {
     sandbox.Grow(0);
     const bool ran = lua_cpcall(sandbox.lua_, sandbox.body_, nullptr) == 0;
+    sandbox.Expose(false);
     sandbox.Suspend(ran ? Pause::kDone : Pause::kFailed);
   }
 }
@@ -101,6 +102,7 @@ Sandbox& Sandbox::Of(lua_State* lua) {
 
 void* Sandbox::Allocate(void* self, void* block, std::size_t old_bytes, std::size_t new_bytes) {
   Sandbox& sandbox = *static_cast<Sandbox*>(self);
+  const Shield shield(sandbox);
   if (new_bytes > old_bytes) sandbox.Grow(new_bytes);
   return sandbox.heap_.Resize(block, old_bytes, new_bytes);
 }
@@ -125,6 +127,7 @@ bool Sandbox::OutOfTime() const {
 }
 
 void Sandbox::Spend(std::uint64_t cost) {
+  const Shield shield(*this);
   estimate_ += cost;
   if (Interrupter::Ticked()) meter_->End();
   if (OutOfTime()) Suspend(Pause::kTime);
@@ -141,12 +144,14 @@ void Sandbox::Await(Errand errand) {
 }
 
 void Sandbox::Suspend(Pause why) {
+  const Shield shield(*this);
   pause_ = why;
   fiber_.Suspend();
 }
 
 void Sandbox::Append(std::string_view text) {
   if (const std::size_t size = text_.size() + text.size(); size > text_.capacity()) {
+    const Shield shield(*this);
     const std::size_t capacity = std::max(size, 2 * text_.capacity());
     Grow(capacity);
     text_.reserve(capacity);

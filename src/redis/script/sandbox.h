@@ -8,6 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <lua.hpp>
 #include <string>
@@ -28,6 +29,21 @@ class Sandbox {
  public:
   using Errand = absl::FunctionRef<Task<Result<>>()>;
 
+  // While it lives, the script is not interrupted within the C library. Code that Lua calls needs
+  // one to allocate, to take a lock or to change what is not the sandbox's. It must not call Lua
+  // then.
+  class Shield {
+   public:
+    explicit Shield(Sandbox& sandbox) : sandbox_(sandbox), exposed_(sandbox.Expose(false)) {}
+    Shield(const Shield&) = delete;
+    Shield& operator=(const Shield&) = delete;
+    ~Shield() { sandbox_.Expose(exposed_); }
+
+   private:
+    Sandbox& sandbox_;
+    bool exposed_;
+  };
+
   Sandbox() = default;
   Sandbox(const Sandbox&) = delete;
   Sandbox& operator=(const Sandbox&) = delete;
@@ -44,6 +60,15 @@ class Sandbox {
   [[nodiscard]] Random& random() { return random_; }
   // For work that is about to be done, in nanoseconds. It may rest, or never return.
   void Spend(std::uint64_t cost);
+  // A body begins shielded. It must be exposed while Lua works on what the tenant has chosen.
+  // Returns what it was.
+  bool Expose(bool exposed) {
+    const bool before = exposed_;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    exposed_ = exposed;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return before;
+  }
   // Returns only if the errand succeeds.
   void Await(Errand errand);
 
@@ -87,6 +112,7 @@ class Sandbox {
   lua_CFunction body_ = nullptr;
   void* job_ = nullptr;
   Random random_{0};
+  volatile bool exposed_ = false;
   Pause pause_ = Pause::kDone;
   const Errand* errand_ = nullptr;
 
