@@ -582,6 +582,13 @@ class Judge:
                         f"an idle database was rewritten only {returns[-1]:.1f} s after its return",
                     )
 
+    def outlived_its_host(self, request: Event) -> bool:
+        """Whether its connection had lain idle since before its host was last stopped."""
+        stops = [fault["t"] for fault in self.faults_during(0, request["t0"])
+                 if request["host"] in fault["nodes"] and fault["kind"] in ("SIGTERM", "kill -9")]
+        return any(op["conn"] == request.get("conn") and op["db"] == request["db"]
+                   and op["t0"] < max(stops, default=0) for op in self.events["op"])
+
     def service(self) -> None:
         for one in self.events["failover"]:
             if (
@@ -606,6 +613,7 @@ class Judge:
                 if window["t0"] <= one["t0"]
                 and one["t1"] <= window["t"]
                 and one["host"] != window["but"]
+                and not (one["out"] == "lost" and self.outlived_its_host(one))
             ]
             if not (failed := [one for one in requests if one["out"] != "ok"]):
                 self.verdicts.checked(window["promise"], "requests", len(requests))
