@@ -173,6 +173,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A certificate of {{ $labels.instance }} ends within 30 days."}
 
+      - alert: NeapEtcdCertificateEnding
+        expr: min(neap_host_etcd_certificate_end_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of etcd ends within 30 days."}
+
       - alert: NeapMixedVersions
         expr: count(count by (version) (neap_host_info or neap_worker_info)) > 1
         for: 6h

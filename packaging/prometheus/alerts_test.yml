@@ -227,6 +227,18 @@ tests:
       - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 5m, exp_samples: [{value: 1400}]}
       - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 15m, exp_samples: [{value: 1410}]}
 
+  - name: a certificate of etcd nears its end
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_etcd_certificate_end_seconds{instance="a"}', values: '2592600x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: NeapEtcdCertificateEnding, exp_alerts: []}
+      - eval_time: 15m
+        alertname: NeapEtcdCertificateEnding
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A certificate of etcd ends within 30 days."}
+
   - name: a certificate nears its end
     interval: 1m
     input_series:

@@ -9,6 +9,9 @@ namespace neap::admin {
 namespace {
 
 constexpr Duration kConnectLimit = 3s;
+// Work that is cut off begins again, and passes through the same stages. That is progress, but not
+// for ever.
+constexpr int kMostStarts = 3;
 constexpr Duration kLongestPause = 500ms;
 // A node that is there has answered by then, unless this machine is busy with other handshakes.
 constexpr Duration kSuspicion = 200ms;
@@ -134,7 +137,8 @@ Task<bool> Cluster::PauseAfter(Error& error, Wait& wait) {
     wait.message = error.message;
     // Learning what there is to wait for is no progress.
     const bool first = wait.seen.empty();
-    if (wait.seen.insert(Checksum(wait.stage ? wait.stage() : wait.message)).second) {
+    const std::uint64_t stage = Checksum(wait.stage ? wait.stage() : wait.message);
+    if (std::exchange(wait.latest, stage) != stage && ++wait.seen[stage] <= kMostStarts) {
       wait.news = first ? std::max(wait.news, reported_) : runtime_.Now();
     }
   }

@@ -35,6 +35,7 @@ class Cluster {
     Duration patience = 2min;
     // Told what an operation is waiting for.
     std::function<void(std::string_view)> progress = [](std::string_view) {};
+    std::optional<Instant> certificate_ends;  // Of the operator's own.
   };
 
   Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& consensus, Options options);
@@ -58,6 +59,9 @@ class Cluster {
   // Says that the operation has got further, which renews the patience.
   void Report(std::string_view progress);
   [[nodiscard]] Duration patience() const { return options_.patience; }
+  [[nodiscard]] std::optional<Instant> certificate_ends() const {
+    return options_.certificate_ends;
+  }
 
   // Fails with kUnknown, blaming `node`, once the patience has passed with nothing reported.
   template <class T>
@@ -106,8 +110,8 @@ class Cluster {
   }
 
   // Repeats `attempt` for as long as it fails with kUnavailable or kUnknown. Each failure's message
-  // is shown, and one that has not been seen before renews the patience. Where messages vary with
-  // no progress, `stage` gives what to go by instead. An attempt that outlasts the patience is
+  // is shown, and a new one renews the patience, unless it keeps coming back. Where messages vary
+  // with no progress, `stage` gives what to go by instead. An attempt that outlasts the patience is
   // cancelled.
   template <class Attempt, class Outcome = std::invoke_result_t<Attempt&>>
   Outcome Persevere(Attempt attempt, std::function<std::string()> stage = nullptr) {
@@ -132,7 +136,8 @@ class Cluster {
     Uptime news;
     std::function<std::string()> stage;
     Duration pause = 5ms;
-    std::set<std::uint64_t> seen;  // Checksums of stages.
+    std::map<std::uint64_t, int> seen;  // How often it has come to each stage, by checksum.
+    std::uint64_t latest = 0;
     std::string message = "the cluster does not answer";
     bool stuck = false;
   };

@@ -68,6 +68,11 @@ Duration DatabaseView::Unflushed() const {
   return age > interval / 4 + schedule::Allowance(interval) ? age : Duration::zero();
 }
 
+bool DatabaseView::Damaged() const {
+  return serving() &&
+         std::ranges::all_of(replicas, [](auto& each) { return each.second.missing_files > 0; });
+}
+
 bool DatabaseView::Ailing() const {
   const purge::Account account = Account();
   if (account.Overdue() > 0s || account.InDoubt() ||
@@ -75,7 +80,7 @@ bool DatabaseView::Ailing() const {
     return true;
   }
   return !record.dropped &&
-         (!serving() || LiveCopies() < record.wanted.size() || Unflushed() > 0s ||
+         (!serving() || LiveCopies() < record.wanted.size() || Unflushed() > 0s || Damaged() ||
           (engine() != nullptr && !engine()->why_slowed.empty()));
 }
 

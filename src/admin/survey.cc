@@ -110,6 +110,7 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
   survey.catalog_knows_every_node = cluster.directory_complete();
   survey.taken = cluster.runtime().WallTime();
+  survey.own_certificate_ends = cluster.certificate_ends();
   std::vector<Task<Result<>>> asking;
   if (survey.catalog) asking.push_back(AskCatalogMembers(cluster, survey));
   asking.push_back(
@@ -162,15 +163,24 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   co_return survey;
 }
 
+const DatabaseView* FindIn(const Survey& survey, const std::string& name) {
+  const DatabaseView* found = nullptr;
+  for (const DatabaseView& view : survey.databases) {
+    if (view.record.name == name && (found == nullptr || !view.record.dropped)) found = &view;
+  }
+  return found;
+}
+
 Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(DatabaseView view, co_await SurveyDatabase(cluster, std::move(name)));
+  NEAP_CO_LET(DatabaseView view,
+              co_await SurveyDatabase(cluster, std::move(name), Dropped::kWillDo));
   Survey survey = co_await SurveyNodes(cluster);
   survey.databases.push_back(std::move(view));
   co_await CheckReach(cluster, survey);
   co_return survey;
 }
 
-Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name) {
+Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name, Dropped dropped) {
   if (co_await cluster.Connect()) {
     Result<Database> record = co_await cluster.catalog().Find(name);
     if (record) co_return co_await View(cluster, std::move(*record));
@@ -178,10 +188,8 @@ Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name) {
   // The catalog may be down or lost, and the hosts have it all the same.
   Survey survey = co_await SurveyFleet(cluster);
   NEAP_CO_TRY(CheckAnyAnswer(survey));
-  const auto found = std::find_if(
-      survey.databases.rbegin(), survey.databases.rend(),
-      [&](const DatabaseView& view) { return view.record.name == name && !view.record.dropped; });
-  if (found != survey.databases.rend()) co_return std::move(*found);
+  const DatabaseView* const found = FindIn(survey, name);
+  if (found != nullptr && (!found->record.dropped || dropped == Dropped::kWillDo)) co_return *found;
   if (!survey.catalog)
     co_return Fail(ErrorKind::kUnavailable, "no host has '{}', and {}", name,
                    survey.catalog.error().message);

@@ -32,11 +32,14 @@ struct WorkerView {
   Exchange exchange;
 };
 
+enum class Dropped : std::uint8_t { kWillNotDo, kWillDo };
+
 struct Survey {
   Instant taken{};
   Result<> catalog;  // Whether it could be read.
   bool catalog_knows_every_node = true;
   std::vector<io::Consensus::Member> catalog_members;
+  std::optional<Instant> own_certificate_ends;  // The operator's.
   catalog::ClusterSettings settings;
   Format format = kNewestFormat;
   std::vector<HostView> hosts;
@@ -48,7 +51,10 @@ struct Survey {
 // These connect by themselves. The first leaves out the databases.
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
-Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name);
+Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name,
+                                          Dropped dropped = Dropped::kWillNotDo);
+// The database of that name, or else a dropped one that some host still holds. Null if none.
+[[nodiscard]] const DatabaseView* FindIn(const Survey& survey, const std::string& name);
 // The nodes, and that one database.
 Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 

@@ -63,7 +63,7 @@ std::string BytesToGo(const DatabaseView& view) {
   std::uint64_t bytes = 0;
   for (const auto& [host, replica] : view.replicas) bytes += replica.bytes_to_go;
   if (bytes < kStepBytes) return "";
-  return fmt::format(" ({} to write or free)", FormatSize(bytes / kStepBytes * kStepBytes));
+  return fmt::format(" ({} to read, write or free)", FormatSize(bytes / kStepBytes * kStepBytes));
 }
 
 std::string Outstanding(const DatabaseView& view) {

@@ -237,6 +237,11 @@ EngineReport Engine::Report() const {
   const Context& context = parts_->context;
   const Instant now = context.journal.Now();
   EngineReport report{.unflushed_bytes = memory_bytes()};
+  // A catch-up lasts until its last old files have been freed.
+  if (const std::optional<Instant> caught_up = parts_->jobs.caught_up();
+      caught_up && now - *caught_up < schedule::Allowance(context.settings.interval)) {
+    report.catch_up_until = caught_up;
+  }
   for (FamilyIndex index = 0; index < parts_->tree.families(); ++index) {
     if (index == context.settings.hidden_family() && parts_->tree.slices(index).empty() &&
         parts_->tree.top(index).empty())

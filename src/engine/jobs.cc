@@ -232,9 +232,11 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, std::optional<Expiry>
 }
 
 // One event for each slice, so that a neighbour that joined early shows as waste.
-void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask) const {
+void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask) {
   if (!context_.shared.on_rewrite) return;
   for (const Reservation::Held& before : reservation.held) {
+    const Instant deadline = before.state.purged_through + context_.settings.interval;
+    if (ask.first > deadline) caught_up_ = context_.journal.Now();
     context_.shared.on_rewrite(context_.db, context_.settings.FamilyName(family),
                                {.slice = before.state.number,
                                 .bytes = SizeBytes(before.runs),

@@ -35,6 +35,9 @@ class Jobs {
   // leaves out any that have gone since.
   Task<Result<>> Rewrite(std::vector<SliceRef> slices, schedule::Cause cause, Ask ask);
 
+  // When a slice that had been put off past its deadline was last rewritten.
+  [[nodiscard]] std::optional<Instant> caught_up() const { return caught_up_; }
+
  private:
   struct Done {
     Runs outputs;
@@ -51,7 +54,7 @@ class Jobs {
   Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs);
   Task<Result<Done>> AwaitLoss(Runs inputs);
   Task<Result<Done>> AwaitOutputs(pool::Job job, std::optional<Expiry> gone_by);
-  void Tell(FamilyIndex family, const Reservation& reservation, Ask ask) const;
+  void Tell(FamilyIndex family, const Reservation& reservation, Ask ask);
 
   const Context& context_;
   const Memtables& memtables_;
@@ -59,6 +62,7 @@ class Jobs {
   Editor& editor_;
   Flusher& flusher_;
   Orphans& orphans_;
+  std::optional<Instant> caught_up_;
 };
 
 }  // namespace neap::engine

@@ -78,6 +78,7 @@ std::size_t Errand::piece_bytes() const {
 }
 
 Task<> Errand::TurnToRead(std::size_t bytes) {
+  read_bytes_ += bytes;
   return Turn(errands_.pace_.EasyTime(Work::kRead, bytes));
 }
 
@@ -150,6 +151,8 @@ std::uint64_t Errands::BytesToGo(DbId db) const {
   for (const Errand& errand : errands_) {
     if (errand.terms_.db != db) continue;
     bytes += errand.terms_.write_bytes - std::min(errand.written_bytes_, errand.terms_.write_bytes);
+    if (errand.terms_.write_bytes == 0) continue;  // The scrub, which nobody waits for.
+    bytes += errand.terms_.read_bytes - std::min(errand.read_bytes_, errand.terms_.read_bytes);
   }
   return bytes;
 }

@@ -96,6 +96,7 @@ class Errand : public internal::Linked {
   Terms terms_;
   Space::Share room_;
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t read_bytes_ = 0;
   Uptime due_;
   Duration work_left_;  // At the easy pace.
   Uptime spread_from_;  // What is left is spread evenly from here to `due_`.
@@ -113,7 +114,7 @@ class Errands {
   [[nodiscard]] Duration backlog() const;
   // Whether one more rewrite could start now, and leave time to spare at the easy pace.
   [[nodiscard]] bool has_room() const;
-  // What the database's errands have yet to write, and its removed files have yet to free.
+  // What the database's errands have yet to read and write, and its removed files have yet to free.
   [[nodiscard]] std::uint64_t BytesToGo(DbId db) const;
   // Makes all of the database's errands and removals due `within` that time, or sooner.
   void Hasten(DbId db, Duration within);

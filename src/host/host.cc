@@ -103,7 +103,13 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
   for (Volume& volume : volumes_.all()) {
     engine::Counters& counters = volume.engines.counters;
     volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
-                                                  const schedule::Rewrite& rewrite) {
+                                                  schedule::Rewrite rewrite) {
+      // A copy has an interval of its own for the older files that it came with.
+      if (const Instant created = replicas_.Find(db)->record().created;
+          rewrite.purged_through < created) {
+        rewrite.in_service =
+            std::max(rewrite.in_service, std::min(created + rewrite.interval, rewrite.finished));
+      }
       counters.wasted_bytes += static_cast<double>(rewrite.bytes) * Waste(rewrite);
       rewrites_.Add({replicas_.Find(db)->record().name, std::string(family), rewrite});
     };

@@ -54,6 +54,8 @@ class Host {
   // Gives up its primaries and its places in in-sync sets, as far as others can take them, and
   // sees off its tenants. Then it can stop without holding anyone up.
   Task<> HandOver();
+  // So that its next start does not count this as a death. HandOver does it too.
+  Task<> NoteOrderlyStop() { return probation_.Forgive(); }
 
   [[nodiscard]] HostReport Report();
   [[nodiscard]] redis::DeskCounters desk_counters() const { return tenants_.desk_counters(); }

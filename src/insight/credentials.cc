@@ -39,6 +39,16 @@ std::vector<Finding> CheckCredentials(const admin::Survey& survey) {
   std::vector<Finding> findings;
   ending.Report(findings, "certificates",
                 "Run `neap credentials renew`, or replace the certificate for tenants.");
+  ending = {};
+  for (const io::Consensus::Member& member : survey.catalog_members) {
+    check("etcd's member at " + member.address, {member.certificate_ends});
+  }
+  ending.Report(findings, "certificates",
+                "Run `neap credentials renew`, and copy it the new files.");
+  ending = {};
+  check("this operator", {survey.own_certificate_ends});
+  ending.Report(findings, "certificates",
+                "Run `neap credentials renew`, and copy the new files here.");
   unusable.Report(findings, "credentials", "Copy the whole of its credentials folder again.");
   return findings;
 }

@@ -30,7 +30,9 @@ void AddPurge(Health& health, const DatabaseView& view) {
   const engine::EngineReport* engine = view.engine();
   if (engine == nullptr) return;
   health.due_bytes += engine->due_bytes;
+  if (FreshCopy(view)) return;
   health.backlog.bytes += std::max(engine->catch_up_bytes, HeldUp(view) ? engine->due_bytes : 0);
+  if (engine->catch_up_bytes == 0) return;
   health.backlog.ends = std::max(health.backlog.ends, engine->catch_up_until);
 }
 
@@ -46,6 +48,9 @@ void AddService(Health& health, const DatabaseView& view) {
   }
   if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
     health.slowed.push_back({record.name, view.engine()->why_slowed});
+  }
+  if (view.Damaged()) {
+    health.damaged.push_back({record.name, "every replica that answers has a damaged file"});
   }
   if (const Duration age = view.Unflushed(); age > 0s) {
     health.unflushed.push_back(
@@ -80,6 +85,7 @@ std::string WhyAtRisk(const Health& health) {
   if (health.databases == 0) return "";
   if (!health.unavailable.empty()) return "a database that doesn't serve can't rewrite";
   if (std::string stopped = health.pool.WhyStopped(); !stopped.empty()) return stopped;
+  if (!health.damaged.empty()) return "a damaged file can't be rewritten";
   if (health.fullness() >= 1) return "the pool is too small for the fleet";
   if (health.purge != Purge::kAtRisk) return "";
   return health.hosts_down.empty() && !health.in_doubt.empty() ? health.in_doubt.front().why
@@ -135,13 +141,20 @@ Trouble Silence(const NodeName& name, std::string_view error) {
 
 }  // namespace
 
+bool FreshCopy(const DatabaseView& view) {
+  const purge::Account account = view.Account();
+  const Instant created = view.record.created;
+  return account.Through() < created && account.now() < created + view.record.settings.interval;
+}
+
 Purge PurgeOf(const DatabaseView& view) {
   if (const purge::Account account = view.Account(); account.Overdue() == Duration::zero()) {
-    const bool able = view.away.empty() && (view.serving() || view.record.dropped);
+    const bool able =
+        view.away.empty() && (view.serving() || view.record.dropped) && !view.Damaged();
     return able && !account.InDoubt() ? Purge::kKept : Purge::kAtRisk;
   }
-  const bool to_plan =
-      view.engine() != nullptr && view.engine()->catch_up_bytes > 0 && !HeldUp(view);
+  const bool to_plan = view.engine() != nullptr && !HeldUp(view) &&
+                       (view.engine()->catch_up_bytes > 0 || view.engine()->catch_up_until);
   return to_plan && view.away.empty() ? Purge::kCatchingUp : Purge::kLate;
 }
 
@@ -157,6 +170,7 @@ std::vector<Finding> Ailments(const Health& health) {
        {std::tuple(&health.unavailable, kProblem, "unavailable", "is not serving"),
         std::tuple(&health.slowed, kProblem, "stalled", "has its writes held back"),
         std::tuple(&health.unflushed, kProblem, "unflushed", "is not flushing"),
+        std::tuple(&health.damaged, kProblem, "damaged", "may have keys that can't be read"),
         std::tuple(&health.late, kProblem, "late", "is late with its purge"),
         std::tuple(&health.in_doubt, kWarning, "unknown", "may be late with its purge"),
         std::tuple(&health.catching_up, kWarning, "catching_up",

@@ -26,6 +26,9 @@ enum class Purge : std::uint8_t {
 
 [[nodiscard]] Purge PurgeOf(const admin::DatabaseView& view);
 
+// It came with older files, and is within the interval of its own that it has to purge them in.
+[[nodiscard]] bool FreshCopy(const admin::DatabaseView& view);
+
 // Slices that are overdue because of an outage, or because the pool fell behind.
 struct Backlog {
   std::uint64_t bytes = 0;
@@ -49,6 +52,7 @@ struct Health {
   std::vector<Trouble> unavailable;
   std::vector<Trouble> slowed;
   std::vector<Trouble> unflushed;
+  std::vector<Trouble> damaged;
 
   Purge purge = Purge::kKept;  // The worst.
   std::string why_at_risk;

@@ -22,7 +22,9 @@ constexpr const char* kNoWorkers = "No worker is up. Start them.";
 
 void ExplainService(const DatabaseView& view, Findings& findings) {
   const catalog::Database& record = view.record;
-  if (!view.serving()) {
+  if (record.dropped) {
+    findings.push_back({Severity::kNote, "dropped", "It was dropped, and is not yet erased."});
+  } else if (!view.serving()) {
     const bool can_fail_over = view.LiveCopies() >= std::min<std::size_t>(2, record.wanted.size());
     findings.push_back(
         {Severity::kProblem, "unavailable",
@@ -42,8 +44,7 @@ void ExplainService(const DatabaseView& view, Findings& findings) {
 }
 
 void ExplainDamage(const DatabaseView& view, Findings& findings) {
-  const auto lacks_files = [](const auto& each) { return each.second.missing_files > 0; };
-  if (!view.serving() || !std::ranges::all_of(view.replicas, lacks_files)) return;
+  if (!view.Damaged()) return;
   findings.push_back(
       {Severity::kProblem, "damaged",
        "Every replica that answers has a damaged file. If it is the same one, its keys cannot be "
@@ -124,6 +125,7 @@ void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& fi
          fmt::format("A purge was asked for, and is not done yet: {}.", view.WhyNotPurged(asked)),
          view.away.empty() ? "" : LateRemedy(view, pool)});
   }
+  if (view.record.dropped) return;
   if (const std::string stopped = pool.WhyStopped(); !stopped.empty()) {
     findings.push_back({Severity::kWarning, "waiting",
                         fmt::format("It can't be rewritten: {}.", stopped),
@@ -132,7 +134,7 @@ void ExplainPurge(const DatabaseView& view, const PoolHealth& pool, Findings& fi
     findings.push_back({Severity::kNote, "waiting",
                         fmt::format("A rewrite is waiting: {}.", engine->why_waiting)});
   }
-  if (engine == nullptr) return;
+  if (engine == nullptr || FreshCopy(view)) return;
   const Duration wait = engine->catch_up_until.value_or(view.asked) - view.asked;
   if (wait <= 0s && PurgeOf(view) != Purge::kCatchingUp) return;
   findings.push_back({Severity::kWarning, "catching_up",

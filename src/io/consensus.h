@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace neap::io {
 
@@ -45,6 +46,7 @@ class Consensus {
     std::uint64_t file_bytes = 0;
     std::uint64_t quota_bytes = 0;
     std::vector<std::string> alarms;
+    std::optional<Instant> certificate_ends;
   };
 
   virtual ~Consensus() = default;

@@ -32,6 +32,9 @@ class Etcd final : public io::Consensus {
 
   Task<std::vector<Member>> Members() override;
 
+  // The first of the certificates that members have shown this node.
+  [[nodiscard]] std::optional<Instant> CertificateEnds() const;
+
   // These name a member by its peer address, and are safe to repeat.
   Task<Result<>> RemoveMember(Address peer);
   // Lets it join with an empty folder, under a new id. Returns all that are members then.

@@ -107,8 +107,7 @@ Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
 }
 
 Task<Result<Json>> EtcdGateway::Ask(std::size_t endpoint, std::string path) {
-  const auto& [address, tls] = endpoints_[endpoint];
-  Line line{std::make_unique<HttpSocket>(network_.DialServer(address, tls)), endpoint};
+  Line line = Open(endpoint);
   const Json nothing = Json::object();
   co_return co_await io::WithTimeout(runtime_, kAskLimit, Exchange(line, path, nothing));
 }
@@ -139,6 +138,12 @@ Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence
   Abandon(line->endpoint);
   co_return Error{ErrorKind::kUnavailable,
                   flowing ? "etcd ended the stream" : flowing.error().message};
+}
+
+EtcdGateway::Line EtcdGateway::Open(std::size_t endpoint) {
+  auto [stream, guard] =
+      network_.DialServer(endpoints_[endpoint].address, endpoints_[endpoint].tls);
+  return {std::make_unique<HttpSocket>(std::move(stream)), endpoint, guard};
 }
 
 Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
@@ -174,8 +179,7 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::AwaitLine(std::size_t endpoint, Upt
 }
 
 Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome) {
-  const auto& [address, tls] = endpoints_[endpoint];
-  Line line{std::make_unique<HttpSocket>(network_.DialServer(address, tls)), endpoint};
+  Line line = Open(endpoint);
   *outcome = co_await io::WithTimeout(runtime_, kDialLimit, Probe(line));
   dials_.erase(endpoint);
   if (*outcome) Keep(std::move(line));
@@ -235,6 +239,9 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   if (const Result<> read = co_await line.socket->Read(parser); !read) {
     co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
   }
+  if (const Guard* const guard = std::exchange(line.guard, nullptr)) {
+    if (const auto ends = guard->certificate_ends()) certificates_end_[line.endpoint] = *ends;
+  }
   NEAP_CO_LET(Json reply, co_await Parse(std::move(parser.get().body())));
   const http::status status = parser.get().result();
   revision_ = std::max(revision_, RevisionOf(reply));
@@ -261,6 +268,7 @@ void EtcdGateway::Send(Line& line, const std::string& path, const Json& request)
 
 // Calls that fail together move on by one member, not by one each.
 void EtcdGateway::Abandon(std::size_t endpoint) {
+  certificates_end_.erase(endpoint);  // It may be restarting with a new one.
   std::erase_if(idle_, [endpoint](const Line& line) { return line.endpoint == endpoint; });
   if (endpoint == current_) current_ = (current_ + 1) % endpoints_.size();
 }

@@ -14,6 +14,7 @@
 namespace neap::os {
 
 class HttpSocket;
+class Guard;
 class Network;
 
 struct Endpoint {
@@ -46,6 +47,10 @@ class EtcdGateway {
   // Asks that very member, over a connection of its own.
   Task<Result<Json>> Ask(std::size_t endpoint, std::string path);
   [[nodiscard]] const std::vector<Endpoint>& endpoints() const { return endpoints_; }
+  // By endpoint, as each member that has answered last showed it.
+  [[nodiscard]] const std::map<std::size_t, Instant>& certificates_end() const {
+    return certificates_end_;
+  }
 
   // Passes on each message of a streamed reply, until `receive` fails or the member does. A member
   // that says nothing for `silence` has failed.
@@ -59,8 +64,10 @@ class EtcdGateway {
   struct Line {
     std::unique_ptr<HttpSocket> socket;
     std::size_t endpoint = 0;
+    const Guard* guard = nullptr;
   };
 
+  Line Open(std::size_t endpoint);
   Task<Result<Line>> Acquire(Uptime deadline);
   Task<Result<Line>> AwaitLine(std::size_t endpoint, Uptime until);
   Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
@@ -79,6 +86,7 @@ class EtcdGateway {
   std::vector<Line> idle_;
   std::map<std::size_t, std::shared_ptr<Result<>>> dials_;  // One to a member at most.
   Signal lines_changed_;
+  std::map<std::size_t, Instant> certificates_end_;
 
   std::string cluster_;
   std::int64_t revision_ = 0;  // The highest that it has reported.

@@ -28,6 +28,9 @@ Task<Etcd::Member> Describe(EtcdGateway& gateway, std::size_t endpoint) {
   const Result<Json> status = co_await gateway.Ask(endpoint, "/v3/maintenance/status");
   if (!status) co_return member;
   member.up = true;
+  if (gateway.certificates_end().contains(endpoint)) {
+    member.certificate_ends = gateway.certificates_end().at(endpoint);
+  }
   member.file_bytes = NumberOf(Field(*status, "dbSize"));
   const std::int64_t quota_bytes = NumberOf(Field(*status, "dbSizeQuota"));
   member.quota_bytes = quota_bytes > 0 ? quota_bytes : kEtcdQuotaBytes;
@@ -45,6 +48,14 @@ Task<std::vector<Etcd::Member>> Etcd::Members() {
     members.push_back(Describe(gateway_, members.size()));
   }
   return WhenAll(std::move(members));
+}
+
+std::optional<Instant> Etcd::CertificateEnds() const {
+  std::optional<Instant> first;
+  for (const auto& [endpoint, ends] : gateway_.certificates_end()) {
+    first = std::min(first.value_or(ends), ends);
+  }
+  return first;
 }
 
 Task<Result<>> Etcd::RemoveMember(Address peer) {

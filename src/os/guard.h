@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/time.h"
 
 namespace neap::os {
 
@@ -32,6 +34,8 @@ class Guard {
 
   // Anyone would be accepted, and may send whatever takes longest to unwrap.
   [[nodiscard]] virtual bool open_to_all() const { return false; }
+  // Of the other side's certificate, if it showed one.
+  [[nodiscard]] virtual std::optional<Instant> certificate_ends() const { return std::nullopt; }
 
   // The other side has sent its Farewell.
   [[nodiscard]] virtual bool ended() const { return false; }

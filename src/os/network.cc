@@ -117,10 +117,11 @@ Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
   return std::make_unique<Annex>(shared_.runtime, std::move(descriptors));
 }
 
-std::unique_ptr<io::Stream> Network::DialServer(const Address& address, bool tls) {
+Network::Dialled Network::DialServer(const Address& address, bool tls) {
   constexpr auto kMember = io::Audience::kMembers;
-  return Connection::Dial(shared_, address, kMember,
-                          tls ? keyring_.MakeGuard(true, kMember, Side::kDialer) : nullptr);
+  auto guard = tls ? keyring_.MakeGuard(true, kMember, Side::kDialer) : nullptr;
+  const Guard* const own = guard.get();
+  return {Connection::Dial(shared_, address, kMember, std::move(guard)), own};
 }
 
 bool Network::UsesTls(const Address& address, io::Audience audience) const {

@@ -26,7 +26,11 @@ class Network final : public io::Network {
   Result<std::unique_ptr<io::Annex>> OpenAnnex() override;
 
   // To a server that is not a node, such as etcd. With TLS, both sides show their certificates.
-  std::unique_ptr<io::Stream> DialServer(const Address& address, bool tls);
+  struct Dialled {
+    std::unique_ptr<io::Stream> stream;
+    const Guard* guard = nullptr;  // The stream's own. Null without TLS.
+  };
+  Dialled DialServer(const Address& address, bool tls);
 
  private:
   class Listener;

@@ -42,6 +42,12 @@ struct Wire {
   }
 };
 
+Instant EndOf(const X509* certificate) {
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &end);
+  return Instant(std::chrono::seconds(timegm(&end)));
+}
+
 class TlsGuard final : public Guard {
  public:
   TlsGuard(SSL_CTX* context, Side side, int verify) : session_(SSL_new(context)) {
@@ -78,6 +84,10 @@ class TlsGuard final : public Guard {
   [[nodiscard]] bool established() const override { return established_; }
   [[nodiscard]] bool open_to_all() const override {
     return SSL_get_verify_mode(session_.get()) == SSL_VERIFY_NONE;
+  }
+  [[nodiscard]] std::optional<Instant> certificate_ends() const override {
+    const X509* const certificate = SSL_get0_peer_certificate(session_.get());
+    return certificate == nullptr ? std::nullopt : std::optional(EndOf(certificate));
   }
   [[nodiscard]] bool ended() const override {
     return (SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
@@ -173,11 +183,7 @@ Result<> Tls::CheckSignedByAuthority() const {
               kAuthorityFile);
 }
 
-Instant Tls::ends() const {
-  std::tm end{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &end);
-  return Instant(std::chrono::seconds(timegm(&end)));
-}
+Instant Tls::ends() const { return EndOf(SSL_CTX_get0_certificate(context_.get())); }
 
 std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {
   const bool anyone = side == Side::kListener && audience == io::Audience::kTenants;

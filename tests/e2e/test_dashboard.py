@@ -183,3 +183,33 @@ def test_it_keeps_the_focus_and_says_why_its_figures_are_old(start_cluster, port
         wait_until(lambda: not text(browser, "error"))
         browser.set_network_conditions(offline=True, latency=0, throughput=0)
         wait_until(lambda: "this browser is offline" in text(browser, "error"))
+
+
+def test_it_greys_out_while_etcd_hangs_and_soon_tells_of_dead_hosts(cluster, port, browser):
+    cluster.create("acme").set("key", "value")
+    with dashboard(cluster, port) as link:
+        browser.get(link)
+        wait_until(lambda: "1 / 1" in text(browser, "tiles") and not text(browser, "error"))
+        cluster.pause("etcd-0")
+        try:
+            wait_until(lambda: "slow to answer" in text(browser, "error"))
+        finally:
+            cluster.resume("etcd-0")
+        wait_until(lambda: not text(browser, "error"))
+        cluster.kill("host-1")
+        wait_until(lambda: "Hosts left out: 1" in text(browser, "waste-note"))
+
+
+def test_the_filters_list_all_that_the_tiles_count(start_cluster, port):
+    cluster = start_cluster("--interval", "2s")
+    for name in ("kept", "gone"):
+        cluster.create(name).set("key", "value")
+    cluster.kill("host-2")
+    cluster.run("db", "drop", "gone", "--yes")
+    with dashboard(cluster, port) as link:
+        def found(state):
+            cluster.opener.open(link + "fleet").close()
+            with cluster.opener.open(f"{link}search?state={state}") as answer:
+                return {one["name"] for one in json.load(answer)["databases"]}
+
+        wait_until(lambda: found("late") == {"kept", "gone"} and found("degraded") == {"kept"})

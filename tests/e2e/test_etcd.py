@@ -89,6 +89,19 @@ def test_a_dead_member_and_an_alarm_are_reported(cluster):
     wait_until(lambda: "NOSPACE" in "".join(etcd_findings(cluster)))
 
 
+def test_doctor_names_a_certificate_of_etcd_that_is_ending(start_cluster, tmp_path):
+    cluster = start_cluster("--workers", 0)
+    shutil.copytree(cluster.dir / "credentials", tmp_path / "authority")
+    neap("init", "--dir", tmp_path, "--etcd", MACHINES[0], "--hosts", MACHINES[0],
+         "--workers", MACHINES[0])
+    neap("credentials", "renew", "--dir", tmp_path, "--valid-for", "1d")
+    cluster.kill("etcd-0")
+    with serving(cluster.dir / "config/etcd-0.toml",
+                 "--credentials", tmp_path / "machines" / MACHINES[0] / "credentials"):
+        wait_until(lambda: "A certificate of etcd's member" in "".join(etcd_findings(cluster)))
+        wait_until(lambda: "etcd_certificate_end_seconds" in cluster.get("host-0", "/metrics"))
+
+
 def test_two_of_five_members_come_back_empty(start_cluster):
     cluster = start_cluster("--etcd-members", 5, "--workers", 0)
     cluster.create("acme")

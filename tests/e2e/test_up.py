@@ -75,6 +75,14 @@ def test_data_and_settings_survive_down_and_a_move(start_cluster, tmp_path):
     assert "neap_worker_rate_limit_bytes 3145728" in cluster.get("worker-0")
 
 
+def test_down_is_no_death(cluster):
+    for _ in range(3):
+        wait_until(lambda: os.path.exists(cluster.node("host-0")["dir"] + "/starts"))
+        cluster.down()
+        cluster.up()
+    assert "has died" not in cluster.run("doctor", check=False).stdout
+
+
 def test_up_adds_nodes_but_takes_none_away(cluster):
     before = pids(cluster)
     cluster.up("--hosts", 4, "--workers", 3)

@@ -4,6 +4,7 @@ import { SIZES, count, duration, fromNow, percent, roundDuration, roundStep, siz
 const PAST_INTERVALS = 4;
 const color = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+const leftOut = ({ missing_hosts: hosts }) => (hosts.length > 0 ? ` Hosts left out: ${count(hosts.length)}.` : "");
 
 Object.assign(Chart.defaults, { animation: false, maintainAspectRatio: false });
 Chart.defaults.font.family = "system-ui, sans-serif";
@@ -64,9 +65,8 @@ function drawDemand({ status, past, forecast }) {
   const notes = [`Rewrites as first asked for, in steps of ${duration(bin)}.`];
   if (forecast.bytes > 0) notes.push(`The coming peak is ${forecast.peak_over_average.toFixed(2)}× the average.`);
   if (!showPool && capacity !== null) notes.push(`The pool's ${size(capacity)}/s is off the scale.`);
-  if (past.missing_hosts.length > 0) notes.push(`Hosts left out: ${count(past.missing_hosts.length)}.`);
   const options = overTime(interval, 1, (rate) => `${Number(rate.toPrecision(3))}${unitName}/s`);
-  draw("demand", notes.join(" "), { type: "line", data: { datasets }, options });
+  draw("demand", notes.join(" ") + leftOut(past), { type: "line", data: { datasets }, options });
 }
 
 function drawPhases({ forecast }) {
@@ -96,7 +96,11 @@ function drawPhases({ forecast }) {
 function drawSteps({ status, past, forecast }) {
   const interval = forecast.interval_s;
   const last = past.steps.slice(-Math.round(interval / past.step_s));
-  const lately = (text) => (last.some((step) => step.rewrites > 0) ? `${text} in the last ${duration(interval)}.` : `No rewrite finished in the last ${duration(interval)}.`);
+  const lately = (text) => {
+    const span = `in the last ${duration(interval)}.`;
+    if (last.some((step) => step.rewrites > 0)) return `${text} ${span}${leftOut(past)}`;
+    return past.missing_hosts.length > 0 ? `No rewrite is known to have finished ${span}${leftOut(past)}` : `No rewrite finished ${span}`;
+  };
   const bars = (id, field, shade, format, y, note, more = []) => {
     const data = past.steps.map((step, i) => ({ x: (past.start + (i + 0.5) * past.step_s - status.time) / interval, y: step[field] }));
     const datasets = [{ label: id, data, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85 }, ...more];
@@ -109,7 +113,7 @@ function drawSteps({ status, past, forecast }) {
   const waiting = { type: "line", label: "overdue now", data: overdue > 0 ? [{ x: 0, y: overdue }] : [], pointRadius: 5, clip: false, backgroundColor: color("problem") };
   const stepSize = roundStep(Math.max(interval / 20, overdue, ...past.steps.map((step) => step.lateness_s)) / 4);
   bars("lateness", "lateness_s", "warning", roundDuration, { suggestedMax: interval / 20, ticks: { stepSize } },
-       lately(`The latest was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`) +
+       lately(`The worst was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`) +
        (overdue > 0 ? ` A purge that is still waiting is ${duration(overdue)} overdue.` : ""), [waiting]);
   bars("refusals", "refusals", "problem", count, { suggestedMax: 4, ticks: { precision: 0 } },
        lately(`${count(sum(last.map((step) => step.refusals)))} retries for ${count(sum(last.map((step) => step.rewrites)))} rewrites`));

@@ -27,9 +27,14 @@ using admin::DatabaseView;
 
 constexpr std::size_t kTokenBytes = 16;
 constexpr std::size_t kListedOnAPage = 20;
-// However many pages are open, the fleet is left alone for four fifths of the time.
-constexpr int kRestPerLook = 4;
+// However many pages are open, the fleet is left alone for about four fifths of the time. The rest
+// goes by its size, since a look that took long may have met the very fault that is to be shown.
+constexpr Duration kRestPerHost = 25ms;
 constexpr Duration kLeastRest = 1s;
+// Figures are current for two rests and this, from the start of their look.
+constexpr Duration kCurrentFor = 6s;
+constexpr Duration kStall = 2s;
+constexpr int kMostLooks = 2;
 
 os::HttpResponse AsResponse(const Result<Json>& json) {
   const unsigned failure = !json && json.error().kind == ErrorKind::kNotFound ? 404 : 503;
@@ -75,17 +80,45 @@ Json HostsJson(const admin::Survey& survey) {
 }
 
 // The worst first.
-enum class State : std::uint8_t { kUnavailable, kSlowed, kLate, kDegraded, kCatchingUp, kServing };
-constexpr std::array kStateNames = {"unavailable", "slowed",      "late",
-                                    "degraded",    "catching up", "serving"};
+enum class State : std::uint8_t {
+  kUnavailable,
+  kDamaged,
+  kSlowed,
+  kLate,
+  kDegraded,
+  kCatchingUp,
+  kDropped,
+  kServing
+};
+constexpr std::array kStateNames = {"unavailable", "damaged",     "slowed",  "late",
+                                    "degraded",    "catching up", "dropped", "serving"};
 
-State StateOf(const DatabaseView& view) {
+const char* NameOf(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
+
+// All that it is in, as the tiles count them. The first is the one to show.
+std::vector<State> StatesOf(const DatabaseView& view) {
   const insight::Purge purge = insight::PurgeOf(view);
-  if (!view.serving()) return State::kUnavailable;
-  if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) return State::kSlowed;
-  if (purge == insight::Purge::kLate) return State::kLate;
-  if (view.LiveCopies() < view.record.wanted.size()) return State::kDegraded;
-  return purge == insight::Purge::kCatchingUp ? State::kCatchingUp : State::kServing;
+  std::vector<State> states;
+  const auto add = [&](State state, bool is_so) {
+    if (is_so) states.push_back(state);
+  };
+  add(State::kUnavailable, !view.serving() && !view.record.dropped);
+  add(State::kDamaged, view.Damaged());
+  add(State::kSlowed, view.engine() != nullptr && !view.engine()->why_slowed.empty());
+  add(State::kLate, purge == insight::Purge::kLate);
+  add(State::kDegraded, view.serving() && view.LiveCopies() < view.record.wanted.size());
+  add(State::kCatchingUp, purge == insight::Purge::kCatchingUp);
+  add(State::kDropped, view.record.dropped);
+  add(State::kServing, states.empty());
+  return states;
+}
+
+// Returns if this process stands still, when every call that it has made seems to time out.
+Task<> AwaitStall(io::Runtime& runtime) {
+  for (Uptime before = runtime.Now();; before = runtime.Now()) {
+    co_await io::Sleep(runtime, kStall / 4);
+    if (runtime.Now() - before > kStall) co_return;
+  }
 }
 
 using Query = std::map<std::string, std::string>;
@@ -122,20 +155,33 @@ class Dashboard {
       co_return {.status = 404, .body = "No such page.\n"};
     // A search is answered from the last look, so that typing never waits for the fleet.
     if (path == "fleet" || !looked_) co_await Look();
+    if (fleet_) (*fleet_)["current_for_s"] = ToSeconds(current_until_ - cluster_.runtime().Now());
     if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
     co_return AsResponse(path == "search" ? Search(query) : Why(query["name"]));
   }
 
   Task<> Look() {
     const Semaphore::Permit alone = co_await looking_.Acquire();
-    const Uptime began = cluster_.runtime().Now();
-    if (began < next_look_) co_return;
+    for (int tries = 0; tries < kMostLooks && cluster_.runtime().Now() >= next_look_; ++tries) {
+      co_await LookOnce();
+    }
+  }
+
+  // What a look found while this process stood still is never current, and it is made again.
+  Task<> LookOnce() {
+    io::Runtime& runtime = cluster_.runtime();
+    const Uptime began = current_until_ = runtime.Now();
+    Scope watch;
+    watch.Spawn(AwaitStall(runtime));
     admin::Survey survey = co_await admin::SurveyFleet(cluster_);
     fleet_ = co_await Describe(survey);
     survey_ = std::move(survey);
     looked_ = true;
-    const Uptime now = cluster_.runtime().Now();
-    next_look_ = now + std::max(kLeastRest, kRestPerLook * (now - began));
+    co_await io::Yield(runtime);  // For the watch, whose timer may have come due with the calls'.
+    if (watch.empty()) co_return;
+    const Duration rest = std::max<Duration>(kLeastRest, std::ssize(survey_.hosts) * kRestPerHost);
+    next_look_ = runtime.Now() + rest;
+    current_until_ = began + kCurrentFor + (2 * rest);
   }
 
   Task<Result<Json>> Describe(const admin::Survey& survey) {
@@ -157,16 +203,18 @@ class Dashboard {
     const std::string part = absl::AsciiStrToLower(query["name"]);
     const std::string& host = query["host"];
     const auto in_state = [&wanted = query["state"]](State state) {
-      return wanted.empty() || wanted == kStateNames.at(static_cast<std::size_t>(state)) ||
+      return wanted.empty() || wanted == NameOf(state) ||
              (wanted == "in trouble" && state != State::kServing);
     };
     std::vector<std::tuple<bool, State, std::int64_t, const DatabaseView*>> matches;
     for (const DatabaseView& view : survey_.databases) {
       const std::string name = absl::AsciiStrToLower(view.record.name);
-      if (view.record.dropped || name.find(part) == std::string::npos) continue;
-      const State state = StateOf(view);
-      if (!in_state(state) || (!host.empty() && !Holds(view.record, host))) continue;
-      matches.emplace_back(name != part, state, -static_cast<std::int64_t>(view.Bytes()), &view);
+      if (name.find(part) == std::string::npos) continue;
+      if (!host.empty() && !Holds(view.record, host)) continue;
+      const std::vector<State> states = StatesOf(view);
+      if (std::ranges::none_of(states, in_state)) continue;
+      matches.emplace_back(name != part, states.front(), -static_cast<std::int64_t>(view.Bytes()),
+                           &view);
     }
     std::ranges::sort(matches);
     const std::size_t last_page = (std::max<std::size_t>(matches.size(), 1) - 1) / kListedOnAPage;
@@ -182,7 +230,7 @@ class Dashboard {
       const purge::Account account = view->Account();
       json["databases"].push_back(
           {{"name", view->record.name},
-           {"state", kStateNames.at(static_cast<std::size_t>(state))},
+           {"state", NameOf(state)},
            {"primary", view->record.config.primary},
            {"bytes", view->Measured() ? Json(view->Bytes()) : Json()},
            {"purge_age_s",
@@ -192,9 +240,7 @@ class Dashboard {
   }
 
   [[nodiscard]] Result<Json> Why(const std::string& name) const {
-    for (const DatabaseView& view : survey_.databases) {
-      if (view.record.name == name && !view.record.dropped) return WhyOf(view, survey_).json;
-    }
+    if (const DatabaseView* view = admin::FindIn(survey_, name)) return WhyOf(*view, survey_).json;
     return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
   }
 
@@ -203,6 +249,7 @@ class Dashboard {
   Semaphore looking_{1};
   bool looked_ = false;
   Uptime next_look_{};
+  Uptime current_until_{};
   admin::Survey survey_;
   Result<Json> fleet_;
 };

@@ -9,13 +9,14 @@ const SILENCE_MS = 8000;
 const GIVE_UP_MS = 60000;
 const TONES = {
   serving: "ok", up: "ok", kept: "ok",
-  degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning",
-  unavailable: "problem", slowed: "problem", late: "problem", down: "problem",
+  degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning", dropped: "warning",
+  unavailable: "problem", damaged: "problem", slowed: "problem", late: "problem", down: "problem",
 };
 
 const byId = (id) => document.getElementById(id);
 let chosen = null;  // The database being explained.
 let page = 0;
+let expiry = null;  // Greys the figures out, unless newer ones come first.
 
 const known = (figure, format) => (figure === null ? "unknown" : format(figure));
 const badge = (state) => element("span", { className: `state ${TONES[state]}` }, state);
@@ -38,7 +39,7 @@ function showTiles({ status, headlines }) {
   const worst = (problem, warning) => (problem ? "problem" : warning ? "warning" : "ok");
   const tiles = [
     ["Serving", `${count(databases.serving)} / ${count(databases.total)}`, said.Databases,
-     worst(databases.serving < databases.total || !databases.complete, databases.degraded + databases.slowed.length > 0)],
+     worst(databases.serving < databases.total || !databases.complete || databases.damaged.length > 0, databases.degraded + databases.slowed.length > 0)],
     ["Purge deadlines", purge.state, said.Purge, TONES[purge.state]],
     said["Catch-up"] && ["Catch-up ends", purge.catch_up_ends ? fromNow(Math.max(purge.catch_up_ends - status.time, 1)) : "not in sight",
                          said["Catch-up"], worst(!purge.catch_up_ends, true)],
@@ -135,12 +136,17 @@ function showError(error) {
 
 async function refresh() {
   const fleet = await get("fleet");
+  const old = new Error("the cluster is slow to answer");
+  const until = performance.now() + 1000 * fleet.current_for_s;
+  clearTimeout(expiry);
+  expiry = setTimeout(() => byId("error").hidden && showError(old), until - performance.now());
   showTiles(fleet);
   drawCharts(fleet);
   showHosts(fleet.hosts);
   fill(byId("findings"), fleet.findings.length > 0 ? findingItems(fleet.findings) : [element("li", { className: "ok" }, "It finds nothing wrong.")]);
   await Promise.all([showDatabases(), showWhy()]);
   byId("updated").textContent = `As of ${new Date(1000 * fleet.status.time).toLocaleString()}`;
+  if (performance.now() >= until) throw old;
 }
 
 for (const id of ["search", "state", "host"]) byId(id).addEventListener("input", () => turnTo(0));

@@ -45,7 +45,8 @@ Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& 
   admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
                          {.seeds = Seeds(file),
                           .patience = options.patience,
-                          .progress = [&](std::string_view text) { progress.Show(text); }});
+                          .progress = [&](std::string_view text) { progress.Show(text); },
+                          .certificate_ends = environment->network().keyring().Report().ends});
   NEAP_LET(const Outcome outcome, environment->runtime().Run(Run(cluster, needs, operation)));
   progress.Clear();
   if (options.json) {

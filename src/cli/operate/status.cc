@@ -83,7 +83,7 @@ std::string CatalogClause(const Health& health) {
 
 Json MembersJson(const Health& health) {
   Json json = Json::array();
-  for (const auto& [address, up, file_bytes, quota_bytes, alarms] : health.catalog_members) {
+  for (const auto& [address, up, file_bytes, quota_bytes, alarms, ends] : health.catalog_members) {
     json.push_back({{"address", address},
                     {"up", up},
                     {"bytes", up ? Json(file_bytes) : Json()},
@@ -207,7 +207,8 @@ Json HealthJson(const Health& health) {
         {"bytes", if_measured(health.bytes)},
         {"unavailable", TroublesJson(health.unavailable)},
         {"slowed", TroublesJson(health.slowed)},
-        {"unflushed", TroublesJson(health.unflushed)}}},
+        {"unflushed", TroublesJson(health.unflushed)},
+        {"damaged", TroublesJson(health.damaged)}}},
       {"purge",
        {{"state", kPurgeStates.at(static_cast<std::size_t>(health.purge))},
         {"late", TroublesJson(health.late)},
@@ -253,6 +254,7 @@ Result<Outcome> StatusOf(const admin::Survey& survey) {
   AddTroubles(troubles, "Not serving", health.unavailable);
   AddTroubles(troubles, "Slowed", health.slowed);
   AddTroubles(troubles, "Not flushing", health.unflushed);
+  AddTroubles(troubles, "Damaged", health.damaged);
   AddTroubles(troubles, "Late", health.late);
   AddTroubles(troubles, "Maybe late", health.in_doubt);
   AddTroubles(troubles, "Hosts down", health.hosts_down);

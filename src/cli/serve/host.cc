@@ -68,6 +68,7 @@ class HostService final : public Service {
   Task<Result<>> Run() override { return host_.Run(); }
   Task<> Started() override { return host_.Started(); }
   Task<> HandOver() override { return host_.HandOver(); }
+  Task<> Stop() override { return host_.NoteOrderlyStop(); }
 
   [[nodiscard]] bool ready() override {
     const replication::Context& context = host_.replicas().context();

@@ -70,6 +70,10 @@ Task<os::HttpResponse> Answer(std::string_view role, Service& service, const os:
                  environment.runtime().turn_times());
     common.Gauge("certificate_end_seconds", "When the first of its certificates ends.",
                  ToUnixSeconds(*environment.network().keyring().Report().ends));
+    if (const std::optional<Instant> ends = environment.etcd().CertificateEnds()) {
+      common.Gauge("etcd_certificate_end_seconds", "When the first that etcd has shown it ends.",
+                   ToUnixSeconds(*ends));
+    }
     co_return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
                .body = co_await service.ReportMetrics() + common.Text()};
   }
@@ -90,6 +94,7 @@ Task<Result<>> StopOnSignal(io::Runtime& runtime, os::StopSignals& signals, Serv
     co_await service.HandOver();
     co_await io::Sleep(runtime, kLastWords);
   }
+  co_await service.Stop();
   spdlog::info("stopped");
   co_return {};
 }

@@ -20,6 +20,8 @@ class Service {
   virtual Task<> Started() { co_return; }
   // Passes its work to other nodes, in a bounded time.
   virtual Task<> HandOver() = 0;
+  // It is about to stop as it was asked to, with or without a handover.
+  virtual Task<> Stop() { co_return; }
 
   [[nodiscard]] virtual bool ready() = 0;
   // In Prometheus's text format.

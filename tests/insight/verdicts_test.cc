@@ -1,0 +1,113 @@
+// What operators are told is true, and is the same whichever command they ask.
+#include <gmock/gmock.h>
+
+#include "admin/backup.h"
+#include "admin/erasing.h"
+#include "insight/doctor.h"
+#include "insight/why.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using insight::Finding;
+using testing::Contains;
+using testing::Field;
+using testing::Not;
+
+auto About(const std::string& topic) { return Contains(Field(&Finding::topic, topic)); }
+
+insight::Health HealthOf(Rig& rig) {
+  return insight::Assess(rig.world().Run(SurveyFleet(rig.admin())));
+}
+
+std::vector<Finding> Why(Rig& rig, const std::string& name) {
+  const Survey survey = rig.Must(SurveyAround(rig.admin(), name));
+  return insight::Explain(survey.databases.front(), survey).findings;
+}
+
+TEST(Verdicts, AFileThatIsDamagedOnEveryReplicaIsNamedByEveryReport) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(Rig::kInterval / 3);
+  rig.Change([](catalog::Database& record) { record.settings.interval = 1h; });
+  for (const std::size_t host : {0, 1, 2}) {
+    for (const std::string& path : rig.machine(host).disk().Paths()) {
+      if (path.starts_with("files/")) rig.machine(host).disk().FlipBit(path, 100);
+    }
+  }
+  rig.RestartEverything();
+  rig.world().RunFor(5s);
+  ASSERT_THAT(rig.Do(0, {"GET", "key-0"}), testing::StartsWith("-"));
+  rig.world().RunFor(5s);
+
+  const Survey survey = rig.world().Run(SurveyFleet(rig.admin()));
+  EXPECT_THAT(insight::Diagnose(survey, insight::Assess(survey)), About("damaged"));
+  EXPECT_NE(insight::Assess(survey).purge, insight::Purge::kKept);
+  EXPECT_THAT(Why(rig, "acme"), About("damaged"));
+}
+
+TEST(Verdicts, ACatchUpThatKeepsToItsPlanIsNeverLate) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(Rig::kInterval);
+  for (const std::size_t host : {0, 1, 2}) {
+    rig.machine(host).LosePower();
+    rig.machine(host).disk().conditions().latency = {10ms, 10ms};
+  }
+  rig.world().RunFor(2 * Rig::kInterval);
+  for (const std::size_t host : {0, 1, 2}) rig.Start(host);
+  ASSERT_TRUE(rig.Settle());
+  std::size_t catching_up = 0;
+  for (const Duration end = rig.world().elapsed() + Rig::kInterval; rig.world().elapsed() < end;) {
+    const DatabaseView view = rig.Show("acme");
+    if (!view.serving()) continue;
+    ASSERT_NE(insight::PurgeOf(view), insight::Purge::kLate) << view.WhyOverdue();
+    catching_up += insight::PurgeOf(view) == insight::Purge::kCatchingUp ? 1 : 0;
+    rig.world().RunFor(5ms);
+  }
+  EXPECT_GT(catching_up, 0);
+}
+
+TEST(Verdicts, AnOldBackupThatIsRestoredHasHadNoOutage) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  auto& backup = rig.desk().Start<sim::Disk>(rig.desk().runtime());
+  rig.Must(BackUp(rig.admin(), "acme", backup));
+  rig.world().RunFor(3 * Rig::kInterval);
+  rig.worker().Kill();
+  rig.Must(Restore(rig.admin(), "copy", backup, {}));
+  EXPECT_EQ(HealthOf(rig).backlog.bytes, 0);
+  EXPECT_THAT(Why(rig, "copy"), Not(About("catching_up")));
+}
+
+TEST(Verdicts, WhyExplainsADroppedDatabaseWhoseErasureIsLate) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.machine(2).Kill();
+  rig.world().RunFor(3s);
+  rig.Change([](catalog::Database& record) { record.dropped = true; });
+  rig.world().RunFor(2 * Rig::kInterval);
+  ASSERT_EQ(HealthOf(rig).late.size(), 1);
+  EXPECT_THAT(Why(rig, "acme"), About("late"));
+}
+
+TEST(Verdicts, WorkThatBeginsAgainIsProgressButNotForEver) {
+  Rig rig;
+  rig.Reconnect({.patience = 10s});
+  // Each try passes through five stages, of 4 s each.
+  const auto tries = [&](int needed) {
+    const Duration began = rig.world().elapsed();
+    const auto attempt = [&]() -> Task<Result<>> {
+      const auto stage = (rig.world().elapsed() - began) / 4s;
+      if (stage < 5 * needed) co_return NotYet("{} to go", 5 - (stage % 5));
+      co_return {};
+    };
+    return rig.world().Run(rig.admin().Persevere(attempt)).has_value();
+  };
+  EXPECT_TRUE(tries(2));
+  EXPECT_FALSE(tries(5));
+}
+
+}  // namespace
+}  // namespace neap::admin
