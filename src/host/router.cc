@@ -75,16 +75,23 @@ class Router::Tenant final : public redis::Tenant {
 
 void Router::Serve(rpc::Handlers& handlers) {
   locator_.Serve(handlers);
+  context_.links.handlers().On<StillWaiting>(
+      [](rpc::Channel&, StillWaiting) -> Task<Result<rpc::Done>> { co_return rpc::Done{}; });
   handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
     return Answer(channel, std::move(forward));
   });
 }
 
-Task<Result<Router::Forwarded>> Router::Answer(const rpc::Channel& channel, Forward forward) {
+Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward forward) {
   std::optional<ForwardFence> fence;
   if (forward.heard) {
     fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard,
                   forward.window.value_or(replication::kLease));
+  } else if (forward.batch.writes && replicas_.PrimaryOf(forward.id) != nullptr) {
+    const Uptime lapsed = context_.runtime.Now() - replication::kLease;
+    co_await fence
+        .emplace(context_.runtime, replicas_.sessions(), channel, lapsed, replication::kLease)
+        .CallBack();
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
@@ -308,6 +315,7 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   const Uptime sent = runtime.Now();
   const Uptime last_pong = link->last_pong();
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
+  const bool timed = link->answered() && runtime.format() >= Format::kV2;
   if (batch.writes) link->Renew(sent);
   Result<Forwarded> reply =
       co_await channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
@@ -322,8 +330,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
     }
     // Otherwise the primary itself said so, and is done with it.
     if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
-      co_await io::Sleep(runtime,
-                         std::max(FenceClosed(*link, last_pong, window) - runtime.Now(), 0us));
+      if (!timed) channel->Close({ErrorKind::kUnknown, "a write was given up"});
+      const Uptime closed =
+          timed ? FenceClosed(*link, last_pong, window) : CallBacksLapsed(*link, runtime.Now());
+      co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
   }
   NEAP_CO_LET(Forwarded forwarded, std::move(reply));

@@ -61,7 +61,7 @@ class Router final : public redis::Backend {
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
-  Task<Result<Forwarded>> Answer(const rpc::Channel& channel, Forward forward);
+  Task<Result<Forwarded>> Answer(rpc::Channel& channel, Forward forward);
   Task<Result<>> Run(const Tenant& tenant, const redis::Batch& batch, std::string& out);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;

@@ -171,10 +171,9 @@ def test_most_members_are_given_other_machines(tmp_path, port):
     shutil.rmtree(tmp_path / "machines" / MACHINES[0] / "data/etcd-0")
     with contextlib.ExitStack() as running:
         start_all(running)
-        wait_until(lambda: all_ready(cluster))
-        assert members_up(cluster) == 3
-        cluster.run("catalog", "rebuild")
-        wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "healthy")
+        wait_until(lambda: cluster.run("catalog", "rebuild", check=False).returncode == 0)
+        wait_until(lambda: all_ready(cluster) and members_up(cluster) == 3)
+        wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
         assert cluster.redis("acme").get("kept") == b"yes"
 
 

@@ -49,7 +49,18 @@ class Forwarding : public ::testing::Test {
   redis::Client connection_{tenant_.runtime(), tenant_.network(), "host-6:1"};
 };
 
-TEST_F(Forwarding, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
+class Fencing : public Forwarding, public testing::WithParamInterface<Format> {
+ protected:
+  Fencing() {
+    for (std::size_t host = 0; host <= kForwarder; ++host) {
+      cluster_.machine(host).runtime().set_format(GetParam());
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, Fencing, testing::Values(Format::kV1, kNewestFormat));
+
+TEST_P(Fencing, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
   sim::Machine& primary = cluster_.machine(0);
   world_.consensus().SetDown(true);
   cluster_.machine(kForwarder).network().Cut(primary.network());
@@ -63,7 +74,7 @@ TEST_F(Forwarding, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
 }
 
 // The forwarder hears of the reset at once. The primary does not, and still has the write.
-TEST_F(Forwarding, NorIsOneDoneLaterWhoseConnectionWasReset) {
+TEST_P(Fencing, NorIsOneDoneLaterWhoseConnectionWasReset) {
   sim::Machine& backup = cluster_.machine(1);
   world_.consensus().SetDown(true);
   for (Duration held = 10ms; held < 500ms; held += 35ms) {
@@ -81,7 +92,7 @@ TEST_F(Forwarding, NorIsOneDoneLaterWhoseConnectionWasReset) {
   }
 }
 
-TEST_F(Forwarding, AWriteThatWaitsAtThePrimaryIsStillDone) {
+TEST_P(Fencing, AWriteThatWaitsAtThePrimaryIsStillDone) {
   world_.consensus().SetDown(true);
   cluster_.machine(1).Kill();
   world_.RunFor(500ms);
