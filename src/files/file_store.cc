@@ -18,6 +18,8 @@ constexpr Duration kLeastMendRest = 5s;
 // the kernel read ahead in lumps, whatever the pace.
 constexpr std::uint64_t kLargestWarmBytes = 64 * kMiB;
 
+constexpr Duration kStuckCall = 5s;
+
 // Others are doubted again by the next fetch that meets them.
 constexpr std::size_t kMostRechecks = 64;
 
@@ -62,6 +64,11 @@ void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(Db
 }
 
 Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
+  // The peer would wait long, and its files from this host's other folders behind this one.
+  if (const auto [prompt, bulk] = errands_.disk().OldestCalls();
+      std::max(prompt, bulk) > kStuckCall) {
+    co_return Fail(ErrorKind::kSystem, "its disk is stalled");
+  }
   Pace& pace = errands_.pace();
   std::size_t size_bytes = std::min<std::uint64_t>(request.size_bytes, kChunkBytes);
   if (request.within > Duration::zero() && pace.tenants_active()) {

@@ -31,6 +31,8 @@ constexpr Duration kMostWastePerTurn = 2ms;
 constexpr Duration kUsualUnwrap = 10us;
 constexpr std::size_t kUsualBytesPerMicrosecond = 256;
 constexpr Duration kHandshakeLimit = 10s;
+// For each address of a name but its last. It allows for one lost packet.
+constexpr Duration kAddressLimit = 1500ms;
 constexpr Duration kLingerLimit = 5s;
 // Each keeps a descriptor, and anyone can have connections refused as fast as they like.
 constexpr std::size_t kMostLingering = 64;
@@ -160,7 +162,12 @@ Task<> Connection::Connect(Address address, io::Audience audience) {
 
   Result<> connected;
   for (const SocketAddress& choice : *choices) {
-    connected = co_await TryConnect(choice, audience);
+    Task<Result<>> attempt = TryConnect(choice, audience);
+    if (&choice != &choices->back()) {
+      attempt = io::WithTimeout(shared_->runtime, kAddressLimit, std::move(attempt));
+    }
+    connected = co_await attempt;
+    if (!connected) watch_.reset();
     if (connected) co_return OnConnected();
   }
   Break(connected.error());
@@ -179,7 +186,6 @@ Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audien
   socklen_t size = sizeof(error);
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error == 0) co_return {};
-  watch_.reset();
   co_return Failure(FromErrno(error));
 }
 

@@ -15,6 +15,8 @@ using Json = EtcdGateway::Json;
 
 // With a choice of members, a silent one is soon passed over. The last is given longer.
 constexpr Duration kProbeLimit = 1s;
+// After so long a call has its member checked, and after twice that it may be given up.
+constexpr Duration kSuspicion = 400ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
@@ -171,11 +173,31 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::AwaitLine(std::size_t endpoint, Upt
     }
     if (dial && !*dial) co_return Failure(dial->error());
     if (runtime_.Now() >= until) co_return Fail(ErrorKind::kUnavailable, "no answer in time");
-    const auto [entry, is_new] = dials_.try_emplace(endpoint, std::make_shared<Result<>>());
-    dial = entry->second;
-    if (is_new) scope_.Spawn(Dial(endpoint, dial));
+    dial = BeginDial(endpoint);
     co_await io::WaitAtMost(runtime_, until - runtime_.Now(), lines_changed_);
   }
+}
+
+std::shared_ptr<Result<>> EtcdGateway::BeginDial(std::size_t endpoint) {
+  const auto [entry, is_new] = dials_.try_emplace(endpoint, std::make_shared<Result<>>());
+  const std::shared_ptr<Result<>> dial = entry->second;
+  if (is_new) scope_.Spawn(Dial(endpoint, dial));
+  return dial;
+}
+
+// A call may be slow because it is large, or because all of etcd is. So this fails only if the
+// member answers no new line either, while the next one does.
+Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
+  co_await io::Sleep(runtime_, kSuspicion);
+  const std::size_t next = (endpoint + 1) % endpoints_.size();
+  const auto own = BeginDial(endpoint);
+  const auto other = BeginDial(next);
+  const auto pending = [this](std::size_t member, const std::shared_ptr<Result<>>& dial) {
+    return dials_.contains(member) && dials_.at(member) == dial;
+  };
+  co_await io::Sleep(runtime_, kSuspicion);
+  while (!pending(endpoint, own) || pending(next, other) || !*other) co_await lines_changed_.Wait();
+  co_return Fail(ErrorKind::kUnknown, "no answer, though the next member gives one");
 }
 
 Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome) {
@@ -221,8 +243,9 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
 }
 
 Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const Json& request) {
-  Result<Json> reply =
-      co_await io::WithTimeout(runtime_, kCallLimit, Exchange(line, path, request));
+  Task<Result<Json>> exchange = Exchange(line, path, request);
+  if (endpoints_.size() > 1) exchange = WhenEither(std::move(exchange), OnceFrozen(line.endpoint));
+  Result<Json> reply = co_await io::WithTimeout(runtime_, kCallLimit, std::move(exchange));
   if (reply) {
     Keep(std::move(line));
     co_return reply;

@@ -71,6 +71,8 @@ class EtcdGateway {
   Task<Result<Line>> Acquire(Uptime deadline);
   Task<Result<Line>> AwaitLine(std::size_t endpoint, Uptime until);
   Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
+  std::shared_ptr<Result<>> BeginDial(std::size_t endpoint);
+  Task<Result<Json>> OnceFrozen(std::size_t endpoint);
   void Keep(Line line);
   Task<Result<>> Probe(Line& line);
   Task<Result<Json>> Call(Line line, const std::string& path, const Json& request);

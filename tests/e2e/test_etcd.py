@@ -1,15 +1,18 @@
 """Members of etcd that die, come back with empty folders, or are replaced."""
 
 import contextlib
+import json
 import os
 import shutil
+import socket
 import ssl
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
 
-from harness import NEAP, Cluster, neap, refusal
+from harness import NEAP, Cluster, neap, refusal, split_address
 from test_serve import MACHINES, all_ready, init, serving
 from tools.local_cluster import wait_until
 
@@ -100,6 +103,23 @@ def test_doctor_names_a_certificate_of_etcd_that_is_ending(start_cluster, tmp_pa
                  "--credentials", tmp_path / "machines" / MACHINES[0] / "credentials"):
         wait_until(lambda: "A certificate of etcd's member" in "".join(etcd_findings(cluster)))
         wait_until(lambda: "etcd_certificate_end_seconds" in cluster.get("host-0", "/metrics"))
+
+
+@pytest.mark.release_only
+def test_a_name_whose_first_address_is_silent_is_reached_at_its_second(start_cluster, tmp_path):
+    cluster = start_cluster("--workers", 0)
+    port = split_address(cluster.node("etcd-0")["client"])[1]
+    settings = json.loads(cluster.file.read_text())
+    (tmp_path / "cluster.json").write_text(json.dumps(settings | {
+        "etcd": [f"https://twice:{port}"], "credentials": str(cluster.dir / "credentials")}))
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "resolver.so",
+                    Path(__file__).with_name("two_addresses.c")], check=True)
+    # A listener whose queue is full drops whatever comes.
+    with (socket.create_server(("127.0.0.9", port), backlog=0),
+          socket.create_connection(("127.0.0.9", port))):
+        wait_until(lambda: neap(
+            "pool", "pause", "--cluster", tmp_path / "cluster.json", check=False,
+            env=os.environ | {"LD_PRELOAD": str(tmp_path / "resolver.so")}).returncode == 0)
 
 
 def test_two_of_five_members_come_back_empty(start_cluster):

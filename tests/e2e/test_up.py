@@ -115,6 +115,26 @@ def test_running_hosts_fail_over_again_once_a_lost_etcd_is_rebuilt(cluster):
     assert cluster.redis("acme", survivor).getset("key", "new") == b"value"
 
 
+def test_a_first_start_that_was_cut_off_in_etcds_begins_again(tmp_path, port):
+    # Only etcd-0 gets as far as its log.
+    (tmp_path / "etcd").write_text(
+        '#!/bin/sh\ncase "$1" in --name=etcd-[12]) exec sleep 600;; esac\n'
+        f'exec {shutil.which("etcd")} "$@"\n')
+    (tmp_path / "etcd").chmod(0o700)
+    cluster = Cluster(tmp_path / "cluster")
+    up = [NEAP, "up", "--dir", cluster.dir, "--port", str(port), "--etcd-members", "3", "--detach"]
+    try:
+        with subprocess.Popen(up, env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+                              ) as first:
+            wait_until(lambda: list(cluster.dir.glob("*/member/wal")))
+            first.kill()
+        cluster.kill(*cluster.names("etcd"))
+        cluster.up()
+        assert cluster.create("acme").incr("count") == 1
+    finally:
+        cluster.down()
+
+
 def test_a_reused_pid_is_left_alone(cluster):
     cluster.kill("worker-0")
     with subprocess.Popen(["sleep", "120"]) as bystander:

@@ -188,6 +188,17 @@ TEST_F(Folders, OneWhoseLogTakesOverAMinuteToOpenIsNotGivenUp) {
   EXPECT_GT(world.elapsed() - began, 80s);
 }
 
+TEST_F(Folders, APeerThatFetchesFromOneThatSticksIsToldSoAtOnce) {
+  const FileInfo file = cluster.replicas(0).Find(kBeta)->store().NeededFiles().at(0);
+  disk(1).conditions().cache_hit_chance = 0;
+  disk(1).Stall(1h);
+  world.RunFor(7s);
+  rpc::Dialer dialer(cluster.worker().runtime(), cluster.worker().network());
+  const Result<Bytes> chunk =
+      world.Run(dialer.Call(cluster.OptionsOf(0).self.peer, files::ReadChunk{kBeta, file.id}, 1s));
+  EXPECT_THAT(chunk.error().message, HasSubstr("its disk is stalled"));
+}
+
 TEST_F(Folders, OneThatIsSlowStepsAsideAlone) {
   const Duration usual = WriteFor("beta", 10s);
   disk(1).conditions().sync_latency = {300ms, 300ms};

@@ -215,6 +215,22 @@ TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
   EXPECT_EQ(watched, expected);
 }
 
+TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
+  StartCluster(3);
+  // Each is frozen in turn, since the line may be to any, and a frozen leader silences all.
+  std::size_t turn = 0;
+  for (bool left = false; !left && turn < 30; ++turn) {
+    const Member& member = members[turn % members.size()];
+    Settle("before");
+    member.process.Send(SIGSTOP);
+    std::this_thread::sleep_for(100ms);
+    const Result<Swapped> swapped = runtime().Run(Add("a", "1"));
+    member.process.Send(SIGCONT);
+    left = !swapped && swapped.error().message.find("the next member") != std::string::npos;
+  }
+  EXPECT_LT(turn, 30);
+}
+
 TEST_F(EtcdTest, ASwapThatGetsNoAnswerIsUnknown) {
   StartCluster(1);
   members[0].process.Send(SIGSTOP);

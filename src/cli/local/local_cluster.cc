@@ -80,6 +80,24 @@ bool HasLostCatalog(const ClusterFile& cluster) {
   });
 }
 
+// It is there from before etcd's first start until before any host's.
+fs::path FirstStartPath(const fs::path& dir) { return dir / "first-start"; }
+
+// A power cut in etcd's first start can leave members that never form a cluster.
+void UndoFirstStart(const ClusterFile& cluster) {
+  Stop(cluster.nodes);
+  for (const Node& node : cluster.nodes) {
+    if (node.role == kEtcd) fs::remove_all(fs::path(node.dir) / "member");
+  }
+}
+
+bool FirstStartWasCutOff(const ClusterFile& cluster, const fs::path& dir) {
+  const auto has_run = [](const Node& node) {
+    return node.role == kHost && fs::exists(node.dir) && !fs::is_empty(node.dir);
+  };
+  return fs::exists(FirstStartPath(dir)) && std::ranges::none_of(cluster.nodes, has_run);
+}
+
 Result<> CheckCanStart(const ClusterFile& cluster) {
   for (const Node& node : cluster.nodes) {
     if (IsRunning(node)) continue;
@@ -121,6 +139,7 @@ class Launch {
       NEAP_CO_TRY(co_await catalog.UpdateSettings(
           [this](auto& settings) { return ApplySettings(options_, settings); }));
     }
+    if (fs::remove(FirstStartPath(options_.dir))) NEAP_CO_TRY(os::SyncFolder(options_.dir));
     (void)co_await io::WithTimeout(runtime_, kSilenceLimit, LeaveOutRemovedHosts());
     co_return co_await StartAll([](const Node& node) { return node.role != kEtcd; });
   }
@@ -232,7 +251,7 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
   catalog::ClusterSettings trial;
   NEAP_TRY(ApplySettings(options, trial));
   options.dir = fs::weakly_canonical(fs::absolute(options.dir));
-  const bool is_new = !fs::exists(ClusterFilePath(options.dir));
+  bool is_new = !fs::exists(ClusterFilePath(options.dir));
   if (is_new) {  // So that a mistake leaves no folder behind.
     NEAP_TRY(PlanLocalCluster(options).and_then(CheckCanStart));
     NEAP_TRY(os::CreatePrivateFolder(options.dir));
@@ -241,7 +260,13 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
   NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
   NEAP_TRY(CheckCanStart(cluster));
   NEAP_TRY(WriteLocalFiles(cluster, options));
-  if (HasLostCatalog(cluster)) {
+  const auto has_data = [](const Node& node) { return HasEtcdData(node.dir); };
+  if (is_new && std::ranges::none_of(cluster.nodes, has_data)) {
+    NEAP_TRY(os::WritePrivateFile(FirstStartPath(options.dir), ""));
+  } else if (FirstStartWasCutOff(cluster, options.dir)) {
+    UndoFirstStart(cluster);
+    is_new = true;
+  } else if (HasLostCatalog(cluster)) {
     fmt::print(stderr, "etcd's data is gone. Once the cluster is up, run `neap catalog rebuild`\n");
   }
 

@@ -1,5 +1,9 @@
 // cli/serve/host.cc: a host on a real disk.
 #include "host/host.h"
+
+#include <future>
+#include <thread>
+
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
 #include "host/absent_disk.h"
@@ -8,6 +12,7 @@
 #include "os/disk.h"
 #include "os/files.h"
 #include "os/limits.h"
+#include "os/thread_pool.h"
 
 namespace neap::cli {
 namespace {
@@ -15,6 +20,8 @@ namespace {
 // Anyone may scrape, and that must not turn into load on etcd.
 constexpr Duration kProbePause = 5s;
 constexpr Duration kProbeLimit = 1s;
+// For one of several folders. A host with one waits for ever.
+constexpr Duration kPrepareLimit = 1min;
 
 host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   return {.self = {.name = config.name,
@@ -35,20 +42,44 @@ struct Disks {
   std::vector<host::DataFolder> folders;
 };
 
+// Each on a thread of its own, which is left behind if its disk hangs.
+std::vector<Result<>> PrepareAll(const std::vector<std::filesystem::path>& paths) {
+  std::vector<std::future<Result<>>> pending;
+  for (const std::filesystem::path& path : paths) {
+    std::packaged_task<Result<>()> prepare([path] {
+      os::BeginThread("prepare");
+      return os::PrepareDataFolder(path);
+    });
+    pending.push_back(prepare.get_future());
+    std::thread(std::move(prepare)).detach();
+  }
+  const auto limit = std::chrono::steady_clock::now() + kPrepareLimit;
+  std::vector<Result<>> outcomes;
+  for (std::future<Result<>>& one : pending) {
+    const bool hangs = paths.size() > 1 && one.wait_until(limit) == std::future_status::timeout;
+    outcomes.push_back(hangs ? Fail(ErrorKind::kSystem, "its disk does not answer") : one.get());
+  }
+  return outcomes;
+}
+
 // Of several, one that the system refuses is away, and the host does without it.
 Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
   std::vector paths{config.dir};
   paths.insert(paths.end(), config.more_dirs.begin(), config.more_dirs.end());
+  const std::vector<Result<>> prepared = PrepareAll(paths);
+  std::vector<std::filesystem::path> answering;
   Disks disks;
   for (const std::filesystem::path& path : paths) {
+    const Result<>& ready = prepared[disks.folders.size()];
     std::error_code unreadable;
-    const auto same = [&](const host::DataFolder& earlier) {
-      return std::filesystem::equivalent(earlier.path, path, unreadable);
+    const auto same = [&](const std::filesystem::path& earlier) {
+      return std::filesystem::equivalent(earlier, path, unreadable);
     };
-    if (std::ranges::any_of(disks.folders, same)) {
+    if (ready && std::ranges::any_of(answering, same)) {
       return Fail(ErrorKind::kInvalid, "the data folder {} is named twice", path.native());
     }
-    auto disk = os::PrepareDataFolder(path).and_then([&] { return os::OpenDisk(runtime, path); });
+    if (ready) answering.push_back(path);
+    auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path); });
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
       disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message));
     }
