@@ -10,6 +10,7 @@
 #include "cli/serve/allocator.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
+#include "os/etcd.h"
 #include "os/http_server.h"
 #include "os/limits.h"
 #include "os/log_sink.h"
