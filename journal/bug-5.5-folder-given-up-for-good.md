@@ -4,10 +4,12 @@
 
 **Cause.** A folder was given up until the next start, and nothing brought that about. The simulation's operator restarted such hosts unasked.
 
-**Fix.** The host probes a folder that failed while in use. After five good probes it hands over and exits, as a host with one folder does at once, and its service manager starts it.
+**Fix.** While a database can't evict its replica in a folder that failed in use, the host probes that folder. After five good probes it hands over, and starts itself again in the same process.
 
-**Test.** `Folders.OneThatWorksAgainAfterAnErrorHasTheHostStopInOrderToTakeItBack`.
+**Tests.** `Folders.OneThatWorksAgainAfterAnErrorIsTakenBackOnceADatabaseWaitsForIt`, and the one after it.
 
-**Cost.** The host's other folders go through an orderly restart. A host that nothing restarts, as under `neap up`, stays down.
+**Cost.** That restart closes the connections of the host's other tenants.
 
-**Wrong guess.** Doing the same for a folder that failed at the start would loop: a bad sector in its log passes the probe, and holds up each start for a minute.
+**Wrong guesses.** The first fix exited whenever the folder worked again. The audit showed that a flaky disk then restarted its host every few seconds, and that under `neap up` it stayed down.
+Doing the same for a folder that failed at the start would loop too: a bad sector in its log passes the probe. Opening the folder again with no restart would spare the connections, but
+every replica there would have to be rebuilt without letting go of its files.

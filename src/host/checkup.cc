@@ -38,9 +38,17 @@ Task<> Checkup::Run() {
 Task<> Checkup::AwaitMended() {
   for (int passed = 0; passed < kProbesToReturn;) {
     co_await io::Sleep(context_.runtime, kPause);
-    const bool works = (co_await folder_.Check()).value_or(false) && co_await Probe();
+    const bool works = Needed() && (co_await folder_.Check()).value_or(false) && co_await Probe();
     passed = works ? passed + 1 : 0;
   }
+}
+
+// A replica that takes no part is evicted at once, unless too few others are left.
+bool Checkup::Needed() const {
+  return std::ranges::any_of(replicas_.In(context_), [this](const auto& entry) {
+    const catalog::Database& record = entry.second->record();
+    return !record.dropped && std::ranges::count(record.config.in_sync, context_.self) > 0;
+  });
 }
 
 Task<Result<>> Checkup::Examine() {

@@ -23,7 +23,8 @@ class Checkup {
 
   // Once the replicas are open. It returns if the folder is given up.
   Task<> Run();
-  // For a folder that was given up: returns once it is back, and has worked for a while.
+  // For a folder that was given up: returns once it has worked again for a while, during all of
+  // which some database could not do without its replica there.
   Task<> AwaitMended();
 
   // The latest error, while the disk counts as failing. Otherwise empty.
@@ -34,6 +35,7 @@ class Checkup {
 
  private:
   Task<Result<>> Examine();
+  [[nodiscard]] bool Needed() const;
   [[nodiscard]] bool Suspicious();
   Task<Result<>> Probe();
   void Judge(const Result<>& examined);

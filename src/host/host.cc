@@ -159,9 +159,9 @@ Task<Error> Host::StopForMendedFolder() {
   const std::string path = co_await wardens_.AwaitMended();
   Rare<"host: it stopped to take back a folder">();
   co_await HandOver();
-  co_return Error{
-      ErrorKind::kSystem,
-      fmt::format("the data folder {} works again. Start this host to take it back", path)};
+  wants_restart_ = true;
+  co_return Error{ErrorKind::kSystem,
+                  fmt::format("the data folder {} works again, and is needed", path)};
 }
 
 // Any will say that it has no file of a database that is not here.

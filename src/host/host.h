@@ -54,6 +54,8 @@ class Host {
   // Gives up its primaries and its places in in-sync sets, as far as others can take them, and
   // sees off its tenants. Then it can stop without holding anyone up.
   Task<> HandOver();
+  // Whether Run returned only so that it would be started again at once.
+  [[nodiscard]] bool wants_restart() const { return wants_restart_; }
   // So that its next start does not count this as a death. HandOver does it too.
   Task<> NoteOrderlyStop() { return probation_.Forgive(); }
 
@@ -98,6 +100,7 @@ class Host {
   rpc::Server peers_;
   redis::Server tenants_;
   Promise<bool> listening_;
+  bool wants_restart_ = false;
   Scope scope_;
 };
 

@@ -122,4 +122,12 @@ void NotifyStarted() {
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
+Result<> ExecuteAgain() {
+  NEAP_LET(const std::string line, ReadFile("/proc/self/cmdline"));
+  std::vector<std::string> words = absl::StrSplit(line, '\0');
+  words.pop_back();
+  words.front() = std::filesystem::read_symlink("/proc/self/exe");
+  return Execute(words);
+}
+
 }  // namespace neap::os

@@ -30,6 +30,8 @@ Result<std::string> OutputOf(std::vector<std::string> command);
 
 // Turns this process into another program.
 [[nodiscard]] Failure Execute(std::vector<std::string> command);
+// The same, with this very program and its arguments.
+Result<> ExecuteAgain();
 
 // Looks through PATH.
 [[nodiscard]] std::optional<std::filesystem::path> FindProgram(std::string_view name);

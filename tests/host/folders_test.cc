@@ -162,17 +162,26 @@ TEST_F(Folders, ABackupsThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
   EXPECT_THAT(cluster.machine(1).disk().Search("top-secret"), IsEmpty());
 }
 
-TEST_F(Folders, OneThatWorksAgainAfterAnErrorHasTheHostStopInOrderToTakeItBack) {
+TEST_F(Folders, OneThatWorksAgainAfterAnErrorIsTakenBackOnceADatabaseWaitsForIt) {
+  cluster.machine(2).Kill();
+  WriteFor("beta", 3s);
   Break(disk(1));
-  WriteFor("beta", 15s);
-  ExpectAway();
+  EXPECT_NE(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  world.RunFor(15s);
   ASSERT_EQ(cluster.exit(0), "");
   disk(1).conditions() = {};
-  EXPECT_LT(WriteFor("acme", 10s), 300ms);
+  world.RunFor(10s);
   EXPECT_THAT(cluster.exit(0), HasSubstr("disk-1 works again"));
   Restart({0, 1});
-  EXPECT_TRUE(Settled(Beta()) && Settled(cluster.Record()));
   ExpectNothingLost();
+}
+
+TEST_F(Folders, ButNotAtTheCostOfARestartWhileNoneDoes) {
+  Break(disk(1));
+  WriteFor("beta", 5s);
+  disk(1).conditions() = {};
+  world.RunFor(1min);
+  EXPECT_EQ(cluster.exit(0), "");
 }
 
 TEST_F(Folders, OneWhoseLogTakesOverAMinuteToOpenIsNotGivenUp) {

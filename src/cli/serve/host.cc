@@ -97,6 +97,7 @@ class HostService final : public Service {
               std::move(options)) {}
 
   Task<Result<>> Run() override { return host_.Run(); }
+  [[nodiscard]] bool wants_restart() const override { return host_.wants_restart(); }
   Task<> Started() override { return host_.Started(); }
   Task<> HandOver() override { return host_.HandOver(); }
   Task<> Stop() override { return host_.NoteOrderlyStop(); }

@@ -130,7 +130,12 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
   following.Spawn(environment->network().keyring().Follow(runtime));
   Scope trimming;
   trimming.Spawn(GiveBackFreedMemory(runtime));
-  return runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
+  Result<> ended =
+      runtime.Run(WhenEither(service->Run(), StopOnSignal(runtime, signals, *service)));
+  if (ended || !service->wants_restart() || signals.received()) return ended;
+  spdlog::warn("starting again: {}", ended.error().message);
+  log->flush();
+  return os::ExecuteAgain();
 }
 
 Result<> Serve(const ServeOptions& options) {

@@ -14,8 +14,9 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // Returns only on a fatal error.
+  // Returns only on a fatal error, or to be started again.
   virtual Task<Result<>> Run() = 0;
+  [[nodiscard]] virtual bool wants_restart() const { return false; }
   // Waits until Run has done all that can go wrong on this machine alone.
   virtual Task<> Started() { co_return; }
   // Passes its work to other nodes, in a bounded time.
