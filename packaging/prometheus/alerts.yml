@@ -117,6 +117,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The catalog is older than the replicas on {{ $value }} hosts."}
 
+      - alert: NeapCatalogLost
+        expr: count(neap_host_catalog_frozen > 0 or neap_host_stray_replicas > 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} hosts are waiting for the catalog to be rebuilt."}
+
       - alert: NeapDiskFull
         expr: neap_host_disk_full == 1
         for: 1m

@@ -99,6 +99,21 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The catalog is older than the replicas on 1 hosts."}
 
+  - name: etcd comes back empty, and one of two hosts has restarted
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_catalog_frozen{instance="a"}', values: '0x4 1x10'}
+      - {series: 'neap_host_catalog_frozen{instance="b"}', values: '0x15'}
+      - {series: 'neap_host_stray_replicas{instance="a"}', values: '0x4 3x10'}
+      - {series: 'neap_host_stray_replicas{instance="b"}', values: '0x4 3x10'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: NeapCatalogLost, exp_alerts: []}
+      - eval_time: 8m
+        alertname: NeapCatalogLost
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 hosts are waiting for the catalog to be rebuilt."}
+
   - name: one host has a bad disk and a bad clock, and the other has not
     interval: 1m
     input_series:

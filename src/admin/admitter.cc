@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/survey.h"
 #include "control/placement.h"
 
 namespace neap::admin {
@@ -90,15 +91,23 @@ Task<Result<bool>> Admitter::CatalogLacks(DbId id) {
 
 // After a loss every name looks free, and a newcomer would take it from a tenant that has data.
 Task<Result<>> Admitter::CheckCatalogNotLost() {
-  if (!sample_) co_return {};
-  NEAP_CO_LET(const bool lacks, co_await CatalogLacks(*sample_));
-  if (!lacks) co_return {};
+  bool lacks = false;
+  if (sample_) {
+    NEAP_CO_LET(lacks, co_await CatalogLacks(*sample_));
+  }
+  // All that have a database may be silent.
+  bool lost = lacks;
+  if (!lost && !cluster_.directory_complete()) {
+    const Recalled recalled = co_await RecallDirectory(cluster_);
+    NEAP_CO_LET(lost, co_await ShowsLoss(cluster_, recalled));
+  }
+  if (!lost) co_return {};
   NEAP_CO_LET(const bool rebuilt,
               co_await cluster_.Persevere([&] { return cluster_.catalog().WasRebuilt(); }));
   if (rebuilt) co_return {};
-  co_return Fail(
-      ErrorKind::kInvalid,
-      "the hosts have databases that the catalog lacks. Run `neap catalog rebuild` first");
+  co_return Fail(ErrorKind::kInvalid,
+                 "the hosts {} databases that the catalog lacks. Run `neap catalog rebuild` first",
+                 lacks ? "have" : "may have");
 }
 
 Task<Result<>> Admitter::LookUp(const std::string& name) {

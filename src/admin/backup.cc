@@ -198,6 +198,16 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
   co_return former && former->dropped&& source == Fingerprint(index);
 }
 
+// So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
+Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& draft,
+                           catalog::Backup note) {
+  NEAP_CO_LET(const auto original,
+              co_await RecordOf(cluster, (co_await folder.ReadOwner()).value_or(std::nullopt)));
+  if (original) draft.templates = original->templates;
+  co_return co_await cluster.Persevere(
+      [&] { return NoteBackup(cluster.catalog().consensus(), note); });
+}
+
 }  // namespace
 
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
@@ -229,7 +239,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
 }
 
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                               std::optional<std::string> password) {
+                               std::optional<std::string> password, std::string place) {
   BackupFolder backup(folder);
   NEAP_CO_LET(auto index, co_await backup.ReadIndex());
   if (!index)
@@ -260,8 +270,11 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   }
   const std::vector<catalog::PasswordHash> passwords = draft.passwords;
   const std::uint64_t source = Fingerprint(*index);
+  catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
+                       index->image.time};
   Upload upload(cluster, backup, std::move(index->image));
   NEAP_CO_TRY(co_await upload.Check());
+  NEAP_CO_TRY(co_await NoteDescent(cluster, backup, draft, std::move(note)));
   NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
   if (copy.existed && password) {
     catalog::PasswordChecker checker(cluster.runtime());

@@ -39,6 +39,6 @@ struct Restored {
 // A new database with the backup's data, phases and settings. It reads the whole backup first, and
 // changes nothing if any of it is damaged.
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                               std::optional<std::string> password);
+                               std::optional<std::string> password, std::string place = "a folder");
 
 }  // namespace neap::admin

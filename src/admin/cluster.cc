@@ -65,6 +65,10 @@ void Cluster::Learn(const catalog::Node& node) {
   directory_complete_ = false;
 }
 
+void Cluster::Forget(const NodeName& name) {
+  if (!directory_.Knows(name)) hearsay_.erase(name);
+}
+
 std::vector<NodeName> Cluster::Names(catalog::Role role) const {
   std::vector<NodeName> names;
   for (const auto& [name, node] : nodes()) {

@@ -55,6 +55,8 @@ class Cluster {
   [[nodiscard]] std::vector<NodeName> Names(catalog::Role role) const;
   [[nodiscard]] Result<catalog::Node> FindHost(const NodeName& name) const;
   void Learn(const catalog::Node& node);
+  // Leaves out a node that the catalog does not know, and the hosts remember being removed.
+  void Forget(const NodeName& name);
 
   // Says that the operation has got further, which renews the patience.
   void Report(std::string_view progress);

@@ -21,6 +21,11 @@ purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
 
 }  // namespace
 
+bool DatabaseView::Unseen(const NodeName& host) const {
+  const auto replica = replicas.find(host);
+  return Contains(away, host) || (replica != replicas.end() && replica->second.InFailedFolder());
+}
+
 const host::ReplicaReport* DatabaseView::primary() const {
   const auto found = replicas.find(record.config.primary);
   return found != replicas.end() && found->second.role == host::Role::kPrimary ? &found->second

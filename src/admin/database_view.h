@@ -21,6 +21,8 @@ struct DatabaseView {
   // Holders that did not answer. One that is in neither list has nothing of it.
   std::vector<NodeName> away;
 
+  // Whether nothing can be told of what the holder has: it is away, or the folder can't be read.
+  [[nodiscard]] bool Unseen(const NodeName& host) const;
   // Null unless the host in the configuration leads it.
   [[nodiscard]] const host::ReplicaReport* primary() const;
   [[nodiscard]] const engine::EngineReport* engine() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "admin/sight.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "purge/holders.h"
 
@@ -13,9 +15,15 @@ using catalog::Database;
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
   for (const catalog::Holder& holder : view.record.holders) {
-    if (std::ranges::count(view.away, holder.host) == 0)
+    if (!view.Unseen(holder.host))
       co_return NotYet("{} is erasing it{}", holder.host, BytesToGo(view));
   }
+  co_return view;
+}
+
+Task<Result<DatabaseView>> CheckDropped(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(DatabaseView view, co_await CheckErased(cluster, id));
+  NEAP_CO_TRY(CheckStored(view, view.record.version));
   co_return view;
 }
 
@@ -99,6 +107,10 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
     purge::NoteDepartures(before, record, cluster.runtime().WallTime(), cluster.runtime().format());
     return {};
   }));
+  co_return co_await cluster.Persevere([&] { return CheckDropped(cluster, id); });
+}
+
+Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {
   co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id); });
 }
 
@@ -117,13 +129,10 @@ Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
 }
 
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {
-  NEAP_CO_LET(const std::vector<Database> all, co_await ListAll(cluster));
-  purge::Kinship kinship;
-  for (const Database& other : all) kinship.Add(other);
-  NEAP_CO_LET(auto backups, co_await cluster.Persevere([&] {
-    return catalog::ListBackups(cluster.catalog().consensus(), record.settings.identity.phase_seed);
-  }));
-  for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));
+  NEAP_CO_LET(const Survey survey,
+              co_await cluster.Persevere([&] { return SurveyCatalog(cluster); }));
+  NEAP_CO_LET(const purge::Kinship kinship,
+              co_await cluster.Persevere([&] { return TraceKinship(cluster, survey); }));
   co_return kinship.Of(record, SIZE_MAX);
 }
 
@@ -142,7 +151,9 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
     const auto check = [&] { return CheckPurged(cluster, found.id, purge.requested, stage); };
     NEAP_CO_LET(purge.view, co_await cluster.Persevere(check, [&] { return stage; }));
   } else {
-    purge.view = co_await View(cluster, std::move(marked));
+    purge.view = co_await View(cluster, marked);
+    if (!marked.dropped && !CheckStored(purge.view, marked.version))
+      NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(marked)));
   }
   co_await RecordPurgedThrough(cluster, purge.view);
   NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));

@@ -9,7 +9,9 @@
 namespace neap::admin {
 
 // Returns once the holders that can be reached have erased it; any others are left in the view.
-// For a database that was dropped already, it only waits.
+Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id);
+// Drops it and does that, but also waits until losing the catalog would not undo the drop. For a
+// database that was dropped already, it only waits.
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 
 // Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
@@ -19,7 +21,7 @@ Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
 // The database's time, by its hosts' clocks and this machine's.
 Task<Result<Instant>> TimeOf(Cluster& cluster, const catalog::Database& record);
 
-// It lists the whole catalog.
+// It lists the whole catalog, and asks every host if that was ever lost.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
 
 struct Purge {

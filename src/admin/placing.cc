@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "admin/sight.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "control/placement.h"
@@ -77,8 +78,59 @@ Task<Result<>> CheckRoomWithout(Cluster& cluster, std::vector<NodeName> leaving,
   co_return {};
 }
 
-Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host) {
-  NEAP_CO_LET(const std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
+// A lost catalog does not say what a host has, so one that can't be asked may have anything.
+Task<Result<>> CheckHidesNothing(Cluster& cluster, const NodeName& host) {
+  const Survey survey = co_await SurveyFleet(cluster);
+  NEAP_CO_TRY(survey.catalog);
+  const bool partial = survey.marks.rebuilt ? survey.marks.reserved.contains(catalog::kEveryName) ||
+                                                  !FrozenOutOfSight(survey).empty()
+                                            : !CatalogTrouble(survey).empty();
+  if (!partial) co_return {};
+  co_return Fail(ErrorKind::kInvalid,
+                 "{} can't say what it has, and may hold a database that the catalog lacks. Run "
+                 "`neap catalog rebuild` first, with it back or with --accept-loss",
+                 host);
+}
+
+// For a host that the catalog shows as a member of nothing. `held` are those that it has left.
+Task<Result<>> CheckEmpty(Cluster& cluster, const NodeName& host, std::vector<Database> held,
+                          Wiped wiped) {
+  const Result<host::HostReport> report = co_await cluster.Call(host, host::DescribeHost{});
+  if ((!report || report->has_unread_folder) && wiped == Wiped::kNo)
+    NEAP_CO_TRY(co_await CheckHidesNothing(cluster, host));
+  if (!report) co_return {};
+  NEAP_CO_LET(const auto replicas,
+              co_await cluster.Call(host, host::DescribeReplicas{.with_records = true},
+                                    cluster.bulk_limit()));
+  for (const host::ReplicaReport& replica : replicas) {
+    if (!replica.record || replica.record->dropped ||
+        std::ranges::count(held, replica.id, &Database::id) > 0) {
+      continue;
+    }
+    const Result<Database> known = co_await cluster.catalog().Get(replica.id);
+    if (known) continue;
+    if (known.error().kind != ErrorKind::kNotFound) co_return Failure(known.error());
+    co_return Fail(ErrorKind::kInvalid,
+                   "{} has a replica of '{}', which the catalog lacks, so it can't be moved. Run "
+                   "`neap catalog rebuild` first",
+                   host, replica.record->name);
+  }
+  // What lies in a folder that has failed is away, like a host that is down.
+  std::erase_if(held, [&](const Database& database) {
+    const auto replica = std::ranges::find(replicas, database.id, &host::ReplicaReport::id);
+    return replica == replicas.end() ? report->has_unread_folder : replica->InFailedFolder();
+  });
+  if (held.empty()) co_return {};
+  const DatabaseView view = co_await View(cluster, held.front());
+  const std::string why =
+      view.record.dropped || view.serving()
+          ? ""
+          : fmt::format("; {} may have no better copy: {}", view.record.name, view.WhyNotServing());
+  co_return NotYet("replicas left for {} to erase: {}{}", host, held.size(), why);
+}
+
+Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host, Wiped wiped) {
+  NEAP_CO_LET(std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
   const auto member = [&](const Database& database) { return IsMember(database, host); };
   if (const auto left = std::ranges::count_if(held, member); left > 0) {
     // One that is on its way shows how far it has come, and so renews the patience.
@@ -90,10 +142,7 @@ Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host) {
         "replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
         outstanding.empty() ? "waiting for a host with time and room for it" : outstanding);
   }
-  if (!held.empty() && co_await Answers(cluster, host)) {
-    co_return NotYet("replicas left for {} to erase: {}", host, held.size());
-  }
-  co_return {};
+  co_return co_await CheckEmpty(cluster, host, std::move(held), wiped);
 }
 
 // The controller does this too, but one of format 1 may not.
@@ -163,7 +212,7 @@ Task<Result<>> Drain(Cluster& cluster, NodeName host) {
   return DrainAll(cluster, {std::move(host)});
 }
 
-Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts) {
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped) {
   for (const NodeName& host : hosts) NEAP_CO_TRY(cluster.FindHost(host));
   const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), hosts);
   for (const NodeName& host : hosts) {
@@ -171,7 +220,7 @@ Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts) {
         co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
   }
   for (const NodeName& host : hosts)
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckDrained(cluster, host); }));
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckDrained(cluster, host, wiped); }));
   co_return {};
 }
 
@@ -214,7 +263,8 @@ Task<Result<std::size_t>> CountDoubled(Cluster& cluster) {
   });
 }
 
-Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {
+Task<Result<>> CheckRemovable(Cluster& cluster, NodeName host) {
+  if (cluster.directory().Knows(host) || cluster.nodes().contains(host)) co_return {};
   NEAP_CO_LET(const auto naming,
               co_await cluster.Persevere([&] { return ListNaming(cluster, host); }));
   if (naming.empty()) co_return Fail(ErrorKind::kNotFound, "there is no host named '{}'", host);
@@ -222,8 +272,16 @@ Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host) {
 }
 
 Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
-  if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await CheckHeldAny(cluster, name));
-  if (cluster.FindHost(name)) NEAP_CO_TRY(co_await Drain(cluster, name));
+  NEAP_CO_TRY(co_await CheckRemovable(cluster, name));
+  if (Result<catalog::Node> host = cluster.FindHost(name)) {
+    // It is listed, and has never run or was not put back by a rebuild.
+    if (!cluster.directory().Knows(name)) {
+      if (wiped == Wiped::kNo) NEAP_CO_TRY(co_await CheckHidesNothing(cluster, name));
+      host->draining = true;
+      NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Register(*host); }));
+    }
+    NEAP_CO_TRY(co_await DrainAll(cluster, {name}, wiped));
+  }
   NEAP_CO_TRY(co_await cluster.Persevere(
       [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));

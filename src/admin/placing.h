@@ -12,11 +12,15 @@ namespace neap::admin {
 // Returns when `host` is the primary, and serves. Balancing will leave it there.
 Task<Result<catalog::Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host);
 
+// An operator's word that a host's disk has been wiped or destroyed.
+enum class Wiped : bool { kNo, kYes };
+
 // Returns when the host has no replica and, if it is up, no data. It takes none until Undrain.
-// Fails, changing nothing, if the other hosts are too few.
+// Fails, changing nothing, if the other hosts are too few. Fails too if it may have a database that
+// the catalog lacks.
 Task<Result<>> Drain(Cluster& cluster, NodeName host);
 // The same for several. All are closed first, so that no replica moves twice.
-Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts);
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped = Wiped::kNo);
 Task<Result<>> Undrain(Cluster& cluster, NodeName host);
 
 // Fails with kNotFound if there are none.
@@ -26,12 +30,9 @@ Task<Result<std::size_t>> CountSqueezed(Cluster& cluster, std::vector<NodeName> 
 // How many have two copies in one zone.
 Task<Result<std::size_t>> CountDoubled(Cluster& cluster);
 
-// Fails with kNotFound unless some database's record names the host. A rebuilt catalog may know of
-// one in no other way.
-Task<Result<>> CheckHeldAny(Cluster& cluster, NodeName host);
-
-// An operator's word that a host's disk has been wiped or destroyed.
-enum class Wiped : bool { kNo, kYes };
+// Fails with kNotFound unless the catalog, the seeds or some database's record names the node. A
+// rebuilt catalog may know of one in no other way.
+Task<Result<>> CheckRemovable(Cluster& cluster, NodeName host);
 
 // Drains a host, or forgets a worker. A host that is down stops holding back its databases' purges,
 // but they name it until it has been wiped. It can be repeated, to say so.

@@ -4,69 +4,20 @@
 
 #include <algorithm>
 #include <set>
-#include <span>
 
-#include "admin/set_aside.h"
-#include "admin/waiting.h"
+#include "admin/sight.h"
+#include "admin/strays.h"
 
 namespace neap::admin {
 namespace {
 
 using catalog::Database;
+using catalog::kEveryName;
+using enum Verdict::Kind;
+using Remedy = Rebuilt::Frozen::Remedy;
 
-constexpr Duration kSecondCopyWait = 15s;
 constexpr std::size_t kAtOnce = 64;
-
-Task<Result<DatabaseView>> CheckLeads(Cluster& cluster, DbId id, Uptime serve_by) {
-  NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
-  NEAP_CO_TRY(StillThere(view.record));
-  const bool leads = !view.record.accept_loss_on && view.primary() != nullptr;
-  if (view.serving() || (leads && cluster.runtime().Now() >= serve_by)) co_return view;
-  co_return NotYet("{}: {}", view.record.name, view.WhyNotServing());
-}
-
-// Only an in-sync replica can have changed the configuration, and it stored the change before
-// acting on it. So if none of them knows of a later record, none was ever used.
-//
-// One that was no longer wanted may have read the next record first, and erased itself, record and
-// all. If every host has answered, nobody else has used that record.
-std::vector<NodeName> MissingWitnesses(const DatabaseView& view, bool all_answered) {
-  const Database& record = view.record;
-  if (record.dropped) return {};
-  if (record.config.in_sync.empty()) return view.away;
-  std::vector<NodeName> missing = record.config.in_sync;
-  std::erase_if(missing, [&](const NodeName& host) {
-    const auto replica = view.replicas.find(host);
-    return replica != view.replicas.end() && replica->second.record;
-  });
-  if (all_answered && view.away.empty() && missing.size() < record.config.in_sync.size()) {
-    std::erase_if(missing, [&](const NodeName& host) {
-      return std::ranges::count(record.wanted, host) == 0;
-    });
-  }
-  return missing;
-}
-
-// Which of the databases of one name should have it, if that can be told. A host that missed a drop
-// remembers an earlier one. That is marked dropped only if a later one's record proves it so; a
-// clock proves nothing.
-const DatabaseView* ChooseOwner(std::span<DatabaseView> namesakes, bool all_answered,
-                                bool accept_loss) {
-  std::vector<const DatabaseView*> claimants;
-  for (DatabaseView& view : namesakes) {
-    view.record.dropped |= std::ranges::any_of(namesakes, [&](const DatabaseView& other) {
-      return std::ranges::count(other.record.predecessors, view.record.id) > 0;
-    });
-    if (!view.record.dropped) claimants.push_back(&view);
-  }
-  const auto claim = [&](const DatabaseView* view) {
-    return std::tuple(view->in_catalog, MissingWitnesses(*view, all_answered).empty(),
-                      view->replicas.size());
-  };
-  std::ranges::sort(claimants, std::greater(), claim);
-  const bool tied = claimants.size() > 1 && claim(claimants[0]) == claim(claimants[1]);
-  return claimants.empty() || (tied && !accept_loss) ? nullptr : claimants.front();
-}
+constexpr const char* kNameTaken = "another database has its name";
 
 // The host is asked first, so a catalog that was never wound back is at least as new.
 Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
@@ -91,147 +42,252 @@ Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
   co_return {};
 }
 
-Task<Result<>> PutBackDirectory(Cluster& cluster, host::ClusterReport recalled, Rebuilt& rebuilt) {
-  std::vector<catalog::Node>& nodes = recalled.nodes;
-  std::erase_if(nodes, [&](const auto& node) { return cluster.directory().Knows(node.name); });
-  rebuilt.nodes = nodes.size();
-  NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
-    return cluster.Persevere([&, i] { return cluster.catalog().Register(nodes[i]); });
-  }));
-  NEAP_CO_TRY(
-      co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(recalled.format); }));
-  NEAP_CO_TRY(co_await cluster.Persevere([&] {
-    return cluster.catalog().UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
-      if (settings == catalog::ClusterSettings{}) settings = recalled.settings;
-      return {};
-    });
-  }));
-  co_return {};
-}
-
-Task<Result<>> PutBack(Cluster& cluster, const DatabaseView& view, bool all_answered,
-                       bool accept_loss, Rebuilt& rebuilt) {
-  Database record = view.record;
-  record.version += kLeap;
-  record.accept_loss_on.reset();
-  if (const std::vector<NodeName> missing = MissingWitnesses(view, all_answered);
-      !missing.empty()) {
-    if (!accept_loss) {
-      rebuilt.frozen.push_back(
-          {record.name, fmt::format("no record of it from {}", fmt::join(missing, ", "))});
-      co_return {};
-    }
-    record.config.epoch += kLeap;
-    record.config.primary.clear();
-  }
-  NEAP_CO_LET(const auto outcome,
-              co_await cluster.Persevere([&] { return cluster.catalog().Create(record); }));
-  if (outcome.record.id == record.id) {
-    cluster.Report(fmt::format("put back {} databases", ++rebuilt.databases));
-  } else {
-    rebuilt.frozen.push_back({record.name, "another database has its name"});
-  }
-  co_return {};
-}
-
-Task<Result<>> SetReserved(Cluster& cluster, std::vector<std::string> names, bool reserved) {
-  co_return co_await ForEach(names.size(), kAtOnce, [&](std::size_t i) {
-    return cluster.Persevere([&, i] { return cluster.catalog().SetReserved(names[i], reserved); });
-  });
-}
-
-// The hosts that did not answer, if they are enough to hold every copy of some database.
-std::vector<NodeName> HostsThatMayHideOne(const Survey& survey) {
-  std::vector<NodeName> silent;
+// One wrong clock, even the operator's, must not decide.
+Instant TimeOf(const Survey& survey) {
+  std::vector<Instant> clocks = {survey.taken};
   for (const HostView& host : survey.hosts) {
-    if (!host.report) silent.push_back(host.node.name);
+    if (host.report) clocks.push_back(host.report->wall_time);
   }
-  std::size_t fewest_copies = survey.settings.replicas;
-  for (const DatabaseView& view : survey.databases) {
-    if (!view.record.dropped) fewest_copies = std::min(fewest_copies, view.record.wanted.size());
-  }
-  return silent.size() >= fewest_copies ? silent : std::vector<NodeName>();
+  std::ranges::sort(clocks);
+  return clocks[(clocks.size() - 1) / 2];
 }
 
-// Reserves the names of the databases that are still out, and releases the rest. Unless
-// `conclusive`, one that was frozen before and has not been seen this time may still be out.
-Task<Result<>> SettleNames(Cluster& cluster, const Survey& survey, bool conclusive,
-                           Rebuilt& rebuilt) {
-  NEAP_CO_LET(const std::set<std::string> before,
-              co_await cluster.Persevere([&] { return cluster.catalog().ReservedNames(); }));
-  std::set<std::string> kept;
-  if (!conclusive) {
-    kept = before;
-    for (const DatabaseView& view : survey.databases) {
-      if (!view.record.dropped) kept.erase(view.record.name);
+// One run of RebuildCatalog.
+class Rebuild {
+ public:
+  Rebuild(Cluster& cluster, bool accept_loss, Consent consent)
+      : cluster_(cluster), accept_loss_(accept_loss), consent_(std::move(consent)) {}
+
+  // Changes nothing.
+  Task<Result<>> Plan() {
+    recalled_ = co_await RecallDirectory(cluster_);
+    survey_ = co_await SurveyFleet(cluster_);
+    NEAP_CO_TRY(survey_.catalog);
+    NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
+      return CheckNotOlderThan(cluster_, survey_.hosts[i]);
+    }));
+    if (std::ranges::none_of(survey_.hosts, [](auto& host) { return host.report.has_value(); })) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "no host answers, so there is nothing to rebuild from");
     }
-    if (kept.contains(catalog::kEveryName)) rebuilt.unheard = HostsThatMayHideOne(survey);
-    if (rebuilt.unheard.empty()) kept.erase(catalog::kEveryName);
+    unheard_ = UnheardHosts(survey_);
+    const catalog::Marks& marks = survey_.marks;
+    partial_ = marks.reserved.contains(kEveryName) ||
+               (!marks.rebuilt && (survey_.databases.empty() || !CatalogTrouble(survey_).empty()));
+    const Strays strays(survey_);
+    for (const std::string& name : consent_.revive) {
+      if (strays.Named(name).empty()) co_return NoSuchDatabase(survey_, name);
+    }
+    for (std::size_t next = 0; next < survey_.databases.size();) {
+      const auto namesakes = strays.Named(survey_.databases[next].record.name);
+      next += namesakes.size();
+      PlanName(strays, namesakes);
+    }
+    if (accept_loss_ && !unheard_.empty() && (partial_ || !FrozenOutOfSight(survey_).empty())) {
+      for (const NodeName& host : unheard_)
+        losses_.push_back(fmt::format("any database that only {} knows of loses its name", host));
+    }
+    co_return {};
   }
-  for (const Rebuilt::Frozen& frozen : rebuilt.frozen) kept.insert(frozen.name);
 
-  std::vector<std::string> added;
-  std::vector<std::string> released;
-  std::ranges::set_difference(kept, before, std::back_inserter(added));
-  std::ranges::set_difference(before, kept, std::back_inserter(released));
-  NEAP_CO_TRY(co_await SetReserved(cluster, std::move(added), true));
-  co_return co_await SetReserved(cluster, std::move(released), false);
-}
+  [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
-}  // namespace
-
-Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DbId id, NodeName host) {
-  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) {
-    record.accept_loss_on = host;
-    return StillThere(record);
-  }));
-  const Uptime serve_by = cluster.runtime().Now() + kSecondCopyWait;
-  co_return co_await cluster.Persevere([&] { return CheckLeads(cluster, id, serve_by); });
-}
-
-Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss) {
-  host::ClusterReport recalled = co_await RecallDirectory(cluster);
-  Survey survey = co_await SurveyFleet(cluster);
-  NEAP_CO_TRY(survey.catalog);
-  NEAP_CO_TRY(co_await ForEach(survey.hosts.size(), kAtOnce, [&](std::size_t i) {
-    return CheckNotOlderThan(cluster, survey.hosts[i]);
-  }));
-  const auto answered = [](const HostView& host) { return host.report.has_value(); };
-  const bool all_answered = std::ranges::all_of(survey.hosts, answered);
-  if (std::ranges::none_of(survey.hosts, answered)) {
-    co_return Fail(ErrorKind::kUnavailable, "no host answers, so there is nothing to rebuild from");
+  Task<Result<Rebuilt>> Run() {
+    NEAP_CO_TRY(co_await Plan());
+    NEAP_CO_TRY(CheckShown());
+    // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
+    if (partial_) NEAP_CO_TRY(co_await SetReserved({kEveryName}, true));
+    NEAP_CO_TRY(co_await PutBackDirectory());
+    NEAP_CO_TRY(
+        co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
+    NEAP_CO_TRY(co_await NoteUnheard());
+    NEAP_CO_TRY(co_await SettleNames());
+    NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckThawed(); }));
+    co_return std::move(rebuilt_);
   }
-  // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
-  if (survey.databases.empty() ||
-      !std::ranges::all_of(survey.databases, &DatabaseView::in_catalog)) {
-    NEAP_CO_TRY(co_await SetReserved(cluster, {catalog::kEveryName}, true));
-  }
-  Rebuilt rebuilt;
-  NEAP_CO_TRY(co_await PutBackDirectory(cluster, std::move(recalled), rebuilt));
 
-  std::vector<const DatabaseView*> lost;
-  for (auto first = survey.databases.begin(); first != survey.databases.end();) {
-    const auto last = std::find_if(first, survey.databases.end(), [&](const DatabaseView& view) {
-      return view.record.name != first->record.name;
-    });
-    const std::span namesakes(std::exchange(first, last), last);
-    const DatabaseView* const owner = ChooseOwner(namesakes, all_answered, accept_loss);
+ private:
+  struct Lost {
+    const DatabaseView* view;
+    Verdict::Kind kind;
+  };
+
+  // The one with the best claim gets the name, if that can be told.
+  void PlanName(const Strays& strays, std::span<const DatabaseView> namesakes) {
+    std::vector<std::pair<const DatabaseView*, Verdict>> claimants;
+    bool taken = false;
     for (const DatabaseView& view : namesakes) {
       if (view.in_catalog) {
-        ++rebuilt.present;
-      } else if (view.record.dropped || &view == owner) {
-        lost.push_back(&view);
+        ++rebuilt_.present;
+        taken |= !view.record.dropped;
+      } else if (Verdict verdict = strays.Judge(view); verdict.kind == kDropped) {
+        lost_.push_back({&view, kDropped});
       } else {
-        rebuilt.frozen.push_back({view.record.name, "another database has its name"});
+        claimants.emplace_back(&view, std::move(verdict));
+      }
+    }
+    const auto claim = [](const auto& claimant) {
+      return std::pair(claimant.second.kind, claimant.first->replicas.size());
+    };
+    std::ranges::sort(claimants, std::greater(), claim);
+    const bool tied = claimants.size() > 1 && claim(claimants[0]) == claim(claimants[1]);
+    for (auto& [view, verdict] : claimants) {
+      const std::string& name = view->record.name;
+      if (std::exchange(taken, true)) {
+        rebuilt_.frozen.push_back({name, kNameTaken, Remedy::kDrop});
+        continue;
+      }
+      if (tied && verdict.kind == kWhole) verdict = {kUnheard, kNameTaken};
+      const bool covered =
+          verdict.kind == kUnheard || std::ranges::count(consent_.revive, name) > 0;
+      if (verdict.kind == kWhole || (accept_loss_ && covered)) {
+        lost_.push_back({view, verdict.kind});
+        if (verdict.kind != kWhole) losses_.push_back(fmt::format("{}: {}", name, verdict.why));
+      } else {
+        const Remedy doubtful = unheard_.empty() ? Remedy::kReviveOrDrop : Remedy::kWait;
+        rebuilt_.frozen.push_back(
+            {name, verdict.why, verdict.kind == kUnheard ? Remedy::kAcceptLoss : doubtful});
       }
     }
   }
-  NEAP_CO_TRY(co_await ForEach(lost.size(), kAtOnce, [&](std::size_t i) {
-    return PutBack(cluster, *lost[i], all_answered, accept_loss, rebuilt);
-  }));
-  NEAP_CO_TRY(co_await SettleNames(cluster, survey, all_answered || accept_loss, rebuilt));
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().MarkRebuilt(); }));
-  co_return rebuilt;
+
+  [[nodiscard]] Result<> CheckShown() const {
+    if (!consent_.shown) return {};
+    const std::set<std::string> shown(consent_.shown->begin(), consent_.shown->end());
+    for (const std::string& loss : losses_) {
+      if (shown.contains(loss)) continue;
+      return Fail(ErrorKind::kInvalid, "this is new since you were asked, so nothing was done: {}",
+                  loss);
+    }
+    return {};
+  }
+
+  Task<Result<>> PutBackDirectory() {
+    catalog::Catalog& catalog = cluster_.catalog();
+    const catalog::Directory& directory = cluster_.directory();
+    std::vector<catalog::Node>& nodes = recalled_.nodes;
+    std::erase_if(nodes, [&](const auto& node) { return directory.Knows(node.name); });
+    rebuilt_.nodes = nodes.size();
+    NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
+      return cluster_.Persevere([&, i] { return catalog.Register(nodes[i]); });
+    }));
+    for (const NodeName& name : recalled_.removed) {
+      if (directory.Knows(name)) continue;
+      NEAP_CO_TRY(co_await cluster_.Persevere([&] { return catalog.Unregister(name); }));
+    }
+    NEAP_CO_TRY(co_await cluster_.Persevere([&] { return catalog.RaiseFormat(recalled_.format); }));
+    NEAP_CO_TRY(co_await cluster_.Persevere([&] {
+      return catalog.UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
+        if (settings == catalog::ClusterSettings{} || settings.version < recalled_.settings.version)
+          settings = recalled_.settings;
+        return {};
+      });
+    }));
+    co_return {};
+  }
+
+  Task<Result<>> PutBack(Lost lost) {
+    Database record = lost.view->record;
+    record.version += catalog::kLeap;
+    EndOverride(record);
+    if (lost.kind == kDropped) {
+      record.dropped = true;
+      record.passwords.clear();
+    } else if (lost.kind != kWhole) {
+      record.config.epoch += catalog::kLeap;
+      record.config.primary.clear();
+    }
+    NEAP_CO_LET(const auto outcome,
+                co_await cluster_.Persevere([&] { return cluster_.catalog().Create(record); }));
+    if (outcome.record.id == record.id) {
+      cluster_.Report(fmt::format("put back {} databases", ++rebuilt_.databases));
+    } else {
+      rebuilt_.frozen.push_back({record.name, kNameTaken, Remedy::kDrop});
+    }
+    co_return {};
+  }
+
+  // Giving up names does not show that the silent hosts have nothing.
+  Task<Result<>> NoteUnheard() {
+    if (std::max(recalled_.format, survey_.format) < Format::kV3) co_return {};
+    for (const HostView& host : survey_.hosts) {
+      const bool noted = survey_.marks.unheard.contains(host.node.name);
+      if (host.heard() ? !noted : noted || !partial_ || !accept_loss_) continue;
+      NEAP_CO_TRY(co_await cluster_.Persevere(
+          [&] { return cluster_.catalog().SetUnheard(host.node.name, !host.heard()); }));
+    }
+    co_return {};
+  }
+
+  Task<Result<>> SetReserved(std::vector<std::string> names, bool reserved) {
+    co_return co_await ForEach(names.size(), kAtOnce, [&](std::size_t i) {
+      return cluster_.Persevere(
+          [&, i] { return cluster_.catalog().SetReserved(names[i], reserved); });
+    });
+  }
+
+  // Reserves the names of the databases that are still out, leaves the mark, and releases the rest.
+  // While a host is unheard, one that has not been seen this time may still be out.
+  Task<Result<>> SettleNames() {
+    NEAP_CO_LET(const std::set<std::string> before,
+                co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));
+    std::set<std::string> kept;
+    if (!unheard_.empty() && !accept_loss_) {
+      kept = before;
+      for (const DatabaseView& view : survey_.databases) {
+        if (!view.record.dropped) kept.erase(view.record.name);
+      }
+      if (kept.contains(kEveryName)) rebuilt_.unheard = unheard_;
+    }
+    for (const Rebuilt::Frozen& frozen : rebuilt_.frozen) kept.insert(frozen.name);
+
+    std::vector<std::string> added;
+    std::vector<std::string> released;
+    std::ranges::set_difference(kept, before, std::back_inserter(added));
+    std::ranges::set_difference(before, kept, std::back_inserter(released));
+    NEAP_CO_TRY(co_await SetReserved(std::move(added), true));
+    NEAP_CO_TRY(co_await cluster_.Persevere(
+        [&] { return cluster_.catalog().MarkRebuilt(TimeOf(survey_)); }));
+    co_return co_await SetReserved(std::move(released), false);
+  }
+
+  // A host that first saw the new etcd with this mark in it can't tell that from a snapshot's.
+  Task<Result<>> CheckThawed() {
+    std::vector<NodeName> hosts;
+    for (const HostView& host : survey_.hosts) {
+      if (host.report && !host.reach.catalog_silent) hosts.push_back(host.node.name);
+    }
+    for (const auto& report : co_await cluster_.CallAll(hosts, host::DescribeHost{})) {
+      if (!report || !report->frozen) continue;
+      NEAP_CO_TRY(co_await cluster_.catalog().MarkRebuilt(TimeOf(survey_)));
+      co_return NotYet("{} has yet to see that the catalog is rebuilt", report->name);
+    }
+    co_return {};
+  }
+
+  Cluster& cluster_;
+  const bool accept_loss_;
+  const Consent consent_;
+  Recalled recalled_;
+  Survey survey_;
+  std::vector<NodeName> unheard_;
+  bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
+  std::vector<Lost> lost_;
+  std::vector<std::string> losses_;
+  Rebuilt rebuilt_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> ListLosses(Cluster& cluster, Consent consent) {
+  Rebuild rebuild(cluster, true, std::move(consent));
+  NEAP_CO_TRY(co_await rebuild.Plan());
+  co_return rebuild.losses();
+}
+
+Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss, Consent consent) {
+  Rebuild rebuild(cluster, accept_loss, std::move(consent));
+  co_return co_await rebuild.Run();
 }
 
 }  // namespace neap::admin

@@ -1,4 +1,4 @@
-// admin/recovery.h: the two ways out when safety forbids the cluster to go on by itself.
+// admin/recovery.h: putting back a catalog that was lost, from the hosts' own copies.
 #pragma once
 
 #include <optional>
@@ -9,14 +9,14 @@
 
 namespace neap::admin {
 
-// Lets `host` lead with whatever it has. Acknowledged writes that it lacks are lost for good.
-// Returns when it leads; it then serves as soon as it has caught up a second copy.
-Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DbId id, NodeName host);
-
 struct Rebuilt {
   struct Frozen {
+    enum class Remedy : std::uint8_t { kAcceptLoss, kWait, kDrop, kReviveOrDrop };
+
     std::string name;
     std::string why;
+    // If the hosts can't be brought back, or all are.
+    Remedy remedy = Remedy::kAcceptLoss;
   };
 
   std::size_t nodes = 0;
@@ -27,10 +27,20 @@ struct Rebuilt {
   std::vector<NodeName> unheard;
 };
 
-// Puts back what the catalog lacks, from the hosts' own copies. A database is left out, and so
-// cannot change its configuration, until all the in-sync replicas in its newest record have shown
-// theirs; `accept_loss` overrides that. It keeps its name meanwhile. Refuses a catalog that was
-// restored from a snapshot.
-Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss);
+// How far accepting loss goes.
+struct Consent {
+  // By itself it covers only hosts that are silent. These names are put back whatever is known.
+  std::vector<std::string> revive;
+  // From ListLosses. If more than this would be lost, nothing is done.
+  std::optional<std::vector<std::string>> shown;
+};
+
+// What a rebuild that accepts loss would go ahead without, a clause for each. It changes nothing.
+Task<Result<std::vector<std::string>>> ListLosses(Cluster& cluster, Consent consent);
+
+// Puts back what the catalog lacks. A database is left out, and so cannot change its configuration,
+// until its record is shown to be the last: see admin/strays.h. It keeps its name meanwhile.
+// Refuses a catalog that was restored from a snapshot.
+Task<Result<Rebuilt>> RebuildCatalog(Cluster& cluster, bool accept_loss, Consent consent = {});
 
 }  // namespace neap::admin

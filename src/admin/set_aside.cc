@@ -1,29 +1,61 @@
 #include "admin/set_aside.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "admin/erasing.h"
+#include "admin/sight.h"
+#include "admin/strays.h"
 
 namespace neap::admin {
+namespace {
+
+Result<std::vector<DatabaseView>> SetAsideIn(const Survey& survey, const std::string& name) {
+  NEAP_TRY(survey.catalog);
+  const Strays strays(survey);
+  std::vector<DatabaseView> found;
+  const DatabaseView* frozen = nullptr;
+  for (const DatabaseView& view : strays.Named(name)) {
+    if (strays.SetAside(view)) {
+      found.push_back(view);
+      found.back().record.dropped = strays.Judge(view).kind == Verdict::Kind::kDropped;
+    } else if (!view.in_catalog) {
+      frozen = &view;
+    }
+  }
+  if (!found.empty()) return found;
+  if (frozen == nullptr) return NoSuchDatabase(survey, name);
+  const std::vector<NodeName> unheard = UnheardHosts(survey);
+  if (!survey.marks.rebuilt || unheard.empty()) {
+    return Fail(ErrorKind::kInvalid,
+                "the hosts have a database named '{}' that the catalog lacks. Run `neap catalog "
+                "rebuild` first",
+                name);
+  }
+  return Fail(ErrorKind::kInvalid,
+              "'{}' is frozen, and may be a live database. Bring back {}, and run `neap catalog "
+              "rebuild` first",
+              name, fmt::join(unheard, ", "));
+}
+
+}  // namespace
 
 Task<Result<std::vector<DatabaseView>>> FindSetAside(Cluster& cluster, std::string name) {
-  Survey survey = co_await SurveyFleet(cluster);
-  NEAP_CO_TRY(survey.catalog);
-  std::erase_if(survey.databases, [&](const DatabaseView& view) {
-    return view.in_catalog || view.record.name != name;
-  });
-  if (survey.databases.empty()) {
-    co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
-  }
-  NEAP_CO_LET(const bool rebuilt,
-              co_await cluster.Persevere([&] { return cluster.catalog().WasRebuilt(); }));
-  if (rebuilt) co_return std::move(survey.databases);
-  co_return Fail(ErrorKind::kInvalid,
-                 "the hosts have a database named '{}' that the catalog lacks. Run `neap catalog "
-                 "rebuild` first",
-                 name);
+  co_return SetAsideIn(co_await SurveyFleet(cluster), name);
 }
 
 Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record) {
-  record.version += kLeap;
+  // The operator may have taken a while to agree.
+  const Survey survey = co_await SurveyFleet(cluster);
+  NEAP_CO_LET(const std::vector<DatabaseView> found, SetAsideIn(survey, record.name));
+  if (std::ranges::none_of(found, [&](const DatabaseView& view) {
+        return view.record.id == record.id && view.record.version == record.version;
+      })) {
+    co_return Fail(ErrorKind::kInvalid, "'{}' is no longer as it was shown. Run this again",
+                   record.name);
+  }
+  record.version += catalog::kLeap;
   record.dropped = true;
   record.passwords.clear();
   catalog::Catalog& catalog = cluster.catalog();
@@ -32,8 +64,16 @@ Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database reco
   if (!created.record.dropped) {
     co_return Fail(ErrorKind::kInvalid, "a rebuild has just put '{}' back", record.name);
   }
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.SetReserved(record.name, false); }));
-  co_return co_await DropDatabase(cluster, record.id);
+  // While every name is reserved, this one's owner may be out of sight.
+  const auto claims = [&](const DatabaseView& view) {
+    return !view.in_catalog && view.record.id != record.id && view.record.name == record.name;
+  };
+  if (!survey.marks.reserved.contains(catalog::kEveryName) &&
+      std::ranges::none_of(survey.databases, claims)) {
+    NEAP_CO_TRY(
+        co_await cluster.Persevere([&] { return catalog.SetReserved(record.name, false); }));
+  }
+  co_return co_await AwaitErased(cluster, record.id);
 }
 
 }  // namespace neap::admin

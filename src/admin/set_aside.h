@@ -11,14 +11,12 @@
 
 namespace neap::admin {
 
-// A host that did not answer may know of later versions and epochs, but not of this many.
-inline constexpr std::uint64_t kLeap = 1'000'000;
-
-// Fails if there are none of this name, or if the catalog was lost and has yet to be rebuilt.
+// Fails if there are none of this name, or if the catalog was lost and has yet to be rebuilt. It
+// leaves out any that is only frozen: see Strays::SetAside. Those whose drop is proved say so.
 Task<Result<std::vector<DatabaseView>>> FindSetAside(Cluster& cluster, std::string name);
 
-// Gives it the tombstone that has its holders erase it, and frees its name. Returns as DropDatabase
-// does.
+// Gives it the tombstone that has its holders erase it, if it is still set aside, and frees its
+// name unless another may need that. Returns once the holders that can be reached have erased it.
 Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record);
 
 }  // namespace neap::admin

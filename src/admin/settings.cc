@@ -5,6 +5,7 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/office_hours.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
@@ -86,6 +87,7 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const Database
   co_await AwaitHeard(cluster, changed);
   if (!change.add_families.empty())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
+  NEAP_CO_TRY(co_await AwaitStored(cluster, changed));
   co_return changed;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "admin/reach.h"
+#include "admin/sight.h"
+#include "catalog/layout.h"
 #include "purge/elsewhere.h"
 
 namespace neap::admin {
@@ -74,40 +76,95 @@ catalog::ClusterSettings Newest(const std::vector<catalog::ClusterSettings>& cop
   return newest;
 }
 
+Task<Result<>> ReadCatalog(Cluster& cluster, Survey& survey, Views& views) {
+  NEAP_CO_LET(survey.marks, co_await cluster.catalog().ReadMarks());
+  NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
+  for (Database& record : records) {
+    const DbId id = record.id;
+    views[id] = {.record = std::move(record), .in_catalog = true};
+  }
+  co_return {};
+}
+
+void File(Survey& survey, DatabaseView view) {
+  if (purge::Lingers(view.record)) {
+    survey.databases.push_back(std::move(view));
+  } else if (view.in_catalog) {
+    survey.erased.push_back(std::move(view.record));
+  }
+}
+
 }  // namespace
 
-Task<host::ClusterReport> RecallDirectory(Cluster& cluster) {
-  host::ClusterReport recalled{.settings = cluster.directory().settings()};
+Task<Recalled> RecallDirectory(Cluster& cluster) {
+  Recalled recalled;
   std::map<NodeName, catalog::Node> nodes;
+  std::set<NodeName> removed;
   std::vector<catalog::ClusterSettings> copies;
-  // A few hosts are enough, unless they have restarted since the loss and know only of each other.
+  // A few hosts are enough, unless they have lost their copies and know only of each other.
   std::vector<NodeName> unasked = cluster.Names(Role::kHost);
   const auto all_recalled = [&, known = unasked] {
-    return std::ranges::all_of(known, [&](const NodeName& name) { return nodes.contains(name); });
+    return std::ranges::all_of(known, [&](const NodeName& name) {
+      return nodes.contains(name) || removed.contains(name);
+    });
   };
   for (std::ptrdiff_t many = kHostsAtOnce; !unasked.empty() && !all_recalled(); many *= 2) {
     const auto first = unasked.end() - std::min(many, std::ssize(unasked));
     const std::vector<NodeName> hosts(first, unasked.end());
     unasked.erase(first, unasked.end());
-    for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeCluster{})) {
-      if (!report) continue;
-      recalled.format = std::max(recalled.format, report->format);
-      for (const catalog::Node& node : report->nodes) nodes[node.name] = node;
-      copies.push_back(report->settings);
+    const auto reports = co_await cluster.CallAll(hosts, host::DescribeCluster{});
+    for (std::size_t i = 0; i < hosts.size(); ++i) {
+      if (!reports[i]) continue;
+      recalled.answered = true;
+      recalled.format = std::max(recalled.format, reports[i]->format);
+      for (const catalog::Node& node : reports[i]->nodes) {
+        nodes[node.name] = node;
+        // A host tells of itself before it has registered.
+        if (node.name != hosts[i] && !cluster.directory().Knows(node.name))
+          recalled.forgotten.insert(node.name);
+      }
+      removed.insert(reports[i]->removed.begin(), reports[i]->removed.end());
+      copies.push_back(reports[i]->settings);
     }
   }
-  if (recalled.settings == catalog::ClusterSettings{}) recalled.settings = Newest(copies);
+  recalled.settings = cluster.directory().settings();
+  if (catalog::ClusterSettings newest = Newest(copies);
+      recalled.settings == catalog::ClusterSettings{} ||
+      newest.version > recalled.settings.version) {
+    recalled.settings = std::move(newest);
+  }
   for (const auto& [name, node] : nodes) {
     cluster.Learn(node);
     recalled.nodes.push_back(node);
   }
+  // Where hosts disagree it may have rejoined, and is kept.
+  for (const NodeName& name : removed) {
+    if (nodes.contains(name)) continue;
+    cluster.Forget(name);
+    recalled.removed.push_back(name);
+  }
   co_return recalled;
+}
+
+// It may only have registered since the directory was read.
+Task<Result<bool>> ShowsLoss(Cluster& cluster, const Recalled& recalled) {
+  for (const NodeName& name : recalled.forgotten) {
+    NEAP_CO_LET(const auto node, co_await cluster.Persevere([&] {
+      return cluster.catalog().consensus().Get(catalog::layout::NodeKey(name));
+    }));
+    if (!node) co_return true;
+  }
+  co_return false;
 }
 
 Task<Survey> SurveyNodes(Cluster& cluster) {
   Survey survey{.catalog = co_await cluster.Connect()};
   survey.settings = cluster.directory().settings();
-  if (!cluster.directory_complete()) survey.settings = (co_await RecallDirectory(cluster)).settings;
+  if (!cluster.directory_complete()) {
+    Recalled recalled = co_await RecallDirectory(cluster);
+    survey.settings = std::move(recalled.settings);
+    survey.forgotten = std::move(recalled.forgotten);
+  }
   survey.catalog_knows_every_node = cluster.directory_complete();
   survey.taken = cluster.runtime().WallTime();
   survey.own_certificate_ends = cluster.certificate_ends();
@@ -128,14 +185,7 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
 Task<Survey> SurveyFleet(Cluster& cluster) {
   Survey survey = co_await SurveyNodes(cluster);
   Views views;
-  if (survey.catalog) {
-    Result<std::vector<Database>> records = co_await cluster.catalog().List();
-    if (!records) survey.catalog = Failure(records.error());
-    for (Database& record : std::move(records).value_or(std::vector<Database>{})) {
-      const DbId id = record.id;
-      views[id] = {.record = std::move(record), .in_catalog = true};
-    }
-  }
+  if (survey.catalog) survey.catalog = co_await ReadCatalog(cluster, survey, views);
   survey.taken = cluster.runtime().WallTime();
   (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
     return AskForReplicas(cluster, survey.hosts[i], views);
@@ -148,13 +198,13 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
     if (host.report && host.report->has_unread_folder) unsure.insert(host.node.name);
   }
   for (auto& [id, view] : views) {
-    if (view.record.version == 0 || !purge::Lingers(view.record)) continue;
+    if (view.record.version == 0) continue;
     view.asked = survey.taken;
     for (const catalog::Holder& holder : view.record.holders) {
       const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
       if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
     }
-    survey.databases.push_back(std::move(view));
+    File(survey, std::move(view));
   }
   std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
     return std::tie(view.record.name, view.record.created);
@@ -169,6 +219,19 @@ const DatabaseView* FindIn(const Survey& survey, const std::string& name) {
     if (view.record.name == name && (found == nullptr || !view.record.dropped)) found = &view;
   }
   return found;
+}
+
+Task<Result<Survey>> SurveyCatalog(Cluster& cluster) {
+  Survey survey{.format = cluster.runtime().format()};
+  Views views;
+  NEAP_CO_TRY(co_await ReadCatalog(cluster, survey, views));
+  if (survey.marks.rebuilt || !survey.marks.reserved.empty() || !cluster.directory_complete()) {
+    survey = co_await SurveyFleet(cluster);
+    NEAP_CO_TRY(survey.catalog);
+  } else {
+    for (auto& [id, view] : views) File(survey, std::move(view));
+  }
+  co_return survey;
 }
 
 Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name) {
@@ -193,7 +256,7 @@ Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name, Dr
   if (!survey.catalog)
     co_return Fail(ErrorKind::kUnavailable, "no host has '{}', and {}", name,
                    survey.catalog.error().message);
-  co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
+  co_return NoSuchDatabase(survey, name);
 }
 
 Result<> CheckAnyAnswer(const Survey& survey) {

@@ -4,6 +4,7 @@
 // the directory and of their databases' records.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,9 @@ struct HostView {
   Result<host::HostReport> report;
   Exchange exchange;
   host::Reach reach;  // Empty unless it was asked: see admin/reach.h.
+
+  // Whether it has told of every replica that it has.
+  [[nodiscard]] bool heard() const { return report && !report->has_unread_folder; }
 };
 
 struct WorkerView {
@@ -46,11 +50,18 @@ struct Survey {
   std::vector<WorkerView> workers;
   // By name. A dropped one is here while some host, even a removed one, still holds it.
   std::vector<DatabaseView> databases;
+  // The rest of the catalog's records.
+  std::vector<catalog::Database> erased;
+  catalog::Marks marks;
+  // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
+  std::set<NodeName> forgotten;
 };
 
 // These connect by themselves. The first leaves out the databases.
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
+// Asks no host, unless the catalog may lack some database.
+Task<Result<Survey>> SurveyCatalog(Cluster& cluster);
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name,
                                           Dropped dropped = Dropped::kWillNotDo);
 // The database of that name, or else a dropped one that some host still holds. Null if none.
@@ -61,8 +72,16 @@ Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 // Fails if neither the catalog nor any host answered, so that the survey says nothing.
 [[nodiscard]] Result<> CheckAnyAnswer(const Survey& survey);
 
+struct Recalled : host::ClusterReport {
+  bool answered = false;         // By any host.
+  std::set<NodeName> forgotten;  // As in a survey.
+};
+
 // The directory as the hosts remember it. The cluster learns of its nodes.
-Task<host::ClusterReport> RecallDirectory(Cluster& cluster);
+Task<Recalled> RecallDirectory(Cluster& cluster);
+
+// Whether the catalog lacks a node that the hosts remember, and so was lost.
+Task<Result<bool>> ShowsLoss(Cluster& cluster, const Recalled& recalled);
 
 // Asks the record's holders.
 Task<DatabaseView> View(Cluster& cluster, catalog::Database record);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/cluster.h"
 #include "admin/database_view.h"
 
 namespace neap::admin {
@@ -14,7 +15,12 @@ namespace neap::admin {
 [[nodiscard]] Result<NodeName> ChooseSurvivor(const DatabaseView& view,
                                               const std::optional<NodeName>& chosen);
 
-// A line for each member: what it has, and what becomes of that if `survivor` leads.
+// A line for each holder: what it has, and what becomes of that if `survivor` leads.
 [[nodiscard]] std::string DescribeLoss(const DatabaseView& view, const NodeName& survivor);
+
+// Lets `survivor` lead with what `shown` says that it has. Acknowledged writes that it lacks are
+// lost for good. Fails, and leaves nothing in force, if that has come to cost more than was shown.
+// Returns when it leads; it then serves as soon as it has caught up a second copy.
+Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DatabaseView shown, NodeName survivor);
 
 }  // namespace neap::admin

@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::size_t kStragglersNamed = 5;
 
+// Format 1 kept no note of backups or removed hosts, and purges must go on saying so.
+Task<Result<>> NoteFirstFormatEnds(Cluster& cluster) {
+  NEAP_CO_LET(const auto records, co_await cluster.catalog().List());
+  Instant latest = cluster.runtime().WallTime();
+  for (const catalog::Database& record : records) latest = std::max(latest, record.created);
+  co_return co_await cluster.catalog().MarkUpgraded(latest);
+}
+
 Task<Result<>> CheckHostsRose(Cluster& cluster) {
   const Survey survey = co_await SurveyNodes(cluster);
   for (const HostView& host : survey.hosts) {
@@ -59,6 +67,8 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
                    "the upgrade can't be finished: {}. Start each on version {}, or remove it",
                    DescribeStragglers(upgrade), Version());
   }
+  if (survey.format == Format::kV1)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteFirstFormatEnds(cluster); }));
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHostsRose(cluster); }));

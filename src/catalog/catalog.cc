@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/rare.h"
 #include "catalog/layout.h"
 #include "catalog/mirror.h"
@@ -10,6 +12,12 @@ namespace neap::catalog {
 namespace {
 
 using Item = io::Consensus::Item;
+
+Instant TimeIn(std::string_view mark) {
+  std::int64_t microseconds = 0;
+  (void)std::from_chars(mark.begin(), mark.end(), microseconds);
+  return Instant(Duration(microseconds));
+}
 
 Failure NoRecord(DbId id) {
   return Fail(ErrorKind::kNotFound, "the catalog has no record of database {:016x}",
@@ -299,6 +307,11 @@ Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> ch
   co_return settings;
 }
 
+Task<Result<bool>> Catalog::HasSettings() {
+  NEAP_CO_LET(const auto value, co_await consensus_.Get(layout::kSettings));
+  co_return value.has_value();
+}
+
 // The time goes first, so that a host that sees the pool resumed also knows since when.
 Task<Result<ClusterSettings>> Catalog::SetPoolPaused(bool paused) {
   NEAP_CO_LET(const auto before, co_await Read<ClusterSettings>(layout::kSettings));
@@ -314,11 +327,36 @@ Task<Result<ClusterSettings>> Catalog::SetPoolPaused(bool paused) {
   });
 }
 
-// The time, so that the mark of an earlier rebuild, brought back by a snapshot, does not count.
-Task<Result<>> Catalog::MarkRebuilt() {
-  const std::string now = std::to_string(runtime_.WallTime().time_since_epoch().count());
+// The names come first, since a rebuild that ends meanwhile leaves its other marks before it
+// releases them.
+Task<Result<Marks>> Catalog::ReadMarks() {
+  Marks marks;
+  NEAP_CO_LET(marks.reserved, co_await ReservedNames());
+  NEAP_CO_LET(const auto rebuilt, co_await consensus_.Get(io::kRebuiltKey));
+  if (rebuilt) {
+    marks.rebuilt = TimeIn(*rebuilt);
+    NEAP_CO_LET(marks.unheard, co_await ListFlags(layout::kUnheard));
+  }
+  NEAP_CO_LET(marks.upgraded, co_await Read<Instant>(layout::kUpgraded));
+  co_return marks;
+}
+
+Task<Result<>> Catalog::MarkUpgraded(Instant time) {
+  return Edit<Instant>(layout::kUpgraded, [time](Instant& stored) -> Result<> {
+    stored = std::max(stored, time);
+    return {};
+  });
+}
+
+Task<Result<>> Catalog::SetUnheard(NodeName host, bool unheard) {
+  return SetFlag(layout::kUnheard + host, unheard);
+}
+
+// A time, so that the mark of an earlier rebuild, brought back by a snapshot, does not count.
+Task<Result<>> Catalog::MarkRebuilt(Instant time) {
   NEAP_CO_LET(auto earlier, co_await consensus_.Get(io::kRebuiltKey));
-  std::vector<Item> writes{{io::kRebuiltKey, now}};
+  if (earlier) time = std::max(time, TimeIn(*earlier) + 1us);
+  std::vector<Item> writes{{io::kRebuiltKey, std::to_string(time.time_since_epoch().count())}};
   NEAP_CO_TRY(co_await consensus_.Swap({io::kRebuiltKey, std::move(earlier)}, std::move(writes)));
   co_return {};
 }
@@ -329,18 +367,24 @@ Task<Result<bool>> Catalog::WasRebuilt() {
 }
 
 Task<Result<std::set<std::string>>> Catalog::ReservedNames() {
-  NEAP_CO_LET(const auto listing, co_await consensus_.List(layout::kReserved));
-  std::set<std::string> names;
-  for (const Item& item : listing.items) {
-    names.insert(item.key.substr(std::string_view(layout::kReserved).size()));
-  }
-  co_return names;
+  return ListFlags(layout::kReserved);
 }
 
 Task<Result<>> Catalog::SetReserved(std::string name, bool reserved) {
-  Item before{layout::kReserved + name, {}};
+  return SetFlag(layout::kReserved + name, reserved);
+}
+
+Task<Result<std::set<std::string>>> Catalog::ListFlags(std::string prefix) {
+  NEAP_CO_LET(const auto listing, co_await consensus_.List(prefix));
+  std::set<std::string> names;
+  for (const Item& item : listing.items) names.insert(item.key.substr(prefix.size()));
+  co_return names;
+}
+
+Task<Result<>> Catalog::SetFlag(std::string key, bool set) {
+  Item before{std::move(key), {}};
   Item after = before;
-  (reserved ? after : before).value = layout::kMagicAndVersion;
+  (set ? after : before).value = layout::kMagicAndVersion;
   std::vector<Item> writes{std::move(after)};
   NEAP_CO_TRY(co_await consensus_.Swap(std::move(before), std::move(writes)));
   co_return {};

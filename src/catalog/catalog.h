@@ -19,6 +19,14 @@ namespace neap::catalog {
 // Among the reserved names, it stands for all. No database can be called this.
 inline constexpr const char* kEveryName = "*";
 
+// What the catalog knows of the gaps in its own knowledge.
+struct Marks {
+  std::optional<Instant> rebuilt;
+  std::set<std::string> reserved;
+  std::set<NodeName> unheard;       // A rebuild was told to do without what these hosts may have.
+  std::optional<Instant> upgraded;  // From format 1. No database that it had then is newer.
+};
+
 class Catalog {
  public:
   struct Swapped {
@@ -92,10 +100,15 @@ class Catalog {
 
   // Starts from the defaults if no settings were stored. Returns the new ones.
   Task<Result<ClusterSettings>> UpdateSettings(Change<ClusterSettings> change);
+  Task<Result<bool>> HasSettings();
   Task<Result<ClusterSettings>> SetPoolPaused(bool paused);
 
-  // The last step of a rebuild. Nodes that saw the store replaced may then change it again.
-  Task<Result<>> MarkRebuilt();
+  Task<Result<Marks>> ReadMarks();
+  Task<Result<>> MarkUpgraded(Instant time);
+  Task<Result<>> SetUnheard(NodeName host, bool unheard);
+  // Once a rebuild has put back all that it can. Nodes that saw the store replaced may then change
+  // it again.
+  Task<Result<>> MarkRebuilt(Instant time);
   Task<Result<bool>> WasRebuilt();
 
   // The names that a rebuild keeps for databases that it could not put back.
@@ -119,6 +132,9 @@ class Catalog {
   // A missing key reads as the default, and is written even if that is left as it is.
   template <class Record>
   Task<Result<>> Edit(std::string key, Change<Record> change);
+  // For keys that have nothing to say but that they exist.
+  Task<Result<std::set<std::string>>> ListFlags(std::string prefix);
+  Task<Result<>> SetFlag(std::string key, bool set);
   Task<Result<std::vector<Database>>> ListUnder(std::string prefix);
   Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed,
                      std::function<Task<>()> ready);

@@ -46,6 +46,12 @@ const Node* Directory::Find(const NodeName& name) const {
   return found == nodes_.end() ? nullptr : &found->second;
 }
 
+std::vector<NodeName> Directory::RemovedNodes() const {
+  std::vector<NodeName> names(removed_.begin(), removed_.end());
+  std::erase_if(names, [this](const NodeName& name) { return nodes_.contains(name); });
+  return names;
+}
+
 const std::vector<Address>& Directory::workers() const {
   if (!workers_) {
     workers_.emplace();

@@ -26,6 +26,8 @@ inline constexpr const char* kClones = "neap/clones/";
 inline constexpr const char* kSidelines = "neap/sidelines";
 inline constexpr const char* kStarts = "neap/start/";
 inline constexpr const char* kReserved = "neap/reserved/";
+inline constexpr const char* kUnheard = "neap/unheard/";
+inline constexpr const char* kUpgraded = "neap/upgraded";
 
 [[nodiscard]] std::string DatabaseKey(DbId id);
 [[nodiscard]] std::string SourceKey(DbId id);

@@ -26,6 +26,11 @@ bool Holds(const Database& database, const NodeName& host) {
   return std::ranges::find(database.holders, host, &Holder::host) != database.holders.end();
 }
 
+void EndOverride(Database& database) {
+  database.accept_loss_on.reset();
+  database.loss_terms.reset();
+}
+
 bool Settled(const Database& database) {
   return !database.wanted.empty() && database.config.primary == database.wanted.front() &&
          std::ranges::is_permutation(database.config.in_sync, database.wanted);

@@ -54,8 +54,26 @@ struct Origin {
   bool operator==(const Origin&) const = default;
 };
 
+// What an operator was shown before accepting a loss. See replication/override.h.
+struct LossTerms {
+  struct Log {
+    NodeName host;
+    std::uint64_t epoch = 0;  // These two are of its last entry.
+    std::uint64_t index = 0;
+
+    bool operator==(const Log&) const = default;
+  };
+
+  std::vector<Log> logs;            // Of the replicas that answered.
+  std::uint64_t missing_files = 0;  // The survivor's.
+  Instant until{};                  // By the survivor's clock.
+
+  bool operator==(const LossTerms&) const = default;
+};
+
 struct Database {
   static constexpr std::size_t kFieldsInV1 = 13;
+  static constexpr std::size_t kFieldsInV2 = 16;
 
   DbId id{};
   std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
@@ -83,6 +101,8 @@ struct Database {
   // The last few databases to have had its name, which proves that those were dropped.
   std::vector<DbId> predecessors;
 
+  std::optional<LossTerms> loss_terms;  // Of `accept_loss_on`.
+
   bool operator==(const Database&) const = default;
 };
 
@@ -91,6 +111,12 @@ struct Database {
 [[nodiscard]] bool IsMember(const Database& database, const NodeName& host);
 
 [[nodiscard]] bool Holds(const Database& database, const NodeName& host);
+
+// A rebuild adds this to the version of each record that it puts back. A host that did not answer
+// may know of later versions and epochs, but not of this many.
+inline constexpr std::uint64_t kLeap = 1'000'000;
+
+void EndOverride(Database& database);
 
 // Whether its primary and in-sync set are the wanted ones.
 [[nodiscard]] bool Settled(const Database& database);

@@ -74,6 +74,7 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
   hosts_[index].nearly_full = usage.nearly_full;
   hosts_[index].capacity_bytes = usage.capacity_bytes;
   hosts_[index].misfits.clear();
+  hosts_[index].unsound.clear();
   for (const ReplicaUsage& replica : usage.replicas) {
     if (replica.lacks_room) hosts_[index].misfits.insert(replica.id);
     const auto found = databases_.find(replica.id);
@@ -81,6 +82,7 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     Database& database = found->second;
     // A replica that is still catching up would understate the size.
     if (std::ranges::find(database.in_sync, index) == database.in_sync.end()) continue;
+    if (replica.unsound) hosts_[index].unsound.insert(replica.id);
     database.has_survivor |= replica.stayed_up;
     database.least_purged_through = std::min(database.least_purged_through, replica.purged_through);
     if (++database.reports == database.wanted.size() && database.settled &&

@@ -33,6 +33,7 @@ class FleetMap {
     bool nearly_full = false;
     std::optional<std::uint64_t> capacity_bytes;
     std::set<DbId> misfits;  // They are wanted here, and don't fit.
+    std::set<DbId> unsound;  // It has no sound replica of them, whatever their records say.
 
     std::set<DbId> databases;
     std::size_t replicas = 0;  // Those, and any that SetLoad told of.

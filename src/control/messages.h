@@ -17,6 +17,7 @@ struct Ping {
 
 struct ReplicaUsage {
   static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr std::size_t kFieldsInV2 = 5;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -26,6 +27,7 @@ struct ReplicaUsage {
   bool stayed_up = false;
   Instant purged_through{};
   bool lacks_room = false;  // It should go elsewhere: its files don't fit, or its folder failed.
+  bool unsound = false;     // It is new, or has lost something, so it is no source for a copy.
 };
 
 struct Usage {

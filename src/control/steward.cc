@@ -251,7 +251,9 @@ std::optional<Duration> Steward::AwayFor(HostIndex host) const {
 Steward::Need Steward::NeedOf(DbId id, HostIndex host) const {
   const FleetMap::Database& database = map_.databases().at(id);
   // With nobody to copy from, moving it would only send its replicas away once they return.
-  const std::size_t sources = CountUp(map_, database.in_sync);
+  const std::size_t sources = std::ranges::count_if(database.in_sync, [&](HostIndex source) {
+    return map_.hosts()[source].up && !map_.hosts()[source].unsound.contains(id);
+  });
   const std::size_t enough = std::min<std::size_t>(2, database.in_sync.size());
   if (sources < enough && !(sources == 1 && database.has_survivor)) return Need::kNone;
 

@@ -1,6 +1,7 @@
 // host/api.h: what operators' commands may ask of a host, at its peer address.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -34,6 +35,7 @@ struct FolderReport {
 
 struct HostReport {
   static constexpr std::size_t kFieldsInV1 = 18;
+  static constexpr std::size_t kFieldsInV2 = 32;
   static constexpr bool kAdvisory = true;
 
   NodeName name;
@@ -69,6 +71,8 @@ struct HostReport {
   std::vector<FolderReport> folders;
   std::vector<std::string> missing_folders;  // Their ids.
   bool has_unread_folder = false;            // So it may have replicas that it does not report.
+  bool frozen = false;  // It saw etcd replaced, and changes nothing there until a rebuild ends.
+  std::uint64_t strays = 0;  // Its replicas of databases that the catalog lacks.
 };
 
 struct DescribeHost {
@@ -79,10 +83,12 @@ struct DescribeHost {
 // A host's copy of the directory, which outlasts the catalog.
 struct ClusterReport {
   static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 3;
 
   std::vector<catalog::Node> nodes;
   catalog::ClusterSettings settings;
   Format format = Format::kV1;
+  std::vector<NodeName> removed;
 };
 
 struct DescribeCluster {
@@ -112,6 +118,7 @@ enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
   static constexpr std::size_t kFieldsInV1 = 13;
+  static constexpr std::size_t kFieldsInV2 = 19;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -135,6 +142,12 @@ struct ReplicaReport {
   std::uint64_t bytes_to_go = 0;     // That are being written or freed for it, perhaps slowly.
   std::string lack_of_room;          // Why its files don't fit, if they don't.
   replication::Condition condition;  // Of its host.
+  std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
+
+  // Then the rest is from memory, or blank, and says nothing of what is on the disk.
+  [[nodiscard]] bool InFailedFolder() const {
+    return std::ranges::count(places, purge::Place::kFailedFolder, &purge::Bound::place) > 0;
+  }
 };
 
 struct DescribeReplicas {

@@ -1,6 +1,6 @@
 #include "host/directory_copy.h"
 
-#include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "base/rare.h"
@@ -16,8 +16,8 @@ using Item = io::Consensus::Item;
 
 constexpr const char* kPath = "directory";
 constexpr Duration kSavePause = 5s;
-// A disk that has stalled must not keep the host from learning of its peers.
-constexpr Duration kLoadLimit = 1s;
+// A disk that has stalled must not keep the host from learning of its peers, or telling of them.
+constexpr Duration kDiskLimit = 1s;
 
 struct Sealed {
   std::uint64_t checksum = 0;
@@ -37,7 +37,7 @@ Task<Result<std::vector<Item>>> Read(io::Disk& disk) {
 }  // namespace
 
 Task<> DirectoryCopy::Load() {
-  auto items = co_await io::WithTimeout(runtime_, kLoadLimit, Read(disk_));
+  auto items = co_await io::WithTimeout(runtime_, kDiskLimit, Read(disk_));
   if (!items) co_return;
   for (Item& item : *items) values_[std::move(item.key)] = std::move(item.value).value_or("");
 }
@@ -56,10 +56,11 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
   }
   NEAP_CO_LET(auto listing, co_await consensus_.List(layout::kDirectory));
   // A catalog that was lost is rebuilt from what the hosts remember, and nothing else has these.
-  if (const auto settings = values_.find(layout::kSettings);
-      settings != values_.end() &&
-      !std::ranges::count(listing.items, settings->first, &Item::key)) {
-    listing.items.push_back({settings->first, settings->second});
+  std::set<std::string> listed;
+  for (const Item& item : listing.items) listed.insert(item.key);
+  for (const auto& [key, value] : values_) {
+    const bool recalled = key == layout::kSettings || key.starts_with(layout::kNodes);
+    if (recalled && !listed.contains(key)) listing.items.push_back({key, value});
   }
   // All at once, lest a part of it be saved under its edition.
   values_.clear();
@@ -69,7 +70,9 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
 
 void DirectoryCopy::OnChanged(const Item& item) {
   if (item.key == layout::kController || !item.value || values_[item.key] == item.value) return;
-  values_[item.key] = *item.value;
+  // A node that is new registers again by itself, and thousands may be starting.
+  const bool known = !std::exchange(values_[item.key], *item.value).empty();
+  if (item.key == layout::kSettings || (known && item.key.starts_with(layout::kNodes))) ++orders_;
   unsaved_ = true;
   changed_.NotifyAll();
 }
@@ -77,14 +80,32 @@ void DirectoryCopy::OnChanged(const Item& item) {
 Task<> DirectoryCopy::Keep() {
   while (true) {
     while (!unsaved_) co_await changed_.Wait();
-    co_await io::Sleep(runtime_, kSavePause);
+    for (const Uptime due = runtime_.Now() + kSavePause;
+         orders_ == saved_orders_ && runtime_.Now() < due;) {
+      co_await io::WaitAtMost(runtime_, due - runtime_.Now(), changed_);
+    }
+    const std::uint64_t orders = orders_;
     std::vector<Item> items;
     items.reserve(values_.size());
     for (const auto& [key, value] : values_) items.push_back({key, value});
     const Bytes encoded(Encode(items));
     unsaved_ = false;
     const Bytes file(Encode(Sealed{Checksum(encoded.view()), encoded}));
-    if (!co_await files::ReplaceFile(disk_, kPath, file, io::Lane::kBulk)) unsaved_ = true;
+    if (co_await files::ReplaceFile(disk_, kPath, file, io::Lane::kBulk)) {
+      saved_orders_ = orders;
+      saved_.NotifyAll();
+    } else {
+      unsaved_ = true;
+      co_await io::Sleep(runtime_, kSavePause);
+    }
+  }
+}
+
+Task<> DirectoryCopy::Saved() {
+  const std::uint64_t orders = orders_;
+  for (const Uptime until = runtime_.Now() + kDiskLimit;
+       saved_orders_ < orders && runtime_.Now() < until;) {
+    co_await io::WaitAtMost(runtime_, until - runtime_.Now(), saved_);
   }
 }
 

@@ -23,8 +23,10 @@ class DirectoryCopy {
   Task<Result<io::Consensus::Listing>> List();
   void OnChanged(const io::Consensus::Item& item);
 
-  // Stores it a moment after each change. It never returns.
+  // Stores it at once after an operator's change, and a moment after any other. It never returns.
   Task<> Keep();
+  // Waits until operators' changes are stored, unless the disk is in trouble.
+  Task<> Saved();
 
  private:
   Task<> Load();
@@ -35,7 +37,10 @@ class DirectoryCopy {
   bool loaded_ = false;
   std::map<std::string, std::string> values_;
   bool unsaved_ = false;
+  std::uint64_t orders_ = 0;  // The changes that only an operator could make again.
+  std::uint64_t saved_orders_ = 0;
   Signal changed_;
+  Signal saved_;
 };
 
 }  // namespace neap::host

@@ -47,7 +47,12 @@ Task<bool> Enlistment::ServesAt(Address address) {
 
 Task<> Enlistment::Register() {
   io::Patience patience(runtime_, kFirstPause, kLongestPause);
-  while (!co_await catalog_.Register(self_)) co_await patience.Pause();
+  // A catalog that was lost takes its word for this. Any other goes by its own.
+  co_await directory_.WaitReady();
+  catalog::Node node = self_;
+  if (const catalog::Node* const known = directory_.Find(node.name))
+    node.draining = known->draining;
+  while (!co_await catalog_.Register(node)) co_await patience.Pause();
 }
 
 Task<Error> Enlistment::Keep() {

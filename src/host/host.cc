@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "base/version.h"
+#include "host/better_copy.h"
 #include "host/descriptors.h"
 #include "host/figures.h"
 #include "io/patience.h"
@@ -88,7 +89,10 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
       shares_(runtime, options_.request_bytes),
       replicas_(
           {options_.self.name, runtime, network, catalog_, directory_, enlistment_.incarnation(),
-           [this](catalog::Database record) { return CopySource(std::move(record)); }},
+           [this](catalog::Database record) { return CopySource(std::move(record)); },
+           [this](catalog::Database record, replication::Position last) {
+             return HasBetterCopy(replicas_.context(), std::move(record), last);
+           }},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),
                                  log::Log::Options{}.max_bytes),
@@ -179,6 +183,7 @@ void Host::ServePeers() {
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
   handlers_.On<DescribeCluster>(
       [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
+        co_await directory_copy_.Saved();
         co_return RecallCluster();
       });
   handlers_.On<DescribeLoad>(
@@ -311,6 +316,7 @@ Task<> Host::HandOver() {
 ClusterReport Host::RecallCluster() const {
   ClusterReport report{.settings = directory_.settings(), .format = runtime_.format()};
   for (const auto& [name, node] : directory_.nodes()) report.nodes.push_back(node);
+  if (report.format >= Format::kV3) report.removed = directory_.RemovedNodes();
   // The catalog may have been lost between its registering and anyone's hearing of that.
   if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);
   return report;
@@ -342,6 +348,8 @@ HostReport Host::Report() {
                     .deaths = probation_.deaths(),
                     .slowness = gait_.trouble()};
   if (options_.credentials) report.credentials = options_.credentials();
+  report.frozen = catalog_.consensus().frozen();
+  if (replicas_.listed()) report.strays = ReportLoad().strays.size();
   wardens_.Describe(report);
   for (const Volume& volume : volumes_.all()) {
     AddTo(report.engines, volume.engines.counters);

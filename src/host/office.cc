@@ -48,7 +48,8 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
                        .oldest_unflushed = store.OldestUnflushed(),
                        .bytes_to_go = context.files.errands().BytesToGo(store.id()),
                        .lack_of_room = store.holdings().lack_of_room(),
-                       .condition = context.condition};
+                       .condition = context.condition,
+                       .stored_version = store.stored_version()};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;

@@ -43,8 +43,9 @@ control::Usage RoomKeeper::Usage() const {
          .bytes = FileBytes(*replica),
          .stayed_up = current && !context_.failure && !replica->Obstacle().empty(),
          .purged_through = store.PurgedThrough().value_or(context_.runtime.WallTime()),
-         .lacks_room = !store.holdings().lack_of_room().empty() ||
-                       (context_.condition.disk_low && !in_sync)});
+         .lacks_room =
+             !store.holdings().lack_of_room().empty() || (context_.condition.disk_low && !in_sync),
+         .unsound = store.standing() == replication::Standing::kUnsound});
     held_bytes -= store.holdings().absent_bytes();
   }
   const files::Space& space = context_.files.errands().space();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/sight.h"
 #include "base/units.h"
 
 namespace neap::insight {
@@ -81,7 +82,7 @@ void PredictEnd(Health& health) {
 }
 
 std::string WhyAtRisk(const Health& health) {
-  if (!health.complete) return "some databases may be out of sight";
+  if (!health.complete) return "some databases may be out of sight: " + health.blindness;
   if (health.databases == 0) return "";
   if (!health.unavailable.empty()) return "a database that doesn't serve can't rewrite";
   if (std::string stopped = health.pool.WhyStopped(); !stopped.empty()) return stopped;
@@ -90,39 +91,6 @@ std::string WhyAtRisk(const Health& health) {
   if (health.purge != Purge::kAtRisk) return "";
   return health.hosts_down.empty() && !health.in_doubt.empty() ? health.in_doubt.front().why
                                                                : "a host that is away can't purge";
-}
-
-// With fewer hosts than this silent, every database has a copy that answered.
-std::size_t FewestCopies(const admin::Survey& survey) {
-  std::size_t fewest = std::min<std::size_t>(survey.settings.replicas, survey.hosts.size());
-  for (const DatabaseView& view : survey.databases) {
-    if (!view.record.dropped) fewest = std::min(fewest, view.record.wanted.size());
-  }
-  return fewest;
-}
-
-std::string CatalogTrouble(const admin::Survey& survey) {
-  if (!survey.catalog) {
-    return survey.catalog.error().message + ". No database can fail over";
-  }
-  for (const admin::HostView& host : survey.hosts) {
-    if (!host.report || !host.report->wound_back) continue;
-    return fmt::format("older than {}'s replicas. Start etcd empty, and run `neap catalog rebuild`",
-                       host.node.name);
-  }
-  const auto down =
-      std::ranges::count_if(survey.hosts, [](const auto& one) { return !one.report; });
-  if (!survey.catalog_knows_every_node && survey.databases.empty() &&
-      std::cmp_greater_equal(down, std::max<std::size_t>(FewestCopies(survey), 1))) {
-    return "has no databases, and does not know every host. Start them and, if it was lost, run "
-           "`neap catalog rebuild`";
-  }
-  const auto lacking = std::ranges::count_if(survey.databases, [](const DatabaseView& view) {
-    return !view.in_catalog && !view.record.dropped;
-  });
-  if (lacking == 0) return "";
-  return fmt::format("lacks {} of the databases. If it was lost, run `neap catalog rebuild`",
-                     lacking);
 }
 
 Duration UsualInterval(const admin::Survey& survey) {
@@ -187,7 +155,7 @@ std::vector<Finding> Ailments(const Health& health) {
 
 Health Assess(const admin::Survey& survey) {
   Health health{.time = survey.taken,
-                .catalog_trouble = CatalogTrouble(survey),
+                .catalog_trouble = admin::CatalogTrouble(survey),
                 .catalog_members = survey.catalog_members,
                 .interval = UsualInterval(survey),
                 .pool = AssessPool(survey),
@@ -196,8 +164,8 @@ Health Assess(const admin::Survey& survey) {
     if (!host.report)
       health.hosts_down.push_back(Silence(host.node.name, host.report.error().message));
   }
-  health.complete =
-      health.catalog_trouble.empty() || health.hosts_down.size() < FewestCopies(survey);
+  health.blindness = admin::Blindness(survey);
+  health.complete = health.blindness.empty();
   for (const DatabaseView& view : survey.databases) {
     AddPurge(health, view);
     if (!view.record.dropped) AddService(health, view);

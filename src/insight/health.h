@@ -41,6 +41,7 @@ struct Health {
   Instant time{};
   // False if there may be databases that neither the catalog nor any host told of.
   bool complete = false;
+  std::string blindness;  // Why it is not.
   std::string catalog_trouble;
   std::vector<io::Consensus::Member> catalog_members;
 

@@ -17,8 +17,8 @@
 namespace neap::io {
 
 // A process that has seen the store replaced, by an empty one or from a snapshot, refuses every
-// Swap with kUnavailable. It stops once this key holds a higher decimal number than it has seen
-// there.
+// Swap with kUnavailable. It stops once this key holds a higher decimal number than it has ever
+// seen there, or has changed since the replacement.
 inline constexpr const char* kRebuiltKey = "neap/rebuilt";
 
 class Consensus {
@@ -61,6 +61,9 @@ class Consensus {
   // lost connections, and returns only when the caller must List again.
   virtual Task<Error> Watch(std::string prefix, Revision after,
                             std::function<void(const Item&)> changed) = 0;
+
+  // Whether this process refuses every Swap for now. See kRebuiltKey.
+  [[nodiscard]] virtual bool frozen() const { return false; }
 
   // Asks each by itself.
   virtual Task<std::vector<Member>> Members() { co_return {}; }

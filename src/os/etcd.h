@@ -31,6 +31,7 @@ class Etcd final : public io::Consensus {
                     std::function<void(const Item&)> changed) override;
 
   Task<std::vector<Member>> Members() override;
+  [[nodiscard]] bool frozen() const override { return gateway_.frozen(); }
 
   // The first of the certificates that members have shown this node.
   [[nodiscard]] std::optional<Instant> CertificateEnds() const;

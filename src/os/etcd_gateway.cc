@@ -231,12 +231,15 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
                                                   cluster.get<std::string>());
     spdlog::error("etcd was replaced: {}", replaced_);
     ++replacements_;
+    mark_found_ = RebuiltAt(reply);
     revision_ = RevisionOf(reply);
     idle_.clear();
   }
   cluster_ = cluster;
-  if (const std::int64_t rebuilt = RebuiltAt(reply); rebuilt > rebuilt_at_) {
-    rebuilt_at_ = rebuilt;
+  // An earlier rebuild may have gone by a fast clock. A reply to an earlier etcd may come late.
+  if (const std::int64_t rebuilt = RebuiltAt(reply);
+      rebuilt > rebuilt_at_ || (replacements == replacements_ && rebuilt > mark_found_)) {
+    rebuilt_at_ = std::max(rebuilt_at_, rebuilt);
     if (!std::exchange(replaced_, {}).empty()) spdlog::info("the catalog has been rebuilt");
   }
   co_return {};

@@ -59,6 +59,7 @@ class EtcdGateway {
 
   // How often etcd was found to have been replaced. See io::kRebuiltKey for what Write does then.
   [[nodiscard]] std::size_t replacements() const { return replacements_; }
+  [[nodiscard]] bool frozen() const { return !replaced_.empty(); }
 
  private:
   struct Line {
@@ -93,8 +94,9 @@ class EtcdGateway {
   std::string cluster_;
   std::int64_t revision_ = 0;  // The highest that it has reported.
   std::size_t replacements_ = 0;
-  std::string replaced_;  // How that showed, unless the catalog has been rebuilt since.
-  std::int64_t rebuilt_at_ = 0;
+  std::string replaced_;         // How that showed, unless the catalog has been rebuilt since.
+  std::int64_t rebuilt_at_ = 0;  // The highest mark of a rebuild that it has seen.
+  std::int64_t mark_found_ = 0;  // The one that the replacement came with.
   Scope scope_;
 };
 

@@ -35,6 +35,8 @@ std::vector<std::string> Elsewhere::Clauses() const {
     clauses.push_back(fmt::format("{} was backed up to {}, last at {}", backup.database,
                                   backup.place, FormatTime(backup.begun)));
   }
+  clauses.insert(clauses.end(), strays.begin(), strays.end());
+  clauses.insert(clauses.end(), unknown.begin(), unknown.end());
   return clauses;
 }
 
@@ -42,8 +44,15 @@ bool Lingers(const catalog::Database& record) {
   return !record.holders.empty() || !record.removed.empty();
 }
 
-void Kinship::Add(const catalog::Database& record) {
+void Kinship::Add(const catalog::Database& record, bool in_catalog) {
+  const std::uint64_t own = record.settings.identity.phase_seed;
+  if (record.version > catalog::kLeap || !in_catalog) before_rebuild_.insert(own);
+  if (gaps_.upgraded && record.created <= *gaps_.upgraded) before_upgrade_.insert(own);
+  for (const std::uint64_t seed : record.templates) {
+    if (seed != own) offspring_[seed].insert(own);
+  }
   if (!Lingers(record)) return;
+  if (!in_catalog) return strays_.push_back(&record);
   by_seed_[record.settings.identity.phase_seed].push_back(&record);
   for (const std::uint64_t seed : record.templates) {
     if (seed != record.settings.identity.phase_seed) by_seed_[seed].push_back(&record);
@@ -51,11 +60,59 @@ void Kinship::Add(const catalog::Database& record) {
   if (record.dropped) dropped_by_name_[record.name].push_back(&record);
 }
 
+void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const {
+  const std::uint64_t seed = record.settings.identity.phase_seed;
+  for (const catalog::Database* stray : strays_) {
+    const bool related = stray->name == record.name ||
+                         stray->settings.identity.phase_seed == seed ||
+                         std::ranges::count(stray->templates, seed) > 0;
+    if (!related || stray->id == record.id) continue;
+    std::vector<NodeName> hosts;
+    AddHosts(hosts, stray->holders);
+    elsewhere.strays.push_back(
+        fmt::format("a database named {} that the catalog lacks may be on {}", stray->name,
+                    fmt::join(hosts, ", ")));
+  }
+}
+
+void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const {
+  std::vector<std::string>& unknown = elsewhere.unknown;
+  const auto descends_from = [&](const std::set<std::uint64_t>& seeds) {
+    return seeds.contains(record.settings.identity.phase_seed) ||
+           std::ranges::any_of(record.templates, [&](auto seed) { return seeds.contains(seed); });
+  };
+  // Its kin by a template may be thousands of other tenants, who are not for it to name.
+  if (!record.templates.empty())
+    unknown.emplace_back("what it began with may be in the template that it was made from");
+  constexpr std::string_view kUnnoted = "backups that were made, and hosts that were removed,";
+  if (!gaps_.catalog_read) {
+    unknown.emplace_back("its backups are unknown while the catalog can't be read");
+  } else if (descends_from(before_rebuild_)) {
+    unknown.push_back(
+        fmt::format("{} before the catalog was {} are unknown", kUnnoted,
+                    gaps_.rebuilt ? "rebuilt at " + FormatTime(*gaps_.rebuilt) : "lost"));
+  } else if (gaps_.format == Format::kV1) {
+    unknown.push_back(fmt::format("{} before `neap upgrade --finish` are unknown", kUnnoted));
+  } else if (gaps_.upgraded && descends_from(before_upgrade_)) {
+    unknown.push_back(fmt::format("{} before the upgrade at {} are unknown", kUnnoted,
+                                  FormatTime(*gaps_.upgraded)));
+  }
+  if (!gaps_.blindness.empty()) unknown.push_back(gaps_.blindness);
+}
+
 Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) const {
   Elsewhere elsewhere;
-  if (const auto made = backups_.find(record.settings.identity.phase_seed);
-      made != backups_.end()) {
-    elsewhere.backups = made->second;
+  AddStrays(record, elsewhere);
+  AddUnknown(record, elsewhere);
+  const auto add_backups = [&](std::uint64_t seed) {
+    const auto made = backups_.find(seed);
+    if (made != backups_.end())
+      std::ranges::copy(made->second, std::back_inserter(elsewhere.backups));
+  };
+  add_backups(record.settings.identity.phase_seed);
+  if (const auto made = offspring_.find(record.settings.identity.phase_seed);
+      made != offspring_.end()) {
+    std::ranges::for_each(made->second, add_backups);
   }
   AddHosts(elsewhere.removed_hosts, record.removed);
   if (const auto named = dropped_by_name_.find(record.name); named != dropped_by_name_.end()) {

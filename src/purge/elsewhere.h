@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,12 +22,15 @@ struct Elsewhere {
   std::vector<NodeName> removed_hosts;
   // Hosts that have yet to erase a database that had its name, and was dropped.
   std::vector<NodeName> namesake_hosts;
-  // Of it, or of a database that it shares its phases with.
+  // Of it, of a database that it shares its phases with, or of one that was made from those.
   std::vector<catalog::Backup> backups;
+  // Related databases, and earlier ones of its name, that hosts have and the catalog lacks.
+  std::vector<std::string> strays;
+  // Why there may be more, a clause for each reason.
+  std::vector<std::string> unknown;
 
-  [[nodiscard]] bool empty() const {
-    return copies.empty() && removed_hosts.empty() && namesake_hosts.empty() && backups.empty();
-  }
+  // Only then may anything be said of "every copy".
+  [[nodiscard]] bool empty() const { return Clauses().empty(); }
   // One clause for each kind of place.
   [[nodiscard]] std::vector<std::string> Clauses() const;
 };
@@ -36,10 +40,22 @@ inline constexpr std::size_t kMostCopiesNamed = 20;
 // Whether any disk may still have some of it.
 [[nodiscard]] bool Lingers(const catalog::Database& record);
 
+// What the cluster has no way to know. See admin/sight.h.
+struct Gaps {
+  bool catalog_read = true;
+  Format format = kNewestFormat;
+  std::optional<Instant> rebuilt;
+  std::optional<Instant> upgraded;  // From format 1.
+  std::string blindness;            // Why there may be databases that nobody has told of.
+};
+
 // Which databases share data. The records must outlive it.
 class Kinship {
  public:
-  void Add(const catalog::Database& record);
+  explicit Kinship(Gaps gaps = {}) : gaps_(std::move(gaps)) {}
+
+  // Also those that have been erased, which tell who descends from whom.
+  void Add(const catalog::Database& record, bool in_catalog = true);
   void Add(catalog::Backup backup) { backups_[backup.phase_seed].push_back(std::move(backup)); }
   [[nodiscard]] Elsewhere Of(const catalog::Database& record,
                              std::size_t most_copies = kMostCopiesNamed) const;
@@ -47,6 +63,16 @@ class Kinship {
  private:
   using Records = std::vector<const catalog::Database*>;
 
+  void AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const;
+  void AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const;
+
+  Gaps gaps_;
+  Records strays_;
+  // The seeds of databases that are older than a rebuild, or than the upgrade from format 1.
+  std::set<std::uint64_t> before_rebuild_;
+  std::set<std::uint64_t> before_upgrade_;
+  // For each seed, those of the databases that were ever made from one that has it.
+  std::map<std::uint64_t, std::set<std::uint64_t>> offspring_;
   // A clone and a restore keep their source's phase seed, so that names a line of descent.
   std::map<std::uint64_t, Records> by_seed_;
   std::map<std::string_view, Records> dropped_by_name_;

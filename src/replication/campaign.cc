@@ -154,6 +154,10 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
   if (record().config != asked || led) unled_since = runtime.Now();
   if (record().config != asked) co_return false;
 
+  if (record().accept_loss_on == context_.self && !OverrideHolds(votes)) {
+    co_await DeclineOverride();
+    co_return false;
+  }
   Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
   const bool defers = !stood && !led && Outranked(record(), votes, context_.self);
   if (stood) stood = CheckTakesPart();

@@ -146,7 +146,7 @@ catalog::Database Elected(catalog::Database record, const Votes& votes, const No
     // The new primary would have to wait for the old one, only to evict it.
     std::erase(config.in_sync, config.primary);
   }
-  record.accept_loss_on.reset();
+  EndOverride(record);
   ++config.epoch;
   config.primary = self;
   return record;

@@ -205,7 +205,7 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
   NEAP_CHECK(before.primary == context_.self && std::ranges::count(in_sync, context_.self) == 1);
   catalog::Database next = store_.record();
   next.config.in_sync = std::move(in_sync);
-  next.accept_loss_on.reset();
+  EndOverride(next);
   for (catalog::Holder& holder : next.holders) {
     const Follower* const follower = followers_.Find(holder.host);
     if (follower == nullptr) continue;

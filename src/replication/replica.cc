@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/rare.h"
 #include "io/patience.h"
+#include "replication/override.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -22,16 +23,26 @@ void Replica::Confirm(const catalog::Database& record) {
     return;
   }
   if (record.version >= store_.record().version) context_.commons.wound_back.erase(store_.id());
-  if (!confirmed()) {
-    Enter(store_.member() ? State::kSeeking : State::kDismissed);
-    spent_epoch_ = record.config.epoch;
-    scope_.Spawn(Run());
-  }
+  if (confirmed()) return Learn(record);
+  Enter(store_.member() ? State::kSeeking : State::kDismissed);
+  spent_epoch_ = record.config.epoch;
+  scope_.Spawn(Run());
   Learn(record);
+  override_until_ = {};
 }
 
 void Replica::Learn(catalog::Database record) {
   if (!confirmed() || record.version <= store_.record().version) return;
+  if (estranged_ && record.version <= estranged_->version) return;
+  if (Misreads(record)) {
+    StopLeading(record);
+    estranged_ = std::move(record);
+    return StandDown();
+  }
+  estranged_.reset();
+  if (record.accept_loss_on == context_.self && store_.record().accept_loss_on != context_.self) {
+    override_until_ = context_.runtime.Now() + kOverrideLife;
+  }
   const bool new_epoch = record.config.epoch != store_.record().config.epoch;
   const bool member = IsMember(record, context_.self);
   if (new_epoch || !member) StopLeading(record);
@@ -96,8 +107,10 @@ std::string Replica::Obstacle() const {
 
 Task<> Replica::Run() {
   while (!context_.failure) {
-    if (state_ == State::kDismissed) {
-      co_await Erase();
+    if (estranged_) {
+      co_await Reconcile();
+    } else if (state_ == State::kDismissed) {
+      co_await Leave();
     } else if (state_ == State::kWithdrawing) {
       co_await Withdraw();
     } else if (state_ == State::kSeeking) {
@@ -119,6 +132,11 @@ Result<> Replica::CheckTakesPart() const {
   if (context_.stalled()) return Fail(ErrorKind::kSystem, "{}'s disk is stalled", context_.self);
   if (!confirmed()) {
     return Fail(ErrorKind::kUnavailable, "{} has restarted, and has yet to find it in the catalog",
+                context_.self);
+  }
+  if (estranged_ ||
+      store_.history().manifest().families.size() > record().settings.all_families()) {
+    return Fail(ErrorKind::kUnavailable, "{} has a column family that its rebuilt record lacks",
                 context_.self);
   }
   if (!store_.member() || state_ == State::kRecalled) {

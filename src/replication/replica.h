@@ -1,11 +1,12 @@
 // replication/replica.h: one host's copy of one database, and the role that it plays.
-// state.h has its states, and campaign.cc how it finds a primary.
+// state.h has its states, campaign.cc how it finds a primary, and proof.cc when it gives up data.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "io/patience.h"
 #include "replication/backup.h"
 #include "replication/election.h"
 #include "replication/primary.h"
@@ -59,7 +60,9 @@ class Replica final : Session::Watcher {
   void FollowMembership();
   Task<> Run();
   [[nodiscard]] Result<> CheckTakesPart() const;
-  [[nodiscard]] bool Orphaned() const { return state_ == State::kSeeking && !context_.failure; }
+  [[nodiscard]] bool Orphaned() const {
+    return state_ == State::kSeeking && !context_.failure && !estranged_;
+  }
   [[nodiscard]] bool Named() const;
   [[nodiscard]] bool Claimed() const;
   [[nodiscard]] bool Unvetted() const;
@@ -95,10 +98,21 @@ class Replica final : Session::Watcher {
   Task<> Erase();
   Task<> Withdraw();
 
+  Task<bool> Dispensable(catalog::Database record);
+  Task<> AwaitNews(io::Patience& patience);
+  Task<> Leave();
+  [[nodiscard]] bool Misreads(const catalog::Database& newer) const;
+  Task<> Reconcile();
+  [[nodiscard]] bool OverrideHolds(const Votes& votes) const;
+  Task<> DeclineOverride();
+
   Context& context_;
   Store store_;
   Scourer scourer_{context_, store_};
   State state_ = State::kUnconfirmed;
+  // A newer record that its log does not fit. It takes part in nothing meanwhile.
+  std::optional<catalog::Database> estranged_;
+  Uptime override_until_{};
 
   std::uint64_t spent_epoch_ = 0;   // It has led this epoch or a later one, or may have.
   std::uint64_t vetted_epoch_ = 0;  // No later start of this host came before it.

@@ -67,6 +67,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   member_ = IsMember(record_, context_.self);
   context_.load.Add(record_, context_.self);
   persisted_ = durable_ = history_.last().index;
+  stored_version_ = record_.version;
   holdings_.Need(NeededFiles());
   holdings_.KeepUntilSound(std::move(files));
   CountMemory();
@@ -83,6 +84,7 @@ log::Summary Store::Summarize() const {
 void Store::OnDurable() {
   while (!unsynced_.empty() && unsynced_.front().lsn <= context_.log.durable()) {
     durable_ = unsynced_.front().last;
+    stored_version_ = unsynced_.front().version;
     NEAP_CHECK(durable_ <= persisted_ && persisted_ <= history_.last().index);
     unsynced_.pop_front();
   }
@@ -264,7 +266,7 @@ void Store::Write(std::string_view record, std::optional<Instant> data_from) {
   last_lsn_ = context_.log.Append(id(), record, data_from, record_.settings.interval / 4,
                                   record_.settings.compression != Compression::kNone);
   context_.logged_bytes += record.size();
-  unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {})});
+  unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {}), record_.version});
 }
 
 Instant Store::ManifestFloor() const {

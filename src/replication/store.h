@@ -32,6 +32,7 @@ class Store {
 
   [[nodiscard]] DbId id() const { return record_.id; }
   [[nodiscard]] const catalog::Database& record() const { return record_; }
+  [[nodiscard]] std::uint64_t stored_version() const { return stored_version_; }
   [[nodiscard]] const History& history() const { return history_; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
@@ -107,6 +108,7 @@ class Store {
     log::Lsn lsn = 0;
     LogIndex last = 0;
     std::vector<files::FileRef> obsolete;
+    std::uint64_t version = 0;
   };
 
   [[nodiscard]] static std::string Serialize(const Record& record, std::size_t entry_bytes = 0);
@@ -134,6 +136,7 @@ class Store {
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.
   LogIndex durable_ = 0;
+  std::uint64_t stored_version_ = 0;  // Of the record, as it would be after a crash.
   log::Lsn last_lsn_ = 0;
   log::Lsn witness_lsn_ = 0;
   std::deque<Unsynced> unsynced_;

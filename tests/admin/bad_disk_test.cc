@@ -182,7 +182,7 @@ TEST_F(LastCopyTest, AcceptingLossKeepsTheReplicaThatHasTheData) {
   EXPECT_THAT(DescribeLoss(view, "host-0"), HasSubstr("ALL OF THAT IS ERASED"));
 
   const std::size_t files = disk(2).Search("old-").size();
-  EXPECT_EQ(rig.Must(AcceptLoss(rig.admin(), Rig::kDb, "host-2")).record.config.primary, "host-2");
+  EXPECT_EQ(rig.Must(AcceptLoss(rig.admin(), view, "host-2")).record.config.primary, "host-2");
   EXPECT_EQ(disk(2).Search("old-").size(), files);
   ASSERT_TRUE(rig.Settle());
   EXPECT_EQ(rig.Do(0, {"GET", "logged-0"}), "v");

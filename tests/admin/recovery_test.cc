@@ -12,13 +12,16 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::StartsWith;
 
-// A move ends in the catalog. Only the replica that leaves hears of it, and erases itself.
+// A move ends in the catalog. Only the replica that leaves stores that, and erases itself.
 class RebuildAfterAMoveTest : public testing::Test {
  protected:
   void SetUp() override {
     rig.Fill(0, 20, "kept");
     rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
     ASSERT_TRUE(world.RunUntil([&] { return Moved(); }));
+    // It needs to see their copies first, but they store nothing more.
+    for (const std::size_t host : {0, 1, 3}) rig.machine(host).disk().Stall(2s);
+    world.RunFor(1s);
     for (const std::size_t host : {0, 1, 3}) rig.machine(host).LosePower();
     world.RunFor(5s);
     ASSERT_TRUE(rig.machine(2).disk().Search("acme").empty());
@@ -120,7 +123,8 @@ TEST_F(FrozenNameTest, IsKeptAfterAllOfItsHostsHaveGone) {
   ASSERT_EQ(Rebuild().frozen.size(), 1);
   for (const std::size_t host : {0, 1}) rig.machine(host).Kill();
   EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts have a database named 'acme'"));
-  EXPECT_EQ(WhyNotCreated(rig, "other"), "");
+  // Host 2 has never been heard, and may have a database of which there is no other copy.
+  EXPECT_THAT(WhyNotCreated(rig, "other"), StartsWith("the hosts may have a database named"));
   Rebuild();
   EXPECT_THAT(WhyNotCreated(rig, "acme"), StartsWith("the hosts have a database named 'acme'"));
 

@@ -3,6 +3,7 @@
 
 #include "admin/recovery.h"
 #include "admin/settings.h"
+#include "admin/survivor.h"
 #include "admin/upgrade.h"
 #include "admin/verify.h"
 #include "tests/admin/rig.h"
@@ -33,6 +34,11 @@ Task<bool> Create(Cluster& cluster, std::optional<std::string> from) {
       CreateDatabases(cluster, {.names = {"new"}, .from = std::move(from)}, created));
 }
 
+Task<bool> AcceptLossOnTheFirstHost(Cluster& cluster) {
+  const DatabaseView shown{.record = {.id = Rig::kDb}, .replicas = {{"host-0", {}}}};
+  co_return co_await Succeeds(AcceptLoss(cluster, shown, "host-0"));
+}
+
 constexpr std::array kCommands = std::to_array<Command>({
     {"create", [](Cluster& c, io::Disk&) { return Create(c, std::nullopt); }},
     {"create --from", [](Cluster& c, io::Disk&) { return Create(c, "acme"); }},
@@ -46,8 +52,7 @@ constexpr std::array kCommands = std::to_array<Command>({
     {"purge --wait",
      [](Cluster& c, io::Disk&) { return Succeeds(PurgeDatabase(c, "acme", true)); }},
     {"drop", [](Cluster& c, io::Disk&) { return Succeeds(DropDatabase(c, Rig::kDb)); }},
-    {"accept-loss",
-     [](Cluster& c, io::Disk&) { return Succeeds(AcceptLoss(c, Rig::kDb, "host-0")); }},
+    {"accept-loss", [](Cluster& c, io::Disk&) { return AcceptLossOnTheFirstHost(c); }},
     {"backup", [](Cluster& c, io::Disk& to) { return Succeeds(BackUp(c, "acme", to)); }},
     {"restore", [](Cluster& c, io::Disk& from) { return Succeeds(Restore(c, "new", from, {})); }},
     {"drain", [](Cluster& c, io::Disk&) { return Succeeds(Drain(c, "host-1")); }},

@@ -63,6 +63,17 @@ def test_after_a_power_loss_that_took_the_catalog_everyone_is_told_the_truth(clu
     wait_until(lambda: is_error(client("AUTH", "nobody", PASSWORD), "WRONGPASS"))
 
 
+def test_up_does_not_replace_settings_that_were_lost(cluster):
+    cluster.run("cluster", "set", "--replace-after", "2h")
+    cluster.kill("host")
+    lose_catalog(cluster)
+    assert "catalog rebuild" in refusal("up", "--dir", cluster.dir, "--detach", "--interval", "1h")
+    cluster.up()
+    assert "catalog rebuild" in refusal("pool", "pause", "--cluster", cluster.file)
+    cluster.run("catalog", "rebuild")
+    assert cluster.json("cluster", "show")["replace_after_s"] == 2 * 3600
+
+
 def test_a_stale_replica_cannot_be_rebuilt_into_power(cluster):
     client = cluster.create("acme")
     client.set("k", "old")
@@ -97,6 +108,20 @@ def test_an_override_rebuilds_without_a_host_which_can_still_return(cluster):
     assert client.getset("k", "w") == b"v"
     cluster.up()
     wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+
+
+def test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop(cluster):
+    data = fill(cluster.create("acme"), 100)
+    cluster.kill("host-0")
+    shutil.rmtree(cluster.node("host-0")["dir"])
+    lose_catalog(cluster)
+    cluster.up()
+    assert "--revive acme" in cluster.run("catalog", "rebuild", check=False).stdout
+    assert "--revive acme" in cluster.neap("purges")
+    assert "--revive acme" in refusal("db", "drop", "acme", "--cluster", cluster.file)
+    cluster.run("catalog", "rebuild", "--accept-loss", "--revive", "acme", "--yes")
+    wait_until(lambda: serves(cluster.redis("acme")))
+    assert holds(cluster.redis("acme"), data)
 
 
 def test_a_catalog_restored_from_a_snapshot_is_refused(cluster, tmp_path):

@@ -281,6 +281,24 @@ TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   EXPECT_TRUE(Do(Add("b", "2")).applied);
 }
 
+TEST_P(ReplacedTest, AMarkBehindAnEarlierOneThawsToo) {
+  StartCluster(1);
+  Do(Add(io::kRebuiltKey, "9"));
+  Kill(members[0]);
+  Start(members[0]);
+  AwaitQuorum();  // Over a new connection, which reads the mark.
+  Kill(members[0]);
+  fs::remove_all(folder() / members[0].peer);
+  Start(members[0], GetParam());
+  AwaitQuorum();
+  EXPECT_TRUE(etcd().frozen());
+
+  Etcd command(runtime(), environment->network(), {{members[0].client}});
+  Do(command.Swap({io::kRebuiltKey, std::nullopt}, {{io::kRebuiltKey, "1"}}));
+  EXPECT_TRUE(Do(Add("b", "2")).applied);
+  EXPECT_FALSE(etcd().frozen());
+}
+
 TEST_F(EtcdTest, AnotherClustersCredentialsAreRefused) {
   StartCluster(1);
   // It trusts our authority too, so it is etcd that has to refuse.

@@ -136,6 +136,7 @@ class Launch {
     NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd; }));
     if (change_settings) {
       catalog::Catalog catalog(runtime_, environment_.consensus());
+      NEAP_CO_TRY(co_await CheckSettingsNotLost(catalog));
       NEAP_CO_TRY(co_await catalog.UpdateSettings(
           [this](auto& settings) { return ApplySettings(options_, settings); }));
     }
@@ -147,6 +148,16 @@ class Launch {
   [[nodiscard]] const std::vector<Node>& started() const { return started_; }
 
  private:
+  // They are stored before any host first starts. The hosts would take a change for all of them.
+  Task<Result<>> CheckSettingsNotLost(catalog::Catalog& catalog) {
+    const auto has_run = [](const Node& node) { return node.role == kHost && node.pid != 0; };
+    NEAP_CO_LET(const bool stored, co_await catalog.HasSettings());
+    if (stored || std::ranges::none_of(cluster_.nodes, has_run)) co_return {};
+    co_return Fail(ErrorKind::kInvalid,
+                   "the catalog has lost the cluster's settings, so they can't be changed yet. Run "
+                   "this with only --dir, and then `neap catalog rebuild`");
+  }
+
   // A host that starts rejoins. One with an empty folder is taken for a replacement.
   Task<Result<>> LeaveOutRemovedHosts() {
     catalog::Directory directory(runtime_, environment_.consensus());

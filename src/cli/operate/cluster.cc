@@ -1,6 +1,9 @@
 // cli/operate/cluster.cc: `neap cluster`, for cluster-wide settings, and `neap catalog rebuild`.
+#include <fmt/format.h>
+
 #include "admin/office_hours.h"
 #include "admin/recovery.h"
+#include "admin/strays.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
 #include "cli/operate/pool_load.h"
@@ -57,18 +60,43 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
 
 struct RebuildOptions : OperatingOptions {
   bool accept_loss = false;
+  std::vector<std::string> revive;
   bool yes = false;
 };
 
-Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& options) {
-  if (options.accept_loss) {
-    NEAP_CO_TRY(
-        Confirm("put back databases whose in-sync replicas have not all answered. Writes that only "
-                "those replicas have may be lost",
-                options.yes));
+Task<Result<admin::Consent>> AskConsent(admin::Cluster& cluster, const RebuildOptions& options) {
+  admin::Consent consent{options.revive};
+  if (!options.accept_loss) co_return consent;
+  NEAP_CO_LET(consent.shown, co_await admin::ListLosses(cluster, consent));
+  std::string action = "rebuild the catalog without waiting for any host";
+  if (!consent.shown->empty()) {
+    action += fmt::format(
+        ":\n  {}\nWrites that only those hosts have may be lost. So may a new password, a change "
+        "of settings or a drop that only they have heard of",
+        fmt::join(*consent.shown, "\n  "));
   }
+  NEAP_CO_TRY(Confirm(action, options.yes));
+  co_return consent;
+}
+
+std::string Advice(const admin::Rebuilt::Frozen& frozen) {
+  using enum admin::Rebuilt::Frozen::Remedy;
+  if (frozen.remedy == kAcceptLoss) return "";
+  if (frozen.remedy == kWait) {
+    return fmt::format(
+        ". Bring back the hosts that are away. If none can return, `--accept-loss --revive {}` "
+        "puts it back as it is",
+        frozen.name);
+  }
+  return fmt::format("{}. If it is not wanted, `neap db drop {} --set-aside` erases it",
+                     frozen.remedy == kDrop ? "" : ". " + admin::MayBeLive(frozen.name),
+                     frozen.name);
+}
+
+Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& options) {
+  NEAP_CO_LET(admin::Consent consent, co_await AskConsent(cluster, options));
   NEAP_CO_LET(const admin::Rebuilt rebuilt,
-              co_await admin::RebuildCatalog(cluster, options.accept_loss));
+              co_await admin::RebuildCatalog(cluster, options.accept_loss, std::move(consent)));
   Outcome outcome{{{"nodes", rebuilt.nodes},
                    {"databases", rebuilt.databases},
                    {"present", rebuilt.present},
@@ -77,9 +105,11 @@ Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& opt
                   fmt::format("Put back {} and {}. The catalog already had {}.\n",
                               Count(rebuilt.databases, "database"), Count(rebuilt.nodes, "node"),
                               Count(rebuilt.present, "database"))};
-  for (const auto& [name, why] : rebuilt.frozen) {
-    outcome.json["frozen"].push_back({{"name", name}, {"why", why}});
-    outcome.text += fmt::format("{} stays frozen: {}\n", name, why);
+  bool waits = false;
+  for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
+    outcome.json["frozen"].push_back({{"name", frozen.name}, {"why", frozen.why}});
+    outcome.text += fmt::format("{} stays frozen: {}{}\n", frozen.name, frozen.why, Advice(frozen));
+    waits |= frozen.remedy == admin::Rebuilt::Frozen::Remedy::kAcceptLoss;
   }
   if (!rebuilt.unheard.empty()) {
     outcome.text += fmt::format(
@@ -89,9 +119,8 @@ Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& opt
   }
   if (!rebuilt.frozen.empty()) {
     outcome.result =
-        Fail(ErrorKind::kUnavailable,
-             "left out {}. Bring the hosts back and run this again, or add --accept-loss",
-             Count(rebuilt.frozen.size(), "database"));
+        Fail(ErrorKind::kUnavailable, "left out {}{}", Count(rebuilt.frozen.size(), "database"),
+             waits ? ". Bring the hosts back and run this again, or add --accept-loss" : "");
   }
   co_return outcome;
 }
@@ -114,8 +143,13 @@ void AddClusterCommands(CLI::App& neap) {
   CLI::App& catalog = AddGroup(neap, "catalog", "Recover from the loss of etcd's data");
   auto rebuild = AddOperation(catalog, "rebuild",
                               "Fill an empty catalog from the hosts' own records", Rebuild);
-  rebuild.command.add_flag("--accept-loss", rebuild.options.accept_loss,
-                           "Include databases whose in-sync replicas have not all answered");
+  CLI::Option* accept_loss =
+      rebuild.command.add_flag("--accept-loss", rebuild.options.accept_loss,
+                               "Include databases whose in-sync replicas have not all answered");
+  AddList(rebuild.command, "--revive", rebuild.options.revive,
+          "Include these too, though they may have been dropped or have moved")
+      ->type_name("NAME,...")
+      ->needs(accept_loss);
   AddYesFlag(rebuild.command, rebuild.options.yes);
   AddTimeoutFlag(rebuild.command, rebuild.options);
 }

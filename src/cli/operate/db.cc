@@ -2,9 +2,9 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/placing.h"
-#include "admin/recovery.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
+#include "admin/strays.h"
 #include "admin/survivor.h"
 #include "admin/verify.h"
 #include "cli/commands.h"
@@ -230,12 +230,15 @@ Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& o
   for (const admin::DatabaseView& view : found) {
     for (const auto& [host, replica] : view.replicas) hosts.push_back(host);
   }
+  const bool proved = std::ranges::all_of(found, [](auto& view) { return view.record.dropped; });
   NEAP_CO_TRY(Confirm(
-      fmt::format("erase the database '{}' that is set aside on {}", options.name, Join(hosts)),
+      fmt::format(
+          "erase the database '{}' that is set aside on {}{}", options.name, Join(hosts),
+          proved ? "" : ". Nothing proves that it was dropped. " + admin::MayBeLive(options.name)),
       options.yes));
   for (const admin::DatabaseView& view : found) {
     NEAP_CO_LET(const auto left, co_await admin::DropSetAside(cluster, view.record));
-    away.insert(away.end(), left.away.begin(), left.away.end());
+    for (const catalog::Holder& holder : left.record.holders) away.push_back(holder.host);
   }
   co_return Outcome{
       {{"name", options.name}, {"still_held_by", away}},
@@ -257,6 +260,15 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
   NEAP_CO_LET(const admin::DatabaseView view, co_await admin::DropDatabase(cluster, record.id));
   std::string text =
       fmt::format("{} {}.\n", record.dropped ? "Already dropped" : "Dropped", options.name);
+  std::vector<NodeName> left;
+  for (const catalog::Holder& holder : view.record.holders) {
+    left.push_back(holder.host);
+    if (std::ranges::count(view.away, holder.host) > 0) continue;
+    text += fmt::format(
+        "Its data stays in a folder that {} can't use, until that works again or "
+        "is given up.\n",
+        holder.host);
+  }
   if (!view.away.empty())
     text +=
         fmt::format("Its data stays on {} until that returns or is removed.\n", Join(view.away));
@@ -264,11 +276,10 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
               co_await admin::LookElsewhere(cluster, view.record));
   if (!elsewhere.empty()) text += "Its data may still lie elsewhere:\n";
   for (const std::string& clause : elsewhere.Clauses()) text += "  " + clause + "\n";
-  co_return Outcome{{{"name", options.name},
-                     {"still_held_by", view.away},
-                     {"elsewhere", ElsewhereJson(elsewhere)}},
-                    text,
-                    WriteDropReceipt(options, options.receipt, record, view, elsewhere)};
+  co_return Outcome{
+      {{"name", options.name}, {"still_held_by", left}, {"elsewhere", ElsewhereJson(elsewhere)}},
+      text,
+      WriteDropReceipt(options, options.receipt, record, view, elsewhere)};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {
@@ -342,8 +353,7 @@ Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOption
                           "it lacks will be lost for good, even if the other replicas return",
                           host, options.name, loss),
               options.yes));
-  NEAP_CO_LET(const admin::DatabaseView view,
-              co_await admin::AcceptLoss(cluster, before.record.id, host));
+  NEAP_CO_LET(const admin::DatabaseView view, co_await admin::AcceptLoss(cluster, before, host));
   std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
                                  view.record.config.primary, options.name, loss);
   if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());

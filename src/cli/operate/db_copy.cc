@@ -94,7 +94,8 @@ Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& opti
   }
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
   NEAP_CO_LET(admin::Restored restored,
-              co_await admin::Restore(cluster, options.name, *folder, options.password));
+              co_await admin::Restore(cluster, options.name, *folder, options.password,
+                                      PlaceOf(options.folder)));
   const auto [password_from, sentence] = DescribePassword(restored, options.name);
   NEAP_CO_LET(Outcome outcome,
               co_await Copied(cluster, std::move(restored.copy), options.folder,

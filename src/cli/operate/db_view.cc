@@ -135,7 +135,7 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& opti
                  FormatDuration(record.settings.interval)});
     }
   }
-  co_return Outcome{std::move(json), table.Text()};
+  co_return Outcome{std::move(json), table.Text(), WarnIfPartial(survey)};
 }
 
 }  // namespace

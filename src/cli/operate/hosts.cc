@@ -101,6 +101,13 @@ Task<Result<Outcome>> Drain(admin::Cluster& cluster, const HostOptions& options)
   NEAP_CO_TRY(co_await admin::DrainAll(cluster, hosts));
   Outcome outcome = Now(options.name + options.zone, "drained",
                         "It takes no replicas until `neap host undrain`.");
+  for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeHost{})) {
+    const auto works = [](const host::FolderReport& folder) { return folder.failure.empty(); };
+    if (!report || (!report->has_unread_folder && std::ranges::all_of(report->folders, works)))
+      continue;
+    outcome.text += fmt::format(
+        "{} has a folder that it can't use. What lies there is not erased.\n", report->name);
+  }
   // Hosts that are full or down can bring that about too.
   NEAP_CO_LET(const std::size_t doubled, co_await admin::CountDoubled(cluster));
   outcome.json["two_copies_in_one_zone"] = doubled;
@@ -132,7 +139,7 @@ Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options
     NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, {name}));
     if (!squeeze.empty()) action += ". That will " + squeeze;
   }
-  if (!cluster.directory().Knows(name)) NEAP_CO_TRY(co_await admin::CheckHeldAny(cluster, name));
+  NEAP_CO_TRY(co_await admin::CheckRemovable(cluster, name));
   NEAP_CO_TRY(Confirm(action, options.yes));
   NEAP_CO_TRY(co_await admin::RemoveNode(cluster, name, admin::Wiped{options.wiped}));
   co_return Now(name, "removed", "Stop its process: if `neap serve` runs it again, it rejoins.");

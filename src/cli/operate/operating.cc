@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/sight.h"
+#include "admin/storing.h"
 #include "cli/cluster_file.h"
 #include "os/environment.h"
 
@@ -87,7 +89,18 @@ void AddSettingsFlags(CLI::App& command, admin::SettingsChange& change) {
 
 Task<Result<catalog::ClusterSettings>> ChangeSettings(
     admin::Cluster& cluster, catalog::Catalog::Change<catalog::ClusterSettings> change) {
-  co_return co_await cluster.Persevere([&] { return cluster.catalog().UpdateSettings(change); });
+  co_return co_await admin::StoreSettings(cluster,
+                                          [&] { return cluster.catalog().UpdateSettings(change); });
+}
+
+Result<> WarnIfPartial(const admin::Survey& survey) {
+  const std::string blindness = admin::Blindness(survey);
+  if (blindness.empty()) return {};
+  if (survey.databases.empty()) {
+    return Fail(ErrorKind::kUnavailable, "no database is in sight, but {}", blindness);
+  }
+  fmt::print(stderr, "This list may be incomplete: {}.\n", blindness);
+  return {};
 }
 
 void AddSettingsRows(Table& table, const engine::Settings& settings) {
@@ -126,7 +139,9 @@ Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
           {"backups", std::move(backups)},
           {"more_copies", elsewhere.more_copies},
           {"removed_hosts", elsewhere.removed_hosts},
-          {"namesake_hosts", elsewhere.namesake_hosts}};
+          {"namesake_hosts", elsewhere.namesake_hosts},
+          {"strays", elsewhere.strays},
+          {"unknown", elsewhere.unknown}};
 }
 
 std::string Join(const std::vector<std::string>& words) {

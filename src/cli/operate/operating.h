@@ -8,6 +8,7 @@
 #include "admin/cluster.h"
 #include "admin/database_view.h"
 #include "admin/settings.h"
+#include "admin/survey.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "purge/elsewhere.h"
@@ -59,6 +60,9 @@ Declared<Options> AddOperation(CLI::App& parent, const std::string& name,
 // For an operation whose result is the database: `db show`'s JSON, or one sentence.
 Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record, std::string sentence);
 [[nodiscard]] Json DatabaseJson(const admin::DatabaseView& view);
+
+// For a list of all databases. Says on stderr if some may be missing from it, and fails if all are.
+Result<> WarnIfPartial(const admin::Survey& survey);
 
 void AddSettingsRows(Table& table, const engine::Settings& settings);
 

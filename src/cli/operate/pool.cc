@@ -1,5 +1,6 @@
 // cli/operate/pool.cc: `neap pool`.
 #include "admin/office_hours.h"
+#include "admin/storing.h"
 #include "admin/survey.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
@@ -113,7 +114,7 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
 template <bool Paused>
 Task<Result<Outcome>> SetPaused(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
   const auto change = [&] { return cluster.catalog().SetPoolPaused(Paused); };
-  co_return (co_await cluster.Persevere(change)).map(Describe);
+  co_return (co_await admin::StoreSettings(cluster, change)).map(Describe);
 }
 
 }  // namespace

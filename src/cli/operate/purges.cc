@@ -2,7 +2,8 @@
 // purged.
 #include <fmt/format.h>
 
-#include "admin/survey.h"
+#include "admin/sight.h"
+#include "admin/strays.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
 
@@ -28,7 +29,8 @@ struct Row {
   [[nodiscard]] Duration interval() const { return view->record.settings.interval; }
 };
 
-Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, bool catalog_read) {
+Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::Strays& strays,
+          bool catalog_read) {
   const purge::Account account = view.Account();
   Row row{&view, "on time", account.Through(), account.Overdue(), "", kinship.Of(view.record)};
   if (account.InDoubt()) row.late_by.reset();
@@ -37,12 +39,14 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, bool catalog_
     row.state = "dropped";
     row.why = view.WhyNotPurged(Instant::max());
   } else if (catalog_read && !view.in_catalog) {
-    row.state = "set aside";
+    row.state = strays.SetAside(view) ? "set aside" : "frozen";
     if (row.late_by == Duration::zero()) row.late_by.reset();
-    row.why = fmt::format(
-        "the catalog lacks it. `neap catalog rebuild` puts it back, or `neap db drop {} "
-        "--set-aside` erases it",
-        view.record.name);
+    const auto [kind, why] = strays.Judge(view);
+    row.why = fmt::format("the catalog lacks it{}{}. ", why.empty() ? "" : ": ", why);
+    if (kind == admin::Verdict::Kind::kDisowned) row.why += admin::MayBeLive(row.name()) + ". ";
+    row.why += strays.SetAside(view)
+                   ? fmt::format("`neap db drop {} --set-aside` erases it", view.record.name)
+                   : "Run `neap catalog rebuild`";
   } else if (row.late_by != Duration::zero()) {
     row.state = row.late_by ? "late" : "unknown";
     row.why = view.WhyOverdue();
@@ -98,23 +102,20 @@ std::string AsText(const std::vector<Row>& rows) {
 Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& options) {
   const admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
-  purge::Kinship kinship;
-  for (const DatabaseView& view : survey.databases) kinship.Add(view.record);
-  if (survey.catalog) {
-    NEAP_CO_LET(auto backups, co_await catalog::ListBackups(cluster.catalog().consensus(), {}));
-    for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));
-  }
+  NEAP_CO_LET(const purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
+  const admin::Strays strays(survey);
   std::vector<Row> rows;
   for (const DatabaseView& view : survey.databases) {
-    Row row = RowOf(view, kinship, survey.catalog.has_value());
+    Row row = RowOf(view, kinship, strays, survey.catalog.has_value());
     if (!options.only_late || row.late_by != Duration::zero()) rows.push_back(std::move(row));
   }
   // The latest come first, and then those that may be late.
   std::ranges::sort(rows, {}, [](const Row& row) {
     return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us), row.name());
   });
-  if (options.json) co_return Outcome{.json = AsJson(rows)};
-  co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows)};
+  const Result<> whole = WarnIfPartial(survey);
+  if (options.json) co_return Outcome{.json = AsJson(rows), .result = whole};
+  co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows), .result = whole};
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ Result<> Write(const OperatingOptions& options, const std::string& file, const R
   const std::string text = fmt::format(
       "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
       "Places that this did not reach, which may still hold that data:\n{}"
-      "The cluster knows of backups since version 0.2, or since its catalog was last rebuilt.\n",
+      "The cluster knows of backups and removed hosts since version 0.2.\n",
       kTitle, record.name, static_cast<std::uint64_t>(record.id), FormatTime(record.created),
       FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
       Listed(receipt.unreached));
@@ -110,7 +110,10 @@ Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& fi
     }
   }
   for (const catalog::Holder& holder : after.record.holders) {
-    receipt.unreached.push_back(holder.host + " is away, and holds it until it returns");
+    const bool away = std::ranges::count(after.away, holder.host) > 0;
+    receipt.unreached.push_back(holder.host + (away
+                                                   ? " is away, and holds it until it returns"
+                                                   : " holds it in a data folder that has failed"));
   }
   return Write(options, *file, receipt);
 }

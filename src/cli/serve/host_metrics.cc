@@ -14,6 +14,10 @@ void AddState(Metrics& metrics, const host::HostReport& report) {
                 report.open_file_limit.value_or(0));
   metrics.Gauge("catalog_wound_back", "1 if the catalog is older than its replicas.",
                 report.wound_back);
+  metrics.Gauge("catalog_frozen", "1 if etcd was replaced, and has yet to be rebuilt.",
+                report.frozen);
+  metrics.Gauge("stray_replicas", "Its replicas of databases that the catalog lacks.",
+                report.strays);
   metrics.Times("fsync_duration", "Commits of its log.", report.syncs.all);
   metrics.Gauge("replicas", "Replicas that it holds.", report.replicas);
   metrics.Gauge("primaries", "Databases that it leads.", report.primaries);

@@ -97,6 +97,7 @@ Task<Result<>> Operator::RebuildCatalog() {
     NEAP_CO_TRY(co_await DropSetAside(frozen.name));
   }
   if (losses != cluster_.catalog_losses) co_return admin::NotYet("it was lost again");
+  if (!rebuilt.unheard.empty()) co_return admin::NotYet("{} was not heard", rebuilt.unheard[0]);
   // It knows only of the databases on the hosts that answered.
   for (const Node* host : cluster_.hosts()) {
     if (host->host == nullptr ||

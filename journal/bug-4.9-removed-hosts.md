@@ -1,0 +1,13 @@
+# Bug 4.9: A rebuild brought back a removed host, and forgot a drain (7.10)
+
+**How it showed.** The host was "down" for ever, could not be removed, and blocked upgrades. A drained host that restarted before the
+rebuild was open again.
+
+**Cause.** Hosts did not recall removals, kept no nodes across a restart on an empty catalog, and registered as not draining.
+
+**Fix.** Their copy of the directory keeps the nodes that a catalog lacks. They recall removals, and register as they last knew themselves.
+`host remove` takes any name in `cluster.json`.
+
+**Test.** `RemovalsAndDrainsOutlastARestartOfEveryHost` and `AHostThatIsOnlyListedCanBeRemoved`.
+
+**Cost.** Format 3 adds removals to a host's recollection.

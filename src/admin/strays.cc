@@ -1,0 +1,84 @@
+#include "admin/strays.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/sight.h"
+
+namespace neap::admin {
+
+using enum Verdict::Kind;
+
+std::string MayBeLive(const std::string& name) {
+  return fmt::format(
+      "If a disk was lost or is not mounted, this is the live database: mount it, or run `neap "
+      "catalog rebuild --accept-loss --revive {}`",
+      name);
+}
+
+// A host that missed a drop remembers an earlier database of some name. Only a later one's record
+// proves that; a clock proves nothing.
+Strays::Strays(const Survey& survey) : survey_(survey), unheard_(UnheardHosts(survey)) {
+  const auto note = [this](const catalog::Database& record) {
+    succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
+  };
+  for (const DatabaseView& view : survey.databases) note(view.record);
+  std::ranges::for_each(survey.erased, note);
+}
+
+std::span<const DatabaseView> Strays::Named(const std::string& name) const {
+  return std::ranges::equal_range(survey_.databases, name, {},
+                                  [](const auto& view) -> auto& { return view.record.name; });
+}
+
+// Only an in-sync replica can have changed the configuration, and it stored the change before
+// acting on it. So if none of them knows of a later record, none was ever used. Before the first
+// commit any host may have been given the database, and have gone on with it alone.
+//
+// One that was no longer wanted may have read the next record first, and erased itself, record and
+// all. If every host has answered, nobody else has used that record.
+Verdict Strays::Judge(const DatabaseView& view) const {
+  const catalog::Database& record = view.record;
+  if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
+  const bool unborn = record.config.in_sync.empty();
+  const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
+  std::vector<NodeName> missing;
+  std::vector<NodeName> disowning;
+  std::size_t empty_handed = 0;
+  for (const NodeName& host : witnesses) {
+    const auto replica = view.replicas.find(host);
+    if (replica != view.replicas.end() && replica->second.record) continue;
+    missing.push_back(host);
+    if (view.Unseen(host)) continue;
+    ++empty_handed;
+    if (std::ranges::count(record.wanted, host) > 0) disowning.push_back(host);
+  }
+  if (empty_handed == witnesses.size()) disowning = missing;
+  if (!disowning.empty()) {
+    return {kDisowned,
+            fmt::format("{} answered, with no record of it. It was dropped or has moved while the "
+                        "hosts that have it were away, or a disk is missing",
+                        fmt::join(disowning, " and "))};
+  }
+  if (unheard_.empty() && view.away.empty()) return {};
+  if (unborn) {
+    return {kUnborn, fmt::format("its record is from before it had any data, which may be on {}",
+                                 fmt::join(unheard_.empty() ? view.away : unheard_, ", "))};
+  }
+  if (missing.empty()) return {};
+  return {kUnheard, fmt::format("no record of it from {}", fmt::join(missing, ", "))};
+}
+
+bool Strays::SetAside(const DatabaseView& view) const {
+  if (view.in_catalog || !survey_.marks.rebuilt) return false;
+  const Verdict::Kind kind = Judge(view).kind;
+  const bool name_taken = std::ranges::any_of(Named(view.record.name), [](const auto& other) {
+    return other.in_catalog && !other.record.dropped;
+  });
+  if (kind == kDropped || (kind == kWhole && name_taken)) return true;
+  // Otherwise it may have moved to the hosts that have not answered, and be live there.
+  return unheard_.empty() && (kind == kDisowned || name_taken);
+}
+
+}  // namespace neap::admin

@@ -1,0 +1,13 @@
+// host/better_copy.h: the proof that a replica which is no longer wanted may erase itself.
+#pragma once
+
+#include "replication/context.h"
+
+namespace neap::host {
+
+// Whether another host of the record's in-sync set has all of its files, and a log that is current
+// or goes at least as far as `last`. One that does not answer has shown nothing.
+Task<bool> HasBetterCopy(replication::Context& context, catalog::Database record,
+                         replication::Position last);
+
+}  // namespace neap::host

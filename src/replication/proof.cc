@@ -1,0 +1,109 @@
+// What a replica must know before it gives up its data, or has the others give up theirs.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "io/patience.h"
+#include "replication/override.h"
+#include "replication/replica.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr Duration kLongestWait = 2s;
+
+bool BeginsWith(const engine::Settings& settings, const engine::Settings& start) {
+  return std::ranges::mismatch(start.families, settings.families).in1 == start.families.end();
+}
+
+// Gives `settings` the families that `longer` has after its own.
+void Extend(engine::Settings& settings, const engine::Settings& longer) {
+  for (std::size_t i = settings.families.size(); i < longer.families.size(); ++i) {
+    if (i < longer.retention.size()) {
+      settings.retention.resize(i);
+      settings.retention.push_back(longer.retention[i]);
+    }
+    settings.families.push_back(longer.families[i]);
+    ++settings.added_families;
+  }
+}
+
+}  // namespace
+
+// A record says where replicas should be, and nothing of what their disks still have.
+Task<bool> Replica::Dispensable(catalog::Database record) {
+  const Position last = store_.history().last();
+  if (record.dropped || !store_.PurgedThrough()) co_return true;
+  if (record.config.in_sync.empty()) co_return last.index == 0;
+  co_return co_await context_.has_better_copy(std::move(record), last);
+}
+
+// The watch tells nothing to a host that has been struck off the record.
+Task<> Replica::AwaitNews(io::Patience& patience) {
+  co_await io::WaitAtMost(context_.runtime, patience.Next(), changed_);
+  if (Result<catalog::Database> latest = co_await context_.catalog.Get(store_.id())) {
+    Learn(std::move(*latest));
+  }
+}
+
+Task<> Replica::Leave() {
+  const auto dismissed = [this] {
+    return state_ == State::kDismissed && !estranged_ && !context_.failure;
+  };
+  for (io::Patience patience(context_.runtime, kTick, kLongestWait); dismissed();) {
+    if (co_await Dispensable(record()) && dismissed()) co_return co_await Erase();
+    Rare<"replication: a dismissed replica found no better copy">();
+    if (dismissed()) co_await AwaitNews(patience);
+  }
+}
+
+// Families are only ever added, so such a record was put back by a rebuild from an older one.
+bool Replica::Misreads(const catalog::Database& newer) const {
+  return !newer.dropped && store_.history().last().index > 0 &&
+         !BeginsWith(newer.settings, record().settings);
+}
+
+// It gives the record back its families. If others have taken their numbers since, this log means
+// nothing under that record, and the replica starts again from a peer.
+Task<> Replica::Reconcile() {
+  spdlog::warn("{}: its record in the catalog lacks a column family that it has here",
+               record().name);
+  io::Patience patience(context_.runtime, kTick, kLongestWait);
+  while (estranged_ && !context_.failure) {
+    const catalog::Database current = *estranged_;
+    if (BeginsWith(record().settings, current.settings)) {
+      Rare<"replication: a replica put back a family that a rebuild had lost">();
+      catalog::Database next = current;
+      Extend(next.settings, record().settings);
+      if (auto outcome = co_await context_.Swap(current, std::move(next)))
+        Learn(std::move(*outcome));
+    } else if (co_await Dispensable(current) && estranged_) {
+      Rare<"replication: a replica whose families a rebuild had renumbered began again">();
+      while (!co_await store_.Erase()) co_await patience.Pause();
+      if (estranged_) Learn(*std::exchange(estranged_, std::nullopt));
+    }
+    if (estranged_) co_await AwaitNews(patience);
+  }
+}
+
+// One that it did not see being given, as after a restart, may be of any age and for another disk.
+bool Replica::OverrideHolds(const Votes& votes) const {
+  if (context_.runtime.Now() >= override_until_) return false;
+  const std::optional<catalog::LossTerms>& terms = record().loss_terms;
+  if (!terms) return true;
+  LogEnds logs;
+  for (const auto& [host, vote] : votes) logs[host] = vote.last;
+  return context_.runtime.WallTime() < terms->until &&
+         Covers(*terms, context_.self, store_.holdings().missing_files(), logs);
+}
+
+Task<> Replica::DeclineOverride() {
+  Rare<"replication: an override had lapsed">();
+  catalog::Database next = record();
+  EndOverride(next);
+  if (auto outcome = co_await context_.Swap(record(), std::move(next))) Learn(std::move(*outcome));
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,263 @@
+// What a rebuild may conclude from stale records and silent hosts, and what it puts back.
+#include "admin/set_aside.h"
+#include "admin/settings.h"
+#include "admin/storing.h"
+#include "tests/admin/lost_catalog.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::StartsWith;
+
+// Host 4 hears of a new database and dies. That then moves to hosts 0 and 1, and is written there.
+class FirstRecordTest : public LostCatalogTest {
+ protected:
+  static constexpr DbId kNew{2};
+
+  FirstRecordTest() {
+    Kill({3});
+    catalog::Database record = rig.Record();
+    rig.Must(rig.admin().catalog().Create({.id = kNew,
+                                           .name = "new",
+                                           .settings = record.settings,
+                                           .passwords = record.passwords,
+                                           .wanted = {"host-4", "host-3"}}));
+    world.RunFor(500ms);
+    Kill({4});
+    rig.Must(rig.admin().Update(kNew, [](catalog::Database& moved) {
+      moved.wanted = {"host-0", "host-1"};
+      return Result<>();
+    }));
+    Start({3});
+    rig.Use("new");
+    rig.Fill(0, 20, "kept");
+    Kill({0, 1});
+    LoseTheCatalog();
+    Start({4});
+  }
+
+  void ExpectItBack() {
+    Start({0, 1});
+    EXPECT_THAT(Rebuild().frozen, IsEmpty());
+    world.RunFor(40s);
+    rig.ExpectFilled(0, 20, "kept");
+  }
+};
+
+TEST_F(FirstRecordTest, DoesNotOverruleTheRealReplicas) {
+  Rebuild();
+  EXPECT_FALSE(world.Run(Operator().catalog().Get(kNew)));
+  ExpectItBack();
+}
+
+TEST_F(FirstRecordTest, NotEvenIfLossIsAccepted) {
+  Rebuild(true);
+  EXPECT_FALSE(world.Run(Operator().catalog().Get(kNew)));
+  ExpectItBack();
+}
+
+TEST_F(FirstRecordTest, IsNotSetAsideWhileTheRealReplicasMayBeOutOfSight) {
+  Rebuild();
+  EXPECT_THAT(Refusal(FindSetAside(Operator(), "new")), HasSubstr("may be a live database"));
+  ExpectItBack();
+}
+
+// Host 2 misses a new family, and is the only one of the three that the rebuild hears from.
+class MissedFamilyTest : public LostCatalogTest {
+ protected:
+  MissedFamilyTest() {
+    rig.Fill(0, 20, "kept");
+    Kill({2});
+    rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"events"}}));
+    rig.Do(0, {"EVAL", "redis.call('SELECT', 1) return redis.call('SET', 'k', 'v')", "0"});
+    world.RunFor(Rig::kInterval);
+    Kill({0, 1});
+    LoseTheCatalog();
+    Start({2});
+    Rebuild(true);
+  }
+};
+
+TEST_F(MissedFamilyTest, TheReplicasThatHaveItPutItBack) {
+  Start({0, 1});
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_THAT(rig.Record().settings.families, ElementsAre("default", "events"));
+  rig.ExpectFilled(0, 20, "kept");
+}
+
+TEST_F(MissedFamilyTest, TheirLogsAreNotReadUnderAnotherFamilysName) {
+  rig.Change([](catalog::Database& record) {
+    record.settings.families.emplace_back("other");
+    ++record.settings.added_families;
+  });
+  Start({0, 1});
+  world.RunFor(30s);
+  EXPECT_THAT(rig.Do(2, {"GET", "key-0"}), StartsWith("-TRYAGAIN"));
+  EXPECT_FALSE(rig.machine(0).disk().Search("kept").empty());
+
+  rig.Change([](catalog::Database& record) { record.accept_loss_on = "host-2"; });
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_THAT(rig.Record().settings.families, ElementsAre("default", "other"));
+  rig.ExpectFilled(0, 20, "kept");
+}
+
+// The first three hosts have two folders each, and "acme" lies in the first.
+class UnreadFolderTest : public LostCatalogTest {
+ protected:
+  UnreadFolderTest() {
+    rig.Fill(0, 20, "kept");
+    for (const std::size_t host : {0, 1, 2}) Restart(host, {0, 1});
+  }
+
+  // Disk 2 is empty, as is a folder on which nothing is mounted.
+  void Restart(std::size_t host, const std::vector<std::size_t>& disks) {
+    rig.machine(host).Kill();
+    rig.Start(host, rig.OptionsOf(host), disks);
+    world.RunFor(15s);
+  }
+};
+
+TEST_F(UnreadFolderTest, ARebuildDoesNotTakeItForEmpty) {
+  Kill({0, 1, 2});
+  LoseTheCatalog();
+  for (const std::size_t host : {0, 1, 2}) Restart(host, {2, 1});
+  EXPECT_THAT(Rebuild().unheard, ElementsAre("host-0", "host-1", "host-2"));
+  EXPECT_THAT(Create({.names = {"acme"}}), HasSubstr("neap catalog rebuild"));
+}
+
+TEST_F(UnreadFolderTest, ADropNamesItAndReturns) {
+  Restart(0, {2, 1});
+  const DatabaseView left = rig.Must(DropDatabase(Operator(), Rig::kDb));
+  ASSERT_THAT(left.record.holders, SizeIs(1));
+  EXPECT_EQ(left.record.holders[0].host, "host-0");
+}
+
+TEST_F(UnreadFolderTest, ADrainReturnsAndPurgesGoOnWaitingForIt) {
+  Restart(0, {2, 1});
+  EXPECT_EQ(Refusal(Drain(Operator(), "host-0")), "");
+  EXPECT_THAT(Refusal(PurgeDatabase(Operator(), "acme", true)), HasSubstr("host-0"));
+}
+
+using RebuildTest = LostCatalogTest;
+
+TEST_F(RebuildTest, AcceptingLossRevivesADroppedDatabaseOnlyByName) {
+  Kill({1, 2});
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(10s);
+  LoseTheCatalog();
+  Start({1, 2});
+  EXPECT_THAT(Rebuild(true).frozen, SizeIs(1));
+  EXPECT_THAT(rig.Must(FindSetAside(Operator(), "acme")), SizeIs(1));
+  EXPECT_THAT(Create({.names = {"acme"}}), HasSubstr("the hosts have a database named 'acme'"));
+  EXPECT_EQ(Create({.names = {"other"}}), "");
+  EXPECT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
+}
+
+TEST_F(RebuildTest, AcceptingLossCoversOnlyWhatWasShown) {
+  LoseTheCatalog();
+  Kill({2});
+  const Consent consent{.shown = rig.Must(ListLosses(Operator(), {}))};
+  Kill({1});
+  EXPECT_THAT(Refusal(RebuildCatalog(Operator(), true, consent)), HasSubstr("nothing was done"));
+  Start({1});
+  EXPECT_EQ(Rebuild(true, consent).databases, 1);
+}
+
+TEST_F(RebuildTest, AChangeThatNoHostHasStoredIsNotReportedDone) {
+  Kill({0, 1, 2});
+  const DatabaseChange change{.password = catalog::PasswordHash{"salt", "digest"}};
+  EXPECT_NE(Refusal(ChangeDatabase(Operator(), "acme", change)), "");
+  EXPECT_THAT(Refusal(PurgeDatabase(Operator(), "acme", false)), HasSubstr("would undo it"));
+  EXPECT_THAT(Refusal(DropDatabase(Operator(), Rig::kDb)), HasSubstr("would undo it"));
+  Start({1});
+  EXPECT_EQ(Refusal(DropDatabase(Operator(), Rig::kDb)), "");
+}
+
+TEST_F(RebuildTest, AChangeThatIsOnlyInMemoryIsNotReportedDone) {
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).disk().Stall(1min);
+  const DatabaseChange change{.password = catalog::PasswordHash{"salt", "digest"}};
+  EXPECT_NE(Refusal(ChangeDatabase(Operator(), "acme", change)), "");
+}
+
+TEST_F(RebuildTest, DroppingWhatIsSetAsideLeavesAFrozenNamesake) {
+  Kill({2});
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  ASSERT_EQ(Create({.names = {"acme"}, .password = "secret"}), "");
+  rig.Fill(0, 20, "live");
+  const std::size_t away = rig.Show("acme").record.wanted.back().back() - '0';
+  LoseTheCatalog();
+  Kill({away});
+  Rebuild();
+  Start({2});
+  const std::vector<DatabaseView> found = rig.Must(FindSetAside(Operator(), "acme"));
+  ASSERT_THAT(found, SizeIs(1));
+  EXPECT_EQ(rig.Must(DropSetAside(Operator(), found[0].record)).record.id, Rig::kDb);
+  EXPECT_TRUE(rig.Must(rig.admin().catalog().ReservedNames()).contains("acme"));
+  Start({away});
+  Rebuild();
+  world.RunFor(40s);
+  rig.ExpectFilled(0, 20, "live");
+}
+
+TEST_F(RebuildTest, TheHostsOfAFrozenDatabaseAreNotDrained) {
+  LoseTheCatalog();
+  Kill({2});
+  ASSERT_THAT(Rebuild().frozen, SizeIs(1));
+  EXPECT_THAT(Refusal(Drain(Operator(), "host-0")), HasSubstr("has a replica of 'acme'"));
+  rig.Must(Undrain(Operator(), "host-0"));
+  EXPECT_THAT(Refusal(RemoveNode(Operator(), "host-2")), HasSubstr("can't say what it has"));
+  EXPECT_EQ(Refusal(Drain(Operator(), "host-4")), "");
+  Rebuild(true);
+  rig.Must(Undrain(Operator(), "host-4"));
+  world.RunFor(40s);
+  EXPECT_EQ(Refusal(RemoveNode(Operator(), "host-2")), "");
+}
+
+TEST_F(RebuildTest, RemovalsAndDrainsOutlastARestartOfEveryHost) {
+  rig.Must(RemoveNode(Operator(), "host-4"));
+  rig.Must(Drain(Operator(), "host-3"));
+  world.RunFor(100ms);
+  Kill({0, 1, 2, 3, 4});
+  LoseTheCatalog();
+  Start({0, 1, 2, 3});
+  EXPECT_THAT(Rebuild().unheard, IsEmpty());
+  EXPECT_TRUE(Operator().directory().Removed("host-4"));
+  EXPECT_TRUE(Operator().FindHost("host-3")->draining);
+}
+
+TEST_F(RebuildTest, AHostThatIsOnlyListedCanBeRemoved) {
+  Operator().Learn({.name = "host-9", .peer = "nowhere:2"});
+  EXPECT_EQ(Refusal(RemoveNode(rig.admin(), "host-9")), "");
+  EXPECT_TRUE(Operator().directory().Removed("host-9"));
+}
+
+TEST_F(RebuildTest, SettingsOutlastAPowerLossJustAfterTheyWereChanged) {
+  admin::Cluster& cluster = Operator();
+  rig.Must(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(true); }));
+  Kill({0, 1, 2, 3, 4});
+  LoseTheCatalog();
+  Start({0, 1, 2, 3, 4});
+  Rebuild();
+  EXPECT_TRUE(Operator().directory().settings().pool_paused);
+}
+
+TEST_F(RebuildTest, SettingsCannotBeChangedUntilTheyArePutBack) {
+  SetReplicas(5);
+  world.RunFor(1s);
+  LoseTheCatalog();
+  const auto pause = [this] {
+    admin::Cluster& cluster = Operator();
+    return Refusal(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(true); }));
+  };
+  EXPECT_THAT(pause(), HasSubstr("neap catalog rebuild"));
+  Rebuild();
+  EXPECT_EQ(pause(), "");
+  EXPECT_EQ(Operator().directory().settings().replicas, 5);
+}
+
+}  // namespace
+}  // namespace neap::admin
