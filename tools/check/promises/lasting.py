@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import itertools
 import random
 import shutil
 import signal
@@ -13,7 +14,7 @@ from collections.abc import Iterator
 from subprocess import DEVNULL
 
 from . import tenants, wire
-from .drills import DATABASES, Drills, try_write
+from .drills import DATABASES, Drills, side_by_side, try_write
 from .fleet import FAIL, READ, STALL, SYNC, SYNC_FOLDER, TWO_DISKS, WRITE, until
 from .wire import HOSTS
 from .witness import Witness
@@ -57,13 +58,33 @@ class Lasting(Drills):
         host = chance.choice(TWO_DISKS)
         disk, share = chance.choice(self.fleet.disks[host]), chance.choice((0.02, 0.2))
         with self.levers.fault("failed syncs", [host], disk, using="disk"):
-            pids = {self.fleet.processes[host].pid}
+            ages = []  # A host may start again within its process.
             with self.fleet.knobs[host].rule(disk + "/neap/log", SYNC, FAIL, share):
                 for _ in range(25):
                     time.sleep(1)
-                    pids.add(self.fleet.processes[host].pid)
-            self.pen.probe("S4", len(pids) == 1, f"while {share:.0%} of the syncs of one of its "
-                           f"two disks failed, {host} restarted {len(pids) - 1} times in 25 s")
+                    ages.append(self.fleet.metric(host, "uptime_seconds"))
+            starts = sum(later < age for age, later in itertools.pairwise(filter(None, ages)))
+            self.pen.probe("S4", not starts, f"while {share:.0%} of the syncs of one of its two "
+                           f"disks failed, {host} restarted {starts} times in 25 s")
+            self.trial.recover("failed syncs", time.time())
+            self.fleet.start(host)
+
+    def fail_one_disk_of_two_while_etcd_is_down(self, chance: random.Random) -> None:
+        """For a moment. Its databases wait for etcd, but those on the other disk must go on."""
+        def serving() -> set[str]:
+            refusals = side_by_side(lambda db: wire.error(try_write(db, HOSTS, 3)), DATABASES)
+            return {db for db, refusal in zip(DATABASES, refusals) if not refusal}
+
+        host = chance.choice(TWO_DISKS)
+        disk = chance.choice(self.fleet.disks[host])
+        with self.levers.fault("failed syncs", [host], disk, using="disk"):
+            with self.levers.killed(wire.ETCD, "etcd killed"):
+                with self.fleet.knobs[host].rule(disk + "/neap/log", SYNC, FAIL):
+                    time.sleep(2)
+                    before = serving()
+                time.sleep(12)
+                self.pen.probe("S4", not (lost := before - serving()), f"with etcd down, one of "
+                               f"{host}'s disks failed, and {lost} stopped once it worked again")
             self.trial.recover("failed syncs", time.time())
             self.fleet.start(host)
 
