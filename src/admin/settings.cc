@@ -84,7 +84,7 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const Database
                 NEAP_TRY(ChangeFamilies(change, record));
                 return Apply(change.settings, record.settings);
               }));
-  co_await AwaitHeard(cluster, changed);
+  NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
   if (!change.add_families.empty())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
   NEAP_CO_TRY(co_await AwaitStored(cluster, changed));

@@ -51,7 +51,7 @@ struct DatabaseChange {
 // Fails if the change could suit no database.
 [[nodiscard]] Result<> CheckChange(Cluster& cluster, const DatabaseChange& change);
 
-// Returns once the hosts that can be reached have heard, and any new families serve.
+// Returns once the primary has heard, and any new families serve.
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change);
 

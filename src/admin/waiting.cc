@@ -31,6 +31,22 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
   co_return std::move(view.record);
 }
 
+// Any later primary takes its epoch from the catalog, and the change with it.
+Task<Result<>> CheckHeard(Cluster& cluster, const Database& changed, Database& latest) {
+  const DatabaseView view = co_await View(cluster, latest);
+  const NodeName& primary = view.record.config.primary;
+  const auto replica = view.replicas.find(primary);
+  const bool away = std::ranges::count(view.away, primary) > 0;
+  const bool behind = replica != view.replicas.end() && replica->second.record &&
+                      replica->second.record->version < changed.version;
+  if (!away && !behind) co_return {};
+  const Result<Database> now = co_await cluster.catalog().Get(changed.id);
+  if (now && now->version > latest.version) latest = *now;
+  co_return NotYet("the change to '{}' is stored, but is not in force: its primary, {}, {}",
+                   changed.name, primary,
+                   away ? "does not answer" : "has yet to hear of it from etcd");
+}
+
 // Why the host is not to lead or be waited for at present. Empty if it is.
 std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
   const auto replica = view.replicas.find(host);
@@ -106,7 +122,9 @@ Task<Result<Database>> AwaitServing(Cluster& cluster, DbId id, std::optional<Nod
   co_return co_await cluster.Persevere([&] { return CheckServing(cluster, id, primary); });
 }
 
-Task<> AwaitHeard(Cluster& cluster, Database record) {
+Task<Result<>> AwaitHeard(Cluster& cluster, Database record) {
+  Database latest = record;
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHeard(cluster, record, latest); }));
   const auto heard = [&](const auto& entry) {
     return !entry.second.record || entry.second.record->version >= record.version;
   };
@@ -115,6 +133,7 @@ Task<> AwaitHeard(Cluster& cluster, Database record) {
          cluster.runtime().Now() < deadline) {
     co_await io::Sleep(cluster.runtime(), kHearingPause);
   }
+  co_return {};
 }
 
 }  // namespace neap::admin

@@ -26,8 +26,9 @@ Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id);
 Task<Result<catalog::Database>> AwaitServing(Cluster& cluster, DbId id,
                                              std::optional<NodeName> primary = std::nullopt);
 
-// Gives the record's members a few seconds to learn of it.
-Task<> AwaitHeard(Cluster& cluster, catalog::Database record);
+// Until no request can be served under an earlier record. The other members get a few seconds to
+// learn of it too.
+Task<Result<>> AwaitHeard(Cluster& cluster, catalog::Database record);
 
 namespace internal {
 

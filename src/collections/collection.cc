@@ -50,7 +50,8 @@ Result<> Collection::Load(std::optional<engine::Value> value) {
   }
   id_ = head.id;
   if (id_) prefix_ = engine::PrefixOf(*id_);
-  expiry_ = value->expiry;
+  expiry_ = value->own_expiry();
+  renews_ = transaction_.Renews(name_.family, *value);
   existed_ = true;
   arena_.Keep(std::move(value->bytes));
   if (!arena_.Pay(root_.items.size() * sizeof(Item))) return Meter::Starved();

@@ -33,6 +33,8 @@ class Collection {
   [[nodiscard]] Type type() const { return type_; }
   [[nodiscard]] bool existed() const { return existed_; }
   [[nodiscard]] bool large() const { return id_.has_value(); }
+  // For a write that finds nothing to change. Its family's TTL starts again all the same.
+  void Touch() { root_.changed = root_.changed || renews_; }
 
  protected:
   // Counts one step of work, and rests if it is time to.
@@ -77,6 +79,7 @@ class Collection {
   std::optional<engine::CollectionId> id_;
   std::string prefix_;  // Of its members' keys.
   std::optional<engine::Expiry> expiry_;
+  bool renews_ = false;
   bool existed_ = false;
 };
 

@@ -17,7 +17,8 @@ void PutOwner(engine::Transaction& transaction, engine::CollectionId id, Name na
 }
 
 void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value) {
-  transaction.Put(name.family, {name.key, value.bytes.view(), value.expiry, false, value.typed});
+  transaction.Put(name.family,
+                  {name.key, value.bytes.view(), value.own_expiry(), false, value.typed});
 }
 
 }  // namespace
@@ -107,7 +108,7 @@ Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value
   auto head = decoder.Take<engine::Head>();
   NEAP_CO_LET(const engine::CollectionId id, co_await ClaimId(transaction, to));
   head.id = id;
-  PutValue(transaction, to, {Bytes(Encode(head).append(decoder.rest())), value.expiry, true});
+  PutValue(transaction, to, {Bytes(Encode(head).append(decoder.rest())), value.own_expiry(), true});
 
   const std::string prefix = engine::PrefixOf(id);
   engine::KeyRange rest = engine::MembersOf(*source);

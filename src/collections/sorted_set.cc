@@ -51,6 +51,16 @@ Task<Result<std::uint64_t>> SortedSet::RankOf(Scored scored) {
   co_return position.rank;
 }
 
+Task<Result<std::uint64_t>> SortedSet::RankByMember(std::string_view member) {
+  Ranks unknown{0, size()};
+  while (unknown.size() > 0) {
+    const std::uint64_t middle = unknown.first + (unknown.size() / 2);
+    NEAP_CO_LET(const Scored there, co_await At(middle));
+    there.member < member ? unknown.first = middle + 1 : unknown.end = middle;
+  }
+  co_return unknown.first;
+}
+
 Task<Result<std::uint64_t>> SortedSet::RankAbove(double score) {
   const std::string key = KeyOf(OrderOf(score) + 1, {});
   NEAP_CO_LET(const Position position, co_await Find(key));

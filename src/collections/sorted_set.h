@@ -19,11 +19,14 @@ class SortedSet : private Tree {
   using Tree::Load;
   using Tree::Save;
   using Tree::size;
+  using Tree::Touch;
   using Tree::Tree;
 
   Task<Result<std::optional<double>>> ScoreOf(std::string_view member);
   // How many come before this, which need not be there.
   Task<Result<std::uint64_t>> RankOf(Scored scored);
+  // How many members come before this one. That means something only if members rise with scores.
+  Task<Result<std::uint64_t>> RankByMember(std::string_view member);
   // How many have a score up to this one.
   Task<Result<std::uint64_t>> RankAbove(double score);
   // It lasts as long as the set.

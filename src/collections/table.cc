@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/random.h"
 
@@ -13,6 +14,8 @@ constexpr std::size_t kSmallBytes = 3 * kKiB;
 
 // A random cursor favours the members that follow long gaps. Choosing among more evens that out.
 constexpr std::uint64_t kSpareSamples = 15;
+// Each member of a sample has a cursor of its own, up to this many. Beyond that they share them.
+constexpr std::uint64_t kMostCursors = 2048;
 
 // A small set of whole numbers is listed in their order, as programs have come to expect of Redis.
 std::int64_t PlaceInSet(const Item& item) {
@@ -33,6 +36,7 @@ Task<Result<std::optional<Bytes>>> Table::Find(std::string_view key) {
 Task<Result<bool>> Table::Put(Item item) {
   NEAP_CO_TRY(CheckSizes(item));
   NEAP_CO_TRY(co_await Pace(root_.items.size()));
+  Touch();
   std::vector<Item>& items = root_.items;
   if (!large()) {
     const auto found = std::ranges::find(items, item.key, &Item::key);
@@ -99,21 +103,56 @@ Task<Result<std::uint64_t>> Table::Scan(std::uint64_t cursor, std::uint64_t coun
   co_return 0;
 }
 
+Task<Result<std::vector<Item>>> Table::SampleFromAll(std::uint64_t count) {
+  Random random(transaction_.Draw());
+  std::vector<Item> items;
+  std::uint64_t left = size();
+  NEAP_CO_TRY(co_await ForEach(engine::Contents::kKeys, [&](const Item& item) {
+    if (random.Below(left--) >= count - items.size()) return true;
+    items.push_back({arena_.Keep(item.key)});
+    return arena_.Pay(2 * sizeof(Item)) && items.size() < count;
+  }));
+  NEAP_CO_TRY(co_await Pace());
+  if (items.size() < count) co_return Incomplete();
+  co_return items;
+}
+
+// At least half of the members are left over, so few draws are in vain.
+Task<Result<std::vector<Item>>> Table::SampleByCursors(std::uint64_t count) {
+  constexpr std::size_t kBytesEach = 128;
+  const std::uint64_t each = (count + kMostCursors - 1) / kMostCursors;
+  Random random(transaction_.Draw());
+  std::vector<Item> items;
+  std::set<std::string_view> chosen;
+  for (std::uint64_t tries = 0; items.size() < count; ++tries) {
+    if (tries == 8 * kMostCursors) co_return Incomplete();
+    std::vector<std::string> near;
+    const auto add = [&](const Item& item) {
+      near.emplace_back(item.key);
+      return near.size() < each + kSpareSamples;
+    };
+    for (const std::uint64_t cursor : {RandomCursor(), std::uint64_t{0}}) {
+      if (near.size() == each + kSpareSamples) break;
+      NEAP_CO_TRY(co_await ScanIndex(cursor, each + kSpareSamples, engine::Contents::kKeys, add));
+    }
+    if (near.size() < each + kSpareSamples) co_return Incomplete();
+    for (std::size_t at = 0; at < each && items.size() < count; ++at) {
+      std::swap(near[at], near[at + random.Below(near.size() - at)]);
+      if (chosen.contains(near[at])) continue;
+      chosen.insert(items.emplace_back(arena_.Keep(near[at])).key);
+      arena_.Pay(kBytesEach);
+    }
+    NEAP_CO_TRY(co_await Pace());
+  }
+  co_return items;
+}
+
 Task<Result<std::vector<Item>>> Table::Sample(std::uint64_t count, engine::Contents contents) {
   count = std::min(count, size());
   std::vector<Item> items = root_.items;
   if (large() && count > 0) {
-    const std::uint64_t wanted = std::min(count + kSpareSamples, size());
-    const auto add = [&](const Item& item) {
-      items.push_back({arena_.Keep(item.key)});
-      return arena_.Pay(2 * sizeof(Item)) && items.size() < wanted;
-    };
-    for (const std::uint64_t cursor : {RandomCursor(), std::uint64_t{0}}) {
-      if (items.size() == wanted) break;
-      NEAP_CO_TRY(co_await ScanIndex(cursor, wanted, engine::Contents::kKeys, add));
-      NEAP_CO_TRY(co_await Pace());
-    }
-    if (items.size() < wanted) co_return Incomplete();
+    const bool most = size() <= (2 * count) + (kSpareSamples * std::min(count, kMostCursors)) + 1;
+    NEAP_CO_LET(items, co_await (most ? SampleFromAll(count) : SampleByCursors(count)));
   }
   Random random(transaction_.Draw());
   for (std::size_t at = 0; at < count; ++at) {

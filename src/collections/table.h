@@ -32,6 +32,9 @@ class Table : public Collection {
 
  private:
   Task<Result<>> Spill();
+  // Both give that many keys of a large table.
+  Task<Result<std::vector<Item>>> SampleFromAll(std::uint64_t count);
+  Task<Result<std::vector<Item>>> SampleByCursors(std::uint64_t count);
 };
 
 }  // namespace neap::collections

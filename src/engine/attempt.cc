@@ -67,7 +67,8 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   if (hit) {
     if (hit->entry.tombstone || !Alive(hit->entry.expiry)) co_return std::nullopt;
     if (!Hold(hit->entry.value.size())) co_return Meter::Starved();
-    co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed};
+    co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
+                    hit->entry.by_family};
   }
 
   const table::Probe probe(key, meter_);
@@ -78,7 +79,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
   if (!Hold(found->value.size())) co_return Meter::Starved();
-  co_return Value{std::move(found->value), found->expiry, found->typed};
+  co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
 }
 
 std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const HashedKey& key,
@@ -318,6 +319,13 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   first_to_expire_ = Expiry::max();
 }
 
+Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key) {
+  // It may be the one that is holding writers off.
+  if (context_.exclusive_since) co_return;
+  if (!giving_way_since_) giving_way_since_ = context_.shared.runtime.Now();
+  co_await sleepers_.GiveWay(family, key, *giving_way_since_);
+}
+
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
   key_reads_.push_back({family, memtables_.Hash(key).hash});
   const KeyHistory history =
@@ -341,12 +349,21 @@ Result<> Attempt::CheckSizes() const {
               kMaxKeyBytes / kKiB, kMaxValueBytes / kMiB);
 }
 
-table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) const {
+Retention Attempt::RetentionOf(FamilyIndex family) const {
   const Settings& settings = context_.settings;
-  if (!settings.retention.empty()) {
-    entry.expiry =
-        settings.RetentionOf(settings.FamilyName(family)).Bound(entry.expiry, ToExpiry(now_));
-  }
+  return settings.retention.empty() ? Retention{}
+                                    : settings.RetentionOf(settings.FamilyName(family));
+}
+
+table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
+  const Retention retention = RetentionOf(family);
+  if (retention == Retention{}) return entry;
+  if (!life_start_) life_start_ = LifeStart();
+  const std::optional<Expiry> bound =
+      retention.Bound(entry.expiry, life_start_->value_or(ToExpiry(now_)));
+  bounded_ = bounded_ || bound != entry.expiry;
+  if (!entry.expiry) entry.by_family = format() >= Format::kV3;
+  entry.expiry = bound;
   return entry;
 }
 
@@ -416,6 +433,7 @@ const std::shared_ptr<Memtable>& Attempt::Own() {
 }
 
 Result<> Attempt::CheckAlive() const {
+  if (bounded_ && life_start_) NEAP_TRY(*life_start_);
   if (first_to_expire_ == Expiry::max()) return {};
   const Duration lag = Lag();
   if (first_to_expire_ > ToExpiry(now_ + lag - kMostLag)) return {};

@@ -31,6 +31,10 @@ class Attempt final : public Transaction {
 
   [[nodiscard]] Instant now() const override { return now_; }
   [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
+  [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
+    return RetentionOf(family) != Retention{};
+  }
+  [[nodiscard]] DbId db() const override { return context_.db; }
   [[nodiscard]] Meter& meter() const override { return meter_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
   [[nodiscard]] std::size_t all_families() const override { return tree_.families(); }
@@ -47,6 +51,14 @@ class Attempt final : public Transaction {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
+  [[nodiscard]] bool has_takers() const override { return sleepers_.has_takers(); }
+  [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
+    return sleepers_.Awaited(family, key);
+  }
+  Task<> GiveWay(FamilyIndex family, std::string_view key) override;
+  void EndPrecedence(FamilyIndex family, std::string_view key) override {
+    sleepers_.EndPrecedence(family, key);
+  }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
   Task<> PutGradually(FamilyIndex family, table::Entry entry,
@@ -60,7 +72,8 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
-  // Fails if a key that it found alive may have expired more than kMostLag ago.
+  // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
+  // that got its family's TTL might outlive it by as much.
   [[nodiscard]] Result<> CheckAlive() const;
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
@@ -82,8 +95,9 @@ class Attempt final : public Transaction {
     std::uint32_t hash;
   };
 
+  [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
-  [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry) const;
+  [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -121,6 +135,9 @@ class Attempt final : public Transaction {
   Meter::Loan held_value_{meter_};
   Instant now_;
   Mark start_;
+  std::optional<Uptime> giving_way_since_;
+  std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
+  bool bounded_ = false;                      // A family's TTL has changed some expiry.
 
   std::string writes_;
   bool oversized_ = false;

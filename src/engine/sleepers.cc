@@ -11,6 +11,8 @@ namespace {
 // The first in line may have gone, or may take from another key. Then the second has this long to
 // wait. Whoever takes something and leaves more puts the key again, and so wakes the next.
 constexpr Duration kStandby = 10ms;
+// For a commit and a round trip to a taker's host. All of it passes only if the taker has gone.
+constexpr Duration kPrecedence = 500ms;
 
 std::uint64_t Hash(FamilyIndex family, std::string_view key) { return Checksum(key, family); }
 
@@ -54,15 +56,47 @@ void Sleepers::OnWrites(std::string_view writes) {
   while (!(takers_.empty() && readers_.empty()) && !writes.empty()) {
     const Write write = TakeWrite(writes);
     if (write.entry.tombstone) continue;
-    const auto first = [hash = Hash(write.family, write.entry.key)](const Places& places) {
+    const std::uint64_t hash = Hash(write.family, write.entry.key);
+    const auto first = [hash](const Places& places) {
       const auto found = places.lower_bound({hash, Instant::min()});
       return found != places.end() && found->first.first == hash ? found->second : nullptr;
     };
     while (Sleeper* const reader = first(readers_)) reader->Wake();
-    if (Sleeper* const taker = first(takers_)) taker->Wake();
+    if (Sleeper* const taker = first(takers_)) {
+      taker->Wake();
+      woken_.emplace(hash, runtime_.Now());
+      if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
+    }
     Sleeper* const next = first(takers_);
     if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
   }
+}
+
+bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
+  const std::uint64_t hash = Hash(family, key);
+  const auto taker = takers_.lower_bound({hash, Instant::min()});
+  return woken_.contains(hash) || (taker != takers_.end() && taker->first.first == hash);
+}
+
+Task<> Sleepers::GiveWay(FamilyIndex family, std::string_view key, Uptime since) {
+  const std::uint64_t hash = Hash(family, key);
+  while (woken_.contains(hash) && runtime_.Now() < since + kPrecedence) {
+    co_await io::WaitAtMost(runtime_, since + kPrecedence - runtime_.Now(), precedence_ended_);
+  }
+}
+
+void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key) {
+  const auto [first, end] = woken_.equal_range(Hash(family, key));
+  if (first == end) return;
+  woken_.erase(first);
+  precedence_ended_.NotifyAll();
+}
+
+void Sleepers::Sweep() {
+  const Uptime now = runtime_.Now();
+  std::erase_if(woken_, [now](const auto& each) { return now - each.second >= kPrecedence; });
+  precedence_ended_.NotifyAll();
+  if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }
 
 }  // namespace neap::engine

@@ -33,9 +33,15 @@ using table::kMaxKeyBytes;
 using table::kMaxValueBytes;
 
 struct Value {
+  // What a write that keeps the key's TTL passes on. A family's TTL starts again with each write.
+  [[nodiscard]] std::optional<Expiry> own_expiry() const {
+    return by_family ? std::nullopt : expiry;
+  }
+
   Bytes bytes;
   std::optional<Expiry> expiry;  // The key is gone once the database's time reaches this.
   bool typed = false;            // It is a collection's head: see engine/members.h.
+  bool by_family = false;        // The expiry came from its family's TTL.
 };
 
 struct Page {
@@ -87,6 +93,19 @@ class Transaction {
   [[nodiscard]] virtual Instant now() const = 0;
   // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
+  // When a time to live starts, so that it never ends early. Fails if it might end far too late.
+  [[nodiscard]] Result<Expiry> LifeStart() const {
+    const Duration lag = Lag();
+    if (lag > kMostLag) return ClocksDiffer("set a time to live", lag);
+    return std::chrono::floor<std::chrono::milliseconds>(now()) +
+           std::chrono::ceil<std::chrono::milliseconds>(lag);
+  }
+  [[nodiscard]] virtual bool HasTtl(FamilyIndex /*family*/) const { return false; }
+  // Whether a write that leaves this value as it is must store it all the same, for its expiry.
+  [[nodiscard]] bool Renews(FamilyIndex family, const Value& value) const {
+    return value.by_family || HasTtl(family);
+  }
+  [[nodiscard]] virtual DbId db() const { return {}; }
   // Its own reads and writes are charged to this. Once that has starved, nothing is logged.
   [[nodiscard]] virtual Meter& meter() const { return Meter::Unlimited(); }
   // Typed values and the hidden family may be written only from format 2 on.
@@ -122,6 +141,14 @@ class Transaction {
   // For a transaction that has only read those keys, and that does nothing afterwards. It may
   // return early.
   virtual Task<> AwaitPut(const Vigil& vigil) = 0;
+  // A taker that a put has woken has precedence at that key, until it ends that or a moment has
+  // passed. Awaited says whether some taker waits for the key or has precedence there.
+  [[nodiscard]] virtual bool has_takers() const { return false; }
+  [[nodiscard]] virtual bool Awaited(FamilyIndex /*family*/, std::string_view /*key*/) const {
+    return false;
+  }
+  virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/) { co_return; }
+  virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/) {}
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {

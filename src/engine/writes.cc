@@ -16,10 +16,18 @@ enum class Kind : std::uint8_t {
   kDeleteRange,
   kPutTyped,
   kPutTypedExpiring,
+  kPutByFamily,
+  kPutTypedByFamily,
 };
 
 // The most that a write's numbers take.
 constexpr std::size_t kOverheadBytes = 24;
+
+Kind KindOfPut(const table::Entry& entry) {
+  if (!entry.expiry) return entry.typed ? Kind::kPutTyped : Kind::kPut;
+  if (entry.by_family) return entry.typed ? Kind::kPutTypedByFamily : Kind::kPutByFamily;
+  return entry.typed ? Kind::kPutTypedExpiring : Kind::kPutExpiring;
+}
 
 Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view key) {
   Encoder encoder(out);
@@ -36,16 +44,17 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
   const auto kind = decoder.Take<Kind>();
   decoder.Get(write.family);
   decoder.Get(write.entry.key);
-  if (kind == Kind::kPutExpiring || kind == Kind::kPutTypedExpiring) {
+  if (kind == Kind::kPutExpiring || kind >= Kind::kPutTypedExpiring) {
     write.entry.expiry = decoder.Take<table::Expiry>();
   }
   write.entry.tombstone = kind == Kind::kDelete || kind == Kind::kDeleteRange;
-  write.entry.typed = kind >= Kind::kPutTyped;
+  write.entry.typed = kind >= Kind::kPutTyped && kind != Kind::kPutByFamily;
+  write.entry.by_family = kind >= Kind::kPutByFamily;
   if (!write.entry.tombstone) decoder.Get(write.entry.value);
   write.deletes_range = kind == Kind::kDeleteRange;
   if (write.deletes_range) decoder.Get(write.end);
   rest = decoder.rest();
-  return kind <= Kind::kPutTypedExpiring && !decoder.failed();
+  return kind <= Kind::kPutTypedByFamily && !decoder.failed();
 }
 
 bool WithinLimits(const Write& write) {
@@ -62,9 +71,7 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry
     Begin(out, Kind::kDelete, family, entry.key);
     return;
   }
-  const Kind lasting = entry.typed ? Kind::kPutTyped : Kind::kPut;
-  const Kind expiring = entry.typed ? Kind::kPutTypedExpiring : Kind::kPutExpiring;
-  Encoder encoder = Begin(out, entry.expiry ? expiring : lasting, family, entry.key);
+  Encoder encoder = Begin(out, KindOfPut(entry), family, entry.key);
   if (entry.expiry) encoder.Put(*entry.expiry);
   encoder.Put(entry.value);
 }

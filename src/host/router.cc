@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "host/api.h"
 #include "host/forwarding.h"
 #include "redis/limits.h"
 #include "redis/pending_batch.h"
@@ -40,6 +41,11 @@ Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
   co_return co_await window.AwaitOpen(kForwardedBytes);
 }
 
+Task<Result<>> TooLate() {
+  Rare<"host: a batch that waited for its primary goes back to its client's host">();
+  co_return Fail(ErrorKind::kUnavailable, "its primary was not ready");
+}
+
 }  // namespace
 
 class Router::Tenant final : public redis::Tenant {
@@ -58,8 +64,9 @@ class Router::Tenant final : public redis::Tenant {
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
-  Task<Result<>> Run(const redis::Batch& batch, std::string& out) override {
-    return router_.Run(*this, batch, out);
+  Task<Result<>> Refresh() override { return router_.Refresh(*this); }
+  Task<Result<>> Run(const redis::Batch& batch, std::string& out, redis::Caller* caller) override {
+    return router_.Run(*this, batch, out, caller);
   }
 
   [[nodiscard]] const std::shared_ptr<Route>& route() const { return route_; }
@@ -165,24 +172,50 @@ void Router::OnGlanced(DbId db) {
   if (replication::Primary* const primary = replicas_.PrimaryOf(db)) primary->OnGlanced();
 }
 
-Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std::string& out) {
+// Only a batch shows who leads: a host that is cut off may think that it does.
+Task<Result<>> Router::Refresh(const Tenant& tenant) {
+  const redis::Batch nothing = redis::PendingBatch().Seal({});
+  std::string out;
+  NodeName primary;
+  NEAP_CO_TRY(co_await Run(tenant, nothing, out, nullptr, &primary));
+  if (const replication::Replica* const own = replicas_.Find(tenant.id());
+      own != nullptr && primary == context_.self) {
+    tenant.route()->Learn(own->record());
+    co_return {};
+  }
+  const Result<catalog::Database> record =
+      co_await context_.links.Call(primary, FindDatabase{tenant.name()}, kRequestLimit);
+  if (!record) co_return Fail(ErrorKind::kUnavailable, "{} cannot be reached", primary);
+  tenant.route()->Learn(*record);
+  co_return {};
+}
+
+Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std::string& out,
+                           redis::Caller* caller, NodeName* served_by) {
   const std::shared_ptr<Route>& route = tenant.route();
   const DbId id = route->record.id;
   const Uptime started = context_.runtime.Now();
   io::Patience patience(context_.runtime, 1ms, 50ms);
   std::string obstacle;
   bool redirected = false;
+  bool was_late = false;
   for (std::size_t misses = 0;;) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr) route->Learn(replica->record());
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
+    if (caller != nullptr) {
+      if (redirected && context_.runtime.Now() - started >= redis::kHeldUp) caller->OnHeldUp();
+      if (batch.writes) NEAP_CO_TRY(caller->CheckPresent());
+    }
 
     const NodeName host = WhomToTry(route->record, replica, misses);
     NEAP_CO_LET(std::optional<Redirect> redirect,
                 co_await (host == context_.self ? RunHere(tenant, batch, out)
                                                 : RunAt(host, tenant, batch, out, !redirected)));
+    if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
     redirected = true;
+    if (redirect->only_late() && !std::exchange(was_late, true)) continue;
 
     // A replica's own account says more than that a host cannot be reached.
     if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
@@ -193,7 +226,9 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
       continue;
     }
     const Duration waited = context_.runtime.Now() - started;
-    if (waited >= kRequestLimit) co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
+    if (waited >= kRequestLimit)
+      co_return Fail(ErrorKind::kUnavailable, "{}",
+                     obstacle.empty() ? "its primary was not ready" : obstacle);
     if (++misses % 2 == 0) co_await AwaitNews(id, patience);
     // A member is told of changes, and in a failover the catalog has enough to do.
     const bool member = replicas_.Find(route->record.name) != nullptr;
@@ -255,21 +290,34 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
       co_await io::Sleep(context_.runtime, *wait);
     }
   }
-  if (replication::Primary* const primary = replicas_.PrimaryOf(id)) {
+  for (redis::Culprit culprit; replication::Primary* const primary = replicas_.PrimaryOf(id);) {
     if (const auto full = batch.grows ? primary->ShortOfSpace() : std::nullopt) {
       co_return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
     }
     const std::size_t start = out.size();
+    const Uptime late_at =
+        primary->serving() ? Uptime::max() : context_.runtime.Now() + redis::kHeldUp;
+    std::optional<bool> late;
     const auto body = [&](engine::Transaction& transaction) {
+      if (!late) late = late_at != Uptime::max() && context_.runtime.Now() >= late_at;
+      if (*late) return TooLate();
       out.resize(start);
-      return redis::Execute(batch, transaction, out, {&sandboxes_, id});
+      return redis::Execute(batch, transaction, out, {&sandboxes_, id, &culprit});
     };
     const Result<replication::Served> served =
         co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);
     rations_.Settle(id, batch.operations, tab.estimate());
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
-    NEAP_CO_TRY(served);
+    if (late == true) co_return Redirect{};
+    if (served) break;
+    // A step that ran out of time or memory has logged nothing, and the others may still work.
+    const ErrorKind kind = served.error().kind;
+    if (!culprit.step || culprit.error || kind == ErrorKind::kInvalid ||
+        kind == ErrorKind::kUnknown) {
+      co_return Failure(served.error());
+    }
+    culprit.error = served.error();
   }
   co_return TurnAway(id);
 }

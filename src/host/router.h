@@ -41,6 +41,10 @@ class Router final : public redis::Backend {
 
   // From a host that is not the primary. Nothing was logged.
   struct Redirect {
+    // It is the primary after all, but kept the batch waiting for so long that its client may have
+    // gone.
+    [[nodiscard]] bool only_late() const { return obstacle.empty() && !record; }
+
     std::string obstacle;
     std::optional<catalog::Database> record;
   };
@@ -62,7 +66,9 @@ class Router final : public redis::Backend {
   using Attempt = Result<std::optional<Redirect>>;
 
   Task<Result<Forwarded>> Answer(rpc::Channel& channel, Forward forward);
-  Task<Result<>> Run(const Tenant& tenant, const redis::Batch& batch, std::string& out);
+  Task<Result<>> Run(const Tenant& tenant, const redis::Batch& batch, std::string& out,
+                     redis::Caller* caller, NodeName* served_by = nullptr);
+  Task<Result<>> Refresh(const Tenant& tenant);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);

@@ -53,6 +53,10 @@ class Stream {
   [[nodiscard]] virtual std::size_t untaken_bytes() const { return unsent_bytes(); }
   // The connection has failed, so whatever is written is dropped.
   [[nodiscard]] virtual bool broken() const { return false; }
+  // For a stream that was accepted: the other side has stopped sending, or the connection has
+  // failed, though what came before may be unread. It costs a system call. It may be asked on any
+  // loop, wherever the stream is attached.
+  [[nodiscard]] virtual bool hung_up() const { return false; }
   // Drops the unsent bytes and the connection, rather than going on with them once destroyed.
   virtual void Abort() {}
 

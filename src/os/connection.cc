@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <array>
@@ -101,6 +102,10 @@ class Connection::Handle final : public io::Stream {
     return connection.unsent_bytes_ + queued;
   }
   [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
+  [[nodiscard]] bool hung_up() const override {
+    pollfd asked{.fd = accepted, .events = POLLRDHUP};
+    return poll(&asked, 1, 0) > 0;
+  }
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
   void Detach() override { connection.Leave(); }
   void Attach(io::Annex* annex) override {
@@ -108,6 +113,7 @@ class Connection::Handle final : public io::Stream {
   }
 
   Shared& main;
+  int accepted = -1;            // The socket, which stays open for as long as this exists.
   std::list<Connection> owner;  // Of one, so that it can be spliced.
   Connection& connection;
 };
@@ -129,6 +135,7 @@ void Connection::Shared::ResetAtNextTurn() {
 std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket,
                                                std::unique_ptr<Guard> guard) {
   auto handle = std::make_unique<Handle>(shared, std::move(guard));
+  handle->accepted = socket.get();
   handle->connection.Attach(std::move(socket));
   handle->connection.OnConnected();
   return handle;

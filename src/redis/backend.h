@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -39,10 +40,17 @@ namespace script {
 class Sandboxes;
 }  // namespace script
 
-// Where a batch's scripts find what was compiled before. Without it, each starts afresh.
+// Keeps one step's failure from being that of its whole pipeline.
+struct Culprit {
+  std::optional<std::uint64_t> step;  // Execute sets it while a step of a pipeline is under way.
+  std::optional<Error> error;  // Once this is set, Execute gives it as that step's reply, and ends.
+};
+
 struct Venue {
+  // Where a batch's scripts find what was compiled before. Without it, each starts afresh.
   script::Sandboxes* sandboxes = nullptr;
   DbId db{};
+  Culprit* culprit = nullptr;
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
@@ -53,6 +61,18 @@ Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std
 // Whether any of its steps runs a tenant's own code.
 [[nodiscard]] bool HasScript(const Batch& batch);
 
+// The client that a batch is run for.
+class Caller {
+ public:
+  // It has been kept waiting for so long that it may have given up.
+  virtual void OnHeldUp() = 0;
+  // Ask before each try at a write. It fails if the client has given up.
+  [[nodiscard]] virtual Result<> CheckPresent() = 0;
+
+ protected:
+  ~Caller() = default;
+};
+
 // One connection's way to its database.
 class Tenant {
  public:
@@ -61,6 +81,8 @@ class Tenant {
   [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
+  // Has families() count every one that was added before this call.
+  virtual Task<Result<>> Refresh() = 0;
   [[nodiscard]] virtual Login login() const = 0;
   // The password that it gave has been changed, and any overlap is over. Or its database was
   // dropped a while ago.
@@ -69,7 +91,8 @@ class Tenant {
   // Executes the batch on the primary, and appends its result to `out` once that is safe to tell.
   // kUnknown: its writes may take effect. kNotFound: the database was dropped. After any failure
   // but kUnknown its writes never take effect.
-  virtual Task<Result<>> Run(const Batch& batch, std::string& out) = 0;
+  // `caller` is null for a batch that the host makes up.
+  virtual Task<Result<>> Run(const Batch& batch, std::string& out, Caller* caller) = 0;
 };
 
 // For SENTINEL. These are client addresses.

@@ -25,6 +25,7 @@ struct WatchedKey {
 
 struct Header {
   static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr std::size_t kFieldsInV2 = 5;
 
   Protocol protocol = Protocol::kResp2;
   // The memory that the client's host has set aside for the replies.
@@ -33,6 +34,7 @@ struct Header {
   std::optional<std::uint64_t> block_steps;
   std::vector<WatchedKey> watched;
   bool may_wait = false;  // Its one step may set Footer::blocked.
+  bool resumed = false;   // It has done so before.
 };
 
 // Execute fails with this if the first step, or the block, needs more room and could have it.
@@ -48,6 +50,7 @@ inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that 
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
 inline constexpr std::string_view kCountStep = ":count";  // START: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
+inline constexpr std::string_view kTimeStep = ":time";    // From format 3.
 inline constexpr std::string_view kAwaitStep = ":await";  // A Blocked, encoded.
 
 struct Bookmark {

@@ -82,7 +82,9 @@ Result<std::string> Widened(Call& call, const Found& old, std::size_t least_byte
 }
 
 void Store(Call& call, const Found& old, std::string_view text) {
-  if (text != TextOf(old)) call.Put(call.key(), text, old ? old->expiry : std::nullopt);
+  if (text != TextOf(old) || (old && call.transaction.Renews(call.family, *old))) {
+    call.Put(call.key(), text, KeptExpiry(old));
+  }
   call.meter.Give(text.size());
 }
 

@@ -85,7 +85,7 @@ Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view ste
   Batch batch = steps.Seal({.room_bytes = kMaxMessageBytes});
   batch.operations = batch.room_bytes = 0;
   std::string out;
-  NEAP_CO_TRY(co_await tenant.Run(batch, out));
+  NEAP_CO_TRY(co_await tenant.Run(batch, out, nullptr));
   NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
   co_return Aside{Bytes(std::move(out)), std::move(footer)};
 }
@@ -103,7 +103,9 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
   std::optional<Uptime> waited_from;
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session.batch.Add(access, session.profile.family, words);
-    std::optional<Footer> footer = co_await RunAlone(session, {.may_wait = true});
+    const bool again = waited_from.has_value();
+    std::optional<Footer> footer = co_await RunAlone(
+        session, {.may_wait = true, .resumed = again && runtime.format() >= Format::kV3}, again);
     if (!footer || !footer->blocked) co_return;
 
     Blocked& blocked = *footer->blocked;
@@ -122,6 +124,11 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
       if (blocked.vigil.most <= 0s) co_return session.reply().NullArray();
       const Result<> changed =
           co_await WhenEither(AwaitChange(*session.tenant, blocked), AwaitHangUp(session));
+      // A connection with much unread input is not told of its end.
+      if (const Result<> present = session.pipe.attendance().Verify(); !present) {
+        session.quitting = true;
+        co_return session.reply().Error(NotDone(present.error()));
+      }
       if (changed) break;
       const ErrorKind kind = changed.error().kind;
       if (session.quitting || (kind != ErrorKind::kUnavailable && kind != ErrorKind::kUnknown)) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "redis/attendance.h"
 #include "redis/cursors.h"
 #include "redis/desks.h"
 #include "redis/limits.h"
@@ -39,6 +40,7 @@ struct Commons {
   bool draining = false;
 
   Counters counters;
+  Stalls stalls{runtime};
   Desks desks{runtime, backend, counters, options};
   Cursors cursors{runtime, shares};
   pubsub::Listeners listeners{runtime};

@@ -44,7 +44,7 @@ Connection::~Connection() {
 // behind. One that only sent a few commands and hung up has a patrol's time for them to be
 // finished.
 bool Connection::Unwanted() {
-  if (session_.tenant && session_.tenant->revoked()) return true;
+  if (session_.tenant && (session_.tenant->revoked() || session_.deaf())) return true;
   return std::exchange(seen_broken_, stream_->broken());
 }
 
@@ -64,6 +64,8 @@ std::size_t Connection::appetite_bytes() const {
 }
 
 void Connection::OnData(std::string_view bytes) {
+  if (stream_->TakeHeldUp()) attendance_.OnHeldUp();
+  if (awaiting_input_ && parser_.empty()) attendance_.OnFreshInput();
   const bool was_roomy = roomy();
   parser_.Feed(bytes);
   // All of a turn's reads come before any is parsed, so a crowd of connections must be stopped
@@ -128,7 +130,7 @@ Task<> Connection::Answer(Status status) {
       break;
     case Status::kRefused:
       ++commons_.counters.limit_refusals;
-      session_.Reject(parser_.error());
+      session_.Reject(parser_.error(), parser_.name());
       break;
     case Status::kBroken:
       session_.reply().Error(parser_.error());
@@ -198,7 +200,7 @@ Task<bool> Connection::MakeRoomForRequest() {
     if (const Result<> room = co_await requests.AwaitHold(request_bytes()); !room) {
       session_.quitting = !parser_.Abandon();
       EndSending(false);
-      session_.Reject(session_.OutOfMemory(room.error()));
+      session_.Reject(session_.OutOfMemory(room.error()), parser_.name());
       co_return false;
     }
   }
@@ -259,7 +261,8 @@ Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
 
 Task<> Connection::AwaitHangUp() {
   if (parser_.fed_bytes() == 0) SetPaused(false);
-  for (Flush(); !input_ended_ && !commons_.draining; Flush()) co_await session_.wake.Wait();
+  for (Flush(); !input_ended_ && !commons_.draining && !session_.quitting; Flush())
+    co_await session_.wake.Wait();
 }
 
 void Connection::Flush() {

@@ -33,6 +33,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   [[nodiscard]] std::size_t written_bytes() const override { return written_bytes_; }
   Task<bool> AwaitReader(std::size_t max_unsent_bytes) override;
   Task<> AwaitHangUp() override;
+  [[nodiscard]] Attendance& attendance() override { return attendance_; }
 
   Task<> Serve();
   Task<> Answer(RequestParser::Status status);
@@ -57,6 +58,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   RequestParser parser_;
   Session session_;
   std::unique_ptr<Lendable> stream_;
+  Attendance attendance_{commons_.runtime, commons_.stalls, *stream_};
   std::uint64_t commands_ = 0;  // Since it last awaited input.
 
   bool awaiting_input_ = false;

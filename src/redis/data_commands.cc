@@ -37,11 +37,14 @@ Result<FamilyIndex> Call::ToFamily(std::string_view number) const {
   return NoSuchFamily();
 }
 
+FamilyIndex Call::family_number() const {
+  return family < transaction.hidden_family() ? family : family - 1;
+}
+
 Result<engine::Expiry> Call::LifeStart() const {
-  const Duration lag = transaction.Lag();
-  if (lag <= engine::kMostLag) return now() + std::chrono::ceil<std::chrono::milliseconds>(lag);
-  Rare<"redis: a time to live is refused while clocks disagree">();
-  return engine::ClocksDiffer("set a time to live", lag);
+  Result<engine::Expiry> start = transaction.LifeStart();
+  if (!start) Rare<"redis: a time to live is refused while clocks disagree">();
+  return start;
 }
 
 void Call::Put(std::string_view name, std::string_view value,

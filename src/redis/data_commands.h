@@ -32,7 +32,10 @@ struct Call {
   [[nodiscard]] Result<FamilyIndex> ToFamily(std::string_view number) const;
   [[nodiscard]] std::optional<FamilyIndex> FamilyNumbered(std::int64_t number) const;
 
-  // When a time to live starts, so that it never ends early. Fails if it might end far too late.
+  // What SELECT calls `family`. A client's host knows a family only by this.
+  [[nodiscard]] FamilyIndex family_number() const;
+
+  // See Transaction::LifeStart.
   [[nodiscard]] Result<engine::Expiry> LifeStart() const;
 
   Task<Result<std::optional<engine::Value>>> Get(std::string_view name) {
@@ -85,6 +88,8 @@ struct Call {
   std::size_t written_before = 0;
   bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
+  bool resumed = false;      // Likewise: it has waited already.
+  bool stopped = false;      // A limit has ended the command, where Redis would have gone on.
   bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
   bool out_of_room = false;  // Then it is left, if it may be.
 
@@ -104,6 +109,11 @@ struct DataCommand {
 };
 
 using Found = std::optional<engine::Value>;
+
+// For a write that keeps the key's TTL.
+[[nodiscard]] inline std::optional<engine::Expiry> KeptExpiry(const Found& old) {
+  return old ? old->own_expiry() : std::nullopt;
+}
 
 // Refuses a collection.
 [[nodiscard]] inline Result<Found> AsString(Result<Found> found) {
@@ -138,6 +148,10 @@ std::span<const DataCommand> StreamCommands();
 std::span<const DataCommand> StreamReadCommands();
 std::span<const DataCommand> StreamGroupCommands();
 std::span<const DataCommand> StreamClaimCommands();
+
+Task<Result<>> RandomKey(Call& call);
+// The latest that the database's time may be. Keys expire by that.
+Task<Result<>> TellTime(Call& call);
 
 // How a command gives a time.
 struct TimeUnit {

@@ -196,6 +196,9 @@ void Desks::RecallSome() {
 
   std::vector<std::size_t> kept(posts_.size());
   for (const auto& [id, connection] : loans_) {
+    if (period_ - posts_[connection->desk_].asked_in.value_or(period_) >= kStall / kPeriod) {
+      connection->held_up_ = true;
+    }
     if (!connection->at_desk()) continue;
     const bool busy =
         period_ - connection->active_in_ <= kRestPeriods &&

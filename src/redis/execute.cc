@@ -6,7 +6,9 @@
 #include "redis/buffer.h"
 #include "redis/data_commands.h"
 #include "redis/limits.h"
+#include "redis/precedence.h"
 #include "redis/pubsub/board.h"
+#include "redis/session_commands.h"
 
 namespace neap::redis {
 namespace {
@@ -18,12 +20,10 @@ constexpr std::size_t kSlackBytes = kKiB;
 Failure Malformed() { return Fail(ErrorKind::kInvalid, "a forwarded batch is malformed"); }
 
 Task<Result<>> Mark(Call& call) {
-  const FamilyIndex number =
-      call.family < call.transaction.hidden_family() ? call.family : call.family - 1;
   for (const std::string_view key : call.args.subspan(1)) {
     NEAP_CO_LET(const auto value, co_await call.Get(key));
-    call.footer.watched.push_back(
-        {number, std::string(key), call.transaction.Watch(call.family, key), Digest(value)});
+    call.footer.watched.push_back({call.family_number(), std::string(key),
+                                   call.transaction.Watch(call.family, key), Digest(value)});
     if (!call.meter.Take(2 * (sizeof(WatchedKey) + key.size()))) co_return Meter::Starved();
   }
   call.reply.Ok();
@@ -61,24 +61,63 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
                                                                                  : nullptr;
 }
 
+// After each step of a MULTI block. A write that a limit has ended must not be left out of it.
+Result<> CheckWhole(const Header& header, const Signature& signature, Call& call,
+                    const Result<>& ran) {
+  const bool stopped = std::exchange(call.stopped, false);
+  // A short command can write a lot: APPEND and EXPIRE log the whole value.
+  if (call.transaction.written_bytes() > kMaxMessageBytes) {
+    return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
+                kMaxMessageBytes / kMiB);
+  }
+  if (signature.access <= Access::kRead) return {};
+  if (stopped && !ran && ran.error().kind == ErrorKind::kInvalid) {
+    const std::string_view why = ran.error().message;
+    return Fail(ErrorKind::kInvalid, "transaction changed nothing: {}",
+                why.substr(why.starts_with("ERR ") ? 4 : 0));
+  }
+  if (!call.out_of_room || header.room_bytes < kMaxMessageBytes) return {};
+  return Fail(ErrorKind::kInvalid,
+              "transaction changed nothing: the reply to '{}' is too large: the limit is {} MiB",
+              signature.name, kMaxMessageBytes / kMiB);
+}
+
 // Every command that runs on the primary passes through here, where it is charged and made to rest.
 Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps, Call& call) {
   Meter& meter = call.meter;
   Meter::Loan arguments(meter);
   call.may_wait = header.may_wait;
+  call.resumed = header.resumed;
+  Culprit* const culprit = header.block_steps ? nullptr : call.venue.culprit;
   call.reply_limit = call.reply.position() + std::min(header.room_bytes, kMaxMessageBytes);
   for (Step step; !steps.rest().empty();) {
     if (meter.MustRest()) co_await meter.Rest();
     steps.Get(step);
     const DataCommand* command = steps.failed() ? nullptr : Validate(step, batch);
     if (command == nullptr) co_return Malformed();
+    const std::uint64_t number = call.footer.steps_done;
+    if (culprit != nullptr && culprit->error && culprit->step == number) {
+      Rare<"redis: one step of a pipeline is refused alone">();
+      call.reply.Error(NotDone(*culprit->error));
+      ++call.footer.steps_done;
+      break;
+    }
+    if (culprit != nullptr && !culprit->error && (number > 0 || !steps.rest().empty())) {
+      culprit->step = number;
+    }
     NEAP_CO_LET(call.family, call.transaction.Selected(step.family));
     call.Begin(step.args);
     call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    NEAP_CO_TRY(call.Conclude(co_await command->run(call)));
+    const bool others_wait = call.transaction.has_takers();
+    if (others_wait && !call.may_wait && !co_await GiveWayToBlocked(call, command->signature))
+      break;
+    Result<> ran = co_await command->run(call);
+    if (others_wait && call.may_wait) EndPrecedence(call, command->signature);
+    if (header.block_steps) NEAP_CO_TRY(CheckWhole(header, command->signature, call, ran));
+    NEAP_CO_TRY(call.Conclude(std::move(ran)));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
     const bool out_of_room = std::exchange(call.out_of_room, false);
@@ -92,25 +131,29 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     }
     ++call.footer.steps_done;
 
-    // A short command can write a lot: APPEND and EXPIRE log the whole value.
-    if (header.block_steps && call.transaction.written_bytes() > kMaxMessageBytes) {
-      co_return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
-                     kMaxMessageBytes / kMiB);
-    }
     // A batch is logged in one turn, so beside other tenants it ends sooner.
     const std::size_t most_spent = meter.crowded() ? kTurnBytes / 4 : kTurnBytes;
     if (!header.block_steps && (overran || meter.spent() >= most_spent)) break;
   }
+  if (culprit != nullptr && !culprit->error) culprit->step.reset();
   co_return {};
 }
 
 }  // namespace
+
+Task<Result<>> TellTime(Call& call) {
+  const Duration lag = call.transaction.Lag();
+  if (lag > engine::kMostLag) co_return engine::ClocksDiffer("tell the time", lag);
+  call.reply.Bulks(TimeWords(call.transaction.now() + lag));
+  co_return {};
+}
 
 const CommandTable<DataCommand>& InternalSteps() {
   static constexpr std::array kSteps{
       DataCommand{{kReplyStep, 2}, KnownReply},
       DataCommand{{kMarkStep, -2, Access::kRead, Keys::kAll}, Mark},
       DataCommand{{kAwaitStep, 2, Access::kRead}, AwaitChange},
+      DataCommand{{kTimeStep, 1, Access::kRead}, TellTime},
   };
   static const CommandTable<DataCommand> table{kSteps, RangeSteps(), pubsub::Steps()};
   return table;

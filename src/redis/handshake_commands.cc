@@ -27,7 +27,9 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   Commons& commons = session.commons;
   Result<std::unique_ptr<Tenant>> tenant = Failure(Error{});
   if (user.size() + password.size() <= kMaxRequestBytesBeforeLogin) {
+    const Uptime began = commons.runtime.Now();
     tenant = co_await FindTenant(commons.backend, user, password);
+    if (commons.runtime.Now() - began >= kStall) session.pipe.attendance().OnHeldUp();
   }
   if (!tenant && tenant.error().kind == ErrorKind::kInvalid) {
     ++commons.counters.failed_logins;
@@ -40,22 +42,21 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     co_return false;
   }
 
-  const bool joins = !session.tenant || session.tenant->id() != (*tenant)->id();
-  if (joins && !session.seat.MayJoin(**tenant)) {
-    ++commons.counters.limit_refusals;
-    session.reply().Error("ERR max number of clients reached");
-    session.quitting = true;
-    co_return false;
-  }
-  if (!session.tenant || session.tenant->name() != (*tenant)->name()) {
+  if (!session.tenant || session.tenant->id() != (*tenant)->id()) {
+    if (!session.seat.MayJoin(**tenant)) {
+      ++commons.counters.limit_refusals;
+      session.reply().Error("ERR max number of clients reached");
+      session.quitting = true;
+      co_return false;
+    }
+    if (!co_await FinishListening(session)) co_return false;
+    // As in Redis, AUTH ends no WATCH, and SELECT's number stays. But nothing guards those keys
+    // now.
+    const bool watching = session.watches.failed || !session.watches.keys.empty();
     session.LogOut();
-  } else if (joins) {
-    // It was dropped and created again, perhaps with fewer families. Every watched key is gone.
-    UnsubscribeFromAll(session);
-    session.watches = {.failed = session.watches.failed || !session.watches.keys.empty()};
-    if (session.profile.family >= (*tenant)->families()) session.profile.family = 0;
+    session.watches.failed = watching;
+    session.seat.Join(**tenant);
   }
-  if (joins) session.seat.Join(**tenant);
   session.tenant = std::move(*tenant);
   co_return true;
 }
@@ -135,12 +136,18 @@ Task<> Hello(Session& session, Args args) {
   Introduce(session);
 }
 
-void Select(Session& session, Args args) {
+Task<> Select(Session& session, Args args) {
   const auto family = ToFamilyNumber(args[1]);
-  if (!family) return session.reply().Error(family.error().message);
-  if (*family < 0 || std::cmp_greater_equal(*family, session.tenant->families())) {
-    return session.reply().Error(NoSuchFamily().value().message);
+  if (!family) co_return session.reply().Error(family.error().message);
+  const auto known = [&] { return std::cmp_less(*family, session.tenant->families()); };
+  // It may have been added a moment ago.
+  if (const Result<> fresh = known() ? Result<>() : co_await session.tenant->Refresh(); !fresh) {
+    // What the client has sent after this would go to the wrong family.
+    session.quitting = true;
+    session.queued_reply.reset();
+    co_return session.reply().Error(NotDone(fresh.error()));
   }
+  if (*family < 0 || !known()) co_return session.reply().Error(NoSuchFamily().value().message);
   session.profile.family = static_cast<FamilyIndex>(*family);
   session.reply().Ok();
 }
@@ -183,7 +190,8 @@ void Quit(Session& session, Args /*args*/) {
   session.quitting = true;
 }
 
-void Reset(Session& session, Args /*args*/) {
+Task<> Reset(Session& session, Args /*args*/) {
+  if (!co_await FinishListening(session)) co_return;
   session.LogOut();
   session.profile = {};
   session.reply().Status("RESET");

@@ -43,6 +43,8 @@ Task<> Info(Session& session, Args args) {
   // Counting takes time, so it has to be asked for.
   if (Names(wanted, "keyspace") && !session.block) {
     text += fmt::format("{}# Keyspace\r\n", text.empty() ? "" : "\r\n");
+    if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh)
+      co_return session.reply().Error(NotDone(fresh.error()));
     for (FamilyIndex family = 0; family < session.tenant->families(); ++family) {
       const auto keys = co_await CountKeys(session, family);
       if (!keys) co_return;
@@ -138,8 +140,14 @@ void Role(Session& session, Args /*args*/) {
   reply.Array(0);
 }
 
+// This host's clock may be the one that is wrong. A primary of format 1 can't be asked.
 void Time(Session& session, Args /*args*/) {
-  session.reply().Bulks(TimeWords(session.commons.runtime.WallTime()));
+  const Format format = session.commons.runtime.format();
+  if (format == Format::kV1)
+    return session.reply().Bulks(TimeWords(session.commons.runtime.WallTime()));
+  std::vector<std::string_view> words{kTimeStep};
+  if (format == Format::kV2) words = {"eval_ro", "return redis.call('time')", "0"};
+  session.batch.Add(Access::kRead, 0, words);
 }
 
 }  // namespace

@@ -99,9 +99,10 @@ Task<Result<>> TimeToLive(Call& call) {
 
 Task<Result<>> Persist(Call& call) {
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
-  if (!value || !value->expiry) co_return call.Answer(0);
-  co_await SetExpiryGradually(call, call.key(), *value, std::nullopt);
-  co_return call.Answer(1);
+  if (value && (value->expiry || call.transaction.HasTtl(call.family))) {
+    co_await SetExpiryGradually(call, call.key(), *value, std::nullopt);
+  }
+  co_return call.Answer(value && value->expiry ? 1 : 0);
 }
 
 }  // namespace

@@ -33,7 +33,11 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   [[nodiscard]] std::size_t unsent_bytes() const override;
   [[nodiscard]] std::size_t untaken_bytes() const override;
   [[nodiscard]] bool broken() const override { return stream_ && stream_->broken(); }
+  [[nodiscard]] bool hung_up() const override { return anywhere_.hung_up(); }
   void Abort() override;
+
+  // Whether its desk has been stuck since this was last asked, so that its input may be old.
+  [[nodiscard]] bool TakeHeldUp() { return std::exchange(held_up_, false); }
 
  private:
   friend class Desks;
@@ -51,7 +55,8 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
 
   Desks& desks_;
   std::function<void()> on_answered_;
-  std::unique_ptr<io::Stream> stream_;  // Null while it is away.
+  std::unique_ptr<io::Stream> stream_;     // Null while it is away.
+  const io::Stream& anywhere_ = *stream_;  // A desk destroys it only after this has gone.
   Receiver* receiver_ = nullptr;
   bool paused_ = false;
   // Since the last Await.
@@ -67,6 +72,7 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   std::size_t desk_ = 0;
   std::uint64_t heard_bytes_ = 0;
   bool recalled_ = false;
+  bool held_up_ = false;
   std::vector<Bytes> held_;  // Written since it was recalled.
   std::size_t held_bytes_ = 0;
 };

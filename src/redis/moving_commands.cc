@@ -1,5 +1,4 @@
 // The commands that move, copy or describe a key of any type.
-#include "base/random.h"
 #include "redis/types/common.h"
 
 namespace neap::redis {
@@ -55,43 +54,6 @@ Task<Result<>> Copy(Call& call) {
   NEAP_CO_LET(const bool clear, value ? co_await Clear(call, to, replaces) : false);
   if (value && clear) NEAP_CO_TRY(co_await collections::Copy(call.transaction, *value, to));
   co_return call.Answer(clear ? 1 : 0);
-}
-
-// Up to `count` keys from `start` on.
-Task<Result<std::vector<std::string>>> KeysFrom(Call& call, std::string start, std::size_t count) {
-  std::vector<std::string> keys;
-  for (std::optional<std::string> next = std::move(start); next && keys.size() < count;) {
-    NEAP_CO_LET(engine::Page page,
-                co_await call.transaction.Scan(call.family, {*std::move(next)}, count - keys.size(),
-                                               Contents::kKeys));
-    for (const auto& item : page.items) keys.emplace_back(item.key.view());
-    if (!call.meter.Take(page.items.empty() ? 0 : count * keys.back().size()))
-      co_return Meter::Starved();
-    next = std::move(page.next);
-  }
-  co_return keys;
-}
-
-// Keys have no ranks. So it hops forward a few times, by raising one byte of the key that it is at.
-Task<Result<>> RandomKey(Call& call) {
-  constexpr std::size_t kChoices = 32;
-  constexpr int kHops = 16;
-  constexpr std::uint64_t kLongestHop = 8;
-  Random random(call.transaction.Draw());
-  NEAP_CO_LET(std::vector<std::string> keys, co_await KeysFrom(call, "", kChoices));
-  if (keys.size() == kChoices) {
-    std::string at = keys[1];
-    for (int hop = 0; hop < kHops; ++hop) {
-      std::string start = at.substr(0, 1 + random.Below(at.size()));
-      start.back() = static_cast<char>(start.back() + 1 + random.Below(kLongestHop));
-      NEAP_CO_LET(const auto found, co_await KeysFrom(call, std::move(start), 1));
-      if (!found.empty()) at = found.front();
-    }
-    NEAP_CO_LET(auto later, co_await KeysFrom(call, at, kChoices));
-    if (!later.empty() && !random.Chance(1.0 / kHops)) keys = std::move(later);
-  }
-  keys.empty() ? call.reply.Null() : void(call.ReplyBytes(keys[random.Below(keys.size())]));
-  co_return {};
 }
 
 // The name that Redis would give to the nearest of its forms.

@@ -89,6 +89,11 @@ bool RequestParser::Abandon() {
   return true;
 }
 
+std::string_view RequestParser::name() const {
+  if (extents_.empty()) return {};
+  return std::string_view(buffer_).substr(start_ + extents_[0].offset, extents_[0].size);
+}
+
 std::size_t RequestParser::held_bytes() const {
   // Each argument has an extent, and then a view.
   const std::size_t arguments = extents_.size() + args_.size();
@@ -155,10 +160,7 @@ RequestParser::Stop RequestParser::ReadArrayHeader() {
   if (!logged_in_ && arguments_left_ > kMaxArgumentsBeforeLogin) {
     return Break("unauthenticated multibulk length");
   }
-  if (arguments_left_ <= kMaxArguments) return {};
-  skipping_ = true;
-  error_ = fmt::format("ERR too many arguments: the limit is {}", kMaxArguments);
-  return Status::kRefused;
+  return {};
 }
 
 RequestParser::Stop RequestParser::ReadBulkHeader() {
@@ -174,6 +176,12 @@ RequestParser::Stop RequestParser::ReadBulkHeader() {
   if (skipping_) return {};
   if (!logged_in_ && offset + size > kMaxRequestBytesBeforeLogin) {
     return Break("unauthenticated bulk length");
+  }
+  // Only now, so that name() can say what was refused.
+  if (extents_.size() == 1 && arguments_left_ >= kMaxArguments) {
+    skipping_ = true;
+    error_ = fmt::format("ERR too many arguments: the limit is {}", kMaxArguments);
+    return Status::kRefused;
   }
   if (size > engine::kMaxValueBytes) return Refuse("value", engine::kMaxValueBytes);
   if (offset + size > kMaxMessageBytes) return Refuse("request", kMaxMessageBytes);

@@ -38,6 +38,9 @@ class RequestParser {
   [[nodiscard]] Args args() const { return args_; }
   [[nodiscard]] const std::string& error() const { return error_; }
 
+  // The first word of a request that has just been refused or abandoned, if that much has come.
+  [[nodiscard]] std::string_view name() const;
+
   // Bytes that Next() has yet to look at.
   [[nodiscard]] std::size_t fed_bytes() const { return fed_.size(); }
   [[nodiscard]] bool has_input() const { return !fed_.empty() || position_ < buffer_.size(); }

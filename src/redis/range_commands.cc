@@ -140,7 +140,7 @@ Task<Result<>> ScanFrom(Call& call) {
   call.reply.Raw(matches.resp);
   if (matches.next) {
     const std::uint64_t cursor = ParseInteger(call.args[1]).value_or(0);
-    call.footer.bookmarks.push_back({cursor, call.family, std::move(*matches.next)});
+    call.footer.bookmarks.push_back({cursor, call.family_number(), std::move(*matches.next)});
     call.footer_bytes += bookmark_bytes;
   }
   co_return {};

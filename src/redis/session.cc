@@ -6,6 +6,7 @@
 #include "redis/data_commands.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
+#include "redis/subcommands.h"
 
 namespace neap::redis {
 namespace {
@@ -25,11 +26,16 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   if (session.block && (flags & SessionCommand::kNotInBlock) != 0) {
     return "ERR Command not allowed inside a transaction";
   }
+  if (auto objection = session.block ? SubcommandObjection(args) : std::nullopt) return objection;
   if (session.only_listening() && (flags & SessionCommand::kWhileSubscribed) == 0) {
     return fmt::format(
         "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
         "allowed in this context",
         signature.name);
+  }
+  if (session.lacks_family() &&
+      (signature.access != Access::kNone || signature.keys != Keys::kNone)) {
+    return NoSuchFamily().value().message;
   }
   const Format format = session.commons.runtime.format();
   if (DataCommands().Find(args[0]) != DataCommands(format).Find(args[0])) {
@@ -88,7 +94,7 @@ Task<Result<std::size_t>> AwaitMoreRoom(Session& session, std::size_t too_little
 
 // Nobody knows a reply's size beforehand, and thousands of batches may be in flight. So each sets
 // aside room for what it expects, and asks again with more if that was too little.
-Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
+Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) {
   Buffer& replies = session.seat.replies;
   header.room_bytes = std::clamp(session.expected_reply_bytes, kUsualRoomBytes, kMaxMessageBytes);
   // A guess must not take the room that others know they need.
@@ -96,11 +102,12 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header) {
   if (guess > replies.most_bytes() / 2 || !replies.TryHold(guess)) {
     header.room_bytes = kGuaranteedBytes / 2;
   }
-  for (bool repeat = false;; repeat = true) {
+  for (;; repeat = true) {
     ++session.commons.counters.batches;
     std::string& out = session.out.text();
     const std::size_t start = out.size();
-    const Result<> ran = co_await session.tenant->Run(Seal(session, header, repeat), out);
+    const Result<> ran = co_await session.tenant->Run(Seal(session, header, repeat), out,
+                                                      &session.pipe.attendance());
     Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
     if (!footer) Truncate(out, start);
     replies.Hold(session.unread_bytes());
@@ -139,7 +146,7 @@ std::string NotDone(const Error& error) {
 Session::~Session() { LogOut(); }
 
 std::optional<Access> Session::Batchable(Args args) const {
-  if (!tenant || block || only_listening()) return std::nullopt;
+  if (!tenant || block || only_listening() || lacks_family()) return std::nullopt;
   const DataCommand* command = DataCommands(commons.runtime.format()).Find(args[0]);
   if (command == nullptr || (command->flags & DataCommand::kWaits) != 0 ||
       !command->signature.Accepts(args) || !command->signature.KeysFit(args)) {
@@ -170,7 +177,7 @@ Task<> Session::RunBatch() {
   }
 }
 
-Task<Result<Footer>> Session::Submit(Header header) {
+Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   header.protocol = profile.protocol;
   found_no_room = false;
   const bool writes = batch.access() >= Access::kShrink;
@@ -178,7 +185,7 @@ Task<Result<Footer>> Session::Submit(Header header) {
   const bool bulk = writes && bytes >= tenancy::Intake::kBulkBytes;
   if (bulk) co_await AwaitIntake(bytes);
   const Uptime began = commons.runtime.Now();
-  Result<Footer> footer = co_await RunWithRoom(*this, header);
+  Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
   const Duration took = commons.runtime.Now() - began;
   if (bulk) {
     tenancy::Intake& shared = seat.presence().share->intake;
@@ -194,6 +201,7 @@ Task<Result<Footer>> Session::Submit(Header header) {
     }
     co_return footer;
   }
+  if (took >= kHeldUp) pipe.attendance().OnHeldUp();
   const Error& error = footer.error();
   if (error.kind == ErrorKind::kUnknown && writes) {
     Rare<"redis: a write's outcome is unknown">();
@@ -223,7 +231,7 @@ Task<> Session::Handle(Args args) {
   const unsigned flags = command != nullptr ? command->flags : 0;
 
   if (const auto objection = Objection(*this, *signature, flags, args)) {
-    if (signature->name != "exec") co_return Reject(*objection);
+    if (signature->name != "exec") co_return Reject(*objection, args[0]);
     Discard();
     const std::string_view reason = *objection;
     co_return reply().Error("EXECABORT Transaction discarded because of: {}",
@@ -260,7 +268,8 @@ std::string Session::OutOfMemory(const Error& refusal) const {
   return "OOM " + refusal.message;
 }
 
-void Session::Reject(std::string_view error) {
+void Session::Reject(std::string_view error, std::string_view name) {
+  if (IsWord(name, "watch")) watches.failed = true;
   if (block) {
     block->doomed = true;
     batch.Clear();
@@ -278,7 +287,6 @@ void Session::Discard() {
 void Session::LogOut() {
   Discard();
   UnsubscribeFromAll(*this);
-  profile.family = 0;
   tenant.reset();
   intake.reset();
   seat.Leave();

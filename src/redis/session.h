@@ -51,7 +51,9 @@ struct Subscriptions {
   std::size_t size_bytes = 0;
   // Those that match a channel on which a sentinel announces, with that channel.
   std::multimap<pubsub::Topic, std::string_view> announced;
-  std::string messages;  // They wait here while a reply is being written.
+  std::shared_ptr<pubsub::Member> member;  // Of its host's listener.
+  bool unregistered = false;               // Some were made at a format that has no messages.
+  std::string messages;                    // They wait here while a reply is being written.
 };
 
 // The fields are for the commands in session_commands.h.
@@ -67,6 +69,7 @@ struct Session {
     virtual Task<bool> AwaitReader(std::size_t max_unsent_bytes) = 0;
     // Sends `out`, and waits until the client has gone or the host is draining.
     virtual Task<> AwaitHangUp() = 0;
+    [[nodiscard]] virtual Attendance& attendance() = 0;
 
    protected:
     ~Pipe() = default;
@@ -85,10 +88,12 @@ struct Session {
   Task<> RunBatch();
   // These two need !has_batch().
   Task<> Handle(Args args);
-  void Reject(std::string_view error);
+  // `name` is the request's first word.
+  void Reject(std::string_view error, std::string_view name = {});
 
   // Runs the batch and appends its replies to `out`. The error is a reply for the client.
-  Task<Result<Footer>> Submit(Header header);
+  // A repeat is of a command that has been counted as an operation already.
+  Task<Result<Footer>> Submit(Header header, bool repeat = false);
   // Takes a place in the tenant's intake, or changes its size. Submit gives it up.
   Task<> AwaitIntake(std::size_t bytes);
   // Ends a MULTI block without running it, and forgets the watched keys.
@@ -102,6 +107,12 @@ struct Session {
   // In RESP2 a message looks like a reply, so a subscriber may send few commands.
   [[nodiscard]] bool only_listening() const {
     return subscriptions.size() > 0 && profile.protocol == Protocol::kResp2;
+  }
+  // It chose the family in another database, and must SELECT one of this one's.
+  [[nodiscard]] bool lacks_family() const { return tenant && profile.family >= tenant->families(); }
+  // PUBLISH has come to exist since it subscribed, and does not know of it.
+  [[nodiscard]] bool deaf() const {
+    return subscriptions.unregistered && commons.runtime.format() >= Format::kV2;
   }
   // What stays buffered for as long as the client likes.
   [[nodiscard]] std::size_t held_bytes() const {

@@ -53,8 +53,8 @@ void UnknownSubcommand(Session& session, Args args, std::string_view offered) {
   session.reply().Error(UnknownSubcommand(args, offered).value().message);
 }
 
-Task<std::optional<Footer>> RunAlone(Session& session, Header header) {
-  Result<Footer> footer = co_await session.Submit(std::move(header));
+Task<std::optional<Footer>> RunAlone(Session& session, Header header, bool repeat) {
+  Result<Footer> footer = co_await session.Submit(std::move(header), repeat);
   session.batch.Clear();
   if (footer) co_return std::move(*footer);
   session.reply().Error(footer.error().message);

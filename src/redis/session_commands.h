@@ -46,13 +46,16 @@ inline constexpr int kRedisVersionNumber = 0x07000f;
 void UnknownSubcommand(Session& session, Args args, std::string_view offered);
 
 // Runs the session's batch, which is one command's. Replies with the error if it fails.
-Task<std::optional<Footer>> RunAlone(Session& session, Header header);
+Task<std::optional<Footer>> RunAlone(Session& session, Header header, bool repeat = false);
 // Adds a step whose arguments are `first` and then `rest`.
 void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {});
 
 // The keys of a family, counted in batches of their own. Replies with the error if it fails.
 Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family);
 
+// Gives a client that stays connected the messages that it was counted for. False if it can't, and
+// the connection is closing. UnsubscribeFromAll must follow.
+Task<bool> FinishListening(Session& session);
 void UnsubscribeFromAll(Session& session);
 
 }  // namespace neap::redis

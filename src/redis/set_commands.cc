@@ -76,7 +76,7 @@ Task<Result<>> Store(Call& call, std::string_view value, std::optional<Options> 
     NEAP_CO_LET(const auto old, co_await call.Get(call.key()));
     if (options->reply_old && old && old->typed) co_return collections::WrongType();
     if (options->reply_old && !call.ReplyValue(old)) co_return {};
-    if (options->keep_expiry && old) expiry = old->expiry;
+    if (options->keep_expiry) expiry = KeptExpiry(old);
     allowed = old ? !options->only_new : !options->only_existing;
   }
   if (allowed && IsLarge(value)) {
@@ -109,7 +109,9 @@ Task<Result<>> GetEx(Call& call) {
   NEAP_CO_LET(const engine::Expiry start, LifeStart(call, *options));
   const auto expiry = ParseExpiry(call, *options, start);
   if (value && !expiry) co_return call.Refuse(expiry.error().message);
-  if (call.ReplyValue(value) && value && (options->unit || (options->persist && value->expiry))) {
+  if (!call.ReplyValue(value) || !value) co_return {};
+  if (options->unit ||
+      (options->persist && (value->expiry || call.transaction.HasTtl(call.family)))) {
     co_await PutGradually(call, call.key(), {value->bytes.view()}, *expiry);
   }
   co_return {};

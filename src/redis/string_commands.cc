@@ -15,7 +15,7 @@ constexpr std::string_view kTooLong =
 std::string_view TextOf(const Found& value) { return value ? value->bytes.view() : ""; }
 
 void PutKeepingExpiry(Call& call, const Found& old, std::string_view text) {
-  call.Put(call.key(), text, old ? old->expiry : std::nullopt);
+  call.Put(call.key(), text, KeptExpiry(old));
 }
 
 Task<Result<>> Get(Call& call) {
@@ -77,7 +77,7 @@ Task<Result<>> Overlay(Call& call, const Found& old, std::size_t offset, std::st
   const std::string_view after = text.substr(std::min(offset + part.size(), text.size()));
   co_await PutGradually(call, call.key(),
                         {before, {zeros.data(), offset - before.size()}, part, after},
-                        old ? old->expiry : std::nullopt);
+                        KeptExpiry(old));
   co_return call.Answer(offset + part.size() + after.size());
 }
 

@@ -103,10 +103,45 @@ void Confirm(Session& session, std::string_view command, std::optional<std::stri
   reply.Integer(count);
 }
 
-// Whether the database is told of it. A sentinel must answer while there is no primary.
-bool IsRegistered(const Session& session, const Topic& topic) {
-  return session.commons.runtime.format() >= Format::kV2 &&
-         std::ranges::count(kSentinelNames, topic.name) == 0;
+// A sentinel must answer while there is no primary, so the database is not told of these.
+bool IsSentinels(const Topic& topic) { return std::ranges::count(kSentinelNames, topic.name) > 0; }
+
+pubsub::Listener& ListenerOf(Session& session) {
+  return session.commons.listeners.Of(session.tenant, session.seat.presence().share->account);
+}
+
+// Has its host's listener begin or end those of the subscriptions that the database is told of.
+Task<Result<>> Register(Session& session, std::vector<Topic> topics, bool subscribes) {
+  Subscriptions& subscriptions = session.subscriptions;
+  std::erase_if(topics, IsSentinels);
+  if (topics.empty()) co_return {};
+  if (session.deaf()) session.quitting = true;
+  if (session.quitting) co_return Fail(ErrorKind::kUnavailable, "the connection is closing");
+  if (session.commons.runtime.format() < Format::kV2) {
+    subscriptions.unregistered = true;
+    co_return {};
+  }
+  pubsub::Listener& listener = ListenerOf(session);
+  if (!subscriptions.member) {
+    subscriptions.member = std::make_shared<pubsub::Member>(
+        [&session](const Topic& topic, const pubsub::Delivery::Message& message) {
+          Deliver(session, topic, message.channel, message.text);
+        },
+        [&session] {
+          session.quitting = true;
+          session.wake.NotifyAll();
+        });
+    listener.Admit(subscriptions.member);
+  }
+  co_return co_await (subscribes ? listener.Subscribe(subscriptions.member, std::move(topics))
+                                 : listener.Unsubscribe(subscriptions.member, std::move(topics)));
+}
+
+// Returns once the last message of these topics is in `out`. False if the client has missed some.
+Task<bool> HearTheLast(Session& session, std::vector<Topic> topics) {
+  const Result<> heard = co_await Register(session, std::move(topics), /*subscribes=*/false);
+  session.out.text().append(std::exchange(session.subscriptions.messages, {}));
+  co_return heard && !session.quitting;
 }
 
 std::size_t BytesOf(std::string_view name) { return kTopicBytes + (4 * name.size()); }
@@ -121,22 +156,30 @@ void Add(Session& session, const Topic& topic) {
     if (glob ? *glob && (*glob)->Matches(channel) : topic.name == channel)
       subscriptions.announced.emplace(topic, channel);
   }
-  if (!IsRegistered(session, topic)) return;
-  session.commons.listeners.Of(session.tenant)
-      .Subscribe(topic, session.seat.id(),
-                 [&session](const Topic& matched, const pubsub::Delivery::Message& message) {
-                   Deliver(session, matched, message.channel, message.text);
-                 });
 }
 
 void Remove(Session& session, const Topic& topic) {
   Subscriptions& subscriptions = session.subscriptions;
   if (!subscriptions.topics.contains(topic)) return;
-  if (IsRegistered(session, topic))
-    session.commons.listeners.Of(session.tenant).Unsubscribe(topic, session.seat.id());
   subscriptions.size_bytes -= BytesOf(topic.name);
   subscriptions.announced.erase(topic);
   subscriptions.topics.erase(topic);
+}
+
+// After any change.
+void Settle(Session& session) {
+  if (session.subscriptions.size() == 0) UnsubscribeFromAll(session);
+  UpdatePresence(session);
+}
+
+Result<> CheckPatterns(Session& session, Args patterns) {
+  for (const std::string_view pattern : patterns) {
+    const Result<Glob> glob = Glob::Compile(pattern);
+    if (glob) continue;
+    ++session.commons.counters.limit_refusals;
+    return Fail(ErrorKind::kInvalid, "ERR {}", glob.error().message);
+  }
+  return {};
 }
 
 Result<> CheckRoom(Session& session, Args names, bool are_patterns) {
@@ -145,6 +188,7 @@ Result<> CheckRoom(Session& session, Args names, bool are_patterns) {
   if (session.subscriptions.size() + names.size() <= kMaxSubscriptions &&
       (!are_patterns || names.size() <= kMaxInterests) &&
       std::ranges::all_of(names, [](auto name) { return name.size() <= kMaxChannelBytes; })) {
+    if (are_patterns) NEAP_TRY(CheckPatterns(session, names));
     return session.TryHold(bytes);
   }
   ++session.commons.counters.limit_refusals;
@@ -168,17 +212,14 @@ Task<> Subscribe(Session& session, Args args) {
     counts.push_back(session.subscriptions.size());
     if (fresh) added.push_back(std::move(topic));
   }
-  Result<> registered;
-  if (std::ranges::any_of(added, std::bind_front(IsRegistered, std::ref(session)))) {
-    registered = co_await session.commons.listeners.Of(session.tenant).AwaitRegistered();
-  }
+  const Result<> registered = co_await Register(session, added, /*subscribes=*/true);
   if (registered) {
     for (std::size_t i = 0; i < names.size(); ++i) Confirm(session, args[0], names[i], counts[i]);
   } else {
     for (const Topic& topic : added) Remove(session, topic);
     session.reply().Error(NotDone(registered.error()));
   }
-  UpdatePresence(session);
+  Settle(session);
 }
 
 template <bool Patterns>
@@ -194,29 +235,30 @@ Task<> Unsubscribe(Session& session, Args args) {
     std::ranges::copy_if(session.subscriptions.topics, std::back_inserter(topics),
                          [](const Topic& topic) { return topic.is_pattern == Patterns; });
   }
-  // No message for a topic may follow its confirmation.
-  session.out.text().append(std::exchange(session.subscriptions.messages, {}));
-  if (topics.empty()) Confirm(session, args[0], std::nullopt, session.subscriptions.size());
-  bool registered = false;
+  std::set<Topic> held;
   for (const Topic& topic : topics) {
-    registered = registered ||
-                 (session.subscriptions.topics.contains(topic) && IsRegistered(session, topic));
+    if (session.subscriptions.topics.contains(topic)) held.insert(topic);
+  }
+  if (!co_await HearTheLast(session, {held.begin(), held.end()})) co_return;
+  if (topics.empty()) Confirm(session, args[0], std::nullopt, session.subscriptions.size());
+  for (const Topic& topic : topics) {
     Remove(session, topic);
     Confirm(session, args[0], topic.name, session.subscriptions.size());
   }
-  UpdatePresence(session);
-  // Only so that PUBLISH no longer counts it.
-  if (registered)
-    std::ignore = co_await session.commons.listeners.Of(session.tenant).AwaitRegistered();
+  Settle(session);
 }
 
 }  // namespace
 
+Task<bool> FinishListening(Session& session) {
+  const std::set<Topic>& topics = session.subscriptions.topics;
+  co_return co_await HearTheLast(session, {topics.begin(), topics.end()});
+}
+
 void UnsubscribeFromAll(Session& session) {
-  if (session.subscriptions.size() == 0) return;
-  for (const Topic& topic : std::set(session.subscriptions.topics)) Remove(session, topic);
-  session.subscriptions = {};
-  UpdatePresence(session);
+  const Subscriptions ended = std::exchange(session.subscriptions, {});
+  if (ended.member && !ended.member->gone) ListenerOf(session).Dismiss(*ended.member);
+  if (ended.size() > 0) UpdatePresence(session);
 }
 
 std::span<const SessionCommand> SubscriptionCommands() {

@@ -57,10 +57,11 @@ Result<std::vector<std::string_view>> KeysToWatch(Session& session, Args keys) {
 
 // In a batch of its own, so that the mark comes after this client's earlier writes.
 Task<> Watch(Session& session, Args args) {
-  if (session.block) co_return session.reply().Error("ERR WATCH inside MULTI is not allowed");
   Watches& watches = session.watches;
   std::optional<Footer> footer;
-  if (const auto keys = KeysToWatch(session, args.subspan(1)); !keys) {
+  if (session.block) {
+    session.reply().Error("ERR WATCH inside MULTI is not allowed");
+  } else if (const auto keys = KeysToWatch(session, args.subspan(1)); !keys) {
     session.reply().Error(keys.error().message);
   } else if (keys->empty()) {
     co_return session.reply().Ok();

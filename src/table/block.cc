@@ -150,7 +150,8 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     Item item = item_here();
-    const auto [shared, kind, expiry, value_bytes, typed, suffix] = CodedKey::Take(decoder);
+    const auto [shared, kind, expiry, value_bytes, typed, by_family, suffix] =
+        CodedKey::Take(decoder);
     if (Into != Form::kPacked && kind != EntryKind::kTombstone) {
       const Coding coding = Coding::Take(decoder);
       if constexpr (Into == Form::kLoose) {
@@ -189,7 +190,9 @@ Entry Block::entry(std::size_t at) const {
   if (kind(at) == EntryKind::kExpiringValue) {
     const Bytes coded(nullptr, coded_keys(at, at + 1));
     Decoder decoder(coded);
-    entry.expiry = CodedKey::Take(decoder).expiry;
+    const CodedKey coded_key = CodedKey::Take(decoder);
+    entry.expiry = coded_key.expiry;
+    entry.by_family = coded_key.by_family;
   }
   return entry;
 }

@@ -16,6 +16,8 @@ inline constexpr std::size_t kMaxKeyColumnBytes = 4 * kMaxKeyBytes;
 struct CodedKey {
   // Added to a typed value's size. Format 1 has no size that large.
   static constexpr std::uint32_t kTyped = 2 * kMaxValueBytes;
+  // Likewise, from format 3, if its expiry is its family's.
+  static constexpr std::uint32_t kByFamily = 4 * kMaxValueBytes;
 
   // All but the key itself.
   [[nodiscard]] static CodedKey Of(const Entry& entry) {
@@ -23,7 +25,8 @@ struct CodedKey {
     return {.kind = entry.expiry ? EntryKind::kExpiringValue : EntryKind::kValue,
             .expiry = entry.expiry.value_or(Expiry{}),
             .value_bytes = static_cast<std::uint32_t>(entry.value.size()),
-            .typed = entry.typed};
+            .typed = entry.typed,
+            .by_family = entry.by_family};
   }
 
   [[nodiscard, gnu::always_inline]] static CodedKey Take(Decoder& decoder) {
@@ -32,7 +35,8 @@ struct CodedKey {
     if (key.kind == EntryKind::kExpiringValue) decoder.Get(key.expiry);
     if (key.kind != EntryKind::kTombstone) decoder.Get(key.value_bytes);
     key.typed = (key.value_bytes & kTyped) != 0;
-    key.value_bytes &= ~kTyped;
+    key.by_family = (key.value_bytes & kByFamily) != 0;
+    key.value_bytes &= ~(kTyped | kByFamily);
     decoder.Get(key.suffix);
     return key;
   }
@@ -40,7 +44,9 @@ struct CodedKey {
   void Put(Encoder& encoder) const {
     encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(kind));
     if (kind == EntryKind::kExpiringValue) encoder.Put(expiry);
-    if (kind != EntryKind::kTombstone) encoder.Put(value_bytes | (typed ? kTyped : 0));
+    if (kind != EntryKind::kTombstone) {
+      encoder.Put(value_bytes | (typed ? kTyped : 0) | (by_family ? kByFamily : 0));
+    }
     encoder.Put(suffix);
   }
 
@@ -49,6 +55,7 @@ struct CodedKey {
   Expiry expiry;
   std::uint32_t value_bytes = 0;
   bool typed = false;
+  bool by_family = false;
   std::string_view suffix;
 };
 

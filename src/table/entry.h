@@ -23,7 +23,8 @@ struct Entry {
   std::string_view value;        // Empty in a tombstone.
   std::optional<Expiry> expiry;  // Absent in a tombstone.
   bool tombstone = false;
-  bool typed = false;  // The value is no string, but a collection's head. Format 2.
+  bool typed = false;      // The value is no string, but a collection's head. Format 2.
+  bool by_family = false;  // The expiry is the family's, and not the tenant's own. Format 3.
 
   [[nodiscard]] static Entry Tombstone(std::string_view key) { return {key, {}, {}, true}; }
   // Whether a reader at `now` finds the key absent.

@@ -47,7 +47,10 @@ std::optional<Match> Seek(Decoder& keys, Layout layout, std::string_view wanted)
 }
 
 Found FoundValue(const CodedKey& coded, Bytes value) {
-  Found found{.kind = Found::Kind::kValue, .value = std::move(value), .typed = coded.typed};
+  Found found{.kind = Found::Kind::kValue,
+              .value = std::move(value),
+              .typed = coded.typed,
+              .by_family = coded.by_family};
   if (coded.kind == EntryKind::kExpiringValue) found.expiry = coded.expiry;
   return found;
 }

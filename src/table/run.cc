@@ -181,7 +181,8 @@ Found Run::Search(Ref<Block> block, std::string_view key) const {
   const Entry entry = block->entry(block->From(key));
   if (entry.key != key) return Missing(key);
   if (entry.tombstone) return {Found::Kind::kDeleted};
-  return {Found::Kind::kValue, Bytes(std::move(block), entry.value), entry.expiry, entry.typed};
+  return {Found::Kind::kValue, Bytes(std::move(block), entry.value), entry.expiry, entry.typed,
+          entry.by_family};
 }
 
 Run::Ref<Index> Run::IndexCached(const Child& line, Cache::Slot& slot) {

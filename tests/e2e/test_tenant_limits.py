@@ -176,6 +176,8 @@ def test_a_watch_does_not_carry_over_to_a_new_database_of_the_same_name(shared_c
     shared_cluster.run("db", "drop", "reborn", "--yes")
     shared_cluster.run("db", "create", "reborn", "--password", "new owner")
     assert client("AUTH", "reborn", "new owner") == OK
+    assert is_error(client("SET", "k", "v"), "ERR DB index is out of range")
+    assert client("SELECT", 0) == OK
     transaction = [["MULTI"], ["SET", "k", "v"], ["EXEC"]]
     assert client.pipeline(transaction)[-1] == ("*", None)
     assert client.pipeline(transaction)[-1] == ("*", [OK])

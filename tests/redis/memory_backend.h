@@ -209,7 +209,9 @@ class MemoryBackend final : public Backend {
     [[nodiscard]] Login login() const override { return {}; }
     [[nodiscard]] bool revoked() const override { return false; }
 
-    Task<Result<>> Run(const Batch& batch, std::string& out) override {
+    Task<Result<>> Refresh() override { co_return {}; }
+
+    Task<Result<>> Run(const Batch& batch, std::string& out, Caller* /*caller*/) override {
       ++database_.batches;
       if (database_.delay > 0s) co_await io::Sleep(backend_.runtime_, database_.delay);
       Result<> outcome = database_.fault ? database_.fault(batch) : Result<>();

@@ -1,6 +1,7 @@
 #include "redis/pubsub/board.h"
 
 #include <boost/endian/conversion.hpp>
+#include <deque>
 #include <set>
 
 #include "base/codec.h"
@@ -16,21 +17,32 @@ constexpr std::string_view kPatternsKey = "g";
 constexpr std::string_view kLastKey = "l";
 constexpr char kMessageMark = 'n';
 
-constexpr std::size_t kPageKeys = 256;
+constexpr std::size_t kPageKeys = 1024;
+// One fetch must get through more than all publishers add meanwhile, whomever that is for.
+constexpr std::size_t kScannedMessages = 64 * kKiB;
+constexpr std::size_t kScannedBytes = 32 * kMiB;
+constexpr std::size_t kFetchedBytes = 4 * kMiB;
+constexpr std::size_t kMessageBytes = 128;  // Beside its own, on either host.
 constexpr std::size_t kPatternCost = 4 * kOperationCost;
 
 struct Interest {
+  static constexpr std::size_t kFieldsInV2 = 4;
+
   std::uint64_t listener = 0;
   std::optional<std::string> pattern;
   std::uint64_t subscribers = 0;
   engine::Expiry until;
+  std::optional<DbId> db;  // A copy of the database has its values, but not its listeners.
 };
 using Interests = std::vector<Interest>;
 
 struct Message {
+  static constexpr std::size_t kFieldsInV2 = 3;
+
   std::string_view channel;
   std::string_view text;
   Interests addressees;
+  std::optional<std::uint64_t> previous;  // Its number, or zero if that is no longer kept.
 };
 
 std::string ChannelKey(std::string_view channel) {
@@ -47,14 +59,26 @@ auto Get(Call& call, std::string_view key) {
   return call.transaction.Get(call.transaction.hidden_family(), key);
 }
 
-void Put(Call& call, std::string_view key, const auto& value, Duration life) {
-  call.transaction.Put(call.transaction.hidden_family(), key, Encode(value),
-                       call.now() + std::chrono::ceil<std::chrono::milliseconds>(life));
+void Put(Call& call, std::string_view key, const auto& value, engine::Expiry until) {
+  call.transaction.Put(call.transaction.hidden_family(), key, Encode(value), until);
+}
+
+engine::Expiry After(engine::Expiry start, Duration life) {
+  return start + std::chrono::ceil<std::chrono::milliseconds>(life);
+}
+
+// Absent until the cluster may store or send it.
+template <class T>
+std::optional<T> FromV3(const Call& call, T value) {
+  return call.transaction.format() >= Format::kV3 ? std::optional(value) : std::nullopt;
 }
 
 Result<Interests> Live(const Call& call, const Bytes& stored) {
   NEAP_LET(Interests interests, Decode<Interests>(stored));
-  std::erase_if(interests, [&call](const Interest& each) { return each.until <= call.now(); });
+  const DbId db = call.transaction.db();
+  std::erase_if(interests, [&](const Interest& each) {
+    return each.until <= call.now() || each.db.value_or(db) != db;
+  });
   return interests;
 }
 
@@ -75,62 +99,132 @@ Result<std::uint64_t> LastNumber(const Call& call, const Found& stored) {
   return call.transaction.now().time_since_epoch() / 1us;
 }
 
+// Puts `mine` in place of the listener's interests at the key that have the same patterns.
+Task<Result<>> Restate(Call& call, std::string key, Interests mine) {
+  const std::uint64_t listener = mine.front().listener;
+  const engine::Expiry until = mine.front().until;
+  std::set<std::optional<std::string_view>> patterns;
+  for (const Interest& each : mine) patterns.insert(each.pattern);
+  NEAP_CO_LET(Interests interests, co_await InterestsAt(call, key));
+  std::erase_if(interests, [&](const Interest& each) {
+    return each.listener == listener && patterns.contains(each.pattern);
+  });
+  std::ranges::copy_if(mine, std::back_inserter(interests), &Interest::subscribers);
+  if (interests.size() > kMaxInterests) {
+    co_return Fail(ErrorKind::kUnavailable, "a database's subscribers may have {} patterns",
+                   kMaxInterests);
+  }
+  if (interests.empty()) {
+    call.transaction.Delete(call.transaction.hidden_family(), key);
+  } else {
+    // Another's may last longer, if the clocks differed more when it was registered.
+    Put(call, key, interests,
+        std::max(until, std::ranges::max(interests, {}, &Interest::until).until));
+  }
+  co_return {};
+}
+
 Task<Result<>> Register(Call& call) {
   NEAP_CO_LET(const auto registration, Decode<Registration>(Bytes(nullptr, call.args[1])));
   NEAP_CO_TRY(collections::CheckFormat(call.transaction.format(), "channels"));
-  const auto until = call.now() + std::chrono::ceil<std::chrono::milliseconds>(kRegistrationLife);
+  NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
+  Interests patterns;
   for (const auto& [topic, subscribers] : registration.counts) {
-    const std::string key = topic.is_pattern ? std::string(kPatternsKey) : ChannelKey(topic.name);
-    Interest mine{registration.listener, std::nullopt, subscribers, until};
-    if (topic.is_pattern) mine.pattern = topic.name.substr(0, kMaxChannelBytes);
-    NEAP_CO_LET(Interests interests, co_await InterestsAt(call, key));
-    std::erase_if(interests, [&mine](const Interest& each) {
-      return each.listener == mine.listener && each.pattern == mine.pattern;
-    });
-    if (subscribers > 0) interests.push_back(std::move(mine));
-    if (interests.size() > kMaxInterests) {
-      co_return Fail(ErrorKind::kUnavailable, "a database's subscribers may have {} patterns",
-                     kMaxInterests);
+    Interest mine{registration.listener, std::nullopt, subscribers, After(start, kRegistrationLife),
+                  FromV3(call, call.transaction.db())};
+    if (topic.is_pattern) {
+      mine.pattern = topic.name.substr(0, kMaxChannelBytes);
+      patterns.push_back(std::move(mine));
+    } else {
+      NEAP_CO_TRY(co_await Restate(call, ChannelKey(topic.name), Interests(1, mine)));
     }
-    interests.empty() ? call.transaction.Delete(call.transaction.hidden_family(), key)
-                      : Put(call, key, interests, kRegistrationLife);
   }
+  if (!patterns.empty())
+    NEAP_CO_TRY(co_await Restate(call, std::string(kPatternsKey), std::move(patterns)));
   NEAP_CO_LET(const Found last, co_await Get(call, kLastKey));
   NEAP_CO_LET(const std::uint64_t number, LastNumber(call, last));
   call.reply.Raw(Encode(number));
   co_return {};
 }
 
+// Makes a delivery from the stored messages, in their order.
+class Gathering {
+ public:
+  Gathering(Call& call, const Fetch& fetch)
+      : call_(call),
+        listener_(fetch.listener),
+        delivery_{.through = fetch.after, .unbroken = FromV3(call, true).has_value()} {}
+
+  Result<> Add(const engine::Page::Item& stored) {
+    if (stored.key.size() != 1 + sizeof(std::uint64_t))
+      return Fail(ErrorKind::kDamaged, "a stored message has a malformed key");
+    NEAP_LET(const auto message, Decode<Message>(stored.value));
+    const std::uint64_t number =
+        boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(stored.key.data() + 1));
+    if (message.previous.value_or(UINT64_MAX) > delivery_.through) delivery_.unbroken = false;
+    delivery_.through = number;
+    ++scanned_messages_;
+    scanned_bytes_ += stored.value.size();
+    call_.meter.Spend(kMessageBytes * (1 + message.addressees.size()));
+
+    Delivery::Message mine{.number = FromV3(call_, number)};
+    for (const Interest& each : message.addressees) {
+      if (each.listener != listener_) continue;
+      mine.topics.push_back(
+          {each.pattern.has_value(), each.pattern.value_or(std::string(message.channel))});
+      fetched_bytes_ += kMessageBytes + mine.topics.back().name.size();
+    }
+    if (mine.topics.empty()) return {};
+    mine.channel = kept_.emplace_back(message.channel);
+    mine.text = kept_.emplace_back(message.text);
+    fetched_bytes_ += mine.channel.size() + mine.text.size();
+    delivery_.messages.push_back(std::move(mine));
+    return {};
+  }
+
+  [[nodiscard]] bool full() const {
+    return scanned_messages_ >= kScannedMessages || scanned_bytes_ >= kScannedBytes ||
+           fetched_bytes_ >= kFetchedBytes;
+  }
+  // There is no more up to that one.
+  void Finish(std::uint64_t newest) {
+    if (newest <= delivery_.through) return;
+    delivery_.unbroken = false;
+    delivery_.through = newest;
+  }
+  [[nodiscard]] const Delivery& delivery() const { return delivery_; }
+
+ private:
+  Call& call_;
+  std::uint64_t listener_;
+  Delivery delivery_;
+  std::deque<std::string> kept_;
+  std::size_t scanned_messages_ = 0;
+  std::size_t scanned_bytes_ = 0;
+  std::size_t fetched_bytes_ = 0;
+};
+
 Task<Result<>> FetchMessages(Call& call) {
   NEAP_CO_LET(const auto fetch, Decode<Fetch>(Bytes(nullptr, call.args[1])));
   const FamilyIndex hidden = call.transaction.hidden_family();
   NEAP_CO_LET(const Found last, co_await Get(call, kLastKey));
   NEAP_CO_LET(const std::uint64_t newest, last ? LastNumber(call, last) : 0);
-  Delivery delivery{std::max(fetch.after, newest)};
-  engine::KeyRange range{MessageKey(fetch.after + 1), MessageKey(newest + 1)};
-  NEAP_CO_LET(const engine::Page page,
-              co_await call.transaction.Scan(hidden, std::move(range), kPageKeys,
-                                             engine::Contents::kKeysAndValues));
-  for (const auto& [key, value] : page.items) {
-    NEAP_CO_LET(const auto message, Decode<Message>(value));
-    Delivery::Message mine{message.channel, message.text};
-    for (const Interest& each : message.addressees) {
-      if (each.listener != fetch.listener) continue;
-      mine.topics.push_back(
-          {each.pattern.has_value(), each.pattern.value_or(std::string(message.channel))});
-    }
-    if (!mine.topics.empty()) delivery.messages.push_back(std::move(mine));
+  Gathering gathering(call, fetch);
+  std::optional<std::string> next = MessageKey(fetch.after + 1);
+  while (next && !gathering.full()) {
+    engine::KeyRange range{*std::move(next), MessageKey(newest + 1)};
+    NEAP_CO_LET(engine::Page page,
+                co_await call.transaction.Scan(hidden, std::move(range), kPageKeys,
+                                               engine::Contents::kKeysAndValues));
+    for (const engine::Page::Item& item : page.items) NEAP_CO_TRY(gathering.Add(item));
+    next = std::move(page.next);
   }
-  if (!page.next) {
+  if (!next) {
+    gathering.Finish(newest);
     call.footer.blocked =
         Blocked{{hidden, {std::string(kLastKey)}, kLongestVigil, false}, {Digest(last)}};
-  } else if (page.next->size() >= sizeof(std::uint64_t) + 1) {
-    // It is a message's key, or else just after one.
-    const auto* const digits = reinterpret_cast<const unsigned char*>(page.next->data() + 1);
-    delivery.through = boost::endian::load_big_u64(digits) -
-                       (page.next->size() == sizeof(std::uint64_t) + 1 ? 1 : 0);
   }
-  call.reply.Raw(Encode(delivery));
+  call.reply.Raw(Encode(gathering.delivery()));
   co_return {};
 }
 
@@ -154,8 +248,11 @@ Task<Result<>> Publish(Call& call) {
     NEAP_CO_LET(const std::uint64_t number, LastNumber(call, last));
     // A listener may hold a number that it took from the clock while there was no last message.
     const std::uint64_t next = 1 + std::max(number, LastNumber(call, std::nullopt).value());
-    Put(call, MessageKey(next), message, kMessageLife);
-    Put(call, kLastKey, next, kMessageLife);
+    NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
+    message.previous = FromV3<std::uint64_t>(call, last ? number : 0);
+    for (Interest& each : message.addressees) each.db.reset();
+    Put(call, MessageKey(next), message, After(start, kMessageLife));
+    Put(call, kLastKey, next, After(start, kRegistrationLife));
   }
   co_return call.Answer(Subscribers(message.addressees));
 }
@@ -165,13 +262,22 @@ Task<Result<>> ListChannels(Call& call, std::string_view pattern) {
   if (!glob) co_return Refusal("ERR " + glob.error().message);
   engine::Query query{
       .range = {ChannelKey(""), std::string(1, kChannelMark + 1)},
+      .contents = engine::Contents::kKeysAndValues,
       .wants = [&glob](std::string_view key) { return glob->Matches(key.substr(1)); }};
   NEAP_CO_LET(const engine::Listing listing,
               co_await call.transaction.List(call.transaction.hidden_family(), std::move(query)));
-  call.reply.Array(listing.size);
+  std::size_t channels = 0;
   for (const engine::Listing::Piece& piece : listing.pieces) {
-    piece.ForEach([&call](const table::Entry& entry) { call.ReplyBytes(entry.key.substr(1)); });
+    if (call.meter.MustRest()) co_await call.meter.Rest();
+    call.meter.Spend(piece.size() * kMessageBytes);
+    piece.ForEach([&](const table::Entry& entry) {
+      const Result<Interests> live = Live(call, Bytes(nullptr, entry.value));
+      if (live && !live->empty() && call.ReplyBytes(entry.key.substr(1))) ++channels;
+    });
   }
+  std::string start;
+  Writer(start, Protocol::kResp2).Array(channels);
+  call.reply.Insert(call.reply_start, start);
   call.meter.Give(listing.memory_bytes());
   co_return {};
 }

@@ -14,10 +14,17 @@
 
 namespace neap::redis::pubsub {
 
-// A listener that has gone is counted for this long. One that is away for longer misses messages.
+// A listener that has gone is counted for this long. The last message's number is kept as long.
 inline constexpr Duration kRegistrationLife = 60s;
-inline constexpr Duration kRenewalPeriod = kRegistrationLife / 3;
+inline constexpr Duration kRenewalPeriod = kRegistrationLife / 4;
 inline constexpr Duration kMessageLife = 30s;
+// What a listener can be sure of those two lives. Its own clock may run a ninth slow, and a life
+// starts with its transaction, up to 4 s before anyone can see what that wrote.
+inline constexpr Duration kTrustedLife = 48s;
+inline constexpr Duration kTrustedMessageLife = 22s;
+static_assert(kTrustedLife + 4s < kRegistrationLife * 8 / 9);
+static_assert(kTrustedMessageLife + 4s < kMessageLife * 8 / 9);
+static_assert(kRenewalPeriod + kMessageLife < kTrustedLife);
 
 struct Topic {
   bool is_pattern = false;
@@ -46,14 +53,21 @@ struct Fetch {
 };
 
 struct Delivery {
+  static constexpr std::size_t kFieldsInV2 = 2;
+
   struct Message {
+    static constexpr std::size_t kFieldsInV2 = 3;
+
     std::string_view channel;
     std::string_view text;
     std::vector<Topic> topics;  // The listener's that it matched.
+    std::optional<std::uint64_t> number;
   };
 
   std::uint64_t through = 0;
   std::vector<Message> messages;
+  // No message up to `through` has expired unfetched, as long as the last one's number is kept.
+  bool unbroken = false;
 };
 
 inline constexpr std::string_view kRegisterStep = ":register";

@@ -1,5 +1,7 @@
 #include "redis/pubsub/listener.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/blocking.h"
@@ -7,112 +9,243 @@
 namespace neap::redis::pubsub {
 namespace {
 
-constexpr std::size_t kTopicsAtOnce = 128;
+constexpr std::size_t kTopicsAtOnce = 512;
 constexpr Duration kPause = 200ms;
-
-// It lets others in after copying about this much.
-constexpr std::size_t kTurnCost = 128 * kKiB;
-constexpr std::size_t kDeliveryCost = 8 * kOperationCost;
+// Each kind of registering goes on for this long before the next fetch.
+constexpr Duration kStint = 100ms;
+// A subscription that has waited this long shares the fate of whatever fails before it.
+constexpr Duration kRequestPatience = 1s;
 
 }  // namespace
 
-void Listener::Subscribe(const Topic& topic, std::uint64_t connection, Subscriber subscriber) {
-  subscribers_[topic].emplace(connection, std::move(subscriber));
-  changed_.insert(topic);
+void Listener::Dismiss(Member& member) {
+  roster_.Dismiss(member);
   wake_.NotifyAll();
 }
 
-void Listener::Unsubscribe(const Topic& topic, std::uint64_t connection) {
-  const auto found = subscribers_.find(topic);
-  if (found == subscribers_.end()) return;
-  found->second.erase(connection);
-  if (found->second.empty()) subscribers_.erase(found);
-  changed_.insert(topic);
-  wake_.NotifyAll();
+Task<Result<>> Listener::Subscribe(std::shared_ptr<Member> member, std::vector<Topic> topics) {
+  return Ask({std::move(member), std::move(topics), true, runtime_.Now()});
 }
 
-Task<Result<>> Listener::AwaitRegistered() {
+Task<Result<>> Listener::Unsubscribe(std::shared_ptr<Member> member, std::vector<Topic> topics) {
+  return Ask({std::move(member), std::move(topics), false, runtime_.Now()});
+}
+
+Task<Result<>> Listener::Ask(Request request) {
+  const Promise<Result<>> answer = request.member->answer = {};
+  requests_.push_back(std::move(request));
   wake_.NotifyAll();
-  return waiters_.emplace_back().Get();
+  return answer.Get();
 }
 
 Task<> Listener::Serve() {
-  for (Uptime renewal = runtime_.Now() + kRenewalPeriod;;) {
-    if (runtime_.Now() >= renewal) {
-      renewal = runtime_.Now() + kRenewalPeriod;
-      for (const auto& [topic, subscribers] : subscribers_) changed_.insert(topic);
+  for (;; co_await Rest()) {
+    if (through_ && !Vouches(kTrustedLife)) CutOffAll();
+    co_await roster_.Sweep(changed_);
+    if (!roster_.has_topics()) {
+      through_.reset();
+      renewal_.reset();
     }
-    const auto waiters = std::exchange(waiters_, {});
-    std::set<Topic> topics = std::exchange(changed_, {});
-    Result<> registered;
-    while (registered && !topics.empty()) registered = co_await RegisterSome(topics);
-    for (const auto& waiter : waiters) waiter.Set(registered);
-    // What it could not take back will expire.
-    std::erase_if(topics, [this](const Topic& topic) { return !subscribers_.contains(topic); });
-    changed_.merge(topics);
-    if (!registered) {
-      Rare<"redis: subscriptions could not be registered">();
-      co_await io::Sleep(runtime_, kPause);
+    for (const Uptime end = runtime_.Now() + kStint; !requests_.empty() && runtime_.Now() < end;) {
+      co_await Grant(TakeRequests());
     }
-    if (!changed_.empty() || !waiters_.empty()) continue;
-    if (subscribers_.empty()) co_return;
-    co_await io::WaitAtMost(runtime_, std::max(renewal - runtime_.Now(), Duration::zero()), wake_);
+    co_await Restate();
+
+    seen_.reset();
+    const Result<> fetched = through_ ? co_await FetchSome() : Result<>();
+    fetch_failed_ = !fetched;
+    fetched ? ReleaseLeavers() : OnFailure(fetched.error());
+    co_await roster_.Deliver();
+    if (!roster_.has_members() && changed_.empty()) co_return;
   }
 }
 
-Task<Result<>> Listener::RegisterSome(std::set<Topic>& topics) {
-  Registration registration{id_};
-  auto end = topics.begin();
-  for (; end != topics.end() && registration.counts.size() < kTopicsAtOnce; ++end) {
-    const auto found = subscribers_.find(*end);
-    registration.counts.push_back({*end, found == subscribers_.end() ? 0 : found->second.size()});
+// ---- Registering
+
+// A new pattern may be one too many, and must then be refused alone.
+std::vector<Listener::Request> Listener::TakeRequests() {
+  const auto novel = [this](const Topic& topic) { return topic.is_pattern && !roster_.Has(topic); };
+  std::vector<Request> taken;
+  for (std::size_t topics = 0; !requests_.empty() && topics < kTopicsAtOnce;) {
+    Request& next = requests_.front();
+    const bool alone = !next.member->gone && std::ranges::any_of(next.topics, novel);
+    if (alone && !taken.empty()) break;
+    topics += alone ? kTopicsAtOnce : next.topics.size();
+    if (!next.member->gone) taken.push_back(std::move(next));
+    requests_.pop_front();
   }
-  NEAP_CO_LET(const Aside answer,
-              co_await RunAside(*tenant_, Access::kRestate, kRegisterStep, Encode(registration)));
-  NEAP_CO_LET(const std::uint64_t last, Decode<std::uint64_t>(answer.reply));
-  topics.erase(topics.begin(), end);
-  if (listening_.empty()) listening_.Spawn(Listen(last));
+  return taken;
+}
+
+Task<> Listener::Grant(std::vector<Request> requests) {
+  std::map<Topic, std::uint64_t> lasts;
+  for (const Request& request : requests) {
+    for (const Topic& topic : request.topics) {
+      request.subscribes ? roster_.Add(*request.member, topic)
+                         : roster_.Uncount(*request.member, topic);
+      lasts.try_emplace(topic);
+    }
+  }
+  const Uptime sent = runtime_.Now();
+  Result<std::uint64_t> last;
+  for (auto next = lasts.begin(); last && next != lasts.end();) {
+    auto first = next;
+    std::vector<Topic> topics;
+    for (; next != lasts.end() && topics.size() < kTopicsAtOnce; ++next)
+      topics.push_back(next->first);
+    last = co_await Register(topics);
+    for (; last && first != next; ++first) first->second = *last;
+    if (!last || through_) continue;
+    through_ = *last;
+    renewed_ = caught_up_ = sent;
+  }
+
+  for (Request& request : requests) {
+    Member& member = *request.member;
+    for (const Topic& topic : request.topics) {
+      if (!last) {
+        changed_.insert(topic);
+        if (request.subscribes) roster_.Remove(member, topic);
+      } else if (request.subscribes) {
+        roster_.Open(member, topic, lasts.at(topic));
+      } else {
+        roster_.Close(member, topic, lasts.at(topic));
+      }
+    }
+    if (request.subscribes) {
+      member.Answer(last.map([](std::uint64_t /*number*/) {}));
+    } else {
+      request.last_message = last.value_or(UINT64_MAX);
+      leavers_.push_back(std::move(request));
+    }
+  }
+}
+
+Task<Result<std::uint64_t>> Listener::Register(std::span<const Topic> topics) {
+  Registration registration{id_};
+  for (const Topic& topic : topics) registration.counts.push_back({topic, roster_.Count(topic)});
+  const Result<Aside> answer =
+      co_await RunAside(*tenant_, Access::kRestate, kRegisterStep, Encode(registration));
+  if (answer) co_return Decode<std::uint64_t>(answer->reply);
+  Rare<"redis: subscriptions could not be registered">();
+  co_return Failure(answer.error());
+}
+
+Task<> Listener::Restate() {
+  if (runtime_.Now() < restate_at_) co_return;
+  if (through_ && !renewal_ && runtime_.Now() >= renewed_ + kRenewalPeriod) {
+    renewal_ = {runtime_.Now()};
+  }
+  Result<> done;
+  for (const Uptime end = runtime_.Now() + kStint;
+       done && (renewal_ || !changed_.empty()) && runtime_.Now() < end;) {
+    done = co_await (renewal_ ? Renew() : RestateChanged());
+  }
+  if (done) co_return;
+  restate_at_ = runtime_.Now() + kPause;
+  OnFailure(done.error());
+}
+
+Task<Result<>> Listener::RestateChanged() {
+  std::vector<Topic> topics;
+  while (!changed_.empty() && topics.size() < kTopicsAtOnce) {
+    topics.push_back(std::move(changed_.extract(changed_.begin()).value()));
+  }
+  const Result<std::uint64_t> last = co_await Register(topics);
+  if (last) co_return {};
+  // What it could not take back will expire.
+  changed_.insert(topics.begin(), topics.end());
+  std::erase_if(changed_, [this](const Topic& topic) { return !roster_.Has(topic); });
+  co_return Failure(last.error());
+}
+
+Task<Result<>> Listener::Renew() {
+  Renewal renewal = renewal_.value_or(Renewal{});
+  std::vector<Topic> topics = roster_.TopicsFrom(renewal.next, kTopicsAtOnce + 1);
+  const bool more = topics.size() > kTopicsAtOnce;
+  if (more) {
+    renewal.next = std::move(topics.back());
+    topics.pop_back();
+  }
+  NEAP_CO_TRY(co_await Register(topics));
+  // One that came too late may have followed a lapse.
+  if (!more && Vouches(kTrustedLife)) renewed_ = renewal.began;
+  renewal_ = more ? std::optional(std::move(renewal)) : std::nullopt;
   co_return {};
 }
 
-Task<> Listener::Listen(std::uint64_t after) {
-  const auto fetch = [&]() -> Task<Result<>> {
-    NEAP_CO_LET(Aside answer,
-                co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(Fetch{id_, after})));
-    NEAP_CO_LET(const Delivery delivery, Decode<Delivery>(answer.reply));
-    co_await Deliver(delivery);
-    after = delivery.through;
-    answer.reply = {};
-    if (answer.footer.blocked) co_return co_await AwaitChange(*tenant_, *answer.footer.blocked);
+// ---- Fetching
+
+Task<Result<>> Listener::FetchSome() {
+  const Uptime sent = runtime_.Now();
+  auto fetched = std::make_shared<Fetched>();
+  fetched->after = through_.value_or(0);
+  NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep,
+                                              Encode(Fetch{id_, fetched->after})));
+  fetched->reply = std::move(answer.reply);
+  NEAP_CO_LET(fetched->delivery, Decode<Delivery>(fetched->reply));
+  if (!Vouches(fetched->delivery.unbroken ? kTrustedLife : kTrustedMessageLife)) {
+    CutOffAll();
     co_return {};
-  };
-  for (;;) {
-    if (!co_await fetch()) co_await io::Sleep(runtime_, kPause);
   }
+  through_ = fetched->delivery.through;
+  seen_ = std::move(answer.footer.blocked);
+  if (seen_) caught_up_ = sent;
+  co_await roster_.Distribute(std::move(fetched));
+  co_return {};
 }
 
-Task<> Listener::Deliver(const Delivery& delivery) {
-  std::size_t cost = 0;
-  for (const Delivery::Message& message : delivery.messages) {
-    for (const Topic& topic : message.topics) {
-      // Subscribers come and go at each rest, so each is looked up anew.
-      for (std::uint64_t next = 0; subscribers_.contains(topic);) {
-        const auto& subscribers = subscribers_.at(topic);
-        const auto found = subscribers.lower_bound(next);
-        if (found == subscribers.end()) break;
-        next = found->first + 1;
-        found->second(topic, message);
-        cost += kDeliveryCost + message.text.size();
-        if (cost < kTurnCost) continue;
-        cost = 0;
-        co_await io::Yield(runtime_);
-      }
-    }
-  }
+// Each was uncounted before the last fetch was sent.
+void Listener::ReleaseLeavers() {
+  std::erase_if(leavers_, [this](const Request& leaver) {
+    if (leaver.member->gone) return true;
+    if (!seen_ && through_ < leaver.last_message) return false;
+    for (const Topic& topic : leaver.topics) roster_.Remove(*leaver.member, topic);
+    roster_.AnswerAfterBacklog(leaver.member);
+    return true;
+  });
 }
 
-Listener& Listeners::Of(const std::shared_ptr<Tenant>& tenant) {
-  const auto [found, fresh] = listeners_.try_emplace(tenant->id(), runtime_, tenant);
+bool Listener::Vouches(Duration for_messages) const {
+  return runtime_.Now() < std::min(renewed_ + kTrustedLife, caught_up_ + for_messages);
+}
+
+void Listener::CutOffAll() {
+  Rare<"redis: subscribers that may have missed messages are cut off">();
+  roster_.CutOffAll();
+}
+
+void Listener::OnFailure(const Error& error) {
+  if (error.kind == ErrorKind::kNotFound) CutOffAll();
+  std::erase_if(requests_, [&](const Request& request) {
+    if (!request.subscribes || runtime_.Now() - request.asked < kRequestPatience) return false;
+    request.member->Answer(Failure(error));
+    return true;
+  });
+}
+
+// ---- Waiting
+
+Task<> Listener::Rest() {
+  const bool restates = renewal_ || !changed_.empty();
+  const bool behind = through_ && !seen_ && !fetch_failed_;
+  if (!requests_.empty() || roster_.has_work() || behind ||
+      (restates && runtime_.Now() >= restate_at_)) {
+    co_return co_await io::Yield(runtime_);
+  }
+  // One that is left from an earlier fetch serves as well: any message since then ends it.
+  if (seen_ && watching_.empty()) watching_.Spawn(Watch(*seen_));
+  co_await io::WaitAtMost(runtime_, restates || fetch_failed_ ? kPause : kRenewalPeriod, wake_);
+}
+
+Task<> Listener::Watch(Blocked seen) {
+  if (!co_await AwaitChange(*tenant_, seen)) co_await io::Sleep(runtime_, kPause);
+  wake_.NotifyAll();
+}
+
+Listener& Listeners::Of(const std::shared_ptr<Tenant>& tenant,
+                        const std::shared_ptr<tenancy::Account>& account) {
+  const auto [found, fresh] = listeners_.try_emplace(tenant->id(), runtime_, tenant, account);
   if (fresh) scope_.Spawn(Keep(tenant->id()));
   return found->second;
 }

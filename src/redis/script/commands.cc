@@ -49,9 +49,11 @@ Task<Result<>> Perform(script::Job& job) {
   Call& call = job.call;
   NEAP_CO_TRY(collections::CheckFormat(call.transaction.format(), "scripts"));
   NEAP_CO_TRY(TakeShebang(job));
-  const auto [sandboxes, db] = call.venue;
+  const auto [sandboxes, db, culprit] = call.venue;
   auto sandbox = sandboxes != nullptr ? sandboxes->Take(db) : std::make_unique<script::Sandbox>();
-  NEAP_CO_TRY(co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job));
+  Result<> ran = co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job);
+  call.stopped = !ran;
+  NEAP_CO_TRY(std::move(ran));
   call.meter.Give(job.paid_bytes);
   if (sandboxes != nullptr) sandboxes->Keep(db, std::move(sandbox));
   co_return {};

@@ -18,7 +18,7 @@ constexpr std::uint64_t kMostCursors = 90'000'000'000'000;
 Task<Result<>> RunAsHost(Job& job, Call& call) {
   const Args args = call.args;
   if (IsWord(args[0], "time")) {
-    call.reply.Bulks(TimeWords(call.transaction.now()));
+    co_return co_await TellTime(call);
   } else if (IsWord(args[0], "ping") || IsWord(args[0], "echo")) {
     args.size() == 1 ? call.reply.Status("PONG") : call.reply.Bulk(args[1]);
   } else if (IsWord(args[0], "select")) {

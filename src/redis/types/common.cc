@@ -7,8 +7,6 @@
 namespace neap::redis {
 namespace {
 
-// Draws that may repeat come from a pool this many times their number.
-constexpr std::uint64_t kPoolShare = 8;
 constexpr std::size_t kItemCost = 32;
 
 }  // namespace
@@ -59,11 +57,9 @@ Result<Draw> Draw::Parse(Args args, std::string_view with) {
   return Draw{std::abs(count), count < 0, args.size() == 4};
 }
 
-std::uint64_t Draw::Pool(std::uint64_t size) const {
-  return std::min(size, std::min(size, count.value_or(1)) * (repeats ? kPoolShare : 1));
-}
+std::uint64_t Draw::Pool(std::uint64_t size) const { return std::min(size, count.value_or(1)); }
 
-Task<Result<>> Draw::Reply(Call& call, std::uint64_t pool,
+Task<Result<>> Draw::Reply(Call& call, std::uint64_t pool, std::uint64_t size,
                            absl::FunctionRef<bool(std::uint64_t)> write) const {
   const std::uint64_t draws = repeats && pool > 0 ? count.value_or(1) : pool;
   if (count) {
@@ -72,7 +68,11 @@ Task<Result<>> Draw::Reply(Call& call, std::uint64_t pool,
     call.reply.Null();
   }
   Random random(call.transaction.Draw());
-  for (std::uint64_t at = 0; at < draws && write(repeats ? random.Below(pool) : at); ++at) {
+  for (std::uint64_t at = 0, used = 0; at < draws; ++at) {
+    // It is one of those so far as often as a draw from all members would be, and else the next.
+    const std::uint64_t drawn = std::min(repeats ? random.Below(size) : used, used);
+    used = std::max(used, drawn + 1);
+    if (!write(drawn)) break;
     call.meter.Spend(kItemCost);
     if (call.meter.MustRest()) co_await call.meter.Rest();
   }

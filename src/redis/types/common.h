@@ -29,6 +29,16 @@ Task<Result<Kind>> Open(Call& call, std::string_view key, Type type) {
   co_return collection;
 }
 
+// For a key that a command may wait for. Once it has waited, another type there is as good as none.
+template <class Kind>
+Task<Result<Kind>> OpenAwaited(Call& call, std::string_view key, Type type) {
+  NEAP_CO_LET(Found value, co_await call.Get(key));
+  if (call.resumed && value && collections::TypeOf(*value) != type) value.reset();
+  Kind collection(call.transaction, {call.family, key}, type);
+  NEAP_CO_TRY(collection.Load(std::move(value)));
+  co_return collection;
+}
+
 inline auto OpenHash(Call& call) { return Open<Table>(call, call.key(), Type::kHash); }
 inline auto OpenSet(Call& call, std::string_view key) { return Open<Table>(call, key, Type::kSet); }
 inline auto OpenList(Call& call, std::string_view key) {
@@ -74,8 +84,9 @@ struct Draw {
   [[nodiscard]] static Result<Draw> Parse(Args args, std::string_view with);
   // How many different members to choose from.
   [[nodiscard]] std::uint64_t Pool(std::uint64_t size) const;
-  // Replies from a pool in random order. `write` writes one, and returns whether it fitted.
-  Task<Result<>> Reply(Call& call, std::uint64_t pool,
+  // Replies from a pool in random order, out of `size` members. `write` writes one, and returns
+  // whether it fitted.
+  Task<Result<>> Reply(Call& call, std::uint64_t pool, std::uint64_t size,
                        absl::FunctionRef<bool(std::uint64_t)> write) const;
 
   std::optional<std::uint64_t> count;  // Without one, the reply is no array.

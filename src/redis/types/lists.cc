@@ -60,7 +60,7 @@ Task<Result<>> Pop(Call& call) {
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction side,
                             std::optional<std::uint64_t> count, Duration timeout) {
   for (const std::string_view key : keys) {
-    NEAP_CO_LET(Tree list, co_await OpenList(call, key));
+    NEAP_CO_LET(Tree list, co_await OpenAwaited<Tree>(call, key, Type::kList));
     if (!list.existed()) continue;
     call.reply.Array(2);
     call.ReplyBytes(key);
@@ -90,7 +90,7 @@ Task<Result<>> Move(Call& call) {
   NEAP_CO_LET(const Direction from_side, HasSides ? ToSide(call.args[3]) : kRight);
   NEAP_CO_LET(const Direction to_side, HasSides ? ToSide(call.args[4]) : kLeft);
   NEAP_CO_LET(const Duration timeout, Waits ? ToTimeout(call.args.back()) : Duration());
-  NEAP_CO_LET(Tree from, co_await OpenList(call, call.args[1]));
+  NEAP_CO_LET(Tree from, co_await OpenAwaited<Tree>(call, call.args[1], Type::kList));
   if (!from.existed()) {
     call.reply.Null();
     co_return co_await WaitFor(call, call.args.subspan(1, 1), timeout);

@@ -4,10 +4,18 @@
 namespace neap::redis {
 namespace {
 
+// Of members, that Redis keeps in a plain list.
+constexpr std::uint64_t kSmallSet = 128;
+
 enum class By : std::uint8_t { kRank, kScore, kMember };
 
 // A place just before or just after a score or a member. With neither, it is at an end of the set.
 struct Cut {
+  // For one that has no score.
+  [[nodiscard]] bool Follows(std::string_view other) const {
+    return !member || other == member ? after : other < member;
+  }
+
   bool after = false;
   std::optional<double> score;
   std::optional<std::string_view> member;
@@ -34,11 +42,44 @@ Task<Result<std::uint64_t>> RankOf(SortedSet& set, const Cut& cut) {
     co_return co_await (cut.after ? set.RankAbove(*cut.score) : set.RankOf({{}, *cut.score}));
   }
   if (!cut.member || set.size() == 0) co_return cut.after ? set.size() : 0;
-  // Members are in order only if all have the same score.
-  NEAP_CO_LET(const Scored first, co_await set.At(0));
   std::string member(cut.member->substr(0, collections::kMaxMemberBytes + 1));
   if (cut.after) member.push_back('\0');
-  co_return co_await set.RankOf({member, first.score});
+  co_return co_await set.RankByMember(member);
+}
+
+// Members are in order only if they rise with their scores. Otherwise Redis promises nothing, but
+// its answer for a small set is always this one: it walks from the first member in the range.
+Task<Result<Ranks>> WalkMembers(SortedSet& set, const Cut& start, const Cut& end,
+                                Direction direction) {
+  std::vector<bool> early;
+  std::vector<bool> late;
+  NEAP_CO_TRY(co_await set.ForEach({0, set.size()}, direction, [&](const Scored& scored) {
+    early.push_back(start.Follows(scored.member));
+    late.push_back(!end.Follows(scored.member));
+    return true;
+  }));
+  if (direction == Direction::kDown) early.swap(late);
+  if (early.empty() || early.back() || late.front()) co_return Ranks{};
+  const auto first = static_cast<std::uint64_t>(std::ranges::find(early, false) - early.begin());
+  std::uint64_t last = first;
+  while (last < late.size() && !late[last]) ++last;
+  co_return direction == Direction::kUp ? Ranks{first, last}
+                                        : Ranks{set.size() - last, set.size() - first};
+}
+
+// Whatever order the members are in, it removes none that is outside the range.
+Task<Result<>> EraseMembers(SortedSet& set, Ranks ranks, const Cut& start, const Cut& end) {
+  std::vector<Ranks> inside;
+  std::uint64_t rank = ranks.end;
+  NEAP_CO_TRY(co_await set.ForEach(ranks, Direction::kDown, [&](const Scored& scored) {
+    --rank;
+    if (start.Follows(scored.member) || !end.Follows(scored.member)) return true;
+    if (inside.empty() || inside.back().first != rank + 1) inside.push_back({rank, rank + 1});
+    inside.back().first = rank;
+    return true;
+  }));
+  for (const Ranks each : inside) NEAP_CO_TRY(co_await set.Erase(each));
+  co_return {};
 }
 
 struct Stretch {
@@ -62,6 +103,8 @@ struct Stretch {
       ranks = indexes->Within(size);
       co_return direction == Direction::kUp ? ranks : Ranks{size - ranks.end, size - ranks.first};
     }
+    if (!start.score && set.size() <= kSmallSet)
+      co_return co_await WalkMembers(set, start, end, direction);
     NEAP_CO_LET(ranks.first, co_await RankOf(set, start));
     NEAP_CO_LET(ranks.end, co_await RankOf(set, end));
     co_return ranks.size() > 0 ? ranks : Ranks{};
@@ -160,8 +203,13 @@ Task<Result<>> Count(Call& call) {
   NEAP_CO_LET(const Stretch stretch, Stretch::Parse(Bounds, call.args[2], call.args[3]));
   NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
   NEAP_CO_LET(const Ranks ranks, co_await stretch.Within(set));
-  if (Removes) NEAP_CO_TRY(co_await set.Erase(ranks));
-  call.reply.Integer(ranks.size());
+  const std::uint64_t before = set.size();
+  if (Removes && Bounds == By::kMember) {
+    NEAP_CO_TRY(co_await EraseMembers(set, ranks, stretch.start, stretch.end));
+  } else if (Removes) {
+    NEAP_CO_TRY(co_await set.Erase(ranks));
+  }
+  call.reply.Integer(Removes ? before - set.size() : ranks.size());
   co_return co_await set.Save();
 }
 

@@ -68,6 +68,7 @@ Task<Result<>> Add(Call& call) {
       continue;
     }
     last = score;
+    set.Touch();
     if (score == old) continue;
     NEAP_CO_TRY(co_await set.Put({words[1], score}, old));
     if (!old || options.counts_changes) ++counted;
@@ -152,7 +153,7 @@ Task<Result<>> Pop(Call& call) {
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction direction,
                             std::optional<std::uint64_t> count, Duration timeout) {
   for (const std::string_view key : keys) {
-    NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, key));
+    NEAP_CO_LET(SortedSet set, co_await OpenAwaited<SortedSet>(call, key, Type::kSortedSet));
     if (!set.existed()) continue;
     const Ranks ranks = Leading({0, set.size()}, direction, count.value_or(1));
     call.reply.Array(count ? 2 : 3);
@@ -195,7 +196,7 @@ Task<Result<>> RandomMembers(Call& call) {
     std::swap(rank, moved.try_emplace(other, other).first->second);
     NEAP_CO_LET(pool.emplace_back(), co_await set.At(rank));
   }
-  co_return co_await draw.Reply(call, pool.size(), [&](std::uint64_t at) {
+  co_return co_await draw.Reply(call, pool.size(), size, [&](std::uint64_t at) {
     return ReplyScored(call, pool[at], draw.with_values);
   });
 }

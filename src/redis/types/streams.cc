@@ -78,8 +78,10 @@ Task<Result<std::uint64_t>> TrimEntries(Stream& stream, const Trimming& trimming
       std::min({all.size(), young.size(), trimming.most_entries.value_or(UINT64_MAX)});
   std::uint64_t count = all.size() - kept;
   if (trimming.roughly) {
-    if (trimming.limit != 0U) count = std::min(count, trimming.limit.value_or(kUsualTrimLimit));
-    if (count < all.size()) count -= count % kTrimStep;
+    const std::uint64_t limit =
+        trimming.limit == 0U ? UINT64_MAX : trimming.limit.value_or(kUsualTrimLimit);
+    count = std::min(count, limit);
+    if (count < all.size()) count -= count % std::min(kTrimStep, limit);
   }
   NEAP_CO_TRY(co_await stream.Erase({all.first, all.first + count}));
   co_return count;
@@ -130,7 +132,9 @@ Task<Result<>> Add(Call& call) {
   Meter::Loan loan(call.meter);
   NEAP_CO_TRY(loan.Resize(2 * bytes));
   NEAP_CO_LET(Stream::Summary summary, co_await stream.GetSummary());
-  NEAP_CO_LET(summary.last, wanted.After(summary.last, call.now()));
+  // By the slower of two clocks, a new entry could look old enough to trim.
+  NEAP_CO_LET(const auto now, wanted.milliseconds ? call.now() : call.LifeStart());
+  NEAP_CO_LET(summary.last, wanted.After(summary.last, now));
   ++summary.added;
   NEAP_CO_TRY(co_await stream.Put(Shelf::Entries().KeyOf(summary.last),
                                   Encode(Stream::Words(words.begin() + 1, words.end()))));

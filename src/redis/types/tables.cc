@@ -125,7 +125,7 @@ Task<Result<>> RandomMembers(Call& call) {
   NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
   const Contents contents = draw.with_values ? Contents::kKeysAndValues : Contents::kKeys;
   NEAP_CO_LET(const auto pool, co_await table.Sample(draw.Pool(table.size()), contents));
-  co_return co_await draw.Reply(call, pool.size(), [&](std::uint64_t at) {
+  co_return co_await draw.Reply(call, pool.size(), table.size(), [&](std::uint64_t at) {
     if (draw.with_values) call.reply.Pair();
     return call.ReplyBytes(pool[at].key) && (!draw.with_values || call.ReplyBytes(pool[at].value));
   });

@@ -32,6 +32,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void Write(Bytes bytes);
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] bool broken() const { return broken_; }
+  [[nodiscard]] bool hung_up() const;
 
   void Detach();
   void Attach(const Annex* annex) { annex_ = annex; }
@@ -73,6 +74,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   bool paused_ = false;
   bool closed_ = false;
   bool broken_ = false;
+  bool ended_ = false;  // The owner has been told that nothing more will arrive.
   bool expecting_ = false;
   bool blocked_ = false;  // A write had to wait.
   std::vector<Bytes> before_joining_;
@@ -99,6 +101,7 @@ class Network::Stream final : public io::Stream {
   }
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
   [[nodiscard]] bool broken() const override { return socket_->broken(); }
+  [[nodiscard]] bool hung_up() const override { return socket_->hung_up(); }
 
  private:
   const Runtime& runtime_;
@@ -174,6 +177,14 @@ std::size_t Network::Socket::unsent_bytes() const {
   return in_flight - std::min(in_flight, kWindowBytes);
 }
 
+// The end comes after the bytes, so it too must fit in the window.
+bool Network::Socket::hung_up() const {
+  if (ended_ || inbound_.empty()) return ended_;
+  const Segment& last = inbound_.back();
+  return last.bytes.empty() && last.arrives <= timeline().now() && inbound_bytes_ <= kWindowBytes &&
+         (sender_ == nullptr || sender_->Reaches(home_));
+}
+
 void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   if (peer_->closed_) {
     // A machine that has rebooted knows nothing of the connection, and says so.
@@ -244,6 +255,7 @@ void Network::Socket::Receive() {
   if (inbound_.front().bytes.empty()) {
     const Error why{ErrorKind::kUnknown, std::move(inbound_.front().why_closed)};
     inbound_.clear();
+    ended_ = true;
     return std::exchange(receiver_, nullptr)->OnClosed(why);
   }
   const Bytes bytes = TakeArrived();

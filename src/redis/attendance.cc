@@ -1,0 +1,42 @@
+#include "redis/attendance.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+#include "redis/limits.h"
+
+namespace neap::redis {
+namespace {
+
+constexpr Duration kPulse = kStall / 4;
+// What is read this soon after a wait may have lain in the kernel all through it. And a client
+// whose end is queued behind much input shows that it has gone only once it is sent a reply.
+constexpr Duration kBacklog = 1s;
+
+}  // namespace
+
+Uptime Stalls::Ended() {
+  const Uptime now = runtime_.Now();
+  if (now - std::exchange(awake_, now) >= kStall) ended_ = now;
+  return ended_;
+}
+
+void Stalls::Pulse() {
+  std::ignore = Ended();
+  pulse_.Set(kPulse, [this] { Pulse(); });
+}
+
+Result<> Attendance::CheckPresent() {
+  if (!gone_ && std::max(held_up_, stalls_.Ended()) + kBacklog <= seen_) return {};
+  return Verify();
+}
+
+Result<> Attendance::Verify() {
+  gone_ = gone_ || stream_.hung_up();
+  seen_ = runtime_.Now();
+  if (!gone_) return {};
+  Rare<"redis: a write is dropped because its client has gone">();
+  return Fail(ErrorKind::kUnavailable, "the client stopped sending while its command had to wait");
+}
+
+}  // namespace neap::redis

@@ -1,0 +1,54 @@
+// redis/attendance.h: keeps a write from being run long after its client has given up on it.
+//
+// By then the client may have written something newer, or a pop would take a job for nobody. But a
+// client that has closed its connection looks like one that has only stopped sending, and waits
+// for its replies. So its end counts only if it was kept waiting: by a host that stood still, or
+// for want of a primary.
+#pragma once
+
+#include "io/network.h"
+#include "io/runtime.h"
+#include "redis/backend.h"
+
+namespace neap::redis {
+
+// Notices that the host's loop has stood still.
+class Stalls {
+ public:
+  explicit Stalls(io::Runtime& runtime) : runtime_(runtime), pulse_(runtime) { Pulse(); }
+
+  // When the last one ended. That may be now: input is read before timers fire.
+  [[nodiscard]] Uptime Ended();
+
+ private:
+  void Pulse();
+
+  io::Runtime& runtime_;
+  io::Timer pulse_;
+  Uptime awake_ = runtime_.Now();
+  Uptime ended_ = Uptime::min();
+};
+
+// Of one connection.
+class Attendance final : public Caller {
+ public:
+  Attendance(const io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
+      : runtime_(runtime), stalls_(stalls), stream_(stream) {}
+
+  // Input has come while none was waiting.
+  void OnFreshInput() { seen_ = runtime_.Now(); }
+  void OnHeldUp() override { held_up_ = runtime_.Now(); }
+  [[nodiscard]] Result<> CheckPresent() override;
+  // The same for a client that has been waiting by its own wish, and so was surely kept waiting.
+  [[nodiscard]] Result<> Verify();
+
+ private:
+  const io::Runtime& runtime_;
+  Stalls& stalls_;
+  const io::Stream& stream_;
+  Uptime seen_ = runtime_.Now();
+  Uptime held_up_ = Uptime::min();
+  bool gone_ = false;
+};
+
+}  // namespace neap::redis

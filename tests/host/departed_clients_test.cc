@@ -1,0 +1,114 @@
+// Clients that give up on a command and close their connections.
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+class DepartedClients : public ::testing::Test {
+ protected:
+  // Each command goes on a connection of its own, after `upset`. They close 2 s later.
+  void Abandon(std::size_t host, const std::vector<std::vector<std::string>>& commands,
+               const std::function<void()>& upset) {
+    std::list<Tenant> clients;
+    while (clients.size() < commands.size()) clients.emplace_back(cluster_, laptop_, host);
+    upset();
+    auto client = clients.begin();
+    for (const auto& command : commands) client++->Send(command);
+    world_.RunFor(2s);
+  }
+
+  Cluster cluster_{4};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+};
+
+TEST_F(DepartedClients, AThawedHostRunsNoneOfTheirWrites) {
+  for (const std::size_t frozen : {0, 3}) {
+    SCOPED_TRACE(frozen);
+    cluster_.Do(1, {"DEL", "balance", "lock", "jobs", "plain"});
+    Abandon(frozen,
+            {{"SET", "balance", "old", "XX"},
+             {"SET", "plain", "old"},
+             {"DEL", "lock"},
+             {"LPOP", "jobs"},
+             {"BRPOP", "jobs", "1"},
+             {"EVAL", "return redis.call('RPOP', 'jobs')", "0"}},
+            [&] { cluster_.machine(frozen).runtime().Pause(); });
+    world_.RunFor(3s);
+    ASSERT_EQ(cluster_.Do(1, {"MSET", "balance", "new", "lock", "new", "plain", "new"}), "OK");
+    ASSERT_EQ(cluster_.Do(1, {"RPUSH", "jobs", "1", "2", "3"}), "3");
+    cluster_.machine(frozen).runtime().Resume();
+    world_.RunFor(5s);
+    Tenant reader(cluster_, laptop_, 1);
+    EXPECT_EQ(reader.Do({"MGET", "balance", "lock", "plain"}), "[new new new]");
+    EXPECT_EQ(reader.Do({"LLEN", "jobs"}), "3");
+  }
+}
+
+TEST_F(DepartedClients, AHostThatWasCutOffDoesNotSendTheirWritesOn) {
+  cluster_.CutOff(3);
+  cluster_.machine(3).consensus().conditions().reachable = true;
+  Abandon(3, {{"SET", "k", "old"}}, [&] { world_.RunFor(3s); });
+  ASSERT_EQ(cluster_.Do(1, {"SET", "k", "new"}), "OK");
+  for (std::size_t host = 0; host < 4; ++host) cluster_.machine(host).network().HealAll();
+  world_.RunFor(5s);
+  EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "new");
+}
+
+TEST_F(DepartedClients, APrimaryThatLackedItsBackupsPopsNothingForThem) {
+  ASSERT_EQ(cluster_.Do(0, {"RPUSH", "jobs", "1", "2"}), "2");
+  world_.consensus().SetDown(true);
+  for (const std::size_t host : {0, 3}) {
+    Abandon(host, {{"LPOP", "jobs"}}, [&] {
+      for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Pause();
+      world_.RunFor(5s);
+    });
+    for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Resume();
+    world_.RunFor(5s);
+    EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "2") << host;
+  }
+}
+
+TEST_F(DepartedClients, OneThatWasBlockedWithMuchUnreadInputTakesNoJob) {
+  {
+    Tenant worker(cluster_, laptop_, 0);
+    worker.Send({"BLPOP", "jobs", "0"});
+    world_.RunFor(500ms);
+    worker.Send({"SET", "result", std::string(70'000, 'x')});
+    world_.RunFor(500ms);
+  }
+  world_.RunFor(100ms);
+  ASSERT_EQ(cluster_.Do(0, {"RPUSH", "jobs", "job"}), "1");
+  world_.RunFor(3s);
+  EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "1");
+}
+
+TEST_F(DepartedClients, AHealthyHostRunsWhatTheySentJustBeforeClosing) {
+  cluster_.machine(3).runtime().Pause();
+  world_.RunFor(3s);
+  cluster_.machine(3).runtime().Resume();
+  world_.RunFor(2s);
+  {
+    Tenant client(cluster_, laptop_, 3);
+    client.Send({"INCR", "n"});
+    world_.RunFor(1us);
+  }
+  world_.RunFor(1s);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "n"}), "1");
+}
+
+TEST_F(DepartedClients, OneThatStaysIsServedAfterTheThaw) {
+  Tenant client(cluster_, laptop_, 0);
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
+  client.Send({"INCR", "n"});
+  world_.RunFor(4s);
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Resume();
+  EXPECT_EQ(client.Receive(), "1");
+}
+
+}  // namespace
+}  // namespace neap::host

@@ -1,0 +1,204 @@
+// A subscriber hears just the messages that it was counted for, or else its connection is closed.
+#include <gmock/gmock.h>
+
+#include <ctime>
+#include <list>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+class Subscribers : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kForwarder = 3;
+
+  Tenant& Connect(std::size_t host = kForwarder) {
+    return clients_.emplace_back(cluster_, laptop_, host);
+  }
+  Tenant& Subscribe(const std::string& channel) {
+    Tenant& client = Connect();
+    EXPECT_EQ(client.Do({"SUBSCRIBE", channel}), "[subscribe " + channel + " 1]");
+    return client;
+  }
+  std::string Publish(const std::string& channel, const std::string& text) {
+    return cluster_.Do(0, {"PUBLISH", channel, text});
+  }
+  // The forwarder then hears of messages well after their publishers have been answered.
+  void SlowTheForwarder() {
+    cluster_.machine(kForwarder).network().conditions().latency = {20ms, 30ms};
+  }
+  void SetFormat(Format format) {
+    for (std::size_t host = 0; host < 4; ++host)
+      cluster_.machine(host).runtime().set_format(format);
+  }
+
+  Cluster cluster_{4};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  std::list<Tenant> clients_;
+};
+
+TEST_F(Subscribers, OneWhoseHostWasFrozenMissesNothingOrIsClosed) {
+  for (const Duration frozen : {25s, 35s, 70s}) {
+    SCOPED_TRACE(ToSeconds(frozen));
+    Tenant& subscriber = Subscribe("news");
+    cluster_.machine(kForwarder).runtime().Pause();
+    ASSERT_NE(Publish("news", "first"), "0");
+    world_.RunFor(frozen);
+    Publish("news", "second");
+    cluster_.machine(kForwarder).runtime().Resume();
+    EXPECT_EQ(subscriber.Receive(), frozen < 30s ? "[message news first]" : "(closed)");
+  }
+}
+
+TEST_F(Subscribers, AnOutageOfHalfAMinuteCostsNothingAndALongOneIsNotHidden) {
+  Tenant& subscriber = Subscribe("news");
+  for (const Duration outage : {29s, 70s}) {
+    for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
+    world_.RunFor(outage);
+    for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Resume();
+    EXPECT_THAT(Publish("news", "back"), ::testing::AnyOf("0", "1"));
+    EXPECT_EQ(subscriber.Receive(), outage < 30s ? "[message news back]" : "(closed)");
+  }
+}
+
+TEST_F(Subscribers, OneIsClosedIfItsSubscriptionCannotBeRenewed) {
+  Tenant& subscriber = Subscribe("news");
+  cluster_.Fill(0, 100, "bulk");
+  world_.RunFor(10s);
+  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = kKiB; });
+  EXPECT_EQ(subscriber.Receive(59s), "(closed)");
+}
+
+TEST_F(Subscribers, OneIsClosedWhenItsDatabaseIsDropped) {
+  Tenant& subscriber = Subscribe("news");
+  cluster_.Change([](catalog::Database& record) { record.dropped = true; });
+  EXPECT_EQ(subscriber.Receive(), "(closed)");
+}
+
+TEST_F(Subscribers, OneFromBeforeMessagesExistedIsClosedOnceTheyDo) {
+  SetFormat(Format::kV1);
+  Tenant& subscriber = Subscribe("news");
+  Tenant& of_sentinel = Subscribe("+switch-master");
+  SetFormat(kNewestFormat);
+  EXPECT_EQ(subscriber.Receive(), "(closed)");
+  EXPECT_EQ(of_sentinel.Do({"PING"}), "[pong ]");
+}
+
+TEST_F(Subscribers, APatternThatCouldNeverMatchIsRefused) {
+  EXPECT_THAT(Connect().Do({"PSUBSCRIBE", "*" + std::string(300, 'a')}), StartsWith("-ERR"));
+}
+
+TEST_F(Subscribers, EachHearsJustWhatWasPublishedBetweenItsConfirmations) {
+  Subscribe("news");
+  Tenant& later = Connect();
+  Tenant& publisher = Connect(0);
+  SlowTheForwarder();
+  for (const char* farewell : {"UNSUBSCRIBE", "RESET"}) {
+    for (int i = 0; i < 5; ++i) ASSERT_EQ(publisher.Do({"PUBLISH", "news", "old"}), "1");
+    ASSERT_EQ(later.Do({"SUBSCRIBE", "news"}), "[subscribe news 1]");
+    for (int i = 0; i < 5; ++i) ASSERT_EQ(publisher.Do({"PUBLISH", "news", "new"}), "2");
+    later.Send({farewell});
+    for (int i = 0; i < 5; ++i) ASSERT_EQ(later.Receive(), "[message news new]");
+    EXPECT_THAT(later.Receive(), ::testing::AnyOf("[unsubscribe news 0]", "RESET"));
+  }
+}
+
+// With subscriptions coming and going under a stream of messages, the counts say who must hear
+// each.
+TEST_F(Subscribers, EachMessageIsHeardAsOftenAsPublishSaid) {
+  std::vector<Tenant*> subscribers{&Connect(), &Connect(), &Connect(), &Connect(1)};
+  Tenant& publisher = Connect(0);
+  SlowTheForwarder();
+  constexpr int kMessages = 600;
+  const std::vector<std::vector<std::string>> changes{
+      {"SUBSCRIBE", "news"}, {"PSUBSCRIBE", "n*"}, {"UNSUBSCRIBE"}, {"PUNSUBSCRIBE"}};
+  std::map<int, int> unheard;
+  for (int number = 0; number < kMessages; ++number) {
+    if (number % 10 == 0) {
+      subscribers[world_.random().Below(4)]->Send(changes[world_.random().Below(4)]);
+    }
+    unheard[number] = std::stoi(publisher.Do({"PUBLISH", "news", std::to_string(number)}));
+    world_.RunFor(5ms);
+  }
+  for (Tenant* subscriber : subscribers) {
+    for (const char* command : {"UNSUBSCRIBE", "PUNSUBSCRIBE", "PING"}) subscriber->Send({command});
+    int last = 0;
+    for (std::string reply; (reply = subscriber->Receive()) != "PONG";) {
+      ASSERT_THAT(reply, StartsWith("["));
+      if (reply.find("message") == std::string::npos) continue;
+      const int number = std::stoi(reply.substr(reply.rfind(' ')));
+      EXPECT_GE(number, std::exchange(last, number));
+      --unheard[number];
+    }
+  }
+  EXPECT_THAT(unheard, ::testing::Each(::testing::Pair(::testing::_, 0)));
+}
+
+TEST_F(Subscribers, ARefusedOneLeavesNoMessageInPlaceOfAReplyAndHarmsNoOther) {
+  std::vector<std::string> patterns{"PSUBSCRIBE"};
+  for (int i = 0; i < 1024; ++i) patterns.push_back(fmt::format("room{}:*", i));
+  ASSERT_THAT(Connect().Do(patterns), StartsWith("[psubscribe"));
+  Tenant& refused = Connect();
+  Tenant& other = Connect();
+  Tenant& publisher = Connect(0);
+  SlowTheForwarder();
+  refused.Send({"PSUBSCRIBE", "room0:*", "one-too-many:*"});
+  other.Send({"SUBSCRIBE", "news"});
+  for (int i = 0; i < 100; ++i) publisher.Do({"PUBLISH", "room0:a", "hello"});
+  EXPECT_THAT(refused.Receive(), HasSubstr("1024 patterns"));
+  EXPECT_EQ(refused.Do({"GET", "absent"}), "(nil)");
+  EXPECT_EQ(other.Receive(), "[subscribe news 1]");
+}
+
+TEST_F(Subscribers, AQuietChannelKeepsUpBesideABusyOne) {
+  ASSERT_EQ(Connect(0).Do({"SUBSCRIBE", "busy"}), "[subscribe busy 1]");
+  Tenant& quiet = Subscribe("quiet");
+  Tenant& publisher = Connect(0);
+  cluster_.machine(kForwarder).network().conditions().latency = {100ms, 100ms};
+  constexpr int kMessages = 10'000;
+  for (int i = 0; i < kMessages; ++i) publisher.Send({"PUBLISH", "busy", "x"});
+  for (int i = 0; i < kMessages; ++i) ASSERT_EQ(publisher.Receive(), "1");
+  ASSERT_EQ(Publish("quiet", "hello"), "1");
+  EXPECT_EQ(quiet.Receive(1s), "[message quiet hello]");
+}
+
+TEST_F(Subscribers, ManyPatternsAreWrittenAFewTimesAndNotOnceForEach) {
+  std::vector<std::string> patterns{"PSUBSCRIBE"};
+  for (int i = 0; i < 200; ++i) patterns.push_back(fmt::format("{:01000}*", i));
+  const std::uint64_t& logged = cluster_.replicas(0).context().engines.counters.logged_bytes;
+  const std::uint64_t before = logged;
+  ASSERT_THAT(Connect().Do(patterns), StartsWith("[psubscribe"));
+  EXPECT_LT(logged - before, kMiB);
+}
+
+// By the processor's time, and against the whole, so that the machine's speed does not matter.
+TEST_F(Subscribers, ClosingThousandsOfSubscriptionsTakesManyTurns) {
+  std::vector<std::string> channels{"SUBSCRIBE"};
+  for (int i = 0; i < 4096; ++i) channels.push_back(fmt::format("channel-{}", i));
+  for (int i = 0; i < 24; ++i) ASSERT_THAT(Connect().Do(channels), StartsWith("[subscribe"));
+  world_.RunFor(1s);
+  cluster_.machine(kForwarder).runtime().Pause();
+  clients_.clear();
+  world_.RunFor(10ms);
+  cluster_.machine(kForwarder).runtime().Resume();
+
+  const std::clock_t began = std::clock();
+  std::clock_t last = began;
+  std::clock_t longest = 0;
+  const auto time_event = [&] {
+    const std::clock_t now = std::clock();
+    longest = std::max(longest, now - std::exchange(last, now));
+    return false;
+  };
+  std::ignore = world_.RunUntil(time_event, 1s);
+  EXPECT_LT(longest, (last - began) / 2);
+  EXPECT_EQ(Publish("channel-7", "hello"), "0");
+}
+
+}  // namespace
+}  // namespace neap::host
