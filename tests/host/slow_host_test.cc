@@ -105,6 +105,20 @@ TEST_P(OneSlowHostTest, ByItsProcessor) {
   ExpectItStepsAside(host, "processor", usual);
 }
 
+TEST_F(SlowHostTest, APrimaryStepsAsideThoughALongJobIsRunning) {
+  cluster.Change([](catalog::Database& record) { record.settings.slice_bytes = kMiB; });
+  cluster.Fill(0, 300, "kept");
+  const Duration usual = WriteFor(10s);
+  cluster.worker().Kill();
+  const pool::Worker& worker = cluster.StartWorker(/*rate=*/2 * kKiB);
+  cluster.Change(
+      [&](catalog::Database& record) { record.settings.purge_before = world.WallTime(); });
+  WriteFor(2s);
+  ASSERT_GT(worker.stats().running, 0);
+  SlowDisk(0);
+  ExpectItStepsAside(0, "disk", usual);
+}
+
 // The work would follow its databases to the next host.
 TEST_F(SlowHostTest, LongTurnsOfItsOwnAreNoDrag) {
   WriteFor(10s);
