@@ -51,11 +51,12 @@ class Download {
   Task<Result<BackupIndex>> Attempt() {
     NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
     auto& [record, image, channel] = exported;
-    const std::vector<FileInfo> files = engine::Files(image.manifest);
+    std::vector<FileInfo> files;
+    for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
     summary_.moment = image.time;
     summary_.files = files.size();
     summary_.bytes = TotalBytes(files);
-    // The host keeps these files for it, and their purge waits.
+    // The host keeps these files for it until they are due to be purged.
     chunk_time_ = files::Unhurried(record.settings.interval).copy /
                   static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
     NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
@@ -81,6 +82,12 @@ class Download {
     if (!added) {
       // If the primary's copy is at fault, this has it repaired.
       (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
+      if (added.error().kind == ErrorKind::kNotFound) {
+        co_return NotYet(
+            "after {} files: one has been purged, or is being repaired. A backup must copy the "
+            "database in less than its interval",
+            summary_.copied_files);
+      }
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
     present_.insert(file.id);

@@ -116,4 +116,40 @@ Task<Result<>> SortedSet::Erase(Ranks ranks) {
   co_return co_await Tree::Erase(ranks);
 }
 
+Task<Result<bool>> SortedSet::Reindex(Progress& progress) {
+  constexpr int kRanksAtOnce = 256;
+  const auto is_lost = [](const auto& result) {
+    return !result && result.error().kind == ErrorKind::kInvalid;
+  };
+  std::uint64_t& rank = progress.rank;
+  if (!progress.last_key.empty()) {
+    const Result<Position> last = co_await Find(progress.last_key);
+    if (!is_lost(last)) NEAP_CO_TRY(last);
+    if (last) rank = last->rank + (progress.unreadable == 0 ? 0 : 1 + progress.unreadable);
+  }
+  std::string previous;
+  for (int left = kRanksAtOnce; left > 0 && rank < size(); --left) {
+    const Result<Item> item = co_await Tree::At(rank);
+    if (is_lost(item)) {
+      ++progress.unreadable;
+      ++rank;
+      continue;
+    }
+    NEAP_CO_TRY(item);
+    const Item indexed = IndexItem(item->key);
+    NEAP_CO_LET(const auto score, co_await LookUp(indexed.key));
+    progress.last_key = item->key;
+    progress.unreadable = 0;
+    if (item->key == previous || (score && score->view() != indexed.value)) {
+      NEAP_CO_TRY(co_await Tree::Erase({rank, rank + 1}));
+      continue;
+    }
+    if (!score) Index(indexed);
+    root_.changed = root_.changed || !score;
+    previous = item->key;
+    ++rank;
+  }
+  co_return rank >= size();
+}
+
 }  // namespace neap::collections

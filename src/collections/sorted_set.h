@@ -16,6 +16,7 @@ class SortedSet : private Tree {
   using Visitor = absl::FunctionRef<bool(const Scored&)>;
 
   using Tree::existed;
+  using Tree::large;
   using Tree::Load;
   using Tree::Save;
   using Tree::size;
@@ -38,6 +39,16 @@ class SortedSet : private Tree {
   // `old` is what ScoreOf says.
   Task<Result<>> Put(Scored scored, std::optional<double> old);
   Task<Result<>> Erase(Ranks ranks);
+
+  // How far Reindex has come. It holds while the set changes.
+  struct Progress {
+    std::string last_key;
+    std::uint64_t unreadable = 0;  // Ranks after that.
+    std::uint64_t rank = 0;        // The next, if the set has not changed.
+  };
+  // For a large one, after a salvage. Puts a few more of the members that the tree lists back in
+  // the index, and erases the older of two listings. Returns whether that was all.
+  Task<Result<bool>> Reindex(Progress& progress);
 };
 
 }  // namespace neap::collections

@@ -61,10 +61,11 @@ Expiry TimeOfShare(std::vector<Fate> fates, double share) {
 }  // namespace
 
 DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-                     Flusher& flusher, Orphans& orphans, Tree::Observer marked)
+                     Drainer& drainer, Flusher& flusher, Orphans& orphans, Tree::Observer marked)
     : context_(context),
       tree_(tree),
       editor_(editor),
+      drainer_(drainer),
       flusher_(flusher),
       marked_(std::move(marked)),
       sampler_(context, memtables, tree, orphans),
@@ -80,6 +81,10 @@ void DeadSpace::OnWrite() {
   if (!WorthLooking()) return;
   written_ = context_.shared.runtime.Now();
   LookWithin((Pressed() ? kPressed : kUsual).delay);
+}
+
+void DeadSpace::OnRefusal() {
+  if (WorthLooking()) LookWithin(kUsual.delay);
 }
 
 void DeadSpace::OnChange() {
@@ -124,6 +129,8 @@ Task<> DeadSpace::LookWhileWanted() {
 Task<> DeadSpace::Look() {
   LookAt(co_await DropLapsedRuns(context_, tree_, editor_), kChangeDelay);
   const bool pressed = Pressed();
+  // Only slices are sampled and rewritten, so dead bytes in the top must come down to them.
+  if (pressed) drainer_.DrainAll();
   const Policy& policy = pressed ? kPressed : kUsual;
   std::vector<Fate> fates = co_await sampler_.Draw(AllSlices(), kGlanceSamples);
   const auto mortal = [](const Fate& fate) { return fate.dies < Expiry::max(); };

@@ -22,10 +22,12 @@ class DeadSpace {
  public:
   // `marked` is told of each slice that it marks as wasteful.
   DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-            Flusher& flusher, Orphans& orphans, Tree::Observer marked);
+            Drainer& drainer, Flusher& flusher, Orphans& orphans, Tree::Observer marked);
 
   void Start();
   void OnWrite();
+  // A sample may err, so it looks again and again while a tenant is waiting for space.
+  void OnRefusal();
   // The files changed, or the quota did, or a disk filled up.
   void OnChange();
 
@@ -48,6 +50,7 @@ class DeadSpace {
   const Context& context_;
   Tree& tree_;
   Editor& editor_;
+  Drainer& drainer_;
   Flusher& flusher_;
   Tree::Observer marked_;
   Sampler sampler_;

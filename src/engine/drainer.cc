@@ -46,6 +46,13 @@ void Drainer::Wake() {
   if (wanted_ && scope_.empty()) scope_.Spawn(DrainWhileWanted());
 }
 
+void Drainer::DrainAll() {
+  for (FamilyIndex family = 0; family < tree_.families(); ++family) {
+    for (const LiveTopRun& run : tree_.top(family)) aged_ = std::max(aged_, run.floor);
+  }
+  Wake();
+}
+
 bool Drainer::Overdue(const LiveTopRun& run, std::size_t height) const {
   const Settings& settings = context_.settings;
   return height > kMostHeight || run.floor < settings.purge_before || run.floor <= aged_ ||
@@ -70,7 +77,7 @@ void Drainer::SetAgeTimer() {
   if (oldest == Instant::max()) return;
   const Duration age = Scale(context_.settings.interval, kGreatestAge);
   timer_.Set(oldest + age - context_.journal.Now(), [this, oldest] {
-    aged_ = oldest;
+    aged_ = std::max(aged_, oldest);
     Wake();
   });
 }

@@ -27,6 +27,8 @@ class Drainer {
   // Call at the start, after each flush, and when the settings change.
   void Wake();
 
+  // Makes all that is in the top now overdue.
+  void DrainAll();
   // Why the last step failed. Empty if it did not.
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
@@ -47,7 +49,7 @@ class Drainer {
   Tree& tree_;
   Editor& editor_;
   std::vector<std::size_t> owed_;  // For each family: slices to bring down in the next step.
-  Instant aged_ = Instant::min();  // The floor of the run that the timer last went off for.
+  Instant aged_ = Instant::min();  // Runs with a floor up to this are overdue.
   bool wanted_ = false;
   std::string failure_;
   io::Timer timer_;

@@ -53,6 +53,8 @@ struct Engine::Parts {
       : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
   Task<Result<LogIndex>> Try(Intent intent, Body body);
+  [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
+  Task<Result<>> Vet(Intent intent, Attempt& attempt);
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
@@ -75,10 +77,8 @@ struct Engine::Parts {
   Flusher flusher{context, memtables, tree, editor, drainer};
   Jobs jobs{context, memtables, tree, editor, flusher, orphans};
   Agenda agenda{context, tree, editor, jobs};
-  DeadSpace dead_space{
-      context, memtables, tree, editor, flusher, orphans, [this](const SliceRef& slice) {
-        agenda.OnSlice(slice);
-      }};
+  Tree::Observer marked = [this](const SliceRef& slice) { agenda.OnSlice(slice); };
+  DeadSpace dead_space{context, memtables, tree, editor, drainer, flusher, orphans, marked};
   RangeLoad range_load;
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda};
@@ -143,7 +143,6 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
 Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   Meter& meter = *intent.meter;
   if (meter.MustRest()) co_await meter.Rest();
-  if (intent.grows) NEAP_CO_TRY(quota.CheckGrowth());
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   Turn turn(context);
@@ -152,13 +151,13 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (again) context.exclusive_since = attempt.now();
     NEAP_CO_TRY(co_await body(attempt));
     NEAP_CO_TRY(attempt.CheckSizes());
-    if (!intent.grows && attempt.has_writes()) NEAP_CO_TRY(co_await quota.Vet(attempt));
+    if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     // Any number of others may have been let in with it, and have logged while it waited.
     if (attempt.writes().size() >= kLargeWriteBytes && (again || attempt.overtaken())) {
       if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
-      if (intent.grows) NEAP_CO_TRY(quota.CheckGrowth());
+      if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     }
     // With writers held off and expiry held still, the second attempt cannot be outdated.
@@ -167,6 +166,17 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     ++context.shared.counters.transactions_rerun;
     if (!turn.held()) co_await turn.Take(writers);
   }
+}
+
+// The engine's own writes are on the way to freeing space.
+bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {
+  return attempt.has_writes() && intent.meter != &chores && quota.Limits(intent.grows);
+}
+
+Task<Result<>> Engine::Parts::Vet(Intent intent, Attempt& attempt) {
+  const Result<> vetted = co_await quota.Vet(attempt, intent.grows);
+  if (!vetted) dead_space.OnRefusal();
+  co_return vetted;
 }
 
 bool Engine::Parts::MustWaitToWrite(Intent intent) const {

@@ -29,6 +29,18 @@ std::vector<pool::Input> Inputs(const Runs& runs) {
   return inputs;
 }
 
+// Of the runs that may have a large one.
+Task<Result<std::uint64_t>> LargestSectionBytes(Runs runs) {
+  std::uint64_t largest = 0;
+  for (const RunRef& run : runs) {
+    if (run->size_bytes() <= HeavyJobs::kLightBytes) continue;
+    NEAP_CO_TRY(co_await run->Open());
+    NEAP_CO_LET(const std::uint64_t bytes, co_await run->reader().LargestSectionBytes());
+    largest = std::max(largest, bytes);
+  }
+  co_return largest;
+}
+
 pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
   if (cause == schedule::Cause::kPeriodic) return pool::Purpose::kPeriodic;
   if (cause == schedule::Cause::kErasure) return pool::Purpose::kErasure;
@@ -87,6 +99,13 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
       .floor = slice->state.purged_through};
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   NEAP_CO_TRY(co_await OpenAll(inputs));
+  // A merge makes one file, whose root must fit a message. Only a rewrite can cut it.
+  std::uint64_t root_bytes = 0;
+  for (const RunRef& run : inputs) root_bytes += run->reader().root_bytes();
+  if (inputs.size() > 1 && root_bytes > 2 * table::kFullRootBytes) {
+    slice->wasteful = true;
+    co_return Fail(ErrorKind::kUnavailable, "a slice with very long keys is being split instead");
+  }
   job.slices = {Inputs(inputs)};
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
@@ -197,7 +216,7 @@ schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {
 }
 
 Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job, const Runs& inputs) {
-  return WhenEither(AwaitOutputs(std::move(job), GoneBy(inputs)), AwaitLoss(inputs));
+  return WhenEither(AwaitOutputs(std::move(job), inputs), AwaitLoss(inputs));
 }
 
 Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
@@ -206,9 +225,22 @@ Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
   co_return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the job's inputs");
 }
 
-Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, std::optional<Expiry> gone_by) {
+Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
+  const std::optional<Expiry> gone_by = GoneBy(inputs);
+  NEAP_CO_LET(const std::uint64_t section_bytes, co_await LargestSectionBytes(std::move(inputs)));
+  std::optional<HeavyJobs::Claim> memory;
+  if (Shared& shared = context_.shared; section_bytes > HeavyJobs::kLightBytes) {
+    const Uptime asked = shared.runtime.Now();
+    memory.emplace(*shared.heavy_jobs, shared.runtime, shared.store.errands(), job, section_bytes);
+    co_await memory->Await();
+    job.claim.due_in -= shared.runtime.Now() - asked;
+  }
   Counters& counters = context_.shared.counters;
+  const std::uint64_t slice_bytes = context_.settings.slice_bytes;
+  const bool notes_uncut =
+      job.plan.slice_bytes <= slice_bytes && context_.shared.runtime.format() >= Format::kV3;
   const Result<pool::Outcome> outcome = co_await context_.shared.pool.Run(std::move(job));
+  memory.reset();
   if (!outcome) {
     Rare<"engine: job failed">();
     ++counters.jobs_failed;
@@ -222,8 +254,9 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, std::optional<Expiry>
   Done done{.load = outcome->load, .tab = outcome->tab};
   std::vector<FileInfo> files;
   for (const pool::Output& output : outcome->outputs) {
-    done.outputs.push_back(
-        std::make_shared<RunFile>(context_, Run{output.info, output.counts, gone_by}));
+    Run run{output.info, output.counts, gone_by};
+    if (notes_uncut && output.info.size_bytes > slice_bytes) run.uncut_at_bytes = slice_bytes;
+    done.outputs.push_back(std::make_shared<RunFile>(context_, run));
     files.push_back(output.info);
   }
   NEAP_CO_TRY(co_await OpenAll(done.outputs));

@@ -53,8 +53,8 @@ class Jobs {
   // It gives the job up as soon as one of its inputs has left the manifest.
   Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs);
   Task<Result<Done>> AwaitLoss(Runs inputs);
-  Task<Result<Done>> AwaitOutputs(pool::Job job, std::optional<Expiry> gone_by);
   void Tell(FamilyIndex family, const Reservation& reservation, Ask ask);
+  Task<Result<Done>> AwaitOutputs(pool::Job job, Runs inputs);
 
   const Context& context_;
   const Memtables& memtables_;

@@ -131,6 +131,19 @@ std::vector<FileInfo> Files(const Manifest& manifest) {
   return files;
 }
 
+std::vector<AgedFile> OldestFirst(const Manifest& manifest) {
+  std::vector<AgedFile> files;
+  for (const Family& family : manifest.families) {
+    for (const Slice& slice : family.slices) {
+      for (const Run& run : slice.runs) files.push_back({run.file, slice.state.purged_through});
+    }
+    for (const TopRun& top : family.top) files.push_back({top.run.file, top.floor});
+  }
+  std::ranges::sort(files, {},
+                    [](const AgedFile& each) { return std::pair(each.floor, each.file.id); });
+  return files;
+}
+
 std::vector<FileInfo> NewFiles(const Edit& edit) {
   std::vector<FileInfo> files;
   for (const Splice& splice : edit.splices) {

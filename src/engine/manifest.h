@@ -17,10 +17,13 @@ namespace neap::engine {
 
 struct Run {
   static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 3;
 
   FileInfo file;
   table::Counts counts;
   std::optional<table::Expiry> gone_by;  // If set, none of its values outlives this.
+  // From format 3: a rewrite at this slice size left it larger, for the sake of a large value.
+  std::uint64_t uncut_at_bytes = 0;
 
   bool operator==(const Run&) const = default;
 };
@@ -110,6 +113,12 @@ struct Edit {
 std::vector<FileId> Apply(Manifest& manifest, const Edit& edit);
 
 [[nodiscard]] std::vector<FileInfo> Files(const Manifest& manifest);
+// Nothing deleted before `floor` is in the file, so it must leave the disk an interval after that.
+struct AgedFile {
+  FileInfo file;
+  Instant floor{};
+};
+[[nodiscard]] std::vector<AgedFile> OldestFirst(const Manifest& manifest);
 [[nodiscard]] std::vector<FileInfo> NewFiles(const Edit& edit);
 
 // Nothing deleted before this is in any of the files. Absent if there are none.

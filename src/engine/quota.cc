@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include <map>
+
 #include "base/rare.h"
+#include "engine/members.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -14,20 +17,69 @@ constexpr std::uint64_t kFlushesPerQuota = 16;
 // Giving keys a time to live is one way to get under the limit, so there is some room for it.
 constexpr std::uint64_t kSlackShare = 4;
 constexpr Duration kRefusalRemembered = 3s;
+// A collection's head or page is larger only if it holds one large item.
+constexpr std::size_t kMostPageBytes = 4 * kKiB;
+constexpr std::size_t kWeighingBytes = 128;  // For each key.
+
+// Taking a member out of a collection stores its head and a few pages again, so puts can't all be
+// refused. But each removal must leave less, or a tenant could fill the disk with them.
+Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool grows) {
+  std::map<std::pair<FamilyIndex, std::string_view>, table::Entry> last;
+  std::uint64_t restated_bytes = 0;  // Of whole values, which may be of any size.
+  bool puts = false;
+  const FamilyIndex hidden = attempt.hidden_family();
+  Meter& meter = attempt.meter();
+  while (!writes.empty()) {
+    const auto [family, entry, deletes_range, end] = TakeWrite(writes);
+    meter.Spend(kOperationCost);
+    if (meter.MustRest()) co_await meter.Rest();
+    if (deletes_range) continue;
+    if (!meter.Take(kWeighingBytes)) co_return Meter::Starved();
+    last[{family, entry.key}] = entry;
+    if (entry.tombstone) continue;
+    puts = true;
+    const bool structure = entry.typed || (family == hidden && IdOfMember(entry.key));
+    if (!structure || (grows && entry.value.size() > kMostPageBytes)) {
+      restated_bytes += entry.key.size() + entry.value.size();
+    }
+  }
+  if (!puts) co_return true;
+
+  std::uint64_t before_bytes = 0;
+  std::uint64_t after_bytes = 0;
+  std::int64_t fewer_members = 0;
+  for (const auto& [name, entry] : last) {
+    NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(name.first, entry.key));
+    if (old) before_bytes += entry.key.size() + old->bytes.size();
+    if (!entry.tombstone) after_bytes += entry.key.size() + entry.value.size();
+    if (name.first == hidden) fewer_members += (old ? 1 : 0) - (entry.tombstone ? 0 : 1);
+  }
+  // A longer member may have come to be first in a page, and so be named in the pages above.
+  const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
+  co_return less&& restated_bytes <= before_bytes / 2;
+}
 
 }  // namespace
 
-Result<> Quota::CheckGrowth() {
+bool Quota::Limits(bool grows) {
   // Unflushed writes shrink when they are flushed, so only files count for certain.
-  if (Reached() && tree_.size_bytes() >= context_.settings.max_bytes) return Refusal();
-  return {};
+  return (Reached() && (!grows || tree_.size_bytes() >= context_.settings.max_bytes)) ||
+         context_.journal.ShortOfSpace();
 }
 
-Task<Result<>> Quota::Vet(Attempt& attempt) {
-  if (!Reached() && !context_.journal.ShortOfSpace()) co_return {};
+Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   const Bytes writes = attempt.TakeWrites();
+  if (OnlyRemovals(grows)) {
+    const Failure refusal = Refusal();
+    NEAP_CO_LET(const bool removal, co_await IsRemoval(attempt, writes.view(), grows));
+    if (!removal) {
+      NoteRefusal();
+      co_return refusal;
+    }
+  }
   for (std::string_view rest = writes.view(); !rest.empty();) {
     const auto [family, entry, deletes_range, end] = TakeWrite(rest);
+    if (attempt.meter().MustRest()) co_await attempt.meter().Rest();
     if (deletes_range) {
       KeyRange range{std::string(entry.key), std::optional<std::string>(end)};
       NEAP_CO_LET(const Page page, co_await attempt.Scan(family, range, 1, Contents::kKeys));
@@ -35,7 +87,6 @@ Task<Result<>> Quota::Vet(Attempt& attempt) {
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
     } else {
-      NEAP_CO_TRY(CheckReplacement());
       attempt.Put(family, entry);
     }
   }
@@ -56,22 +107,29 @@ std::optional<NodeName> Quota::FullDisk() const {
   return context_.journal.ShortOfSpace();
 }
 
-Result<> Quota::CheckReplacement() {
+bool Quota::OnlyRemovals(bool grows) const {
+  if (context_.journal.ShortOfSpace()) return true;
+  const std::uint64_t limit = context_.settings.max_bytes;
+  if (limit == 0 || tree_.size_bytes() < limit) return false;
+  if (grows) return true;
+  if (held_bytes() - limit < limit / kSlackShare) return false;
+  Rare<"engine: only deletes are taken">();
+  return true;
+}
+
+void Quota::NoteRefusal() {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
     ++context_.shared.counters.writes_refused;
     refused_ = {*full, context_.shared.runtime.Now()};
-    return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
+  } else {
+    context_.shared.store.errands().Hurry(context_.db, files::Purpose::kJob);
   }
-  const std::uint64_t limit = context_.settings.max_bytes;
-  if (limit == 0 || tree_.size_bytes() < limit || held_bytes() - limit < limit / kSlackShare) {
-    return {};
-  }
-  Rare<"engine: only deletes are taken">();
-  return Refusal();
 }
 
 Failure Quota::Refusal() const {
-  context_.shared.store.errands().Hurry(context_.db, files::Purpose::kJob);
+  if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
+    return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
+  }
   return Fail(ErrorKind::kInvalid,
               "the database's files hold {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",

@@ -15,13 +15,12 @@ class Quota {
   Quota(const Context& context, const Memtables& memtables, const Tree& tree, Flusher& flusher)
       : context_(context), memtables_(memtables), tree_(tree), flusher_(flusher) {}
 
-  // Before a transaction that may store more.
-  [[nodiscard]] Result<> CheckGrowth();
-  // After one that may not. Its writes take space all the same, until what they replace is
-  // reclaimed. So at the limit it loses the range deletes that would delete nothing, and some way
-  // past it, it may only delete.
-  Task<Result<>> Vet(Attempt& attempt);
-
+  // Whether Vet must see a transaction's writes. `grows` is as in Intent.
+  [[nodiscard]] bool Limits(bool grows);
+  // Writes take space until what they replace is reclaimed. So at the limit a transaction loses the
+  // range deletes that would delete nothing, and it may store only as part of a removal. One that
+  // can't grow the data has some slack first, unless a disk is full.
+  Task<Result<>> Vet(Attempt& attempt, bool grows);
   // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
   // fro, and a report must not miss that.
   [[nodiscard]] std::optional<NodeName> FullDisk() const;
@@ -32,8 +31,9 @@ class Quota {
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();
-  [[nodiscard]] Result<> CheckReplacement();
+  [[nodiscard]] bool OnlyRemovals(bool grows) const;
   [[nodiscard]] Failure Refusal() const;
+  void NoteRefusal();
 
   const Context& context_;
   const Memtables& memtables_;

@@ -23,7 +23,8 @@ constexpr std::size_t kReaderBytes = sizeof(table::Run) + sizeof(pool::StoredSou
 }  // namespace
 
 RunFile::RunFile(const Context& context, const Run& record)
-    : context_(context),
+    : rewritten(record.uncut_at_bytes == context.settings.slice_bytes),
+      context_(context),
       record_(record),
       file_(context.shared.store.FindEvenIfDamaged(context.db, id())),
       charge_(context.shared.cache, kRecordBytes) {}
@@ -39,6 +40,14 @@ Task<Result<>> RunFile::Open() {
   }
   unreadable_ = !reader_;
   co_return read;
+}
+
+Task<Result<>> RunFile::TakeMended(files::FileRef file) {
+  if (file) file_ = std::move(file);
+  const Result<> read = co_await Read();
+  if (read || read.error().kind != ErrorKind::kDamaged) co_return read;
+  unreadable_ = !reader_;
+  co_return {};
 }
 
 Task<Result<>> RunFile::Read() {

@@ -44,21 +44,18 @@ class RunFile {
   [[nodiscard]] bool damaged() const;
   // Waits a little if it is.
   Task<Result<>> AwaitRepair();
-  // A salvage has put together what it could of the file, which may be null. Open it again.
-  void TakeMended(files::FileRef file) {
-    if (file) file_ = std::move(file);
-    mended = true;
-  }
+  // A salvage has put together what it could of the file, which may be null. It is then open or
+  // unreadable, unless this fails.
+  Task<Result<>> TakeMended(files::FileRef file);
   // After AwaitRepair.
   [[nodiscard]] pool::Input AsInput() const;
 
   bool merging = false;   // It is an input of a merge in the pool.
   bool reserved = false;  // Or of a rewrite. Such runs are their slice's oldest.
   bool wasteful =
-      false;            // It is its slice's oldest, and mostly expired. A job should sift it alone.
-  bool left = false;    // It is no longer in the manifest.
-  bool mended = false;  // See TakeMended.
-  bool rewritten = false;  // A rewrite made it, so another would not split it further.
+      false;          // It is its slice's oldest, and mostly expired. A job should sift it alone.
+  bool left = false;  // It is no longer in the manifest.
+  bool rewritten;     // A rewrite made it, so another would not split it further.
 
  private:
   Task<Result<>> Read();

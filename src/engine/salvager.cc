@@ -46,6 +46,12 @@ Task<Result<bool>> CopyBlock(const RunFile& run, const table::BlockSpan& block,
 }  // namespace
 
 Task<Result<Salvaged>> Salvager::SalvageOne(std::span<const FileId> files, const Mend& mend) {
+  const Result<Salvaged> salvaged = co_await Step(files, mend);
+  if (!salvaged || salvaged->files == 0) mended_.clear();
+  co_return salvaged;
+}
+
+Task<Result<Salvaged>> Salvager::Step(std::span<const FileId> files, const Mend& mend) {
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     NEAP_CO_LET(const Lost lost, co_await FindLost(family, files, mend));
     if (lost.empty()) continue;
@@ -83,14 +89,14 @@ Task<Result<Salvager::Lost>> Salvager::FindLost(FamilyIndex family, std::span<co
     if (named(top.run)) runs.push_back(top.run);
   }
   for (const RunRef& run : runs) {
-    if (mend && named(run) && !run->mended) {
+    if (mend && named(run) && !mended_.contains(run->id())) {
       NEAP_CO_LET(files::FileRef file, co_await mend(run->record().file));
-      run->TakeMended(std::move(file));
-    } else if (run->unreadable() && run->damaged()) {
-      continue;
+      NEAP_CO_TRY(co_await run->TakeMended(std::move(file)));
+      mended_.insert(run->id());
+    } else if (!run->unreadable() || !run->damaged()) {
+      const Result<> opened = co_await run->Open();
+      if (!run->unreadable()) NEAP_CO_TRY(opened);
     }
-    const Result<> opened = co_await run->Open();
-    if (!run->unreadable()) NEAP_CO_TRY(opened);
   }
   std::erase_if(runs,
                 [&](const RunRef& run) { return !named(run) || run->left || !run->damaged(); });

@@ -35,6 +35,7 @@ class Salvager {
  private:
   using Lost = std::set<RunRef>;
 
+  Task<Result<Salvaged>> Step(std::span<const FileId> files, const Mend& mend);
   Task<Result<Lost>> FindLost(FamilyIndex family, std::span<const FileId> files, const Mend& mend);
   Task<Result<Salvaged>> SalvageInSlice(SliceRef slice, RunRef run, const Lost& lost);
   Task<Result<Salvaged>> SalvageInTop(FamilyIndex family, LiveTopRun top, const Lost& lost);
@@ -62,6 +63,7 @@ class Salvager {
   const Context& context_;
   Tree& tree_;
   Editor& editor_;
+  std::set<FileId> mended_;  // By this salvage, as far as they could be.
 };
 
 }  // namespace neap::engine

@@ -1,8 +1,33 @@
 #include "engine/sampler.h"
 
+#include "table/keys.h"
+
 #include <utility>
 
 namespace neap::engine {
+namespace {
+
+// By the bytes that each entry takes: one large value may share its block with many tiny ones.
+Task<Result<std::string>> DrawKey(table::Run& run, const table::BlockSpan& block, Random& random) {
+  constexpr std::size_t kEntryBytes = 3;
+  if (block.entries == 1) co_return block.first_key;
+  const std::unique_ptr<table::Cursor> cursor = run.Scan(block.first_key);
+  NEAP_CO_TRY(co_await cursor->Load());
+  std::string drawn;
+  std::string previous;
+  std::uint64_t total_bytes = 0;
+  for (std::uint32_t left = block.entries; left > 0; --left, cursor->Next()) {
+    const table::Entry& entry = cursor->entry();
+    const std::size_t bytes = kEntryBytes + entry.key.size() -
+                              table::CommonPrefix(previous, entry.key) + entry.value.size();
+    total_bytes += bytes;
+    if (random.Below(total_bytes) < bytes) drawn = entry.key;
+    previous = entry.key;
+  }
+  co_return drawn;
+}
+
+}  // namespace
 
 Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::size_t count) {
   std::vector<Fate> fates;
@@ -54,11 +79,10 @@ Task<Result<Fate>> Sampler::Judge(const Byte& byte) {
   if (!block && !run.summary().deleted.empty()) co_return dead;
   if (!block || block->entries == 0) co_return Fate{byte.slice};
 
-  const std::unique_ptr<table::Cursor> cursor = run.Scan(block->first_key);
+  NEAP_CO_LET(const std::string key,
+              co_await DrawKey(run, *block, context_.shared.runtime.random()));
+  const std::unique_ptr<table::Cursor> cursor = run.Scan(key);
   NEAP_CO_TRY(co_await cursor->Load());
-  for (auto left = context_.shared.runtime.random().Below(block->entries); left > 0; --left) {
-    cursor->Next();
-  }
   const table::Entry& entry = cursor->entry();
   if (entry.tombstone) co_return dead;
   NEAP_CO_LET(

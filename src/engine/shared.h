@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "engine/heavy_jobs.h"
 #include "engine/memory_budget.h"
 #include "engine/waitlist.h"
 #include "files/file_store.h"
@@ -63,6 +64,8 @@ struct Shared {
   // Told of each periodic rewrite once it has committed. May be empty.
   std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
   Counters counters;
+  // One for all of a host's folders.
+  std::shared_ptr<HeavyJobs> heavy_jobs = std::make_shared<HeavyJobs>();
 };
 
 }  // namespace neap::engine

@@ -60,13 +60,14 @@ Task<Result<>> Fetcher::Mend(FileRef file, FileInfo info, std::vector<Address> p
   std::vector<Remains> copies{std::bind_front(&StoredFile::ReadRemains, file)};
   for (const Address& peer : peers) {
     const bool needed = mending == Mending::kBest;
-    const Result<Bytes> first = co_await ReadFrom(peer, {file->db(), info.id, 0, 1},
+    const Result<Bytes> first = co_await ReadFrom(peer, {file->db(), info.id, 0, 1, needed},
                                                   needed ? kLastPatience : 2 * kFirstPatience);
     if (!first && needed) co_return Failure(first.error());
     if (!first || first->empty()) continue;
-    copies.emplace_back([this, peer, db = file->db(), id = info.id](auto offset, auto size) {
-      return ReadFrom(peer, {db, id, offset, size}, kLastPatience);
-    });
+    copies.emplace_back(
+        [this, peer, db = file->db(), id = info.id, needed](auto offset, auto size) {
+          return ReadFrom(peer, {db, id, offset, size, needed}, kLastPatience);
+        });
   }
   FileWriter writer(folder_, file, std::move(errand));
   NEAP_CO_TRY(co_await mender(std::move(copies), writer));

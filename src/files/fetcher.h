@@ -52,6 +52,7 @@ struct ReadRemains {
   FileId file{};
   std::uint64_t offset = 0;
   std::uint64_t size_bytes = 0;
+  bool insist = false;  // See StoredFile::Insist.
 };
 
 // Reads one replica's copy of a file, as StoredFile::ReadRemains does.

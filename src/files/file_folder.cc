@@ -242,6 +242,7 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
   StoredFile& file = *draft.file;
   const Result<> renamed = co_await disk_.Rename(draft.path, PathOf(file.db_, file.id_));
   ++file.copies_;
+  file.bad_sectors_.clear();
   Close(file);  // It may be open on a damaged copy.
   NEAP_CO_TRY(renamed);
   NEAP_CO_TRY(co_await Sync());

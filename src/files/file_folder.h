@@ -39,6 +39,7 @@ class FileFolder {
   ~FileFolder();
 
   Task<Result<std::vector<FileRef>>> Open();
+  [[nodiscard]] io::Runtime& runtime() { return runtime_; }
   [[nodiscard]] Errands& errands() { return errands_; }
   [[nodiscard]] std::string PathOf(DbId db, FileId id) const;
 

@@ -50,6 +50,7 @@ void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(Db
   handlers.On<ReadRemains>([store_of](rpc::Channel&, ReadRemains request) -> Task<Result<Bytes>> {
     const FileRef file = store_of(request.db).FindEvenIfDamaged(request.db, request.file);
     if (!file) co_return Bytes();
+    if (request.insist) file->Insist();
     co_return co_await file->ReadRemains(request.offset,
                                          std::min<std::uint64_t>(request.size_bytes, kChunkBytes));
   });
@@ -135,6 +136,12 @@ Task<Result<FileRef>> FileStore::Mend(DbId db, FileInfo info, std::vector<Addres
                                       Mending mending, Mender mender, ErrandRef errand) {
   if (!errand) errand = errands_.Begin({});
   const FileRef file = co_await folder_.Claim(db, info.id, Instant{});
+  if (mending == Mending::kBest) {
+    file->Insist();
+    // A restart forgets what is damaged.
+    const Result<> verified = co_await Verify(db, info, errand);
+    if (!verified && verified.error().kind == ErrorKind::kSystem) NEAP_CO_TRY(verified);
+  }
   const Uptime began = runtime_.Now();
   if (mending == Mending::kBest || began >= file->mend_after_) {
     if (runtime_.format() < Format::kV3) peers.clear();
@@ -171,7 +178,7 @@ Task<Result<>> FileStore::Verify(DbId db, FileInfo info, ErrandRef errand) {
                    folder_.PathOf(db, info.id));
   }
   const Result<> checked = co_await Check(file, info, std::move(errand));
-  if (!checked && checked.error().kind == ErrorKind::kUnavailable) co_return {};
+  if (!checked && checked.error().kind == ErrorKind::kUnavailable && file->retired()) co_return {};
   if (!checked && checked.error().kind == ErrorKind::kDamaged && Find(db, info.id)) {
     ReportDamage(db, info.id);
   }

@@ -7,6 +7,17 @@
 #include "files/file_folder.h"
 
 namespace neap::files {
+namespace {
+
+constexpr std::size_t kSectorBytes = 4 * kKiB;
+// Each beside a read of another that worked. A disk that takes seconds to fail has retried itself.
+constexpr int kFailuresOfBadSector = 32;
+constexpr int kFailuresOfSlowSector = 3;
+constexpr Duration kSlowSector = 5s;
+constexpr int kMostTries = 1000;
+constexpr Duration kBadSectorMemory = 1min;
+
+}  // namespace
 
 StoredFile::StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
     : folder_(&folder),
@@ -37,6 +48,7 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
   }
   Result<Bytes> bytes = Fail(ErrorKind::kNotFound, "it is missing");
   if (descriptor) bytes = co_await (*descriptor)->Read(offset, size, lane);
+  if (descriptor && !bytes && insistent_) co_return co_await ReadSectors(*descriptor, offset, size);
   if (bytes && bytes->size() == size) co_return bytes;
 
   Rare<"files: unreadable">();
@@ -47,22 +59,52 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
 }
 
 Task<Result<Bytes>> StoredFile::ReadRemains(std::uint64_t offset, std::size_t size) {
-  constexpr std::size_t kSectorBytes = 4 * kKiB;
   if (state_ == State::kAbsent || offset >= size_bytes_) co_return Bytes();
   size = std::min(size, size_bytes_ - offset);
   const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
   if (!descriptor && descriptor.error().kind == ErrorKind::kNotFound) co_return Bytes();
   NEAP_CO_TRY(descriptor);
   if (auto bytes = co_await (*descriptor)->Read(offset, size, io::Lane::kBulk)) co_return bytes;
+  co_return co_await ReadSectors(*descriptor, offset, size);
+}
+
+Task<Result<Bytes>> StoredFile::ReadSectors(std::shared_ptr<io::File> descriptor,
+                                            std::uint64_t offset, std::size_t size) {
   std::string remains;
   while (remains.size() < size) {
     const std::uint64_t at = offset + remains.size();
     const std::size_t end = std::min(size, remains.size() + kSectorBytes - (at % kSectorBytes));
-    const auto sector = co_await (*descriptor)->Read(at, end - remains.size(), io::Lane::kBulk);
-    if (sector) remains += sector->view();
+    NEAP_CO_LET(const Bytes sector, co_await ReadSector(*descriptor, at, end - remains.size()));
+    remains += sector.view();
     remains.resize(end);
   }
   co_return Bytes(std::move(remains));
+}
+
+Task<Result<Bytes>> StoredFile::ReadSector(io::File& descriptor, std::uint64_t offset,
+                                           std::size_t size) {
+  io::Runtime& runtime = folder_->runtime();
+  const Uptime began = runtime.Now();
+  const std::uint64_t sector = offset / kSectorBytes;
+  const auto known = bad_sectors_.find(sector);
+  const bool bad = known != bad_sectors_.end() && began - known->second < kBadSectorMemory;
+  for (int tries = 0, failures = 0; tries < kMostTries; ++tries) {
+    Result<Bytes> bytes = co_await descriptor.Read(offset, size, io::Lane::kBulk);
+    if (bytes) co_return bytes;
+    if (!insistent_ || bad) co_return Bytes();
+    const std::uint64_t other = runtime.random().Below(size_bytes_) / kSectorBytes;
+    if (other == sector || !co_await descriptor.Read(other * kSectorBytes, 1, io::Lane::kCold))
+      continue;
+    const bool slow = runtime.Now() - began > kSlowSector;
+    if (++failures >= (slow ? kFailuresOfSlowSector : kFailuresOfBadSector)) {
+      bad_sectors_[sector] = runtime.Now();
+      co_return Bytes();
+    }
+  }
+  folder_->ReportDamage(db_, id_);
+  co_return Fail(ErrorKind::kUnavailable,
+                 "no part of {} can be read just now. If its disk works, remove that file",
+                 folder_->PathOf(db_, id_));
 }
 
 void StoredFile::Track(const std::shared_ptr<io::File>& descriptor) {

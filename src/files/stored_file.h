@@ -1,6 +1,7 @@
 // files/stored_file.h: one immutable file of a FileStore.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -32,6 +33,10 @@ class StoredFile : public internal::Linked {
   // The same for a file that may be damaged. What can't be read is zeros, and a missing file ends
   // at once.
   Task<Result<Bytes>> ReadRemains(std::uint64_t offset, std::size_t size);
+  // For a salvage, which must not take a passing error for a loss. From now on a sector counts as
+  // unreadable only if it fails again and again while another can be read. Both reads then give
+  // zeros for it. If none can be read, they fail with kUnavailable.
+  void Insist() { insistent_ = true; }
   // All the bytes, if the file is open and they can be had without waiting.
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size);
   // The same, for other threads while the loop stands still. It does not keep the file open.
@@ -42,6 +47,9 @@ class StoredFile : public internal::Linked {
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
   void set_floor(std::optional<Instant> floor) { floor_ = floor; }
 
+  void RaiseFloor(Instant floor) {
+    if (floor_) floor_ = std::max(*floor_, floor);
+  }
   // A manifest names it now, so its space is taken for good.
   void Settle();
   // No manifest names it any more. Once nothing refers to it, it must be freed `within` that time.
@@ -60,6 +68,11 @@ class StoredFile : public internal::Linked {
 
   enum class State : std::uint8_t { kAbsent, kSound, kDamaged };
 
+  // After a read of them all has failed.
+  Task<Result<Bytes>> ReadSectors(std::shared_ptr<io::File> descriptor, std::uint64_t offset,
+                                  std::size_t size);
+  // Empty if it is unreadable.
+  Task<Result<Bytes>> ReadSector(io::File& descriptor, std::uint64_t offset, std::size_t size);
   void Track(const std::shared_ptr<io::File>& descriptor);
   [[nodiscard]] bool InUse() const;
 
@@ -78,6 +91,8 @@ class StoredFile : public internal::Linked {
   std::vector<std::weak_ptr<io::File>> descriptors_;
   std::uint32_t copies_ = 0;  // How often a file may have taken its name.
   State state_ = State::kAbsent;
+  bool insistent_ = false;
+  std::map<std::uint64_t, Uptime> bad_sectors_;  // By number: when each was last given up.
   bool read_lately_ = false;
   bool retired_ = false;
   bool ruined_ = false;

@@ -260,7 +260,8 @@ struct Verify {
   DbId id{};
 };
 
-// To the primary, at format 2. Gives up what no replica can read of one of the files.
+// To the primary, at format 2. Gives up what no replica can read of one of the files. With none
+// left, it repairs the indexes of sorted sets.
 struct Salvage {
   static constexpr rpc::Type kType = 68;
   using Reply = engine::Salvaged;

@@ -278,7 +278,7 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
               co_await CopyImage(runtime_, network_, FilesOf(record.id),
                                  {primary->peer, primary->name}, source.id, record.id,
                                  std::min(source.settings.interval, record.settings.interval),
-                                 MatchFamilies(catalog_, record, source.id)));
+                                 [&] { return MatchSource(catalog_, record, source.id); }));
   co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
                               std::move(copy.files)};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "collections/reindexing.h"
 #include "host/figures.h"
 #include "host/reach.h"
 #include "table/mending.h"
@@ -167,16 +168,15 @@ Task<Result<Verified>> Office::Answer(Verify request) {
 
 Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
-  const auto mend = [&](FileInfo file) -> Task<Result<files::FileRef>> {
-    files::FileStore& store = replica->context().files;
-    std::ignore = co_await store.Verify(request.id, file);  // A restart forgets what is damaged.
-    co_return co_await table::Mend(context_.runtime, store, request.id, file,
-                                   replica->store().holdings().Peers(), files::Mending::kBest);
+  const auto mend = [&](FileInfo file) {
+    return table::Mend(context_.runtime, replica->context().files, request.id, file,
+                       replica->store().holdings().Peers(), files::Mending::kBest);
   };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
     NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
-    co_return {};
+    if (salvaged.files > 0) co_return {};
+    co_return co_await collections::ReindexSortedSets(context_.runtime, engine);
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
   co_return salvaged;
@@ -194,14 +194,15 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   Image image;
   Served served = Served::kMoved;
   if (Primary* const primary = replicas_.PrimaryOf(request.id)) {
-    const auto interval = [this, id = request.id] {
+    const auto lender = [this, id = request.id]() -> Loans::Lender {
       const Replica* const replica = replicas_.Find(id);
-      return replica != nullptr ? replica->record().settings.interval : Duration::zero();
+      if (replica == nullptr) return {};
+      return {replica->record().settings.interval, &replica->store().history().manifest()};
     };
     const auto take = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
+      loans_.Lend(channel, snapshot, primary->logged_time(), lender);
       image = {std::move(snapshot.manifest), primary->logged_time()};
-      loans_.Lend(channel, std::move(snapshot.files), interval);
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(take));

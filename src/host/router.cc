@@ -291,9 +291,6 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
   }
   for (redis::Culprit culprit; replication::Primary* const primary = replicas_.PrimaryOf(id);) {
-    if (const auto full = batch.grows ? primary->ShortOfSpace() : std::nullopt) {
-      co_return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
-    }
     const std::size_t start = out.size();
     const Uptime late_at =
         primary->serving() ? Uptime::max() : context_.runtime.Now() + redis::kHeldUp;

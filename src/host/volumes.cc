@@ -37,6 +37,7 @@ Volumes::Volumes(const std::vector<DataFolder>& folders, const Volume::Parts& pa
                  std::vector<FolderId> given_up)
     : runtime_(parts.runtime), given_up_(std::move(given_up)) {
   for (const DataFolder& folder : folders) volumes_.emplace_back(folder, parts, held_up_);
+  for (Volume& volume : volumes_) volume.engines.heavy_jobs = volumes_.front().engines.heavy_jobs;
 }
 
 std::vector<replication::Storage> Volumes::storages() {

@@ -138,7 +138,7 @@ Task<Result<>> CompactSlice(io::Runtime& runtime, const std::shared_ptr<Compacto
 }  // namespace
 
 Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<Input>> slices,
-                       Outlet& outlet) {
+                       Outlet& outlet, std::size_t full_root_bytes) {
   NEAP_CO_TRY(CheckPlan(plan, slices.size()));
   const auto pace = [&outlet](std::size_t bytes) { return outlet.Pace(bytes); };
   std::deque<Skimmer> skimmers;
@@ -165,7 +165,7 @@ Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<
   for (const Sweeps& runs : sweeps) {
     for (const auto& run : runs) style.Adopt(run->outline().style);
   }
-  const auto compactor = std::make_shared<Compactor>(plan, style, input_bytes);
+  const auto compactor = std::make_shared<Compactor>(plan, style, input_bytes, full_root_bytes);
   std::size_t spare_bytes = kLargeAheadBytes;
   for (const Sweeps& runs : sweeps) {
     compactor->Begin(runs, &runs == &sweeps.back());

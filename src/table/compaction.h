@@ -36,9 +36,13 @@ class Outlet {
   ~Outlet() = default;
 };
 
+// A file's root is read whole, and sent in one message. Long keys make it up to a thirty-second of
+// the file, so a rewrite ends a slice when it has grown to this, whatever the slice size.
+inline constexpr std::size_t kFullRootBytes = 128 * kMiB;
+
 // `slices` has each slice's runs, newest first. It keeps one of the runtime's background threads
 // busy. The output is sound only if it succeeds, since the inputs' checksums are known last.
 Task<Result<>> Compact(io::Runtime& runtime, Plan plan, std::vector<std::vector<Input>> slices,
-                       Outlet& outlet);
+                       Outlet& outlet, std::size_t full_root_bytes = kFullRootBytes);
 
 }  // namespace neap::table

@@ -19,8 +19,12 @@ bool Within(std::string_view key, std::optional<std::string_view> limit) {
 
 }  // namespace
 
-Compactor::Compactor(const Plan& plan, Style style, std::uint64_t input_bytes)
-    : plan_(plan), style_(std::move(style)), input_bytes_(input_bytes) {
+Compactor::Compactor(const Plan& plan, Style style, std::uint64_t input_bytes,
+                     std::size_t full_root_bytes)
+    : plan_(plan),
+      full_root_bytes_(full_root_bytes),
+      style_(std::move(style)),
+      input_bytes_(input_bytes) {
   StartOutput();
 }
 
@@ -128,6 +132,7 @@ bool Compactor::Keeps(const Block& block, std::size_t at) const {
 // The output's size is unknown until its end, so this guesses that the rest of the input will
 // shrink as the part so far has, and shares what is left evenly among as few slices as fit.
 bool Compactor::SliceIsFull(std::uint64_t block_bytes) const {
+  if (writer_->root_bytes() >= full_root_bytes_) return true;
   std::uint64_t read_bytes = earlier_input_bytes_;
   for (const RunState& run : runs_) read_bytes += run.cursor->offset();
   const auto size = static_cast<double>(writer_->size_bytes());

@@ -18,7 +18,7 @@ namespace neap::table {
 class Compactor {
  public:
   // `input_bytes` is of all slices.
-  Compactor(const Plan& plan, Style style, std::uint64_t input_bytes);
+  Compactor(const Plan& plan, Style style, std::uint64_t input_bytes, std::size_t full_root_bytes);
 
   // Turns to the next slice's runs, newest first, once merge() is done.
   void Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_slice);
@@ -58,6 +58,7 @@ class Compactor {
   [[nodiscard]] Piece TakePiece();
 
   Plan plan_;
+  std::size_t full_root_bytes_;
   Style style_;
   std::uint64_t input_bytes_;
   std::uint32_t begun_inputs_ = 0;

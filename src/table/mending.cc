@@ -48,7 +48,9 @@ class Mender {
     writer_ = &writer;
     offset_ = 0;
     NEAP_CO_TRY(co_await Pass());
-    co_return co_await writer.Append(Bytes(tails_[tail]));
+    NEAP_CO_TRY(co_await writer.Append(Bytes(tails_[tail])));
+    if (writer.info().checksum == sums_[tail].value()) co_return {};
+    co_return Fail(ErrorKind::kUnavailable, "a file's copies changed as it was being mended");
   }
 
  private:

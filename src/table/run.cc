@@ -125,6 +125,16 @@ Task<Result<Found>> Run::Get(Probe probe) {
   co_return Search(std::move(block), probe.key);
 }
 
+Task<Result<std::uint64_t>> Run::LargestSectionBytes() {
+  if (!outline_.has_entries()) co_return 0;
+  NEAP_CO_LET(const Ref<Index> root, co_await LoadPage<Index>(root_line_, root_slot_));
+  std::uint64_t largest = 0;
+  for (std::uint64_t start = 0; const Child& section : root->children()) {
+    largest = std::max(largest, section.extent.end() - std::exchange(start, section.extent.end()));
+  }
+  co_return largest;
+}
+
 Task<Result<std::optional<BlockSpan>>> Run::BlockAt(std::uint64_t offset) {
   if (!outline_.has_entries() || offset >= outline_.root.offset) co_return std::nullopt;
   const auto line_in = [offset](const Index& page) -> const Child& {

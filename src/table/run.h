@@ -42,6 +42,10 @@ class Run : public std::enable_shared_from_this<Run> {
   [[nodiscard]] const Summary& summary() const { return outline_.summary; }
   [[nodiscard]] const Style& style() const { return outline_.style; }
 
+  [[nodiscard]] std::size_t root_bytes() const { return outline_.root.size_bytes; }
+  // A job holds a few times as much, as it goes through the file.
+  Task<Result<std::uint64_t>> LargestSectionBytes();
+
   // The answer, if it can be had without waiting. Otherwise, and on any failure, call Get.
   [[nodiscard]] std::optional<Found> GetCached(const Probe& probe);
   // Likewise, but it caches nothing, so other threads may call it while the loop stands still. The

@@ -60,6 +60,7 @@ class Writer {
   [[nodiscard]] const files::PatchBuilder& untaken() const { return out_; }
   // The file so far, taken or not, without the block being filled.
   [[nodiscard]] std::uint64_t size_bytes() const { return taken_bytes_ + untaken_bytes(); }
+  [[nodiscard]] std::size_t root_bytes() const { return root_.size(); }
   [[nodiscard]] bool empty() const { return counts_.entries == 0 && block_.empty(); }
 
  private:

@@ -37,6 +37,14 @@ class CopiesTest : public testing::Test {
     ASSERT_TRUE(rig_.Show(name).record.origin);
   }
 
+  // It holds up a copy.
+  void FailNewFiles(double chance) {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig_.machine(host).disk().conditions().failing_paths = "files/";
+      rig_.machine(host).disk().conditions().write_error_chance = chance;
+    }
+  }
+
   void AddFamilyWithAKey() {
     rig_.Change([this](catalog::Database& record) {
       record.settings.families.emplace_back("events");
@@ -79,17 +87,23 @@ TEST_F(CopiesTest, ABackupHasAFamilyThatWasAddedAsItBegan) {
 TEST_F(CopiesTest, SoHasAClone) {
   Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
   AwaitName("copy");
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    rig_.machine(host).disk().conditions().failing_paths = "files/";
-    rig_.machine(host).disk().conditions().write_error_chance = 1;
-  }
+  FailNewFiles(1);
   AddFamilyWithAKey();
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    rig_.machine(host).disk().conditions().write_error_chance = 0;
-  }
+  FailNewFiles(0);
   ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
   ASSERT_TRUE(*done_);
   ExpectFamilyWithAKey("copy");
+}
+
+TEST_F(CopiesTest, ACloneThatIsHeldUpHasThePasswordOfItsOwnMoment) {
+  Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
+  AwaitName("copy");
+  FailNewFiles(1);
+  const auto hash = MakePassword("changed", rig_.world().random())->hash;
+  rig_.Change([&](catalog::Database& record) { record.passwords = {hash}; });
+  FailNewFiles(0);
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
+  EXPECT_THAT(rig_.Show("copy").record.passwords, ElementsAre(hash));
 }
 
 TEST_F(CopiesTest, ARepeatedRestoreDoesNotClaimADatabaseThatHasChanged) {

@@ -116,6 +116,21 @@ TEST_F(MendingBeforeASalvage, DoesWithoutThePrimarysCopy) {
   ExpectOneBlockIsLost();
 }
 
+TEST_F(MendingBeforeASalvage, TakesNoPassingErrorForALoss) {
+  SpoilAll(100, 4);
+  Restart();
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  for (const double chance : {1.0, 0.4, 0.4, 0.4, 0.0}) {
+    for (std::size_t host = 0; host < 3; ++host) {
+      disk(host).conditions().failing_paths = path_;
+      disk(host).conditions().read_error_chance = chance;
+    }
+    std::ignore = rig_.world().Run(SalvageFiles(rig_.admin(), "acme", lost));
+  }
+  rig_.world().RunFor(20s);
+  ExpectOneBlockIsLost();
+}
+
 TEST_F(MendingBeforeASalvage, GivesNothingUpWhileAReplicaIsSilent) {
   SpoilAll(100, 4);
   Restart();

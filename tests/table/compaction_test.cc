@@ -68,6 +68,19 @@ class CompactionTest : public testing::Test {
   Bench bench_;
 };
 
+TEST_F(CompactionTest, ARewriteEndsASliceWhoseRootIsFull) {
+  constexpr std::size_t kKeyBytes = 10 * kKiB;
+  Model model;
+  for (std::uint64_t i = 0; i < 600; ++i) model.cells[Key(i) + Prose(random_, kKeyBytes)] = {"v"};
+  bench_.full_root_bytes = 8 * kKeyBytes;
+  const std::vector<Bytes> outputs = Rewrite({Build(model)});
+  EXPECT_EQ(ReadAll(outputs), model.cells);
+  for (const Bytes& output : outputs) {
+    TestSource source(output);
+    EXPECT_LT(bench_.world.Run(ReadOutline(source)).value().root.size_bytes, 14 * kKeyBytes);
+  }
+}
+
 TEST_F(CompactionTest, HoldsOneLargeValueAtATimeHoweverManyRunsHaveThem) {
   constexpr std::size_t kValueBytes = 2 * kMiB;
   Random random(1);

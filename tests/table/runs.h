@@ -180,7 +180,7 @@ class Bench final : Outlet {
       }
     }
     paced_bytes = skimmed_bytes = sent_bytes = 0;
-    NEAP_TRY(world.Run(table::Compact(runtime_, plan, std::move(slices), *this)));
+    NEAP_TRY(world.Run(table::Compact(runtime_, plan, std::move(slices), *this, full_root_bytes)));
     NEAP_CHECK(file_.empty());
     return files_;
   }
@@ -195,6 +195,7 @@ class Bench final : Outlet {
 
   sim::World world;
   std::function<void(Piece&)> tamper;
+  std::size_t full_root_bytes = kFullRootBytes;
   std::size_t paced_bytes = 0;
   std::size_t skimmed_bytes = 0;
   std::size_t sent_bytes = 0;

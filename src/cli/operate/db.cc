@@ -332,6 +332,11 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
             : fmt::format("Replaced {} of {}. The keys in {} of its data are gone.\n",
                           Count(salvaged.files, "file"), options.name,
                           FormatSize(salvaged.lost_bytes));
+  } else {
+    // An earlier run may have been cut off before its last step.
+    const auto ended = co_await admin::SalvageFiles(cluster, options.name, {});
+    if (!ended)
+      text += fmt::format("Its sorted sets were not checked: {}.\n", ended.error().message);
   }
   co_return Outcome{
       {{"name", options.name}, {"files", salvaged.files}, {"lost_bytes", salvaged.lost_bytes}},

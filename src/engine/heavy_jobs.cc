@@ -1,0 +1,55 @@
+#include "engine/heavy_jobs.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+
+namespace neap::engine {
+namespace {
+
+// Two that are being read, and four pieces of output that wait to be written.
+constexpr std::size_t kSectionsHeld = 6;
+constexpr Duration kReviewPause = 500ms;
+
+}  // namespace
+
+HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& errands,
+                        const pool::Job& job, std::uint64_t section_bytes)
+    : jobs_(jobs),
+      runtime_(runtime),
+      errands_(errands),
+      terms_(job.claim),
+      bytes_(std::min({kSectionsHeld * section_bytes, 2 * job.InputBytes(), kBudgetBytes / 2})),
+      place_(jobs.claims_.emplace(runtime.Now() + job.claim.due_in, this)) {}
+
+HeavyJobs::Claim::~Claim() {
+  jobs_.claims_.erase(place_);
+  jobs_.released_.NotifyAll();
+}
+
+bool HeavyJobs::Claim::Fits() const {
+  std::size_t bytes = bytes_;
+  bool ahead = true;
+  for (const auto& [due, other] : jobs_.claims_) {
+    ahead = ahead && other != this;
+    if (other->terms_.share == terms_.share && (ahead || other->granted_)) bytes += other->bytes_;
+    if (bytes > kBudgetBytes) return false;
+  }
+  return true;
+}
+
+Task<> HeavyJobs::Claim::Await() {
+  while (!Fits()) {
+    Rare<"engine: a job on large values waits for memory">();
+    for (const auto& [due, other] : jobs_.claims_) {
+      if (other->granted_ && other->terms_.share == terms_.share &&
+          other->terms_.interval > terms_.interval) {
+        other->errands_.Hasten(other->terms_.tenant, files::Unhurried(terms_.interval).build);
+      }
+    }
+    co_await io::WaitAtMost(runtime_, kReviewPause, jobs_.released_);
+  }
+  granted_ = true;
+}
+
+}  // namespace neap::engine
