@@ -225,6 +225,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   auto read = co_await backup.ReadIndex();
   if (!read) read.error().message += ". Remove that file, or use another folder";
   NEAP_CO_LET(const auto earlier, std::move(read));
+  if (!earlier) NEAP_CO_TRY(co_await backup.CheckVacant());
   if (earlier) {
     NEAP_CO_LET(const auto owner, co_await backup.ReadOwner());
     NEAP_CO_LET(const bool owns, co_await Owns(cluster, record, *earlier, owner));

@@ -77,6 +77,28 @@ Task<Result<std::optional<BackupIndex>>> BackupFolder::ReadIndex() {
 
 Task<Result<std::optional<DbId>>> BackupFolder::ReadOwner() { return ReadSealed<DbId>(kOwner); }
 
+Task<Result<>> BackupFolder::CheckVacant() {
+  const auto in_use = [](std::string_view path) {
+    return Fail(ErrorKind::kInvalid,
+                "that folder holds no whole backup, and a backup would remove or replace its file "
+                "'{}'. Empty it, or use another",
+                path);
+  };
+  const Result<std::optional<DbId>> owner = co_await ReadOwner();
+  if (!owner && owner.error().kind == ErrorKind::kDamaged) co_return in_use(kOwner);
+  NEAP_CO_TRY(owner);
+  if (*owner) co_return {};
+  const Result<std::vector<io::FolderEntry>> entries = co_await disk_.List(kFiles);
+  if (!entries && entries.error().kind == ErrorKind::kNotFound) co_return {};
+  NEAP_CO_TRY(entries);
+  for (const io::FolderEntry& entry : *entries) {
+    if (entry.name.ends_with(files::kPartSuffix) || files::ParseName<1>(entry.name)) {
+      co_return in_use(fmt::format("{}/{}", kFiles, entry.name));
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> BackupFolder::SetOwner(DbId owner) { return WriteSealed(kOwner, Encode(owner)); }
 
 Task<Result<>> BackupFolder::Check(FileInfo file) {

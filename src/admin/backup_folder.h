@@ -37,6 +37,9 @@ class BackupFolder {
   Task<Result<>> Check(FileInfo file);
   Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size);
 
+  // For a folder with no index. Fails unless it has nothing that a backup would remove or replace,
+  // or is one that a backup was begun in.
+  Task<Result<>> CheckVacant();
   // Durable on return.
   Task<Result<>> SetOwner(DbId owner);
   // Makes the folder ready to be written, and returns the files that it has.

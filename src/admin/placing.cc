@@ -157,8 +157,7 @@ Task<Result<>> StrikeOff(Cluster& cluster, const NodeName& host) {
 Task<Result<std::vector<Database>>> ListNaming(Cluster& cluster, const NodeName& host) {
   NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
   std::erase_if(records, [&](const Database& record) {
-    return !Holds(record, host) &&
-           std::ranges::count(record.removed, host, &catalog::Holder::host) == 0;
+    return !Holds(record, host) && !purge::LeftBehindBy(record, host);
   });
   co_return records;
 }

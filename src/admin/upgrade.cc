@@ -17,6 +17,17 @@ Task<Result<>> NoteFirstFormatEnds(Cluster& cluster) {
   co_return co_await cluster.catalog().MarkUpgraded(latest);
 }
 
+Task<Result<>> PrepareHosts(Cluster& cluster) {
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  const auto answers = co_await cluster.CallAll(hosts, host::PrepareForFormat{kNewestFormat});
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (answers[i]) continue;
+    co_return NotYet("{} is not ready for the new format: {}", hosts[i],
+                     answers[i].error().message);
+  }
+  co_return {};
+}
+
 Task<Result<>> CheckHostsRose(Cluster& cluster) {
   const Survey survey = co_await SurveyNodes(cluster);
   for (const HostView& host : survey.hosts) {
@@ -62,11 +73,14 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
                    "the catalog does not know every node, so some may be old. Start those that "
                    "have never run, or run `neap catalog rebuild` if it was lost");
   }
-  if (const Upgrade upgrade = UpgradeOf(survey); !upgrade.stragglers.empty()) {
+  const Upgrade upgrade = UpgradeOf(survey);
+  if (!upgrade.stragglers.empty()) {
     co_return Fail(ErrorKind::kInvalid,
                    "the upgrade can't be finished: {}. Start each on version {}, or remove it",
                    DescribeStragglers(upgrade), Version());
   }
+  if (!upgrade.finished())
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
   if (survey.format == Format::kV1)
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteFirstFormatEnds(cluster); }));
   NEAP_CO_TRY(

@@ -41,6 +41,10 @@ Task<> Directory::WaitReady() {
   while (!ready()) co_await changed_.Wait();
 }
 
+Task<Result<>> Directory::Outgrown() {
+  for (;; co_await changed_.Wait()) NEAP_CO_TRY(CheckReadable(format_));
+}
+
 const Node* Directory::Find(const NodeName& name) const {
   const auto found = nodes_.find(name);
   return found == nodes_.end() ? nullptr : &found->second;

@@ -61,6 +61,8 @@ class Directory {
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
   [[nodiscard]] Format format() const { return format_; }
+  // Fails once the cluster is at a format that this program can't read. A node must then stop.
+  Task<Result<>> Outgrown();
   // When the pool last stopped being paused.
   [[nodiscard]] Instant pool_resumed() const { return pool_resumed_; }
   // The host that does placement and repair. Empty if there is none.

@@ -5,7 +5,7 @@
 namespace neap::catalog {
 
 Task<Result<>> Incarnation::Begin(std::optional<Start> previous, Address peer) {
-  moved_ = moved_ || (previous && previous->peer != peer);
+  moved_ = moved_ || (previous && !previous->peer.empty() && previous->peer != peer);
   Start own = previous.value_or(Start{.series = runtime_.random().Next()});
   ++own.number;
   own.peer = std::move(peer);
@@ -18,6 +18,11 @@ Task<Result<>> Incarnation::PutBack() {
   NEAP_CO_LET(const std::optional<Start> latest, co_await catalog_.LatestStart(host_));
   if (latest || !own_) co_return {};
   co_return co_await catalog_.ReplaceStart(host_, std::nullopt, *own_);
+}
+
+Task<Result<>> Incarnation::End() {
+  if (!own_) co_return {};
+  co_return co_await catalog_.ReplaceStart(host_, own_, {own_->series, own_->number});
 }
 
 // A read that is under way may have begun before whatever the caller has just learned.

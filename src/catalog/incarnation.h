@@ -20,6 +20,8 @@ class Incarnation {
   Task<Result<>> Begin(std::optional<Start> previous, Address peer);
   // Notes it again, if the catalog has lost it.
   Task<Result<>> PutBack();
+  // Notes that this start has stopped serving, by taking its address out of the note.
+  Task<Result<>> End();
   // The start before was at another address, so nothing shows that it has stopped.
   [[nodiscard]] bool moved() const { return moved_; }
 

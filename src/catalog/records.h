@@ -145,7 +145,7 @@ struct Node {
 struct Start {
   std::uint64_t series = 0;  // Random, and new whenever the catalog has no earlier start.
   std::uint64_t number = 0;
-  Address peer;
+  Address peer;  // Empty once it has stopped in order, if it had a database's only replica.
 
   bool operator==(const Start&) const = default;
 };

@@ -28,8 +28,13 @@ void FleetMap::Set(const catalog::Database& record) {
   SetWanted(record.id, Indexes(record.wanted));
   database.in_sync = Indexes(record.config.in_sync);
   database.version = record.version;
-  // A host that has rejoined was not among those that were seen.
-  if (record.removed.size() < std::exchange(database.removed_hosts, record.removed.size())) {
+  // A host that has rejoined was not among those that were seen, and nor was a disk that went back.
+  Instant noted = Instant::max();
+  for (const catalog::Holder& holder : record.holders)
+    noted = std::min(noted, holder.purged_through);
+  const bool taken_back = noted < std::exchange(database.noted_through, noted);
+  if (record.removed.size() < std::exchange(database.removed_hosts, record.removed.size()) ||
+      taken_back) {
     database.purged_through = {};
   }
   database.pinned = record.pinned;
@@ -61,6 +66,10 @@ void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nea
   host.peers = std::move(peers);
 }
 
+void FleetMap::ForgetPurges(const NodeName& host) {
+  for (const DbId id : hosts_[Index(host)].databases) databases_.at(id).purged_through = {};
+}
+
 void FleetMap::BeginRound() {
   for (auto& [id, database] : databases_) {
     database.has_survivor = false;
@@ -80,6 +89,9 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     const auto found = databases_.find(replica.id);
     if (found == databases_.end()) continue;
     Database& database = found->second;
+    if (replica.purged_through != Instant{}) {
+      database.purged_through = std::min(database.purged_through, replica.purged_through);
+    }
     // A replica that is still catching up would understate the size.
     if (std::ranges::find(database.in_sync, index) == database.in_sync.end()) continue;
     if (replica.unsound) hosts_[index].unsound.insert(replica.id);

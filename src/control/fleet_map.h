@@ -51,6 +51,7 @@ class FleetMap {
     bool pinned = false;
     bool settled = false;
     bool has_former_holder = false;
+    Instant noted_through{};  // The least in its record.
     std::size_t removed_hosts = 0;
     // The latest time that all of its replicas were seen to have purged through, in one round.
     Instant purged_through{};
@@ -70,6 +71,9 @@ class FleetMap {
 
   // In place of the records that a host has now. Call it before any Set.
   void SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full);
+
+  // What was seen of its databases' purging may no longer hold, if it has restarted on an old disk.
+  void ForgetPurges(const NodeName& host);
 
   // A round of usage reports is BeginRound, then SetUsage for each host that answered.
   void BeginRound();

@@ -108,6 +108,7 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
+  if (up && news) map_.ForgetPurges(host.name);
   // It says that its disk has failed, so there is no return to wait for.
   if (!up && pong.error().kind == ErrorKind::kSystem) {
     away_since_[host.name] = runtime_.Now() - directory_.settings().replace_after;

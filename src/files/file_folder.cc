@@ -96,6 +96,15 @@ std::optional<Instant> FileFolder::Floor(DbId db) const {
   return floor;
 }
 
+std::optional<Instant> FileFolder::KnownFloor(DbId db) const {
+  std::optional<Instant> floor;
+  for (auto at = files_.lower_bound({db, FileId{}}); at != files_.end() && at->first.first == db;
+       ++at) {
+    if (at->second->floor_ != Instant{}) floor = Earlier(floor, at->second->floor_);
+  }
+  return floor;
+}
+
 std::size_t FileFolder::CountSound(DbId db) const {
   return std::count_if(
       files_.lower_bound({db, FileId{}}), files_.upper_bound({db, FileId{UINT64_MAX}}),

@@ -49,6 +49,7 @@ class FileFolder {
   // A ref, whatever the file's state, and even if there is no such file yet.
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
+  [[nodiscard]] std::optional<Instant> KnownFloor(DbId db) const;
   [[nodiscard]] std::size_t CountSound(DbId db) const;
   void Hasten(DbId db, Duration within);
   Task<> WaitRemoved(DbId db);

@@ -195,7 +195,7 @@ Task<Result<>> FileStore::Check(FileRef file, FileInfo info, ErrandRef errand) {
     co_await errand->TurnToRead(size_bytes);
     // Holding on to it would put off a purge.
     if (file->retired()) co_return Fail(ErrorKind::kUnavailable, "it is no longer needed");
-    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, size_bytes, io::Lane::kCold));
+    NEAP_CO_LET(const Bytes chunk, co_await file->Read(offset, size_bytes, io::Lane::kDevice));
     offset += size_bytes;
     checksum.Add(chunk.view());
     verified_bytes_ += chunk.size();

@@ -88,6 +88,8 @@ class FileStore {
   // The least floor of the database's files that are on disk in any state, from before their
   // first byte is written until their removal is durable.
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
+  // The same, but for those of unknown age.
+  [[nodiscard]] std::optional<Instant> KnownFloor(DbId db) const { return folder_.KnownFloor(db); }
   // Makes all of the database's errands and removals due `within` that time, or sooner.
   void Hasten(DbId db, Duration within) { folder_.Hasten(db, within); }
   // Waits until the database's files that nothing refers to are durably gone.

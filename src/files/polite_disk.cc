@@ -28,6 +28,7 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
   Task<std::uint64_t> Cut(std::uint64_t bytes) override {
     return disk_.line_.Run(file_->Cut(bytes));
   }
+  Task<bool> Displaced() override { return file_->Displaced(); }
 
  private:
   void Count(std::uint64_t end) {

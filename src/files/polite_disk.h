@@ -40,6 +40,7 @@ class PoliteDisk final : public io::Disk {
     return disk_.List(std::move(path));
   }
   Task<Result<io::DiskSpace>> Space() override { return disk_.Space(); }
+  Task<Result<>> CheckInPlace() override { return disk_.CheckInPlace(); }
   [[nodiscard]] Oldest OldestCalls() const override { return disk_.OldestCalls(); }
 
  private:

@@ -46,6 +46,7 @@ class StoredFile : public internal::Linked {
 
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
   void set_floor(std::optional<Instant> floor) { floor_ = floor; }
+  [[nodiscard]] std::optional<Instant> floor() const { return floor_; }
 
   void RaiseFloor(Instant floor) {
     if (floor_) floor_ = std::max(*floor_, floor);

@@ -25,6 +25,7 @@ class AbsentDisk final : public io::Disk {
     return Refuse<std::vector<io::FolderEntry>>();
   }
   Task<Result<io::DiskSpace>> Space() override { return Refuse<io::DiskSpace>(); }
+  Task<Result<>> CheckInPlace() override { return Refuse<void>(); }
   [[nodiscard]] Oldest OldestCalls() const override { return {}; }
 
  private:

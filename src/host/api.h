@@ -170,6 +170,14 @@ struct CheckReach {
   std::vector<NodeName> peers;
 };
 
+// Since version 0.3, whatever the cluster's format. Afterwards no earlier release starts on the
+// host's folders. Peers that hear of a rise first may send it data that such a release would spoil.
+struct PrepareForFormat {
+  static constexpr rpc::Type kType = 79;
+  using Reply = rpc::Done;
+  Format format = Format::kV1;
+};
+
 // How demand is laid out: see schedule::Measures.
 struct Window {
   Instant start{};

@@ -58,6 +58,7 @@ Task<Result<>> Checkup::Examine() {
   // A full disk refuses writes too, and has remedies of its own.
   if (context_.condition.disk_low) co_return {};
   NEAP_CO_TRY(context_.log.freeing());
+  NEAP_CO_TRY(folder_.writing());
   if (!Suspicious() && !failing_since_ && !probe_failed_) co_return {};
   const Result<> probed = co_await Probe();
   probe_failed_ = !probed;
@@ -79,7 +80,7 @@ Task<Result<>> Checkup::Probe() {
       co_await file->WriteAndSync(0, Bytes(std::string(kProbeBytes, '\0')), io::Lane::kCold));
   NEAP_CO_TRY(co_await disk_.Rename(draft, path));
   NEAP_CO_LET(file, co_await disk_.Open(path));
-  NEAP_CO_TRY(co_await file->Read(0, kProbeBytes, io::Lane::kRead));
+  NEAP_CO_TRY(co_await file->Read(0, kProbeBytes, io::Lane::kDevice));
   NEAP_CO_TRY(co_await disk_.Remove(path));
   co_return co_await disk_.SyncFolder(kFilesFolder);
 }

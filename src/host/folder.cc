@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "host/vacancy.h"
 #include "io/patience.h"
 
 namespace neap::host {
@@ -57,12 +58,31 @@ std::invoke_result_t<Ask&> Folder::Insist(Ask ask) {
   }
 }
 
+Task<bool> Folder::Lacks(const char* path) {
+  const auto file = co_await disk_.Open(path);
+  co_return !file && file.error().kind == ErrorKind::kNotFound;
+}
+
+// An operator deletes the label to have the folder judged by its records. It keeps its id even so.
+Task<Result<std::optional<Label>>> Folder::Read() {
+  Result<Label> label = co_await ReadLabel(runtime_, disk_);
+  if (!Lost(label)) co_return label;
+  label = co_await ReadLabel(runtime_, disk_, kSpareLabelPath);
+  if (label && co_await Lacks(kLabelPath)) {
+    if (label->host != host_) co_return std::nullopt;
+    label->cluster.reset();
+  }
+  if (!Lost(label)) co_return label;
+  NEAP_CO_TRY(co_await CheckVacant(runtime_, disk_));
+  co_return std::nullopt;
+}
+
 Task<Result<>> Folder::Open(std::optional<Duration> limit) {
-  Task<Result<Label>> reading = ReadLabel(runtime_, disk_);
+  Task<Result<std::optional<Label>>> reading = Read();
   if (limit) reading = io::WithTimeout(runtime_, *limit, std::move(reading));
-  Result<Label> label = co_await reading;
-  if (Lost(label)) co_return {};
-  NEAP_CO_LET(const Label found, std::move(label));
+  NEAP_CO_LET(const std::optional<Label> label, co_await reading);
+  if (!label) co_return {};
+  const Label& found = *label;
   if (found.cluster.value_or(cluster_) != cluster_) {
     NEAP_CO_TRY(co_await Insist([&] { return CheckWasOurs(*found.cluster); }));
   }
@@ -100,6 +120,7 @@ Task<Result<>> Folder::Adopt(std::vector<Database> records) {
     Rare<"host: a folder without a label was adopted">();
     NEAP_CO_TRY(co_await Insist([&] { return AskWhoseTheyAre(records); }));
   }
+  if (!id_) id_ = FolderId{runtime_.random().Next()};
   accepted_.Set(true);
   co_return {};
 }
@@ -127,20 +148,35 @@ Task<Result<>> Folder::AskWhoseTheyAre(const std::vector<Database>& records) {
 }
 
 Task<Result<bool>> Folder::Check() {
+  NEAP_CO_TRY(co_await disk_.CheckInPlace());
   const std::optional<Label> expected = stored_;
   Result<Label> label = co_await ReadLabel(runtime_, disk_);
-  if (Lost(label) && expected && expected->folders.size() > 1) {
-    const auto file = co_await disk_.Open(kLabelPath);
-    if (!file && file.error().kind == ErrorKind::kNotFound) {
-      co_return Fail(ErrorKind::kNotFound, "its label has vanished, as if it had been unmounted");
-    }
+  if (Lost(label) && expected && expected->folders.size() > 1 && co_await Lacks(kLabelPath) &&
+      co_await Lacks(kSpareLabelPath)) {
+    co_return Fail(ErrorKind::kNotFound, "its label has vanished, as if it had been unmounted");
   }
   if (Lost(label)) co_return false;
   NEAP_CO_LET(const Label found, std::move(label));
   NEAP_CO_TRY(CheckHost(found));
-  if (found.cluster.value_or(cluster_) == cluster_ || expected == found) co_return true;
-  co_return Fail(ErrorKind::kInvalid, "the data folder now belongs to another cluster, {}",
-                 ToString(*found.cluster));
+  if (found.cluster.value_or(cluster_) != cluster_ && expected != found) {
+    co_return Fail(ErrorKind::kInvalid, "the data folder now belongs to another cluster, {}",
+                   ToString(*found.cluster));
+  }
+  if (expected && expected->folder && found.folder != expected->folder) {
+    co_return Fail(ErrorKind::kNotFound,
+                   "the files of another folder have been put in the data folder. Restart to use "
+                   "what is there now");
+  }
+  co_return true;
+}
+
+// A read that fails shows nothing.
+Task<bool> Folder::CopiesDiffer() {
+  for (const char* path : {kLabelPath, kSpareLabelPath}) {
+    const Result<Label> copy = co_await ReadLabel(runtime_, disk_, path);
+    if (copy ? *copy != stored_ : Lost(copy)) co_return true;
+  }
+  co_return false;
 }
 
 void Folder::Raise(Format format) {
@@ -148,8 +184,7 @@ void Folder::Raise(Format format) {
   outdated_.NotifyAll();
 }
 
-void Folder::Enrol(FolderId id, std::vector<FolderId> all) {
-  id_ = id;
+void Folder::Enrol(std::vector<FolderId> all) {
   all_ = std::move(all);
   outdated_.NotifyAll();
 }
@@ -159,22 +194,26 @@ Label Folder::Wanted() const {
           host_, id_, all_};
 }
 
-Task<Result<>> Folder::Write(Label label) {
+// Version 0.1 reads no label, so it is the log that keeps it away from later formats. Another
+// folder may have raised the format further meanwhile.
+Task<Result<>> Folder::Write(Label label, log::Log& log) {
   NEAP_CO_TRY(co_await WriteLabel(disk_, label));
-  runtime_.set_format(label.format);
-  stored_ = std::move(label);
+  stored_ = label;
+  written_.NotifyAll();
+  NEAP_CO_TRY(co_await log.RaiseFormat(label.format));
+  runtime_.set_format(std::max(runtime_.format(), label.format));
   co_return {};
 }
 
-Task<Error> Folder::Keep() {
+Task<Error> Folder::Keep(log::Log& log) {
   for (bool due = false;;) {
     const Result<bool> labelled = co_await Check();
     if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();
-    due = due || !labelled.value_or(true) || stored_ != Wanted();
+    due = due || stored_ != Wanted() || co_await CopiesDiffer();
     if (labelled && due) {
-      const Result<> written = co_await Write(Wanted());
-      if (!written) spdlog::warn("cannot label the data folder: {}", written.error().message);
-      due = !written;
+      writing_ = co_await Write(Wanted(), log);
+      if (!writing_) spdlog::warn("cannot label the data folder: {}", writing_.error().message);
+      due = !writing_;
     }
     if (due || stored_ == Wanted()) co_await io::WaitAtMost(runtime_, kCheckPause, outdated_);
   }

@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "host/label.h"
+#include "log/log.h"
 
 namespace neap::host {
 
@@ -24,38 +25,46 @@ class Folder {
         held_up_(std::move(held_up)) {}
 
   // Call it before anything else touches the folder. It changes nothing there, fails if the label
-  // is another's or too new, and raises the runtime's format to the label's. If the credentials are
-  // not those that the label was written under, it waits for the catalog. It waits for the
-  // disk no longer than `limit`.
+  // is another's or too new, or if the folder has a stranger's files, and raises the runtime's
+  // format to the label's. If the credentials are not those that the label was written under, it
+  // waits for the catalog. It waits for the disk no longer than `limit`.
   Task<Result<>> Open(std::optional<Duration> limit);
   // Call it with the records in the folder's log, before acting on any. They show whose a folder
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
   // Waits until one of those two has shown that the host may use the folder.
   Task<> Accepted();
-  // Writes the label, and again whenever it is lost or out of date. Returns if another's folder
-  // takes this one's place, or with kNotFound if it is one of several and its label vanishes.
-  Task<Error> Keep();
-  // The runtime's format rises once Keep has stored this.
+  // Writes the label, and again whenever it is lost or out of date. Returns if Check fails for
+  // good.
+  Task<Error> Keep(log::Log& log);
+  // The runtime's format rises once Keep has stored this, in the label and in the log.
   void Raise(Format format);
-  // Has Keep store these too.
-  void Enrol(FolderId id, std::vector<FolderId> all);
+  // Has Keep store this list of the host's folders too.
+  void Enrol(std::vector<FolderId> all);
 
   [[nodiscard]] const std::optional<Label>& stored() const { return stored_; }
   [[nodiscard]] std::optional<FolderId> id() const {
     return stored_ ? stored_->folder : std::nullopt;
   }
+  // Notified when stored() changes.
+  [[nodiscard]] Signal& written() { return written_; }
+  // Why the label could not be written, until it has been.
+  [[nodiscard]] const Result<>& writing() const { return writing_; }
   [[nodiscard]] bool up_to_date() const { return stored_ == Wanted(); }
 
-  // Fails if another's folder has taken this one's place, or with kSystem if the disk refuses.
-  // Otherwise it says whether the label is still there, and sound.
+  // Fails with kInvalid if another's folder has taken this one's place, with kNotFound if it has
+  // gone from there in any other way, or with kSystem if the disk refuses. Otherwise it says
+  // whether the label is still there, and sound.
   Task<Result<bool>> Check();
 
  private:
+  Task<bool> Lacks(const char* path);
+  Task<Result<std::optional<Label>>> Read();
   [[nodiscard]] Result<> CheckHost(const Label& label) const;
   Task<Result<>> CheckWasOurs(catalog::ClusterId cluster);
+  Task<bool> CopiesDiffer();
   [[nodiscard]] Label Wanted() const;
-  Task<Result<>> Write(Label label);
+  Task<Result<>> Write(Label label, log::Log& log);
   Task<Result<>> AskWhoseTheyAre(const std::vector<catalog::Database>& records);
   // Repeats `ask` until the catalog answers.
   template <class Ask>
@@ -74,7 +83,9 @@ class Folder {
   std::optional<FolderId> id_;
   std::vector<FolderId> all_;
   std::optional<Label> stored_;
+  Result<> writing_;
   Signal outdated_;
+  Signal written_;
 };
 
 }  // namespace neap::host

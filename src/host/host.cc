@@ -122,20 +122,30 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
 
 Task<Result<>> Host::Run() {
   NEAP_CO_TRY(co_await volumes_.Open(replicas_));
-  co_return co_await WhenEither(Serve(), Enlist());
+  co_return co_await WhenEither(WhenEither(Serve(), Enlist()), directory_.Outgrown());
 }
 
 Task<> Host::Started() { co_await WhenEither(listening_.Get(), volumes_.held_up().Get()); }
 
 Task<Result<>> Host::Enlist() {
   co_await volumes_.Accepted();
-  NEAP_CO_TRY(co_await enlistment_.Begin());
+  NEAP_CO_TRY(
+      co_await enlistment_.Begin([this](DbId id) { return CouldLead(id); }, options_.stopped_at));
+  co_await roll_call_.Call(listening_);
   replicas_.FollowCatalog();
+  scope_.Spawn(roll_call_.Keep());
   co_await listening_.Get();
   co_await enlistment_.Register();
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
   co_return Failure(co_await enlistment_.Keep());
+}
+
+Task<bool> Host::CouldLead(DbId id) {
+  co_await listening_.Get();
+  const replication::Replica* const replica = replicas_.Find(id);
+  co_return replica == nullptr ? !replicas_.all_opened()
+                               : replica->store().standing() != replication::Standing::kUnsound;
 }
 
 Task<Result<>> Host::Serve() {
@@ -311,6 +321,12 @@ Task<> Host::HandOver() {
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
   co_await probation_.Forgive();
+  // It may be about to be moved, and its next start must not wait for this one.
+  const auto alone = [](const auto& entry) { return entry.second->record().wanted.size() == 1; };
+  if (std::ranges::any_of(replicas_.all(), alone)) {
+    std::ignore =
+        co_await io::WithTimeout(runtime_, replication::kSilence, enlistment_.incarnation().End());
+  }
 }
 
 ClusterReport Host::RecallCluster() const {

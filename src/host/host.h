@@ -12,6 +12,7 @@
 #include "host/office.h"
 #include "host/probation.h"
 #include "host/rewrite_log.h"
+#include "host/roll_call.h"
 #include "host/router.h"
 #include "host/volumes.h"
 #include "host/wardens.h"
@@ -35,6 +36,7 @@ struct Options {
   std::size_t cores = 1;
   bool restless = false;           // See redis::Server::Options.
   std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
+  Address stopped_at;              // Its last start was there, and has ended.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -71,6 +73,7 @@ class Host {
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
+  Task<bool> CouldLead(DbId id);
   Task<> FollowDirectory();
   Task<Error> StopForMendedFolder();
   Task<> Scrub();
@@ -91,6 +94,7 @@ class Host {
   // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
   tenancy::Shares shares_;
   replication::Replicas replicas_;
+  RollCall roll_call_{volumes_, replicas_, directory_};
   Probation probation_{replicas_};
   Gait gait_{replicas_};
   Wardens wardens_{volumes_, rewrites_, replicas_, gait_};

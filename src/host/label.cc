@@ -52,21 +52,15 @@ Result<Label> ParseLabel(std::string_view text) {
   return label;
 }
 
-std::string ToString(FolderId id) { return files::NameOf<1>({static_cast<std::uint64_t>(id)}); }
-
-Result<FolderId> ParseFolderId(std::string_view text) {
-  if (const auto id = files::ParseName<1>(text)) return FolderId{id->front()};
-  return Fail(ErrorKind::kInvalid, "'{}' is not a folder's id, which `neap doctor` gives", text);
-}
-
-Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk) {
-  NEAP_CO_LET(const Bytes text,
-              co_await files::ReadWhole(runtime, disk, kLabelPath, kLongestBytes));
+Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk, const char* path) {
+  NEAP_CO_LET(const Bytes text, co_await files::ReadWhole(runtime, disk, path, kLongestBytes));
   co_return ParseLabel(text.view());
 }
 
-Task<Result<>> WriteLabel(io::Disk& disk, const Label& label) {
-  return files::ReplaceFile(disk, kLabelPath, Bytes(ToText(label)), io::Lane::kCommit);
+Task<Result<>> WriteLabel(io::Disk& disk, Label label) {
+  const Bytes text(ToText(label));
+  NEAP_CO_TRY(co_await files::ReplaceFile(disk, kLabelPath, text, io::Lane::kCommit));
+  co_return co_await files::ReplaceFile(disk, kSpareLabelPath, text, io::Lane::kCommit);
 }
 
 }  // namespace neap::host

@@ -8,26 +8,26 @@
 #include "base/format.h"
 #include "base/ids.h"
 #include "catalog/cluster_id.h"
+#include "catalog/folders.h"
 #include "io/disk.h"
 #include "io/runtime.h"
 
 namespace neap::host {
 
 inline constexpr const char* kLabelPath = "label";
+// A second copy, since a folder that loses its id can't be told from a stranger.
+inline constexpr const char* kSpareLabelPath = "label-spare";
 
-enum class FolderId : std::uint64_t {};
-
-[[nodiscard]] std::string ToString(FolderId id);
-[[nodiscard]] Result<FolderId> ParseFolderId(std::string_view text);
+using catalog::FolderId;
+using catalog::ParseFolderId;
 
 struct Label {
   Format format = Format::kV1;  // Nothing in the folder is newer.
   // Absent while the folder is older than labels, and nothing has shown which cluster it is of.
   std::optional<catalog::ClusterId> cluster;
   NodeName host;
-  // Once the host has had several folders: this one, and all of them.
-  std::optional<FolderId> folder;
-  std::vector<FolderId> folders;
+  std::optional<FolderId> folder;  // Version 0.2 gave none to a host's only folder.
+  std::vector<FolderId> folders;   // All of the host's, once it has had several.
 
   bool operator==(const Label&) const = default;
 };
@@ -35,8 +35,8 @@ struct Label {
 [[nodiscard]] Result<Label> ParseLabel(std::string_view text);
 // Waits out read errors. Fails with kDamaged if the label is missing or unsound, with kTooNew, or
 // with kSystem if it cannot be opened.
-Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk);
-// Atomic, and durable on return.
-Task<Result<>> WriteLabel(io::Disk& disk, const Label& label);
+Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk, const char* path = kLabelPath);
+// Both copies. Each is atomic, and durable on return.
+Task<Result<>> WriteLabel(io::Disk& disk, Label label);
 
 }  // namespace neap::host

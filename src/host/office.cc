@@ -114,6 +114,7 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
+  AnswerEach<PrepareForFormat>(handlers);
   handlers.On<ListSlices>([this](rpc::Channel&, ListSlices) { return ListFamilies(replicas_); });
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
@@ -129,7 +130,7 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   std::vector<ReplicaReport> reports;
   for (const DbId id : request.ids) {
     const Replica* const replica = replicas_.Find(id);
-    if (replica == nullptr && !replicas_.all_opened()) reports.push_back(DescribeUnseen(id));
+    if (replica == nullptr && !replicas_.all_known()) reports.push_back(DescribeUnseen(id));
     if (replica == nullptr) continue;
     reports.push_back(Describe(*replica, request.with_records));
     if (reports.size() % kReportsAtOnce == 0) co_await io::Yield(context_.runtime);
@@ -180,6 +181,14 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
   co_return salvaged;
+}
+
+Task<Result<rpc::Done>> Office::Answer(PrepareForFormat request) {
+  NEAP_CO_TRY(catalog::CheckReadable(request.format));
+  for (replication::Context& folder : replicas_.contexts()) {
+    if (!folder.stalled()) NEAP_CO_TRY(co_await folder.log.RaiseFormat(request.format));
+  }
+  co_return rpc::Done{};
 }
 
 Task<Result<>> Office::UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work) {

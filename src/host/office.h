@@ -22,6 +22,7 @@ class Office {
   Task<Result<Verified>> Answer(Verify request);
   Task<Result<engine::Salvaged>> Answer(Salvage request);
   // Fails unless the host leads the database throughout.
+  Task<Result<rpc::Done>> Answer(PrepareForFormat request);
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
   Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
   Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);

@@ -81,7 +81,8 @@ Result<> Volumes::CallRoll() {
     if (!id) continue;
     if (std::ranges::count(given_up_, *id) > 0) {
       return Fail(ErrorKind::kInvalid,
-                  "{} is folder {}, which was given up, so what it has is out of date. Empty it",
+                  "{} is folder {}, which was given up. If that is the wrong id, take it out of "
+                  "--give-up-folder. If not, what it has is out of date: empty it",
                   volume.path, ToString(*id));
     }
     if (const auto [first, is_new] = found.try_emplace(*id, volume.path); !is_new) {
@@ -101,7 +102,30 @@ Result<> Volumes::CallRoll() {
               ToString(missing_.front()));
 }
 
+// A folder that has gone back in time lists some of what the others do. If each lists one that the
+// other does not, one of them was given up, and its disk may be about to be wiped.
+Result<> Volumes::CheckDoubles(Replicas& replicas) {
+  const auto lists_more = [](const Volume& one, const Volume& other) {
+    const std::optional<Label>& its = one.folder.stored();
+    const std::optional<Label>& theirs = other.folder.stored();
+    return its && theirs && its->folders.size() > 1 &&
+           std::ranges::any_of(its->folders, [&](FolderId id) { return !Lists(*theirs, id); });
+  };
+  for (const auto& [key, replica] : replicas.doubles()) {
+    const Volume& one = of(replica->context());
+    const Volume& other = of(replicas.Find(key.first)->context());
+    if (!lists_more(one, other) || !lists_more(other, one)) continue;
+    return Fail(
+        ErrorKind::kInvalid,
+        "{} and {} both have database {:016x}, and one of them was given up, so it is an old "
+        "copy. Start this host without it",
+        one.path, other.path, static_cast<std::uint64_t>(key.first));
+  }
+  return {};
+}
+
 Task<Result<>> Volumes::Adopt(Replicas& replicas) {
+  NEAP_CO_TRY(CheckDoubles(replicas));
   bool any_takes = false;
   for (Context& context : replicas.contexts()) {
     std::vector<catalog::Database> records;
@@ -136,7 +160,8 @@ Task<Error> Volumes::Keep(Replicas& replicas) {
   }
   // It would take the place of one that is away in the others' lists.
   const auto away = [](const Context& context) { return context.failure.has_value(); };
-  if ((several() || volumes_.front().folder.id()) &&
+  const std::optional<Label>& first = volumes_.front().folder.stored();
+  if ((several() || (first && !first->folders.empty())) &&
       std::ranges::none_of(replicas.contexts(), away)) {
     chores.Spawn(Enrol(replicas));
   }
@@ -144,7 +169,7 @@ Task<Error> Volumes::Keep(Replicas& replicas) {
 }
 
 Task<> Volumes::KeepOne(Replicas& replicas, Context& context) {
-  const Error error = co_await of(context).folder.Keep();
+  const Error error = co_await of(context).folder.Keep(context.log);
   error.kind == ErrorKind::kNotFound ? replicas.GiveUp(context, error) : usurped_.Set(error);
 }
 
@@ -152,13 +177,10 @@ Task<> Volumes::KeepOne(Replicas& replicas, Context& context) {
 // 0.1 would see only one folder.
 Task<> Volumes::Enrol(Replicas& replicas) {
   while (runtime_.format() < Format::kV2) co_await io::Sleep(runtime_, kFormatPause);
-  std::vector<FolderId> ids;
-  for (Volume& volume : volumes_) {
-    ids.push_back(volume.folder.id().value_or(FolderId{runtime_.random().Next()}));
-    if (!volume.folder.id()) volume.folder.Enrol(ids.back(), {});
-  }
   co_await AwaitLabels();
-  for (std::size_t i = 0; i < ids.size(); ++i) volumes_[i].folder.Enrol(ids[i], ids);
+  std::vector<FolderId> ids;
+  for (const Volume& volume : volumes_) ids.push_back(*volume.folder.id());
+  for (Volume& volume : volumes_) volume.folder.Enrol(ids);
   co_await AwaitLabels();
   for (Context& context : replicas.contexts()) context.takes_replicas = true;
 }

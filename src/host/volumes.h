@@ -65,10 +65,12 @@ class Volumes {
 
   // Those that the labels list, that were not found at the start, and that nobody has given up.
   [[nodiscard]] const std::vector<FolderId>& missing() const { return missing_; }
+  [[nodiscard]] const std::vector<FolderId>& given_up() const { return given_up_; }
 
  private:
   [[nodiscard]] bool several() const { return volumes_.size() > 1; }
   [[nodiscard]] Result<> CallRoll();
+  [[nodiscard]] Result<> CheckDoubles(replication::Replicas& replicas);
   Task<> KeepOne(replication::Replicas& replicas, replication::Context& context);
   Task<> Enrol(replication::Replicas& replicas);
   Task<> AwaitLabels();

@@ -124,7 +124,7 @@ void Wardens::Describe(HostReport& report) const {
   const replication::Context& fullest = std::ranges::min_element(wardens_, {}, spare)->context;
   report.disk = fullest.files.errands().space().measured();
   report.condition = fullest.condition;
-  report.has_unread_folder = !replicas_.all_opened();
+  report.has_unread_folder = !replicas_.all_known();
   for (const FolderId id : volumes_.missing()) report.missing_folders.push_back(ToString(id));
 
   for (const Warden& warden : wardens_) {

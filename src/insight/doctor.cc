@@ -16,6 +16,7 @@
 #include "insight/schedule.h"
 #include "insight/shortages.h"
 #include "insight/suspects.h"
+#include "purge/former_folders.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
 
@@ -193,6 +194,25 @@ void CheckFolders(const Survey& survey, Findings& findings) {
       "ID`.");
 }
 
+void CheckFormerFolders(const Survey& survey, Findings& findings) {
+  std::map<purge::FormerFolder, std::size_t> databases;
+  for (const DatabaseView& view : survey.databases) {
+    for (const catalog::Holder& entry : view.record.removed) {
+      if (const auto folder = purge::FormerFolder::Of(entry)) ++databases[*folder];
+    }
+  }
+  Suspects former;
+  for (const auto& [folder, count] : databases) {
+    former.Add(
+        folder.Name(), static_cast<double>(count), Severity::kWarning,
+        fmt::format("{} no longer finds its data folder {}, so no purge reaches what lies there.",
+                    folder.host, ToString(folder.id)));
+  }
+  former.Report(findings, "former folder",
+                "If that is a mistake, stop the host, mount or name the folder, and start it. If "
+                "the folder has been wiped or destroyed, restart it with `--give-up-folder ID`.");
+}
+
 void CheckRoom(const Survey& survey, Findings& findings) {
   Suspects disks;
   Suspects names;
@@ -310,6 +330,16 @@ void CheckVersions(const Survey& survey, Findings& findings) {
 }
 
 void CheckUpgrade(const Survey& survey, Findings& findings) {
+  Suspects behind;
+  for (const HostView& host : survey.hosts) {
+    if (!host.report || host.report->format >= survey.format) continue;
+    behind.Add(host.node.name, 0, Severity::kWarning,
+               fmt::format("{} still writes format {}, and the cluster is at {}.", host.node.name,
+                           NumberOf(host.report->format), NumberOf(survey.format)));
+  }
+  behind.Report(findings, "format",
+                "It must reach the catalog, and store the rise in its data folder. See its log.");
+
   const admin::Upgrade upgrade = admin::UpgradeOf(survey);
   if (upgrade.finished() || !survey.catalog) return;
   Suspects unfinished;
@@ -385,6 +415,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckPlacement(survey, findings);
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);
+  CheckFormerFolders(survey, findings);
   CheckHerds(survey, health, findings);
   std::ranges::move(CheckSchedule(survey, health.fullness().value_or(0)),
                     std::back_inserter(findings));

@@ -1,4 +1,5 @@
-// io/disk.h: one node's folder. Paths are relative to it.
+// io/disk.h: one node's folder. Paths are relative to it, whatever is later mounted, moved or
+// linked into its place.
 //
 // Nothing is durable until it is synced: a file's bytes by Sync, its name or its removal by
 // SyncFolder. An operation whose task is cancelled may still happen. Operations that overlap in
@@ -22,7 +23,8 @@ namespace neap::io {
 // Commits have threads of their own, so they never queue behind bulk work.
 // kCold is for bulk bytes that nobody will read soon, which are kept out of the page cache. Nothing
 // else may use the file during such a write.
-enum class Lane : std::uint8_t { kCommit, kRead, kBulk, kCold };
+// kDevice is for reads that look for damage, which a good copy in the page cache would hide.
+enum class Lane : std::uint8_t { kCommit, kRead, kBulk, kCold, kDevice };
 
 // Closed when it is destroyed and its last operation has ended.
 class File {
@@ -42,6 +44,9 @@ class File {
   // Frees up to so many bytes at the end of a removed file, and returns how many are left to free.
   // It frees none, and returns zero, if the file has a name or may be open elsewhere.
   virtual Task<std::uint64_t> Cut(std::uint64_t bytes) = 0;
+
+  // Whether the path that it was opened by is known to lead to another file now, or to none.
+  virtual Task<bool> Displaced() = 0;
 };
 
 struct FolderEntry {
@@ -88,6 +93,10 @@ class Disk {
   virtual Task<Result<std::vector<FolderEntry>>> List(std::string path) = 0;
 
   virtual Task<Result<DiskSpace>> Space() = 0;
+
+  // Fails with kNotFound if the next start would find another folder in this one's place, or none.
+  // One that has been removed is made anew, unless something has taken its place.
+  virtual Task<Result<>> CheckInPlace() = 0;
 
   // The age of the oldest call that has yet to return, even if its caller has given up.
   struct Oldest {

@@ -64,7 +64,10 @@ std::vector<DbId> Log::Erasing() const {
 }
 
 std::optional<Instant> Log::OldestData(DbId db) const {
-  if (context_.has_stray_bytes) return Instant{};
+  return context_.has_stray_bytes ? Instant{} : OldestKnownData(db);
+}
+
+std::optional<Instant> Log::OldestKnownData(DbId db) const {
   const auto found = context_.databases.find(db);
   return found == context_.databases.end() ? std::nullopt : found->second.OldestData();
 }

@@ -65,6 +65,10 @@ class Log {
     return rounds_.outcome() ? scouring_.outcome() : rounds_.outcome();
   }
 
+  // Afterwards a release that can't read `format` refuses this log, whether or not it reads labels.
+  // So call it before appending records that need that format.
+  Task<Result<>> RaiseFormat(Format format) { return context_.segments.RaiseFormat(format); }
+
   // Call when the disk is short of space.
   void MakeRoom() { rounds_.Review(); }
   // The databases whose erasure has yet to end. After Open, those that a crash interrupted.
@@ -75,6 +79,8 @@ class Log {
   void ShortenKeep(Duration keep_at_most) { rounds_.ShortenKeep(keep_at_most); }
   // The least `data_from` still on disk, in segments or in the database's checkpoint.
   [[nodiscard]] std::optional<Instant> OldestData(DbId db) const;
+  // The same, but for the bytes of a torn write, which may be anybody's.
+  [[nodiscard]] std::optional<Instant> OldestKnownData(DbId db) const;
 
  private:
   class Recovery;

@@ -24,7 +24,7 @@ auto ReadBack(Context& context, std::string path, Parse parse)
   std::vector<Bytes> pieces;
   for (;; co_await io::Sleep(runtime, kPausePerPiece)) {
     NEAP_CO_LET(Bytes piece,
-                co_await file->Read(pieces.size() * kPieceBytes, kPieceBytes, io::Lane::kBulk));
+                co_await file->Read(pieces.size() * kPieceBytes, kPieceBytes, io::Lane::kDevice));
     if (pieces.emplace_back(std::move(piece)).size() < kPieceBytes) break;
   }
   auto parsed = co_await io::Offload(runtime, [pieces = std::move(pieces), parse]() mutable {

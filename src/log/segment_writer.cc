@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/check.h"
 #include "base/rare.h"
@@ -43,7 +44,7 @@ constexpr Duration kFullDiskPause = 100ms;
 Task<Result<>> SegmentWriter::Start(FoundSegments found,
                                     std::function<void(const Record&, const Placed&)> copied) {
   span_.Adopt(found.span);
-  found_format_ = found.format;
+  least_format_ = found.format;
   moved_on_ = runtime_.Now();
   next_lsn_ = found.next_lsn;
   for (const auto& [number, size_bytes] : found.sizes_bytes) {
@@ -233,6 +234,15 @@ Task<Result<>> SegmentWriter::FreeOldest(Duration within) {
   co_return {};
 }
 
+// A copy that has been put in a segment's place has its name, and none of the later records.
+Task<Result<bool>> SegmentWriter::Intact() {
+  for (const std::shared_ptr<Segment>& segment : std::array{current_, spare_}) {
+    if (!segment || !co_await segment->file->Displaced()) continue;
+    if (segment == current_ || segment == spare_) co_return false;
+  }
+  co_return co_await span_.Intact();
+}
+
 void SegmentWriter::Distrust() {
   distrusted_ = true;
   span_.Distrust();
@@ -240,6 +250,16 @@ void SegmentWriter::Distrust() {
 }
 
 // ---- Making
+
+// The span's last segment is never freed, and none has an earlier format than the one before.
+Task<Result<>> SegmentWriter::RaiseFormat(Format format) {
+  least_format_ = std::max(least_format_, format);
+  while (span_format_ < format) {
+    spare_.reset();
+    NEAP_CO_TRY(co_await MakeSpare(current_->room_bytes));
+  }
+  co_return {};
+}
 
 Task<> SegmentWriter::KeepSpare() {
   for (;;) {
@@ -267,7 +287,7 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes, Duration withi
     auto segment = std::make_shared<Segment>(
         Segment{.number = span().last_segment + 1,
                 .salt = runtime_.random().Next(),
-                .format = std::max(runtime_.format(), found_format_),
+                .format = std::max(runtime_.format(), least_format_),
                 .zeroed = zeroed,
                 .room_bytes = std::clamp(size_bytes, kLeastSegmentBytes,
                                          zeroed ? kMostZeroedBytes : kMostSegmentBytes)});
@@ -281,6 +301,7 @@ Task<Result<>> SegmentWriter::MakeSpare(std::uint64_t size_bytes, Duration withi
   }
   NEAP_CO_TRY(
       co_await span_.Publish({span().first_segment, unpublished_->number, span().first_lsn}));
+  span_format_ = unpublished_->format;
   spare_ = std::move(unpublished_);
   co_return {};
 }

@@ -50,8 +50,11 @@ class SegmentWriter {
   [[nodiscard]] std::size_t CountBefore(const Boundary& boundary) const;
   Task<Result<>> FreeOldest(Duration within);
 
-  // Whether the span and its segments all have their names on disk.
-  Task<Result<bool>> Intact() { return span_.Intact(); }
+  // See Log::RaiseFormat.
+  Task<Result<>> RaiseFormat(Format format);
+
+  // Whether the span and its segments all have their names on disk, and records go to those files.
+  Task<Result<bool>> Intact();
   // The next Roll goes on in a segment that is made after this call.
   void Distrust();
 
@@ -145,7 +148,8 @@ class SegmentWriter {
   Signal spare_wanted_;
   std::weak_ptr<files::Errand> filling_;
   Uptime moved_on_;
-  Format found_format_ = Format::kV1;
+  Format least_format_ = Format::kV1;  // Of segments to come.
+  Format span_format_ = Format::kV1;   // Of the span's last.
 
   Scope scope_;
 };

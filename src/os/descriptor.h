@@ -27,6 +27,8 @@ class Descriptor {
   }
 
   [[nodiscard]] int get() const { return number_; }
+  // Once something else has taken on closing it.
+  void Release() { number_ = -1; }
   explicit operator bool() const { return number_ >= 0; }
 
  private:

@@ -1,6 +1,5 @@
 #include "os/disk.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -12,6 +11,7 @@
 
 #include "base/pages.h"
 #include "os/files.h"
+#include "os/held_folder.h"
 
 namespace neap::os {
 namespace {
@@ -42,10 +42,16 @@ struct Threads {
   ThreadPool& removals;
 };
 
+// Work on the disk's threads may outlast the disk.
+using Root = std::shared_ptr<const HeldFolder>;
+
 class File final : public io::File, public std::enable_shared_from_this<File> {
  public:
-  File(Threads threads, Descriptor descriptor, std::string path)
-      : threads_(threads), descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+  File(Threads threads, Descriptor descriptor, Root root, std::string name)
+      : threads_(threads),
+        descriptor_(std::move(descriptor)),
+        root_(std::move(root)),
+        name_(std::move(name)) {}
 
   // Closing a removed file frees its blocks, which takes too long for the loop.
   ~File() override {
@@ -57,9 +63,11 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
     return threads_.For(lane).Await([self = shared_from_this(), offset, size, lane] {
-      std::optional<Bytes> direct;
-      if (lane == io::Lane::kCold) direct = self->ReadDirect(offset, size);
-      return direct ? Result<Bytes>(*std::move(direct)) : self->ReadNow(offset, size);
+      if (lane == io::Lane::kCold || lane == io::Lane::kDevice) {
+        std::optional<Result<Bytes>> direct = self->ReadDirect(offset, size);
+        if (direct && (*direct || lane == io::Lane::kDevice)) return *std::move(direct);
+      }
+      return self->ReadNow(offset, size);
     });
   }
 
@@ -100,6 +108,12 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     });
   }
 
+  Task<bool> Displaced() override {
+    return threads_.read.Await([self = shared_from_this()] {
+      return !self->root_->Names(self->name_, self->descriptor_).value_or(true);
+    });
+  }
+
  private:
   // The kernel grants a write lease only on a file that nobody else has open or mapped.
   [[nodiscard]] bool OpenOnlyHere() const {
@@ -127,17 +141,22 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     return Bytes(std::move(buffer), bytes);
   }
 
-  // Only a saving, so a failure is left for an ordinary read to explain. Others may be reading
-  // through `descriptor_`, so its flags must stay as they are.
-  [[nodiscard]] std::optional<Bytes> ReadDirect(std::uint64_t offset, std::size_t size) const {
+  // Absent if the file system can't bypass the page cache. Others may be reading through
+  // `descriptor_`, so its flags must stay as they are.
+  [[nodiscard]] std::optional<Result<Bytes>> ReadDirect(std::uint64_t offset,
+                                                        std::size_t size) const {
     const Descriptor direct(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
                                  O_RDONLY | O_DIRECT | O_CLOEXEC));
+    struct stat status{};
+    if (!direct || fstat(direct.get(), &status) != 0) return std::nullopt;
+    if (std::cmp_greater_equal(offset, status.st_size)) return Bytes();
+    size = std::min<std::uint64_t>(size, status.st_size - offset);
     const std::size_t lead = offset % kPageBytes;
     const std::size_t whole = (lead + size + kPageBytes - 1) / kPageBytes * kPageBytes;
     std::shared_ptr<char> pages = AllocatePages(whole);
-    if (std::cmp_less(pread(direct.get(), pages.get(), whole, offset - lead), lead + size)) {
-      return std::nullopt;
-    }
+    const ssize_t count = pread(direct.get(), pages.get(), whole, offset - lead);
+    if (count < 0 && errno != EINVAL) return Refused("read", path_);
+    if (std::cmp_less(count, lead + size)) return std::nullopt;
     const std::string_view bytes(pages.get() + lead, size);
     return Bytes(std::move(pages), bytes);
   }
@@ -172,30 +191,44 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   const Threads threads_;
   Descriptor descriptor_;
-  const std::string path_;
+  const Root root_;
+  const std::string name_;
+  const std::string path_ = root_->Full(name_);
 };
 
-Result<std::vector<io::FolderEntry>> ListFiles(const std::string& path) {
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(path.c_str()), closedir);
-  if (!folder) return Refused("list", path);
-  std::vector<io::FolderEntry> files;
-  while (true) {
-    errno = 0;
-    const dirent* entry = readdir(folder.get());
-    if (entry == nullptr) break;
-    struct stat status{};
-    if (fstatat(dirfd(folder.get()), entry->d_name, &status, 0) != 0 && errno != ENOENT) break;
-    if (S_ISREG(status.st_mode)) files.push_back({entry->d_name, std::uint64_t(status.st_size)});
+struct Locked {
+  Descriptor lock;
+  Root root;
+};
+
+Result<Locked> Lock(const fs::path& folder) {
+  NEAP_TRY(CreatePrivateFolder(folder));
+  NEAP_LET(Descriptor lock, LockFolder(folder));
+  NEAP_LET(HeldFolder root, HeldFolder::Like(lock, fs::absolute(folder)));
+  return Locked{std::move(lock), std::make_shared<HeldFolder>(std::move(root))};
+}
+
+// Returns the folder to go on in, if that is a new one.
+Result<std::optional<Locked>> Relocate(const HeldFolder& root) {
+  NEAP_LET(const bool in_place, root.InPlace());
+  if (in_place) return std::nullopt;
+  std::error_code error;
+  const bool vacant =
+      fs::is_empty(root.path(), error) || error == std::errc::no_such_file_or_directory;
+  if (root.Removed() && vacant) {
+    Result<Locked> remade = Lock(root.path());
+    if (!remade) return Fail(ErrorKind::kSystem, "{}", remade.error().message);
+    return *std::move(remade);
   }
-  if (errno != 0) return Refused("list", path);
-  std::ranges::sort(files, {}, &io::FolderEntry::name);
-  return files;
+  return Fail(ErrorKind::kNotFound,
+              "{} is no longer the folder that was opened: something has been mounted, unmounted, "
+              "moved or linked there. Restart to use what is there now",
+              root.path().native());
 }
 
 class Disk final : public io::Disk {
  public:
-  Disk(Runtime& runtime, fs::path root, Descriptor lock)
-      : threads_(runtime), root_(std::move(root)), lock_(std::move(lock)) {}
+  Disk(Runtime& runtime, Locked locked) : threads_(runtime), locked_(std::move(locked)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
     return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
@@ -210,42 +243,36 @@ class Disk final : public io::Disk {
   }
 
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
-    for (std::string& path : paths) path = Full(path);
-    return threads_.read.Await([paths = std::move(paths)] {
+    return threads_.read.Await([root = locked_.root, paths = std::move(paths)] {
       std::vector<Result<std::string>> contents;
-      std::ranges::transform(paths, std::back_inserter(contents), ReadFile);
+      contents.reserve(paths.size());
+      for (const std::string& path : paths) contents.push_back(root->Read(path));
       return contents;
     });
   }
 
   Task<Result<>> Rename(std::string from, std::string to) override {
-    return threads_.names.Await([from = Full(from), to = Full(to)]() -> Result<> {
-      if (rename(from.c_str(), to.c_str()) != 0) return Refused("rename", from);
-      return {};
-    });
+    return threads_.names.Await([root = locked_.root, from, to] { return root->Rename(from, to); });
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.removals.Await([path = Full(path)]() -> Result<> {
-      if (unlink(path.c_str()) != 0) return Refused("remove", path);
-      return {};
-    });
+    return threads_.removals.Await([root = locked_.root, path] { return root->Remove(path); });
   }
 
   Task<Result<>> CreateFolder(std::string path) override {
-    return threads_.names.Await([path = Full(path)] { return CreatePrivateFolder(path); });
+    return threads_.names.Await([root = locked_.root, path] { return root->Create(path); });
   }
 
   Task<Result<>> SyncFolder(std::string path) override {
-    return threads_.names.Await([path = Full(path)] { return os::SyncFolder(path); });
+    return threads_.names.Await([root = locked_.root, path] { return root->Sync(path); });
   }
 
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
-    return threads_.bulk.Await([path = Full(path)] { return ListFiles(path); });
+    return threads_.bulk.Await([root = locked_.root, path] { return root->List(path); });
   }
 
   Task<Result<io::DiskSpace>> Space() override {
-    return threads_.names.Await([root = root_.native()]() -> Result<io::DiskSpace> {
+    return threads_.names.Await([root = locked_.root->path().native()]() -> Result<io::DiskSpace> {
       struct statvfs status{};
       if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
       return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
@@ -259,34 +286,33 @@ class Disk final : public io::Disk {
                       threads_.removals.OldestWork()})};
   }
 
- private:
-  [[nodiscard]] std::string Full(std::string_view path) const {
-    return fmt::format("{}/{}", root_.native(), path);
+  Task<Result<>> CheckInPlace() override {
+    const Root root = locked_.root;
+    auto remade = co_await threads_.read.Await([root] { return Relocate(*root); });
+    if (root != locked_.root) co_return {};  // Another call has made it anew meanwhile.
+    if (!remade) co_return Failure(remade.error());
+    if (*remade) locked_ = std::move(**remade);
+    co_return {};
   }
 
+ private:
   Task<Result<std::shared_ptr<io::File>>> OpenFile(ThreadPool& pool, std::string path, int flags) {
-    return pool.Await(
-        [threads = threads_, path = Full(path), flags]() -> Result<std::shared_ptr<io::File>> {
-          const auto attempt = [&] { return open(path.c_str(), flags | O_CLOEXEC, 0600); };
-          int number = attempt();
-          // Not O_TRUNC, which would empty the old file under those who are reading it.
-          if (number < 0 && errno == EEXIST && unlink(path.c_str()) == 0) number = attempt();
-          if (number < 0) return Refused("open", path);
-          return std::make_shared<File>(threads, Descriptor(number), path);
-        });
+    return pool.Await([threads = threads_, root = locked_.root, path = std::move(path),
+                       flags]() -> Result<std::shared_ptr<io::File>> {
+      NEAP_LET(Descriptor file, root->Open(path, flags));
+      return std::make_shared<File>(threads, std::move(file), root, path);
+    });
   }
 
   const Threads threads_;
-  const fs::path root_;
-  const Descriptor lock_;
+  Locked locked_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder) {
-  NEAP_TRY(CreatePrivateFolder(folder));
-  NEAP_LET(Descriptor lock, LockFolder(folder));
-  return std::make_unique<Disk>(runtime, fs::absolute(folder), std::move(lock));
+  NEAP_LET(Locked locked, Lock(folder));
+  return std::make_unique<Disk>(runtime, std::move(locked));
 }
 
 }  // namespace neap::os

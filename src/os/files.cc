@@ -16,10 +16,14 @@ namespace fs = std::filesystem;
 Result<std::string> ReadFile(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return Refused("read", path.native());
+  return ReadAll(file, path.native());
+}
+
+Result<std::string> ReadAll(const Descriptor& file, std::string_view name) {
   std::string text;
   std::array<char, 4096> buffer{};
   while (const ssize_t count = read(file.get(), buffer.data(), buffer.size())) {
-    if (count < 0) return Refused("read", path.native());
+    if (count < 0) return Refused("read", name);
     text.append(buffer.data(), count);
   }
   return text;

@@ -13,6 +13,9 @@ namespace neap::os {
 
 Result<std::string> ReadFile(const std::filesystem::path& path);
 
+// The rest of an open file. `name` is for the error.
+Result<std::string> ReadAll(const Descriptor& file, std::string_view name);
+
 // Writes all of `bytes`. `name` is for the error.
 Result<> WriteAt(const Descriptor& file, std::uint64_t offset, std::string_view bytes,
                  std::string_view name);

@@ -15,6 +15,16 @@ void AddHosts(std::vector<NodeName>& hosts, const std::vector<catalog::Holder>& 
   }
 }
 
+void AddRemoved(Elsewhere& elsewhere, const catalog::Database& record) {
+  for (const catalog::Holder& entry : record.removed) {
+    if (const std::optional<FormerFolder> folder = FormerFolder::Of(entry)) {
+      elsewhere.former_folders.insert(*folder);
+    } else {
+      AddHosts(elsewhere.removed_hosts, {entry});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> Elsewhere::Clauses() const {
@@ -27,6 +37,11 @@ std::vector<std::string> Elsewhere::Clauses() const {
   for (const NodeName& host : removed_hosts) {
     clauses.push_back(
         fmt::format("{} was removed while down, and holds old data until it is wiped", host));
+  }
+  for (const auto& [host, id] : former_folders) {
+    clauses.push_back(
+        fmt::format("{} no longer finds its data folder {}, which holds old data until it is wiped",
+                    host, ToString(id)));
   }
   for (const NodeName& host : namesake_hosts) {
     clauses.push_back(fmt::format("{} has yet to erase an earlier database of this name", host));
@@ -114,12 +129,12 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
       made != offspring_.end()) {
     std::ranges::for_each(made->second, add_backups);
   }
-  AddHosts(elsewhere.removed_hosts, record.removed);
+  AddRemoved(elsewhere, record);
   if (const auto named = dropped_by_name_.find(record.name); named != dropped_by_name_.end()) {
     for (const catalog::Database* namesake : named->second) {
       if (namesake->id == record.id) continue;
       AddHosts(elsewhere.namesake_hosts, namesake->holders);
-      AddHosts(elsewhere.removed_hosts, namesake->removed);
+      AddRemoved(elsewhere, *namesake);
     }
   }
   const auto kin = by_seed_.find(record.settings.identity.phase_seed);

@@ -10,6 +10,7 @@
 
 #include "catalog/backups.h"
 #include "catalog/records.h"
+#include "purge/former_folders.h"
 
 namespace neap::purge {
 
@@ -24,6 +25,8 @@ struct Elsewhere {
   std::vector<NodeName> namesake_hosts;
   // Of it, of a database that it shares its phases with, or of one that was made from those.
   std::vector<catalog::Backup> backups;
+  // Data folders that their hosts no longer find.
+  std::set<FormerFolder> former_folders;
   // Related databases, and earlier ones of its name, that hosts have and the catalog lacks.
   std::vector<std::string> strays;
   // Why there may be more, a clause for each reason.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "purge/former_folders.h"
+
 namespace neap::purge {
 namespace {
 
@@ -25,6 +27,10 @@ void Put(std::vector<Holder>& holders, Holder holder) {
   found->purged_through = std::min(found->purged_through, holder.purged_through);
 }
 
+bool IsOf(const Holder& entry, const NodeName& host) {
+  return FormerFolder::Of(entry).value_or(FormerFolder{entry.host}).host == host;
+}
+
 }  // namespace
 
 void NoteBeginning(catalog::Database& record, Instant now) {
@@ -35,6 +41,12 @@ void NoteBeginning(catalog::Database& record, Instant now) {
 void NoteReached(catalog::Database& record, Instant reached) {
   for (Holder& holder : record.holders) {
     holder.purged_through = std::max(holder.purged_through, reached);
+  }
+}
+
+void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached) {
+  if (std::ranges::count(record.removed, host, &Holder::host) == 0) {
+    Put(record.holders, {host, reached});
   }
 }
 
@@ -61,6 +73,13 @@ void Reinstate(catalog::Database& record, const NodeName& host) {
   }
 }
 
-void NoteWiped(catalog::Database& record, const NodeName& host) { Take(record.removed, host); }
+bool LeftBehindBy(const catalog::Database& record, const NodeName& host) {
+  return std::ranges::any_of(record.removed,
+                             [&](const Holder& entry) { return IsOf(entry, host); });
+}
+
+void NoteWiped(catalog::Database& record, const NodeName& host) {
+  std::erase_if(record.removed, [&](const Holder& entry) { return IsOf(entry, host); });
+}
 
 }  // namespace neap::purge

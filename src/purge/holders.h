@@ -15,6 +15,10 @@ void NoteBeginning(catalog::Database& record, Instant now);
 // Every holder has been seen to be purged through `reached`.
 void NoteReached(catalog::Database& record, Instant reached);
 
+// `host` has found that its disk is purged only through `reached`, as it does after going back in
+// time. Nothing else takes a figure back. It becomes a holder again if the record had let it go.
+void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached);
+
 // A holder that leaves the in-sync set gets no more rewrites, so it stays at `at_most` or before.
 // That is what shows it to be late while it is away. `next` may drop the database.
 void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most,
@@ -27,6 +31,9 @@ void NoteDepartures(const catalog::Database& current, catalog::Database& next, I
 void StrikeOff(catalog::Database& record, const NodeName& host, Format format);
 // It has rejoined the cluster, so it can be waited for again.
 void Reinstate(catalog::Database& record, const NodeName& host);
+// Whether `removed` has the host, or a former folder of its.
+[[nodiscard]] bool LeftBehindBy(const catalog::Database& record, const NodeName& host);
+// Every disk that it ever had.
 void NoteWiped(catalog::Database& record, const NodeName& host);
 
 }  // namespace neap::purge

@@ -76,10 +76,17 @@ Vote Replica::OwnVote() const {
           .intact = store_.intact()};
 }
 
-Result<Vote> Replica::OnPoll(Poll poll) {
+// A winner that has restarted takes the votes after its fence to mean that no lease is left. The
+// old primary's own vote can't show that, since a copy of its folder may have cast it.
+Task<Result<Vote>> Replica::OnPoll(Poll poll) {
   Learn(std::move(poll.record));
-  NEAP_TRY(CheckTakesPart());
-  return OwnVote();
+  while (granted_epoch_ < record().config.epoch && context_.runtime.Now() < surely_granted_until_) {
+    Rare<"replication: a vote waited for a lease to end">();
+    co_await io::Sleep(context_.runtime,
+                       std::min(surely_granted_until_ - context_.runtime.Now(), kLeasePause));
+  }
+  NEAP_CO_TRY(CheckTakesPart());
+  co_return OwnVote();
 }
 
 Task<> Replica::Campaign() {
@@ -163,7 +170,7 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
   if (stood) stood = CheckTakesPart();
   if (stood && Claimed() && !record().accept_loss_on) {
     Rare<"replication: a restarted primary led the epoch that it had claimed">();
-    if (AllFenced(record(), votes)) granted_until_ = {};
+    if (AllFenced(record(), votes)) granted_until_ = surely_granted_until_;
     SpendEpoch(votes);
     co_return false;
   }
@@ -243,7 +250,7 @@ Task<> Replica::TakeOffice() {
     Rare<"replication: a primary recovered from restarted replicas">();
     votes = co_await Canvass("");
     if (!Orphaned() || record().config != config) co_return;
-    if (AllFenced(record(), votes)) granted_until_ = {};
+    if (AllFenced(record(), votes)) granted_until_ = surely_granted_until_;
   }
   SpendEpoch(votes);
 }

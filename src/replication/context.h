@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/folders.h"
 #include "catalog/incarnation.h"
 #include "catalog/load.h"
 #include "engine/engine.h"
@@ -61,6 +62,8 @@ struct Commons {
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;
+  // The catalog has been told of any data folder that the host had, and no longer finds.
+  bool roll_called = false;
 };
 
 // The parts of one data folder that replication is given.
@@ -101,6 +104,7 @@ struct Context : Services, Storage {
 
   // The rest is the folder's own.
   const std::uint32_t folder;
+  std::optional<catalog::FolderId> id;  // Once that is in its label.
   log::Log& log;
   Crowd crowd;
   Condition condition;

@@ -48,6 +48,12 @@ Duration Follower::KeptUpFor() const {
   return caught_up_ ? context_.runtime.Now() - *caught_up_ : Duration::zero();
 }
 
+Instant Follower::purged_through() const {
+  const bool long_silent =
+      link_->channel() == nullptr && context_.runtime.Now() - link_->down_since() > kCatchUp;
+  return long_silent ? purge::kUnknown : purged_through_;
+}
+
 Task<> Follower::Run() {
   while (true) {
     io::Patience patience(context_.runtime, 10ms, 500ms);
@@ -129,6 +135,7 @@ void Follower::OnDetach() {
 
 void Follower::OnLinkChanged() {
   if (link_->channel() == nullptr) OnDetach();
+  if (link_->channel() != nullptr && !attached_) purged_through_ = purge::kUnknown;
   changed_.NotifyAll();
   leader_.OnFollowerChanged();
 }

@@ -45,7 +45,8 @@ class Follower final : Link::Watcher {
   [[nodiscard]] Duration KeptUpFor() const;
   // It has not been sound for so long that writes should stop waiting for it.
   [[nodiscard]] bool failing() const;
-  [[nodiscard]] std::optional<Instant> purged_through() const { return purged_through_; }
+  // What it last said, unless it may have restarted on an older disk since. Otherwise unknown.
+  [[nodiscard]] Instant purged_through() const;
 
   // Sends the entries and the commit that it lacks, as far as the link has room. See Append.
   void Send(std::vector<FileId> lost = {});
@@ -82,7 +83,7 @@ class Follower final : Link::Watcher {
   Ack ack_;
   Uptime since_;
   std::optional<Uptime> caught_up_;
-  std::optional<Instant> purged_through_;
+  Instant purged_through_ = purge::kUnknown;
   bool expelled_ = false;  // And has stored no file since.
 
   io::Timer resume_;

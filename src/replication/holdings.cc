@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "io/patience.h"
+#include "purge/places.h"
 #include "replication/followers.h"
 #include "replication/timing.h"
 #include "table/mending.h"
@@ -109,6 +110,12 @@ void Holdings::KeepUntilSound(std::vector<files::FileRef> files) {
   for (const files::FileRef& file : found_) {
     if (!needs(file->id())) file->Retire(files::Unhurried(record_.settings.interval).free);
   }
+}
+
+bool Holdings::has_leftovers() const {
+  return std::ranges::any_of(found_, [this](const files::FileRef& file) {
+    return !needs(file->id()) && file->floor() == purge::kUnknown;
+  });
 }
 
 void Holdings::OnSound() {

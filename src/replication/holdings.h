@@ -54,6 +54,8 @@ class Holdings {
   // Files found on disk. They may belong to entries that this replica lost and will get back.
   void KeepUntilSound(std::vector<files::FileRef> files);
   void OnSound();
+  // Whether it keeps any such file that no manifest has named since.
+  [[nodiscard]] bool has_leftovers() const;
 
   void Clear();
 

@@ -209,7 +209,7 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
   for (catalog::Holder& holder : next.holders) {
     const Follower* const follower = followers_.Find(holder.host);
     if (follower == nullptr) continue;
-    holder.purged_through = follower->purged_through().value_or(holder.purged_through);
+    holder.purged_through = std::max(holder.purged_through, follower->purged_through());
   }
   store_.NoteHolders(next);
   // One that could not store a file is back, and looks sound, before the catalog has answered.

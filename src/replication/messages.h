@@ -151,7 +151,8 @@ struct Vote {
   std::optional<LogIndex> intact;  // And up to here, none of those files is known to be wrong.
 };
 
-// Also a fence: the receiver stops backing any primary older than the one in `record`.
+// Also a fence: the receiver stops backing any primary older than the one in `record`, and
+// answers once the leases that it has granted that one are over.
 struct Poll {
   static constexpr rpc::Type kType = 9;
   using Reply = Vote;

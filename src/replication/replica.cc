@@ -23,12 +23,16 @@ void Replica::Confirm(const catalog::Database& record) {
     return;
   }
   if (record.version >= store_.record().version) context_.commons.wound_back.erase(store_.id());
-  if (confirmed()) return Learn(record);
-  Enter(store_.member() ? State::kSeeking : State::kDismissed);
-  spent_epoch_ = record.config.epoch;
-  scope_.Spawn(Run());
+  if (!confirmed()) {
+    DisqualifyIfSuperseded(record);
+    Enter(store_.member() ? State::kSeeking : State::kDismissed);
+    spent_epoch_ = record.config.epoch;
+    scope_.Spawn(Run());
+    Learn(record);
+    override_until_ = {};
+  }
   Learn(record);
-  override_until_ = {};
+  ReviewRecord();
 }
 
 void Replica::Learn(catalog::Database record) {
@@ -150,6 +154,7 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
   Learn(std::move(attach.record));
   if (epoch < record().config.epoch) return Attached{.deposed_by = record()};
   NEAP_TRY(CheckTakesPart());
+  NEAP_TRY(CheckFolderIsNoted());
   if (primary_) return Refuse("an Attach", "this replica leads that epoch");
 
   // The primary is starting afresh, and needs no Detach unless it comes by another way.
@@ -173,6 +178,7 @@ Result<> Replica::OnRestore(Restore restore) {
   // One that was delayed must not undo entries that have been acknowledged since.
   const Position last{epoch, restore.snapshot.base.index + restore.snapshot.entries.size()};
   if (epoch < record().config.epoch || last <= store_.history().last()) return {};
+  NEAP_TRY(CheckFolderIsNoted());
   if (primary_) return Refuse("a Restore", "this replica leads that epoch");
   StopBacking();
   store_.Restore(std::move(restore.snapshot));
@@ -203,14 +209,15 @@ void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {
   if (BacksOver(channel)) StopBacking();
   Learn(std::move(detach.record));
   if (detach.resigned_epoch == granted_epoch_ && !backup_) {
-    granted_until_ = {};
+    granted_until_ = surely_granted_until_ = {};
     if (primary_) primary_->OnLeaseOver();
   }
 }
 
 void Replica::StopBacking() {
   if (!backup_) return;
-  granted_until_ = std::max(granted_until_, backup_->session().granted_until());
+  surely_granted_until_ = std::max(surely_granted_until_, backup_->session().granted_until());
+  granted_until_ = std::max(granted_until_, surely_granted_until_);
   // It goes ahead of the next Pong, which therefore grants nothing for this database.
   backup_->session().channel().Send(Detach{record()});
   backup_.reset();

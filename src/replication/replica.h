@@ -1,5 +1,6 @@
 // replication/replica.h: one host's copy of one database, and the role that it plays.
-// state.h has its states, campaign.cc how it finds a primary, and proof.cc when it gives up data.
+// state.h has its states, campaign.cc how it finds a primary, proof.cc when it gives up data, and
+// bookkeeping.cc what it tells the catalog of its disk.
 #pragma once
 
 #include <memory>
@@ -33,6 +34,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] bool campaigning() const { return Orphaned() && !context_.stalled(); }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
+  [[nodiscard]] bool erased() const { return state_ == State::kWithdrawing || gone(); }
   // This host has erased its copy, and the catalog says so.
   [[nodiscard]] bool gone() const { return state_ == State::kGone; }
 
@@ -52,7 +54,8 @@ class Replica final : Session::Watcher {
   Result<> OnRestore(Restore restore);
   void OnAppend(const rpc::Channel& channel, Append append);
   void OnDetach(const rpc::Channel& channel, Detach detach);
-  Result<Vote> OnPoll(Poll poll);
+  // Keep the replica until it returns.
+  Task<Result<Vote>> OnPoll(Poll poll);
   void OnTakeOver(const rpc::Channel& channel);
 
  private:
@@ -90,6 +93,15 @@ class Replica final : Session::Watcher {
   void DropDamagedEdit(const Votes& votes);
   void Lead();
 
+  [[nodiscard]] bool Superseded(const catalog::Database& record) const;
+  void DisqualifyIfSuperseded(const catalog::Database& record);
+  // Before it takes anything from a primary.
+  [[nodiscard]] Result<> CheckFolderIsNoted();
+  // The record as it should be, if that differs.
+  [[nodiscard]] std::optional<catalog::Database> Correction() const;
+  void ReviewRecord();
+  Task<> CorrectRecord();
+
   Failure Refuse(std::string_view message, std::string_view why);
   void StopLeading(const catalog::Database& record);
   void StopBacking();
@@ -120,9 +132,11 @@ class Replica final : Session::Watcher {
   std::optional<std::uint64_t> claimed_epoch_;  // Once in the life of a process.
   std::optional<Seed> seed_;
   std::string obstacle_;
+  bool asked_to_take_part_ = false;
 
   // It has promised not to serve before then, because an earlier primary may hold a lease.
   Uptime granted_until_;
+  Uptime surely_granted_until_;  // By this process. The rest is assumed of the one before.
   std::uint64_t granted_epoch_ = 0;
   std::optional<Uptime> primary_fell_silent_;
   bool primary_hung_up_ = false;
@@ -133,6 +147,7 @@ class Replica final : Session::Watcher {
   std::optional<Backup> backup_;
   std::unique_ptr<Primary> primary_;
   Scope takeover_;
+  Scope correcting_;
   Scope scope_;
 };
 

@@ -62,6 +62,7 @@ Task<Result<>> Replicas::Open() {
   }
   NEAP_CO_TRY(co_await AllSucceed(std::move(openings)));
   if (std::ranges::none_of(shelves_, &Shelf::opened)) co_return Failure(co_await failure_.Get());
+  SettleDoubles();
   for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
   unseen_ = unlisted_;
   co_return {};
@@ -287,7 +288,7 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
   });
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
     NEAP_CO_LET(const auto replica, Require(poll.record.id));
-    co_return replica->OnPoll(std::move(poll));
+    co_return co_await replica->OnPoll(std::move(poll));
   });
   handlers.On<CouldLead>([this](rpc::Channel&, CouldLead) -> Task<Result<rpc::Done>> {
     if (co_await context_.incarnation.Confirm()) co_return rpc::Done{};

@@ -23,6 +23,8 @@ namespace neap::replication {
 class Replicas {
  public:
   using Map = std::map<DbId, std::shared_ptr<Replica>>;
+  // By database and folder. See doubles.cc.
+  using Doubles = std::map<std::pair<DbId, std::uint32_t>, std::shared_ptr<Replica>>;
   struct Limits {
     std::uint64_t log_bytes = 0;  // In each folder.
     // Of unflushed entries. Past it, primaries elsewhere are asked to flush.
@@ -39,6 +41,7 @@ class Replicas {
   Task<Error> Run(rpc::Handlers& handlers);
 
   [[nodiscard]] const Map& all() const { return replicas_; }
+  [[nodiscard]] const Doubles& doubles() const { return doubles_; }
   [[nodiscard]] std::vector<DbId> ids() const;
   // For use across a wait. The plain pointers below last only until the next.
   [[nodiscard]] Result<std::shared_ptr<Replica>> Require(DbId id) const;
@@ -66,6 +69,8 @@ class Replicas {
   // If not, nobody knows which replicas the others have. Any that is not found is taken to be
   // there.
   [[nodiscard]] bool all_opened() const { return std::ranges::all_of(shelves_, &Shelf::opened); }
+  // Nor may any lie in a folder that the host had before, unless its record says so.
+  [[nodiscard]] bool all_known() const { return all_opened() && commons_.roll_called; }
   [[nodiscard]] catalog::Load load() const;
 
   // For the folder, or else for all.
@@ -86,6 +91,12 @@ class Replicas {
   Context& ChooseFolder();
   // It is made in `folder` if there is none.
   Replica& Ensure(DbId id, Context& folder);
+  // These three count doubles too.
+  [[nodiscard]] Replica* FindIn(const Context& folder, DbId id) const;
+  Replica& EnsureIn(Context& folder, DbId id);
+  [[nodiscard]] std::vector<Replica*> AllIn(const Context& folder) const;
+  void SettleDoubles();
+  Task<> EraseDouble(Doubles::key_type key);
   void OnRecord(DbId id, const catalog::Database* record);
   void OnListed();
   Task<> Trace(DbId id);
@@ -100,6 +111,7 @@ class Replicas {
   Context& context_;  // See context().
   Sessions sessions_;
   Map replicas_;
+  Doubles doubles_;
   std::map<std::string, DbId> by_name_;
 
   bool running_ = false;

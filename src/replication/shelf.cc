@@ -26,15 +26,15 @@ Task<Result<>> Shelf::Open() {
   halves.push_back(FindFiles());
   halves.push_back(log_->Open());
   NEAP_CO_TRY(co_await AllSucceed(std::move(halves)));
-  for (const auto& [id, found] : found_files_) NEAP_CO_TRY(Claim(id));
+  for (const auto& [id, found] : found_files_) Claim(id);
   // Their writes are still in the log, and a database with no replica here would count as gone.
-  for (const DbId id : log_->Erasing()) NEAP_CO_TRY(Claim(id));
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    replica->store().OnOpened(std::move(found_files_[id]));
+  for (const DbId id : log_->Erasing()) Claim(id);
+  for (Replica* replica : replicas_.AllIn(context_)) {
+    replica->store().OnOpened(std::move(found_files_[replica->store().id()]));
   }
   found_files_.clear();
   context_.files.OnDamage([this](DbId db, FileId file) {
-    if (Replica* replica = replicas_.Find(db)) replica->store().holdings().OnDamage(file);
+    if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
   });
   opened_ = true;
   co_return {};
@@ -48,42 +48,31 @@ Task<Result<>> Shelf::FindFiles() {
 // A log that was open would go on to store summaries of replicas that are no longer there.
 void Shelf::Abandon() { MakeLog(context_, context_); }
 
-Result<> Shelf::Claim(DbId db) {
-  const Context& home = replicas_.Ensure(db, context_).context();
-  if (&home == &context_) return {};
-  return Fail(
-      ErrorKind::kInvalid,
-      "{} and {} both have database {:016x}, so one of them is an old copy. Start this host "
-      "without it",
-      home.path, context_.path, static_cast<std::uint64_t>(db));
-}
+Replica* Shelf::Find(DbId db) const { return replicas_.FindIn(context_, db); }
 
-Result<> Shelf::Replay(DbId db, Bytes record) {
-  NEAP_TRY(Claim(db));
-  return replicas_.Find(db)->store().Replay(record);
-}
+Replica& Shelf::Claim(DbId db) { return replicas_.EnsureIn(context_, db); }
+
+Result<> Shelf::Replay(DbId db, Bytes record) { return Claim(db).store().Replay(record); }
 
 void Shelf::OnLost(std::optional<DbId> db) {
   spdlog::error("part of this host's log is damaged; replicas will catch up from their peers");
-  if (db) return replicas_.Ensure(*db, context_).store().OnRecordsLost();
-  for (const auto& [id, replica] : replicas_.In(context_)) replica->store().OnRecordsLost();
+  if (db) return Claim(*db).store().OnRecordsLost();
+  for (Replica* replica : replicas_.AllIn(context_)) replica->store().OnRecordsLost();
 }
 
-log::Summary Shelf::Summarize(DbId db) {
-  return replicas_.Ensure(db, context_).store().Summarize();
-}
+log::Summary Shelf::Summarize(DbId db) { return Claim(db).store().Summarize(); }
 
 std::uint64_t Shelf::UnflushedBytes(DbId db) const {
-  const Replica* const replica = replicas_.Find(db);
+  const Replica* const replica = Find(db);
   return replica == nullptr ? 0 : replica->store().history().memory_bytes();
 }
 
 void Shelf::WantFlush(DbId db) {
-  if (Replica* replica = replicas_.Find(db)) replica->FlushSoon();
+  if (Replica* replica = Find(db)) replica->FlushSoon();
 }
 
 void Shelf::OnDurable(DbId db) {
-  if (Replica* replica = replicas_.Find(db)) replica->store().OnDurable();
+  if (Replica* replica = Find(db)) replica->store().OnDurable();
 }
 
 void Shelf::OnFailure(const Error& error) { replicas_.GiveUp(context_, error); }

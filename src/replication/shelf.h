@@ -9,6 +9,7 @@
 
 namespace neap::replication {
 
+class Replica;
 class Replicas;
 
 class Shelf final : log::Owner {
@@ -38,7 +39,8 @@ class Shelf final : log::Owner {
 
   log::Log& MakeLog(const Services& services, const Storage& storage);
   Task<Result<>> FindFiles();
-  [[nodiscard]] Result<> Claim(DbId db);
+  [[nodiscard]] Replica* Find(DbId db) const;
+  Replica& Claim(DbId db);
 
   Replicas& replicas_;
   const std::uint64_t log_bytes_;

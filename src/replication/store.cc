@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "purge/former_folders.h"
 #include "purge/holders.h"
 
 namespace neap::replication {
@@ -66,6 +67,8 @@ void Store::OnRecordsLost() {
 void Store::OnOpened(std::vector<files::FileRef> files) {
   member_ = IsMember(record_, context_.self);
   context_.load.Add(record_, context_.self);
+  const auto holder = std::ranges::find(record_.holders, context_.self, &catalog::Holder::host);
+  if (holder != record_.holders.end()) noted_on_disk_ = holder->purged_through;
   persisted_ = durable_ = history_.last().index;
   stored_version_ = record_.version;
   holdings_.Need(NeededFiles());
@@ -122,11 +125,43 @@ purge::Places Store::Places() const {
   if (erasing_) return {{kDisk, purge::kUnknown}};
   // Its log is still being replayed, so its files may not have been found.
   if (!member_ && IsMember(record_, context_.self)) return {{kDisk, purge::kUnknown}};
+  // Bytes of unknown age must not hide those that are known to be old.
+  purge::Places places = KnownPlaces();
+  const auto add_if_unknown = [&](purge::Place place, std::optional<Instant> through) {
+    const purge::Bound unknown{place, purge::kUnknown};
+    if (through == purge::kUnknown && std::ranges::count(places, unknown) == 0)
+      places.push_back(unknown);
+  };
+  add_if_unknown(kLooseFiles, context_.files.Floor(id()));
+  add_if_unknown(kLog, context_.log.OldestData(id()));
+  for (const auto& each : doubles_) {
+    if (const auto other = each.lock())
+      std::ranges::copy(other->Places(), std::back_inserter(places));
+  }
+  return places;
+}
+
+purge::Places Store::KnownPlaces() const {
+  using enum purge::Place;
   purge::Places places;
   purge::Add(places, kSlices, engine::PurgedThrough(history_.manifest()));
-  purge::Add(places, kLooseFiles, context_.files.Floor(id()));
-  purge::Add(places, kLog, context_.log.OldestData(id()));
+  purge::Add(places, kLooseFiles, context_.files.KnownFloor(id()));
+  purge::Add(places, kLog, context_.log.OldestKnownData(id()));
   return places;
+}
+
+// What is fetched comes from holders that the catalog answers for. But a file that was found at the
+// start, and that no manifest names, is only known to be as clean as this disk had been noted to
+// be.
+std::optional<Instant> Store::VouchedThrough() const {
+  purge::Places places = KnownPlaces();
+  std::erase_if(places, [](const purge::Bound& bound) { return bound.through == purge::kUnknown; });
+  if (holdings_.has_leftovers()) places.push_back({purge::Place::kLooseFiles, noted_on_disk_});
+  for (const auto& each : doubles_) {
+    if (const auto other = each.lock())
+      purge::Add(places, purge::Place::kDisk, other->VouchedThrough());
+  }
+  return purge::Least(places);
 }
 
 std::optional<Instant> Store::OldestUnflushed() const {
@@ -138,6 +173,7 @@ void Store::NoteHolders(catalog::Database& next) const {
   if (record_.config.in_sync.empty()) purge::NoteBeginning(next, runtime.WallTime());
   const Instant slices = engine::PurgedThrough(history_.manifest()).value_or(runtime.WallTime());
   purge::NoteDepartures(record_, next, slices, runtime.format());
+  purge::NoteSuperseded(next, context_.self, context_.id, runtime.WallTime());
 }
 
 void Store::SetRecord(catalog::Database record) {
@@ -208,6 +244,10 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
 
 void Store::Restore(Snapshot snapshot) {
   Replace(History(std::move(snapshot)));
+  WriteWhole();
+}
+
+void Store::WriteWhole() {
   const log::Summary summary = Summarize();
   Write(summary.encode(), summary.data_from);
 }
@@ -231,6 +271,11 @@ void Store::MarkCurrent() {
   holdings_.OnSound();
 }
 
+void Store::Disqualify() {
+  standing_ = Standing::kUnsound;
+  WriteWhole();
+}
+
 void Store::SetStripped(bool stripped) {
   if (std::exchange(stripped_, stripped) != stripped) progressed_();
 }
@@ -248,6 +293,12 @@ Task<Result<>> Store::Erase() {
   if (member_) Write(Serialize(record_));
   co_await context_.files.WaitRemoved(id());
   co_return {};
+}
+
+Task<Result<>> Store::Discard() {
+  context_.load.Remove(std::exchange(record_, {.id = id()}), context_.self);
+  member_ = false;
+  return Erase();
 }
 
 std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {

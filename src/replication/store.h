@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -62,6 +63,8 @@ class Store {
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
   // has none of the tenant's data.
   [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
+  // The most that the catalog may say for this host, going by what is known of this disk alone.
+  [[nodiscard]] std::optional<Instant> VouchedThrough() const;
   // The time of the first write that no file has yet.
   [[nodiscard]] std::optional<Instant> OldestUnflushed() const;
   // Keeps what `next` says of its holders' purging true. See purge/holders.h.
@@ -79,6 +82,8 @@ class Store {
   void Restore(Snapshot snapshot);
   // Notes that this replica has every committed entry.
   void MarkCurrent();
+  // It is no witness until it has caught up.
+  void Disqualify();
   void DoWithout(std::vector<FileId> lost) { lost_ = std::move(lost); }
   // Its files or its log have vanished from the disk. What it has in memory is still right.
   void SetStripped(bool stripped);
@@ -87,6 +92,10 @@ class Store {
   Task<> Synced() { return context_.log.WaitDurable(last_lsn_); }
   // Removes everything but the record, which stays in memory only. After a failure, call it again.
   Task<Result<>> Erase();
+  // The same for a double, whose record goes too.
+  Task<Result<>> Discard();
+  // Its places count as this one's for as long as it lives. See doubles.cc.
+  void AnswerFor(const std::shared_ptr<const Store>& other) { doubles_.push_back(other); }
 
  private:
   // The records in the shared log. docs/formats/replica.md describes them.
@@ -113,6 +122,8 @@ class Store {
 
   [[nodiscard]] static std::string Serialize(const Record& record, std::size_t entry_bytes = 0);
   void Write(std::string_view record, std::optional<Instant> data_from = std::nullopt);
+  void WriteWhole();
+  [[nodiscard]] purge::Places KnownPlaces() const;
   void Replace(History history);
   [[nodiscard]] std::optional<LogIndex> FirstEditAdding(bool (Holdings::*such)(FileId) const) const;
   [[nodiscard]] LogIndex Before(std::optional<LogIndex> entry) const {
@@ -132,6 +143,8 @@ class Store {
   History history_;
   Holdings holdings_;
   std::vector<FileId> lost_;
+  std::vector<std::weak_ptr<const Store>> doubles_;
+  Instant noted_on_disk_{};  // This host's figure in the record that it found at the start.
 
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.

@@ -13,8 +13,10 @@ namespace {
 // Each side starts with the greeting, which carries the wire format's version. Then come frames,
 // each after a prefix of its size (4 bytes) and its checksum (8), little-endian.
 constexpr std::string_view kGreeting = "neap wire 1\n";
+// From format 3. Earlier releases hang up on it, and so count as down where they can't take part.
+constexpr std::string_view kLaterGreeting = "neap wire v3";
 constexpr std::size_t kPrefixBytes = 12;
-static_assert(kGreeting.size() == kPrefixBytes);
+static_assert(kGreeting.size() == kPrefixBytes && kLaterGreeting.size() == kPrefixBytes);
 
 // A dialer's first message is a call with the name of the node that it wants. It is answered only
 // to refuse. A node of version 0.1 answers that it takes no such message, and carries on.
@@ -61,7 +63,7 @@ std::shared_ptr<Channel> Channel::Dial(io::Runtime& runtime, io::Network& networ
 Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers)
     : runtime_(runtime), stream_(std::move(stream)), handlers_(handlers), flush_(runtime) {
   stream_->Start(*this);
-  stream_->Write(Bytes(nullptr, kGreeting));
+  stream_->Write(Bytes(nullptr, runtime.format() < Format::kV3 ? kGreeting : kLaterGreeting));
 }
 
 Channel::~Channel() {
@@ -225,8 +227,9 @@ Result<> Channel::Consume(std::string_view& bytes) {
   if (!Fill(prefix_, kPrefixBytes, bytes)) return {};
   if (!std::exchange(greeted_, true)) {
     greeted_or_closed_.NotifyAll();
-    if (std::exchange(prefix_, {}) == kGreeting) return {};
-    return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format 1");
+    const std::string greeting = std::exchange(prefix_, {});
+    if (greeting == kGreeting || greeting == kLaterGreeting) return {};
+    return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format 1 or 3");
   }
   const auto* prefix = reinterpret_cast<const unsigned char*>(prefix_.data());
   const std::size_t size = boost::endian::load_little_u32(prefix);

@@ -1,11 +1,13 @@
-"""A running cluster of the last release is upgraded, taken back and upgraded again, under load."""
+"""A running cluster of each earlier release is upgraded, taken back and upgraded again, under load."""
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 import redis
@@ -20,8 +22,20 @@ BUILD = Path(NEAP).parent
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
 
-pytestmark = pytest.mark.skipif(not (RELEASE / "neap").exists(),
-                                reason="packaging/build-release has not built the last release")
+
+class Release(NamedTuple):
+    version: str
+    format: int
+    folder: Path
+
+
+@pytest.fixture(params=[Release("0.1.0", 1, RELEASE), Release("0.2.0", 2, RELEASE / "0.2")],
+                ids=lambda release: release.version)
+def release(request):
+    if not (request.param.folder / "neap").exists():
+        stop = pytest.fail if os.environ.get("CI") else pytest.skip
+        stop(f"packaging/build-release has not built version {request.param.version}")
+    return request.param
 
 
 def answer(cluster, *words):
@@ -63,8 +77,8 @@ def purge_and_read(cluster, cold, changed):
 
 
 @pytest.fixture
-def old_cluster(tmp_path, port):
-    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASE)
+def old_cluster(release, tmp_path, port):
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, release.folder)
     with contextlib.ExitStack() as running:
         for node in NODES:
             cluster.start(node)
@@ -74,7 +88,7 @@ def old_cluster(tmp_path, port):
     cluster.check_logs()
 
 
-def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tmp_path):
     cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
     old, new = cluster.earlier_program, cluster.program
     cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
@@ -85,7 +99,7 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
     phases = [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
     load = [BUILD / "audit", "record", history, "--cluster", cluster.file, "--db", *TENANTS,
             "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h",
-            "--format", "1"]
+            "--format", str(release.format)]
     with subprocess.Popen(load) as recorder:
         try:
             first = [*HOSTS[:3], WORKERS[0]]
@@ -94,7 +108,7 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
             purge_and_read(cluster, cold, 0)
             waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
             assert waiting == {*HOSTS[3:], WORKERS[1]}
-            with pytest.raises(CommandFailed, match="host-3 runs 0.1.0"):
+            with pytest.raises(CommandFailed, match=f"host-3 runs {release.version}"):
                 cluster.neap("upgrade", "--finish")
 
             for node in first:
@@ -144,6 +158,32 @@ def test_an_upgrade_brings_no_rewrite_forward(old_cluster):
     # A database that an old host takes over on the way steers more gently for one cycle.
     for (phase, then), (phase_now, now) in zip(before, schedule(), strict=True):
         assert phase_now == phase and then - 1 < now < time.time() + 7 * 86400
+
+
+def test_after_the_upgrade_an_earlier_release_neither_starts_nor_counts_as_up(old_cluster):
+    cluster = old_cluster
+    cluster.neap("db", "create", "cold", "--password", PASSWORD)
+    for node in (*WORKERS, *HOSTS):
+        restart(cluster, node, cluster.program)
+    cluster.neap("upgrade", "--finish")
+    with cold_client(cluster) as client:
+        client.hset("hash", "field", "value")
+
+    host = cluster.neap("db", "show", "cold")["replicas"][-1]
+    cluster.start(host, cluster.earlier_program)
+    assert cluster.processes[host].wait(60) == 1
+    assert "format 3" in cluster.log(host).read_text().splitlines()[-1]
+
+    shutil.rmtree(cluster.data(host))
+    starts = cluster.log(host).read_text().count("serving")
+    cluster.start(host, cluster.earlier_program)
+    wait_until(lambda: cluster.log(host).read_text().count("serving") > starts)
+    assert cluster.neap("status")["hosts"]["up"] < len(HOSTS)
+
+    cluster.start(host, cluster.program)
+    settle(cluster)
+    with cold_client(cluster) as client:
+        assert client.hget("hash", "field") == b"value"
 
 
 def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):

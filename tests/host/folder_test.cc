@@ -16,6 +16,7 @@ constexpr catalog::ClusterId kOther{0xabc};
 
 Image WithoutLabel(Image image) {
   image.files.erase(kLabelPath);
+  image.files.erase(kSpareLabelPath);
   return image;
 }
 
@@ -87,7 +88,9 @@ TEST_F(FolderTest, SwappedFoldersWithoutLabelsAreToldByTheirRecords) {
     StartOn(host, Stop(host + 3));
   }
   ExpectAllKeys();
-  EXPECT_EQ(LabelOf(1), (Label{kNewestFormat, catalog::ClusterId{}, "host-1"}));
+  const std::optional<FolderId> id = LabelOf(1).folder;
+  EXPECT_NE(id, std::nullopt);
+  EXPECT_EQ(LabelOf(1), (Label{kNewestFormat, catalog::ClusterId{}, "host-1", id}));
 }
 
 TEST_F(FolderTest, AnotherClustersFolderIsRefusedEvenIfTheCatalogIsLost) {

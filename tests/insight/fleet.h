@@ -38,7 +38,8 @@ inline admin::Survey WellFleet(std::size_t hosts, std::size_t workers, std::size
   for (std::size_t i = 0; i < hosts; ++i) {
     survey.hosts.push_back(
         {{.name = fmt::format("host-{}", i), .peer = fmt::format("machine-{}:1", i)},
-         host::HostReport{.version = "1.0", .wall_time = kNow, .disk = {kGiB, kGiB}},
+         host::HostReport{
+             .version = "1.0", .wall_time = kNow, .disk = {kGiB, kGiB}, .format = kNewestFormat},
          exchange});
   }
   const double capacity = 2.0 * databases * kDatabaseBytes / ToSeconds(kWeek) / workers;

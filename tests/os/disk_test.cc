@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "os/files.h"
 #include "tests/os/fixture.h"
 
 namespace neap::os {
@@ -124,6 +125,52 @@ TEST_F(DiskTest, OneFolderHasOneUser) {
               FailsWith(ErrorKind::kUnavailable, "another process is using"));
   disk.reset();
   EXPECT_TRUE(OpenDisk(runtime, folder() / "a/node"));
+}
+
+TEST_F(DiskTest, EveryCallStaysInTheFolderThatWasOpened) {
+  const std::filesystem::path path = folder() / "a/node";
+  Do(disk->CheckInPlace());
+  Put("f", "ours");
+  std::filesystem::rename(path, folder() / "moved");
+  Must(CreatePrivateFolder(path));
+  for (const char* name : {"f", "g", "h"}) Must(WritePrivateFile(path / name, "theirs"));
+
+  EXPECT_EQ(Must(std::move(runtime.Run(disk->ReadFiles({"f"})).front())), "ours");
+  Put("g", "ours");
+  Do(disk->Rename("g", "h"));
+  Do(disk->Remove("f"));
+  Do(disk->CreateFolder("d"));
+  EXPECT_THAT(Do(disk->List("")), ElementsAre(FieldsAre("h", 4)));
+  EXPECT_THAT(runtime.Run(disk->CheckInPlace()), FailsWith(ErrorKind::kNotFound, "no longer"));
+  for (const char* name : {"f", "g", "h"}) EXPECT_EQ(Must(ReadFile(path / name)), "theirs");
+  EXPECT_FALSE(std::filesystem::exists(path / "d"));
+}
+
+TEST_F(DiskTest, AFolderThatWasRemovedIsMadeAnewOnlyIfNothingHasItsPlace) {
+  const std::filesystem::path path = folder() / "a/node";
+  std::filesystem::remove_all(path);
+  Do(disk->CheckInPlace());
+  Put("f", "ours");
+  EXPECT_EQ(Must(ReadFile(path / "f")), "ours");
+  EXPECT_THAT(OpenDisk(runtime, path), FailsWith(ErrorKind::kUnavailable, "another process"));
+
+  std::filesystem::copy(path, folder() / "copy");
+  std::filesystem::remove_all(path);
+  std::filesystem::create_directory_symlink(folder() / "copy", path);
+  EXPECT_THAT(runtime.Run(disk->CheckInPlace()), FailsWith(ErrorKind::kNotFound, "no longer"));
+}
+
+TEST_F(DiskTest, AFileKnowsWhenACopyHasTakenItsName) {
+  const auto file = Put("f", "ours");
+  EXPECT_FALSE(runtime.Run(file->Displaced()));
+  Put("f", "ours");
+  EXPECT_TRUE(runtime.Run(file->Displaced()));
+}
+
+TEST_F(DiskTest, ReadsFromTheDeviceEndWithTheFile) {
+  const auto file = Put("f", std::string(5000, 'x'));
+  EXPECT_EQ(Do(file->Read(4000, 8192, Lane::kDevice)).view(), std::string(1000, 'x'));
+  EXPECT_EQ(Do(file->Read(8192, 8192, Lane::kDevice)).view(), "");
 }
 
 }  // namespace

@@ -87,7 +87,8 @@ std::string HoldersText(const DatabaseView& view) {
     table.Add({holder.host, RoleOf(view, holder.host), away ? "last noted: " + time : time});
   }
   for (const catalog::Holder& holder : view.record.removed) {
-    table.Add({holder.host, "removed, not wiped",
+    table.Add({holder.host,
+               purge::FormerFolder::Of(holder) ? "former folder, not wiped" : "removed, not wiped",
                "last noted: " + TimeText(holder.purged_through, view.asked)});
   }
   return table.Text();
@@ -178,8 +179,14 @@ Json DatabaseJson(const DatabaseView& view) {
                                {"purged_through", TimeJson(account.Through(holder.host))}});
   }
   json["removed_hosts"] = Json::array();
-  for (const catalog::Holder& holder : view.record.removed)
-    json["removed_hosts"].push_back(holder.host);
+  json["former_folders"] = Json::array();
+  for (const catalog::Holder& holder : view.record.removed) {
+    if (const auto folder = purge::FormerFolder::Of(holder)) {
+      json["former_folders"].push_back({{"host", folder->host}, {"id", ToString(folder->id)}});
+    } else {
+      json["removed_hosts"].push_back(holder.host);
+    }
+  }
   return json;
 }
 

@@ -135,13 +135,14 @@ Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
     backups.push_back(
         {{"database", backup.database}, {"place", backup.place}, {"time", TimeJson(backup.begun)}});
   }
-  return {{"copies", elsewhere.copies},
-          {"backups", std::move(backups)},
-          {"more_copies", elsewhere.more_copies},
-          {"removed_hosts", elsewhere.removed_hosts},
-          {"namesake_hosts", elsewhere.namesake_hosts},
-          {"strays", elsewhere.strays},
-          {"unknown", elsewhere.unknown}};
+  Json folders = Json::array();
+  for (const auto& [host, id] : elsewhere.former_folders) {
+    folders.push_back({{"host", host}, {"id", ToString(id)}});
+  }
+  return {{"copies", elsewhere.copies},           {"backups", std::move(backups)},
+          {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
+          {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
+          {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};
 }
 
 std::string Join(const std::vector<std::string>& words) {

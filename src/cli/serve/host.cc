@@ -34,7 +34,8 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .open_file_limit = os::OpenFileLimit(),
           .cluster = cluster,
           .cores = config.cores.value_or(os::CoreCount()),
-          .restless = config.restless};
+          .restless = config.restless,
+          .stopped_at = config.stopped_at};
 }
 
 struct Disks {
@@ -62,10 +63,25 @@ std::vector<Result<>> PrepareAll(const std::vector<std::filesystem::path>& paths
   return outcomes;
 }
 
+// Every other list takes commas, so this is more likely two folders than a wish for such a name.
+Result<> CheckNotAList(const std::filesystem::path& folder) {
+  std::error_code unreadable;
+  for (auto path = folder; path.has_relative_path(); path = path.parent_path()) {
+    if (path.filename().native().find(',') == std::string::npos) continue;
+    if (std::filesystem::exists(path, unreadable) || unreadable) break;
+    return Fail(ErrorKind::kInvalid,
+                "there is no folder {}. Give several as `--dir A B` or `dir = [\"A\", \"B\"]`. "
+                "If the comma is part of its name, create it first",
+                folder.native());
+  }
+  return {};
+}
+
 // Of several, one that the system refuses is away, and the host does without it.
 Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
   std::vector paths{config.dir};
   paths.insert(paths.end(), config.more_dirs.begin(), config.more_dirs.end());
+  for (const std::filesystem::path& path : paths) NEAP_TRY(CheckNotAList(path));
   const std::vector<Result<>> prepared = PrepareAll(paths);
   std::vector<std::filesystem::path> answering;
   Disks disks;

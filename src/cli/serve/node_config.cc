@@ -189,6 +189,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
     AddList(command, "--give-up-folder", config.given_up_folders,
             "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
         ->type_name("ID");
+    AddParsed(command, "--stopped-at", config.stopped_at, ParseAddress,
+              "Its former peer address, where it has stopped for good")
+        ->type_name("ADDRESS");
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
     command.add_option("--cores", config.cores, "The most to serve tenants on (default: all)")
         ->type_name("N")

@@ -71,7 +71,7 @@ class WorkerService final : public Service {
   Task<Result<>> Run() override {
     scope_.Spawn(FollowRate());
     registration_.emplace(runtime_, catalog_, directory_, self_);
-    return worker_.Run();
+    return WhenEither(worker_.Run(), directory_.Outgrown());
   }
 
   Task<> HandOver() override {

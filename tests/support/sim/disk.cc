@@ -51,13 +51,13 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     --inode_->openings;
   }
 
-  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane) override {
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
     return Later(disk_.conditions_.latency, [=, this]() -> Result<Bytes> {
       if (disk_.Fails(disk_.conditions_.read_error_chance, path_)) {
         Rare<"sim: read failed">();
         return Broken(path_);
       }
-      return Copy(offset, size);
+      return Copy(lane == io::Lane::kDevice ? inode_->uncached() : inode_->cached(), offset, size);
     });
   }
 
@@ -66,7 +66,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     if (disk_.Fails(disk_.conditions_.read_error_chance, path_)) return std::nullopt;
     if (!disk_.random_.Chance(disk_.conditions_.cache_hit_chance)) return std::nullopt;
     disk_.cached_read_bytes_ += size;
-    return Copy(offset, size);
+    return Copy(inode_->cached(), offset, size);
   }
 
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane) override {
@@ -88,6 +88,13 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     });
   }
 
+  Task<bool> Displaced() override {
+    return Later(disk_.conditions_.latency, [this] {
+      const auto found = disk_.files_.names().find(path_);
+      return found == disk_.files_.names().end() || found->second != inode_;
+    });
+  }
+
  private:
   // Keeps the file open until the work is done.
   template <class Work>
@@ -103,8 +110,7 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     co_return co_await file->Later(disk.conditions_.sync_latency, sync);
   }
 
-  [[nodiscard]] Bytes Copy(std::uint64_t offset, std::size_t size) const {
-    const std::string& bytes = inode_->cached();
+  static Bytes Copy(const std::string& bytes, std::uint64_t offset, std::size_t size) {
     return Bytes(bytes.substr(std::min(offset, bytes.size()), size));
   }
 
@@ -239,6 +245,13 @@ Task<Result<io::DiskSpace>> Disk::Space() {
   });
 }
 
+Task<Result<>> Disk::CheckInPlace() {
+  return Later(conditions_.latency, [this]() -> Result<> {
+    if (!conditions_.covered) return {};
+    return Fail(ErrorKind::kNotFound, "another folder has taken its place");
+  });
+}
+
 std::uint64_t Disk::FreeBytes() const {
   return conditions_.capacity_bytes - std::min(UsedBytes(), conditions_.capacity_bytes);
 }
@@ -266,6 +279,10 @@ void Disk::Stall(Duration duration) { stalled_until_ = runtime_.timeline().now()
 
 void Disk::FlipBit(const std::string& path, std::size_t offset, unsigned bit) {
   files_.names().at(path)->FlipBit(offset, bit);
+}
+
+void Disk::RotOnDevice(const std::string& path, std::size_t offset) {
+  files_.names().at(path)->RotOnDevice(offset);
 }
 
 std::vector<std::string> Disk::Paths() const {

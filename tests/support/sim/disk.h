@@ -29,6 +29,7 @@ class Disk final : public io::Disk {
     // A change takes effect, and is reported to have failed.
     double late_error_chance = 0;
     std::string failing_paths;  // Only paths that start with this meet any of those errors.
+    bool covered = false;       // Another folder has been mounted or moved into its place.
   };
   using Image = FileSystem::Image;
 
@@ -44,6 +45,7 @@ class Disk final : public io::Disk {
   Task<Result<>> SyncFolder(std::string path) override;
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override;
   Task<Result<io::DiskSpace>> Space() override;
+  Task<Result<>> CheckInPlace() override;
   // Of those that Stall holds up. All count as prompt.
   [[nodiscard]] Oldest OldestCalls() const override;
 
@@ -52,6 +54,8 @@ class Disk final : public io::Disk {
   void Stall(Duration duration);
   [[nodiscard]] bool stalled() const { return runtime_.timeline().now() < stalled_until_; }
   void FlipBit(const std::string& path, std::size_t offset, unsigned bit = 0);
+  // The same, but only reads that pass the page cache by show it, until power is lost.
+  void RotOnDevice(const std::string& path, std::size_t offset);
   // As `rm -r` does, and perhaps under a running process, whose open files go on working.
   void RemoveAll(const std::string& prefix = "") { files_.RemoveAll(prefix); }
   // For Machine::LosePower.

@@ -25,6 +25,10 @@ class Inode {
   [[nodiscard]] const std::string& cached() const { return cached_; }
   // What is sure to outlast a power loss.
   [[nodiscard]] const std::string& stored() const { return stored_; }
+  // What a read that passes the cache by returns. It has unsynced writes stored first.
+  [[nodiscard]] const std::string& uncached() const {
+    return unsynced_.empty() ? stored_ : cached_;
+  }
   // In either.
   [[nodiscard]] bool Holds(std::string_view bytes) const;
 
@@ -37,6 +41,8 @@ class Inode {
   void AbandonUnsynced(Random& random);
   void DropCache() { cached_ = stored_; }
   void FlipBit(std::size_t offset, unsigned bit);
+  // The cache goes on having it right.
+  void RotOnDevice(std::size_t offset) { stored_.at(offset) ^= 1; }
 
   std::size_t openings = 0;
 

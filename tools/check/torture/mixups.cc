@@ -50,6 +50,7 @@ void Nemesis::RemoveLabel(Node& host) {
   spdlog::warn("FAULT {} has no label", host.name());
   sim::Disk::Image image = host.machine.disk().TakeImage();
   image.files.erase(host::kLabelPath);
+  image.files.erase(host::kSpareLabelPath);
   host.machine.disk().Restore(image);
 }
 

@@ -1,0 +1,82 @@
+// A replica's part in keeping its record true of its own disk: which folder it lies in, and how far
+// that is purged. Nobody else can know that a disk has been replaced, or has gone back in time.
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "io/patience.h"
+#include "purge/former_folders.h"
+#include "purge/holders.h"
+#include "replication/replica.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+
+bool Replica::Superseded(const catalog::Database& record) const {
+  return context_.id && purge::Superseded(record, {context_.self, *context_.id});
+}
+
+// Its host has acknowledged writes from another folder since. Two such could outvote a true copy.
+void Replica::DisqualifyIfSuperseded(const catalog::Database& record) {
+  if (store_.standing() == Standing::kUnsound || !Superseded(record)) return;
+  Rare<"replication: a folder came back after it had been replaced">();
+  spdlog::warn("{}: this host has run on another folder since, so this replica must catch up",
+               record.name);
+  store_.Disqualify();
+}
+
+Result<> Replica::CheckFolderIsNoted() {
+  asked_to_take_part_ = true;
+  if (record().removed.empty()) return {};
+  catalog::Database next = record();
+  purge::NoteSuperseded(next, context_.self, context_.id, context_.runtime.WallTime());
+  if (next == record() && !Superseded(record())) return {};
+  ReviewRecord();
+  return Fail(ErrorKind::kUnavailable, "{} has yet to tell the catalog which folder it is on",
+              context_.self);
+}
+
+std::optional<catalog::Database> Replica::Correction() const {
+  if (context_.failure) return std::nullopt;
+  const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
+  const std::optional<Instant> reached = store_.VouchedThrough();
+  // The controller would strike off a host that has been removed, again and again.
+  const bool behind =
+      reached && (holder == record().holders.end() ? !context_.directory.Removed(context_.self)
+                                                   : *reached < holder->purged_through);
+  if (!behind && record().removed.empty()) return std::nullopt;
+
+  catalog::Database next = record();
+  if (behind) purge::NoteBehind(next, context_.self, *reached);
+  // Unless the host is a holder, or the folder has nothing, nobody else would answer for it.
+  if (context_.id && (Holds(next, context_.self) || !store_.PurgedThrough())) {
+    purge::Unlist(next, {context_.self, *context_.id});
+  }
+  if (asked_to_take_part_) {
+    purge::NoteSuperseded(next, context_.self, context_.id, context_.runtime.WallTime());
+  }
+  return next == record() ? std::nullopt : std::optional(std::move(next));
+}
+
+void Replica::ReviewRecord() {
+  if (correcting_.empty() && Correction()) correcting_.Spawn(CorrectRecord());
+}
+
+Task<> Replica::CorrectRecord() {
+  for (io::Patience patience(context_.runtime, kTick, 5s); Correction();) {
+    // It must not forget in a crash what the record is about to stop saying.
+    if (Superseded(record())) co_await store_.Synced();
+    // An earlier start that still runs must not speak for the folder of a later one.
+    const bool latest = co_await context_.incarnation.Confirm();
+    std::optional<catalog::Database> next = Correction();
+    if (latest && next) {
+      Rare<"replication: a replica corrected what its record said of its disk">();
+      if (auto outcome = co_await context_.Swap(record(), *std::move(next))) {
+        Learn(*std::move(outcome));
+        continue;
+      }
+    }
+    co_await patience.Pause();
+  }
+}
+
+}  // namespace neap::replication

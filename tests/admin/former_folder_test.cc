@@ -1,0 +1,173 @@
+// Hosts that start on another folder than the one they had, which is whole and may come back.
+#include <gmock/gmock.h>
+
+#include "purge/former_folders.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::FolderId;
+using purge::FormerFolder;
+using replication::Standing;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr std::size_t kOwn = 0;
+constexpr std::size_t kBare = 1;
+
+class FormerFolderTest : public testing::Test {
+ protected:
+  FormerFolderTest() { rig.Fill(0, Rig::kKeys, "kept"); }
+
+  void StartOn(std::size_t host, std::size_t disk, std::vector<FolderId> given_up = {}) {
+    rig.machine(host).LosePower();
+    host::Options options = rig.OptionsOf(host);
+    options.given_up = std::move(given_up);
+    rig.Start(host, std::move(options), {disk});
+  }
+  void Refill(std::size_t host, std::size_t disk) {
+    StartOn(host, disk);
+    world.RunFor(10s);
+    ASSERT_TRUE(rig.Settle());
+  }
+  FormerFolder FolderOf(std::size_t host) {
+    return {rig.machine(host).name(), host::ParseFolderId(rig.Report(host).folders[0].id).value()};
+  }
+  std::set<FormerFolder> NamedByAPurge() {
+    return rig.Must(PurgeDatabase(rig.admin(), "acme", true)).elsewhere.former_folders;
+  }
+  // As version 0.2 left it, and the catalog.
+  void TakeIdFrom(std::size_t host) {
+    sim::Machine& machine = rig.machine(host);
+    machine.LosePower();
+    ASSERT_TRUE(world.Run(
+        host::WriteLabel(machine.disk(), {kNewestFormat, catalog::ClusterId{}, machine.name()})));
+    for (const auto& item : world.consensus().List("neap/folders/" + machine.name()).items) {
+      world.consensus().Swap(item, {{item.key, {}}});
+    }
+  }
+
+  Rig rig;
+  sim::World& world = rig.world();
+};
+
+TEST_F(FormerFolderTest, IsNamedByPurgesUntilItIsGivenUp) {
+  const FormerFolder former = FolderOf(1);
+  ASSERT_THAT(NamedByAPurge(), IsEmpty());
+  Refill(1, kBare);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(former));
+  Refill(1, kBare);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(former));
+
+  StartOn(1, kBare, {former.id});
+  world.RunFor(5s);
+  EXPECT_THAT(NamedByAPurge(), IsEmpty());
+}
+
+TEST_F(FormerFolderTest, IsNamedByADrop) {
+  const FormerFolder former = FolderOf(1);
+  rig.machine(1).Kill();
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  StartOn(1, kBare);
+  world.RunFor(10s);
+  EXPECT_THAT(rig.Record().holders, IsEmpty());
+  EXPECT_THAT(rig.Must(LookElsewhere(rig.admin(), rig.Record())).former_folders,
+              ElementsAre(former));
+
+  StartOn(1, kOwn);
+  world.RunFor(10s);
+  EXPECT_THAT(rig.Search("kept-"), IsEmpty());
+  EXPECT_FALSE(purge::Lingers(rig.Record()));
+}
+
+TEST_F(FormerFolderTest, IsPurgedIfItReturnsAndTheOtherIsNamedInItsStead) {
+  Refill(1, kBare);
+  const FormerFolder stand_in = FolderOf(1);
+  rig.Fill(0, Rig::kKeys, "later");
+  Refill(1, kOwn);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(stand_in));
+  EXPECT_THAT(rig.machine(1).disk(kOwn).Search("kept-"), IsEmpty());
+}
+
+TEST_F(FormerFolderTest, ANewMachineUnderARemovedHostsNameDoesNotClearIt) {
+  const FormerFolder former = FolderOf(2);
+  rig.machine(2).Kill();
+  rig.Must(RemoveNode(rig.admin(), "host-2", Wiped::kNo));
+  StartOn(2, kBare);
+  world.RunFor(30s);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(former));
+
+  rig.Reconnect();
+  rig.Must(RemoveNode(rig.admin(), "host-2", Wiped::kYes));
+  EXPECT_THAT(NamedByAPurge(), IsEmpty());
+}
+
+class FormerFolderWithOrWithoutAnId : public FormerFolderTest,
+                                      public testing::WithParamInterface<bool> {};
+
+TEST_P(FormerFolderWithOrWithoutAnId, TwoThatWereReplacedDoNotOutvoteTheTrueCopy) {
+  for (const std::size_t host : {0, 1}) {
+    if (!GetParam()) TakeIdFrom(host);
+    Refill(host, kBare);
+  }
+  EXPECT_EQ(NamedByAPurge().size(), 2);
+  rig.Fill(2, Rig::kKeys, "later");
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  // The second time, the records no longer say that they were replaced.
+  for (int starts = 0; starts < 2; ++starts) {
+    for (const std::size_t host : {0, 1}) StartOn(host, kOwn);
+    world.RunFor(20s);
+    EXPECT_THAT(rig.Do(0, {"GET", "key-0"}), StartsWith("-TRYAGAIN"));
+    EXPECT_EQ(rig.replica(0).store().standing(), Standing::kUnsound);
+  }
+
+  StartOn(2, kOwn);
+  StartOn(1, kBare);
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, Rig::kKeys, "later");
+}
+
+// Every disk is late after a power cut.
+TEST_P(FormerFolderWithOrWithoutAnId, ThoseThatNothingReplacedAreStillWitnesses) {
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  for (const std::size_t host : {0, 1, 2}) {
+    if (!GetParam()) TakeIdFrom(host);
+    StartOn(host, kBare);
+  }
+  world.RunFor(20s);
+  EXPECT_THAT(rig.Do(0, {"GET", "key-0"}), StartsWith("-TRYAGAIN"));
+
+  for (const std::size_t host : {0, 1, 2})
+    rig.machine(host).disk(kBare).conditions().covered = true;
+  world.RunFor(2s);
+  for (const std::size_t host : {0, 1, 2}) {
+    EXPECT_THAT(rig.exit(host), HasSubstr("taken its place"));
+    StartOn(host, kOwn);
+  }
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, Rig::kKeys, "kept");
+  EXPECT_THAT(NamedByAPurge(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Ids, FormerFolderWithOrWithoutAnId, testing::Bool());
+
+TEST(FormerFolder, IsNamedWhereverItsHostDiesOnTheWay) {
+  for (Duration lasts = 0ms; lasts < 60ms; lasts += 3ms) {
+    Rig rig;
+    rig.Fill(0, 10, "kept");
+    const FormerFolder former{"host-1", host::ParseFolderId(rig.Report(1).folders[0].id).value()};
+    for (const Duration run : {lasts, Duration(10s)}) {
+      rig.machine(1).LosePower();
+      rig.Start(1, rig.OptionsOf(1), {kBare});
+      rig.world().RunFor(run);
+    }
+    ASSERT_TRUE(rig.Settle());
+    EXPECT_TRUE(purge::Superseded(rig.Record(), former)) << ToSeconds(lasts);
+  }
+}
+
+}  // namespace
+}  // namespace neap::admin

@@ -1,0 +1,86 @@
+// What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
+#include <gmock/gmock.h>
+
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  // Host 2 has told everyone that it has purged the secret. `old` is its disk from before.
+  OldDiskClaims() {
+    rig.Change([](catalog::Database& record) { record.settings.interval = 1h; });
+    rig.Fill(0, Rig::kKeys, "secret");
+    Purge();
+    old = disk.TakeImage();
+    rig.Fill(0, Rig::kKeys, "second");
+    deleted = world.WallTime();
+    Purge();
+    rig.Fill(0, 10, "third");
+    Purge();
+  }
+
+  void Purge() {
+    world.RunFor(1s);
+    rig.Must(PurgeDatabase(rig.admin(), "acme", true));
+  }
+  Instant Claimed() { return rig.Show("acme").Account().Through(); }
+  void StartOnTheOldDisk() {
+    rig.machine(2).LosePower();
+    disk.Restore(old);
+    rig.Start(2);
+  }
+  void ExpectNoFalseClaimFor(Duration length) {
+    for (const Duration end = world.elapsed() + length; world.elapsed() < end; world.RunFor(50ms)) {
+      const Instant claimed = Claimed();
+      ASSERT_TRUE(claimed < deleted || disk.Search("secret-").empty());
+    }
+  }
+
+  Rig rig{GetParam()};
+  sim::World& world = rig.world();
+  sim::Disk& disk = rig.machine(2).disk();
+  sim::Disk::Image old;
+  Instant deleted;
+};
+
+TEST_P(OldDiskClaims, ItIsAllowedForWhileItCatchesUp) {
+  disk.conditions().latency = {30ms, 30ms};
+  StartOnTheOldDisk();
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).listed(); }, 30s));
+  ExpectNoFalseClaimFor(30s);
+  Purge();
+  EXPECT_GT(Claimed(), deleted);
+}
+
+TEST_P(OldDiskClaims, AndOnceItsHostIsAwayAgain) {
+  StartOnTheOldDisk();
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).listed(); }));
+  disk.conditions().name_error_chance = disk.conditions().write_error_chance = 1;
+  disk.conditions().failing_paths = "files";
+  ExpectNoFalseClaimFor(8s);
+  rig.machine(2).Kill();
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  ExpectNoFalseClaimFor(1min);
+}
+
+TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
+  const Instant claimed = Claimed();
+  rig.machine(2).LosePower();
+  world.RunFor(15s);
+  EXPECT_GE(Claimed(), claimed);
+  rig.Start(2);
+  ASSERT_TRUE(rig.Settle());
+  rig.machine(2).Kill();
+  world.RunFor(15s);
+  EXPECT_GE(Claimed(), claimed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OldDiskClaims, testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace neap::admin

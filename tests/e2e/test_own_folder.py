@@ -1,0 +1,73 @@
+"""Folders that are moved or misnamed, and folders that are in use for something else."""
+
+import shutil
+from pathlib import Path
+
+from harness import neap, refusal
+from tools.local_cluster import is_running, wait_until
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def plant(folder, name):
+    (folder / name).parent.mkdir(parents=True, exist_ok=True)
+    (folder / name).write_text("my own")
+    return contents(folder)
+
+
+def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster, tmp_path):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster.create("acme").set("key", "value")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    late = shutil.move(folder, folder.with_name("late"))
+    cluster.up()
+    assert "no longer finds its data folder" in cluster.run("doctor", check=False).stdout
+
+    before = sorted(contents(late).values())
+    cluster.pause("host-0")
+    folder.rename(folder.with_name("bare"))
+    late.rename(folder)
+    cluster.resume("host-0")
+    wait_until(lambda: not is_running(cluster.node("host-0")["pid"]))
+    assert "is no longer the folder that was opened" in cluster.log("host-0")
+    assert sorted(contents(folder).values()) == before
+
+    cluster.up()
+    assert cluster.redis("acme").get("key") == b"value"
+    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+
+
+def test_two_folders_joined_by_a_comma_are_refused(tmp_path, port):
+    neap("init", "--dir", tmp_path, "--port", port, "--data", "data", "--hosts", "127.0.0.1",
+         "--workers", "127.0.0.1", "--etcd", "127.0.0.1")
+    said = refusal("serve", "host", "--config", tmp_path / "machines/127.0.0.1/host-0.toml",
+                   "--dir", f"{tmp_path}/a,{tmp_path}/b", timeout=30)
+    assert "--dir A B" in said and not (tmp_path / "a,").exists()
+
+
+def test_up_leaves_a_strangers_credentials_and_settings_alone(tmp_path, port):
+    for number, name in enumerate(("credentials/key.pem", "config/etcd-0.toml")):
+        folder = tmp_path / str(number)
+        before = plant(folder, name)
+        try:
+            assert "is not Neap's" in refusal("up", "--dir", folder, "--port", port, "--detach")
+        finally:
+            neap("down", "--dir", folder, check=False)
+        assert before.items() <= contents(folder).items()
+
+
+def test_a_backup_leaves_a_strangers_files_alone(shared_cluster, tmp_path):
+    shared_cluster.create("acme").set("key", "value")
+    for number, name in enumerate(("owner", "files/video.mp4.part", "files/3fa91c07be5d2e48")):
+        folder = tmp_path / str(number)
+        before = plant(folder, name)
+        done = shared_cluster.run("db", "backup", "acme", "--to", folder, check=False)
+        assert done.returncode == 1 and name in done.stderr
+        assert contents(folder) == before
+
+    before = plant(tmp_path / "shared", "files/report.pdf")
+    shared_cluster.run("db", "backup", "acme", "--to", tmp_path / "shared")
+    assert before.items() <= contents(tmp_path / "shared").items()
