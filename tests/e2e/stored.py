@@ -2,7 +2,9 @@
 
 When a format gets a new version, add a sample beside the old ones, which must never change:
 
-    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/2
+    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/3
+
+Version 0.1 wrote "1", a build on the way to 0.2 wrote "2", and 0.2 itself wrote "2-released".
 """
 
 import base64
@@ -21,6 +23,7 @@ from tools.local_cluster import wait_until
 ONE_HOST = ("--hosts", 1, "--replicas", 1)
 FAMILIES = ("a", "b")
 YEAR_2200 = 7_258_118_400
+MEMBERS = [f"member-{i:03}".encode() for i in range(300)]
 
 # Where each stage's writes are in a sample. Its backup has the first three.
 STAGES = ("rewritten, zstd", "flushed, lz4", "flushed, none", "a checkpoint", "the log")
@@ -55,6 +58,25 @@ def records():
     return {f"key-{i:04}".encode(): (digest * 2 if i % 20 == 0 else json.dumps(
         {"id": digest[:10], "state": "active", "region": "eu-west-1", "seen": i})).encode()
         for i, digest in enumerate(digests)}
+
+
+def write_kinds(client, age):
+    """From "2-released" on, the database "kinds" has these twice: "rewritten" and "logged"."""
+    client.hset(f"{age}-hash", mapping={member: member[::-1] for member in MEMBERS})
+    client.hset(f"{age}-small", "field", "value")
+    client.rpush(f"{age}-list", *MEMBERS)
+    client.sadd(f"{age}-set", *MEMBERS)
+    client.zadd(f"{age}-sorted", {member: -i for i, member in enumerate(MEMBERS)})
+    client.xadd(f"{age}-stream", {"field": "value"}, id="7-1")
+
+
+def check_kinds(client, age):
+    assert client.hgetall(f"{age}-hash") == {member: member[::-1] for member in MEMBERS}
+    assert client.hgetall(f"{age}-small") == {b"field": b"value"}
+    assert client.lrange(f"{age}-list", 0, -1) == MEMBERS
+    assert client.smembers(f"{age}-set") == set(MEMBERS)
+    assert client.zrange(f"{age}-sorted", 0, -1) == MEMBERS[::-1]
+    assert client.xrange(f"{age}-stream") == [(b"7-1", {b"field": b"value"})]
 
 
 def etcd(cluster, call, **fields):
@@ -99,6 +121,10 @@ def write_stages(cluster, backup):
     text = cluster.create("text", "--slice-size", "128KiB", "--interval", "3000d")
     text.mset({key: value for key, value in records().items() if value.startswith(b"{")})
     cluster.run("db", "purge", "text", "--wait")
+    kinds = cluster.create("kinds", "--interval", "3000d")
+    write_kinds(kinds, "rewritten")
+    cluster.run("db", "purge", "kinds", "--wait")
+    cluster.run("db", "backup", "kinds", "--to", backup.with_name("kinds-backup"))
     # With no worker, nothing merges the flushes that follow.
     cluster.kill("worker-0")
     cluster.run("host", "remove", "worker-0", "--yes")
@@ -112,15 +138,18 @@ def write_stages(cluster, backup):
     cluster.create("dropped").set("key", "value")
     cluster.run("db", "drop", "dropped", "--yes")  # It has every database checkpointed.
     write(4)
+    write_kinds(kinds, "logged")
 
 
 def make(sample):
-    sample.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as folder, \
             running_cluster(Path(folder), *ONE_HOST, "--workers", 1) as cluster:
-        write_stages(cluster, sample / "backup")
+        backups = Path(folder) / "backups"  # The catalog notes where they were made.
+        write_stages(cluster, backups / "backup")
+        shutil.copytree(backups, sample)
         cluster.kill("host-0")
-        shutil.copytree(cluster.dir / "host-0", sample / "host")
+        shutil.copytree(cluster.dir / "host-0", sample / "host",
+                        ignore=shutil.ignore_patterns("ballast*"))
         shutil.copyfile(cluster.dir / "credentials" / "secret", sample / "secret")
         catalog = {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex()
                    for item in etcd(cluster, "range", key=b"neap/", range_end=b"neap0")["kvs"]}

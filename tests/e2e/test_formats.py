@@ -33,8 +33,12 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     stored.install(sample, cluster)
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
+    names = {"1": ["acme"], "2": ["acme", "text"]}.get(sample.name, ["acme", "kinds", "text"])
     assert [(one["name"], one["interval_s"]) for one in cluster.json("db", "list")] == [
-        (name, 3000 * 86400) for name in (["acme"] if sample.name == "1" else ["acme", "text"])]
+        (name, 3000 * 86400) for name in names]
+    if "kinds" in names:
+        for age in ("rewritten", "logged"):
+            stored.check_kinds(cluster.redis("kinds"), age)
     if sample.name != "1":
         check_text(cluster, "text")
     assert cluster.json("db", "show", "acme")["max_ops"] == 1_000_000
@@ -56,3 +60,7 @@ def test_a_backup_restores(shared_cluster, sample):
     if sample.name != "1":
         shared_cluster.run("db", "restore", f"text-{sample.name}", "--from", sample / "text-backup")
         check_text(shared_cluster, f"text-{sample.name}")
+    if sample.name not in ("1", "2"):
+        name = f"kinds-{sample.name}"
+        shared_cluster.run("db", "restore", name, "--from", sample / "kinds-backup")
+        stored.check_kinds(shared_cluster.redis(name), "rewritten")
