@@ -1,4 +1,4 @@
-"""A running cluster of each earlier release is upgraded, taken back and upgraded again, under load."""
+"""A running cluster of each earlier release is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
