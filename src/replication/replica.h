@@ -32,6 +32,8 @@ class Replica final : Session::Watcher {
   [[nodiscard]] bool confirmed() const { return state_ != State::kUnconfirmed; }
   // It has no primary, and is asking the other members about that.
   [[nodiscard]] bool campaigning() const { return Orphaned() && !context_.stalled(); }
+  // The catalog has yet to take in something that it found out about its disk.
+  [[nodiscard]] bool correcting() const { return !correcting_.empty(); }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
   [[nodiscard]] bool erased() const { return state_ == State::kWithdrawing || gone(); }

@@ -129,6 +129,7 @@ Task<> Cluster::RunHost(Node& node) {
   for (sim::Disk* disk : node.disks())
     folders.push_back({*disk, fmt::format("disk-{}", folders.size())});
   if (node.folders > 1) machine.Spawn(TendFolders(node));
+  if (node.excused_until == Instant::max()) machine.Spawn(EndExcuse(node));
   node.host =
       &machine.Start<host::Host>(machine.runtime(), folders, machine.network(), machine.consensus(),
                                  host::Options{.self = node.record,
@@ -157,6 +158,18 @@ Task<> Cluster::TendFolders(Node& node) {
   }
   spdlog::warn("OPERATOR restarts it for its folders");
   Exit(node);
+}
+
+Task<> Cluster::EndExcuse(Node& node) {
+  const auto told = [](const auto& entry) {
+    return entry.second->confirmed() && !entry.second->correcting();
+  };
+  do {
+    co_await io::Sleep(node.machine.runtime(), 10ms);
+  } while (!node.host->replicas().listed() || !node.host->replicas().all_opened() ||
+           !std::ranges::all_of(node.host->replicas().all(), told));
+  // A copy may have started meanwhile, which this process has yet to give way to.
+  if (!copy_runs) node.excused_until = world_.WallTime();
 }
 
 Task<> Cluster::RunWorker(Node& node) {

@@ -24,6 +24,11 @@ struct Node {
     return host == nullptr ? nullptr : host->replicas().Find(id);
   }
 
+  void RollBack() {
+    rolled_back = true;
+    excused_until = Instant::max();
+  }
+
   [[nodiscard]] std::vector<sim::Disk*> disks() const;
   // The files, on any of its disks, that hold these bytes.
   [[nodiscard]] std::vector<std::string> Search(std::string_view bytes) const;
@@ -44,6 +49,11 @@ struct Node {
   bool crawling = false;     // A worker reads a few bytes a second.
   bool removed = false;      // An operator has set about removing it, at some time.
   bool rolled_back = false;  // Its disk has brought back data that no promise covers.
+  // Claims that are asked for before this need not allow for that. It is max() until the host has
+  // started on that disk, and has told the catalog.
+  Instant excused_until{};
+  // What it no longer finds: a disk that was taken away whole.
+  std::optional<sim::Disk::Image> former_folder;
 };
 
 class Cluster {
@@ -75,6 +85,7 @@ class Cluster {
   void Terminate(Node& node);
 
   bool clock_has_stepped = false;
+  bool copy_runs = false;  // Or the host that it is a copy of has yet to restart.
   int catalog_losses = 0;
   bool catalog_lost = false;      // And not yet wholly rebuilt.
   Format format = kNewestFormat;  // The latest that any node may have heard of.
@@ -84,6 +95,7 @@ class Cluster {
   void CreateDatabase(std::size_t number);
   Task<> RunHost(Node& node);
   Task<> TendFolders(Node& node);
+  Task<> EndExcuse(Node& node);
   Task<> RunWorker(Node& node);
   Task<> Wind(Node& node);
   void Exit(Node& node);

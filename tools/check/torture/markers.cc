@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/rare.h"
+#include "purge/holders.h"
 #include "redis/client.h"
 
 namespace neap::torture {
@@ -132,17 +133,42 @@ Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from
               host.name());
 }
 
-Result<> Markers::CheckClaim(const catalog::Database& record, Instant time,
-                             std::string_view claim) const {
+Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
+                                    const catalog::Database& record, std::string_view claim) const {
+  if (!host.former_folder || record.version == 0 || cluster_.setup().first_format == Format::kV1 ||
+      cluster_.catalog_losses > 0) {
+    return {};
+  }
+  // The command may have read the record before the host noted anything.
+  const Result<catalog::Database> latest = cluster_.Record(record.id);
+  if (purge::LeftBehindBy(record, host.name()) ||
+      (latest && purge::LeftBehindBy(*latest, host.name())))
+    return {};
+  const std::string own = fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
+  for (const auto& [path, bytes] : host.former_folder->files) {
+    if (path.starts_with("files/") && !path.starts_with(own)) continue;
+    if (bytes.find(marker.bytes) == std::string::npos) continue;
+    return Fail(ErrorKind::kDamaged,
+                "{}: a folder that nothing names has {}\n{} is in {}, once on {}", claim,
+                marker.what, marker.bytes, path, host.name());
+  }
+  return {};
+}
+
+Result<> Markers::CheckClaim(const catalog::Database& record, Instant time, std::string_view claim,
+                             Instant asked) const {
   const auto excused = [&](const Node& host) {
     // Format 1 has nowhere to name it.
-    return host.rolled_back || (host.removed && cluster_.setup().first_format == Format::kV1) ||
+    return asked < host.excused_until ||
+           (host.removed && cluster_.setup().first_format == Format::kV1) ||
            std::ranges::count(record.removed, host.name(), &catalog::Holder::host) > 0;
   };
   for (const Deleted& marker : deleted_) {
     if (marker.database != record.id || marker.when >= time) continue;
     for (const Node* host : cluster_.hosts()) {
-      if (!excused(*host)) NEAP_TRY(CheckAbsent(marker, *host, false, claim));
+      if (excused(*host)) continue;
+      NEAP_TRY(CheckAbsent(marker, *host, false, claim));
+      NEAP_TRY(CheckFormerFolder(marker, *host, record, claim));
     }
   }
   return {};

@@ -22,9 +22,10 @@ class Markers {
   void OnCopyBegun() { first_copy_ = std::min(first_copy_, cluster_.world().WallTime()); }
 
   // Fails, blaming `claim`, if the database has anything on disk that was deleted before `time`.
-  // A host that the record names as removed is excused.
+  // A host or a folder that the record names as removed is excused. So is a disk that went back, if
+  // the claim was `asked` for before its host had started on it.
   [[nodiscard]] Result<> CheckClaim(const catalog::Database& record, Instant time,
-                                    std::string_view claim) const;
+                                    std::string_view claim, Instant asked = {}) const;
   // Fails if a running host has anything that was deleted before its purged_through.
   [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.
@@ -43,6 +44,9 @@ class Markers {
   Task<> Plant(Tenant tenant);
   Task<Result<>> PlantOne(const Tenant& tenant);
   std::string RandomWord();
+  [[nodiscard]] Result<> CheckFormerFolder(const Deleted& marker, const Node& host,
+                                           const catalog::Database& record,
+                                           std::string_view claim) const;
   static Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
                               std::string_view promise);
 

@@ -24,15 +24,17 @@ void Nemesis::SwapFolders(Node& host) {
   });
   if (mixed.size() < 2) return;
   const auto rotate = [&](std::size_t by) {
-    std::vector<std::pair<sim::Disk::Image, bool>> folders;
+    std::vector<std::tuple<sim::Disk::Image, bool, Instant>> folders;
     for (Node* node : mixed) {
       cluster_.Stop(*node, true);
-      folders.emplace_back(node->machine.disk().TakeImage(), node->rolled_back);
+      folders.emplace_back(node->machine.disk().TakeImage(), node->rolled_back,
+                           node->excused_until);
     }
     for (std::size_t i = 0; i < mixed.size(); ++i) {
-      const auto& [image, rolled_back] = folders[(i + by) % mixed.size()];
+      const auto& [image, rolled_back, excused_until] = folders[(i + by) % mixed.size()];
       mixed[i]->machine.disk().Restore(image);
       mixed[i]->rolled_back = rolled_back;
+      mixed[i]->excused_until = excused_until;
     }
   };
   const std::size_t by = 1 + random_.Below(mixed.size() - 1);
@@ -57,7 +59,8 @@ void Nemesis::RemoveLabel(Node& host) {
 // What the copy acknowledges is lost with it, so the host is left with an old disk.
 void Nemesis::StartCopy(Node& host) {
   if (host.host == nullptr || host.folders > 1 || !MayDamage(host)) return;
-  host.rolled_back = true;
+  host.RollBack();
+  cluster_.copy_runs = true;
   copy_.record = host.record;
   copy_.record.peer = copy_.machine.name() + ":7402";
   copy_.record.client = copy_.machine.name() + ":7400";
@@ -83,7 +86,22 @@ void Nemesis::StartCopy(Node& host) {
   etcd.watch_lag = sim::Consensus::Conditions().watch_lag;
   host.machine.network().Heal(copy_.machine.network());
   copy_.machine.network().Heal(host.machine.network());
+  cluster_.copy_runs = false;
   Kill(host);
+}
+
+// The host starts on a bare mount point. The next time, the two change places again.
+void Nemesis::MisplaceFolder(Node& host) {
+  if (host.folders > 1 || host.destroyed || !Labelled(host) || !MayDamage(host)) return;
+  Crash(host, true);
+  images_.erase(host.name());
+  flips_.clear();
+  sim::Disk& disk = host.machine.disk();
+  const std::optional<sim::Disk::Image> other = std::exchange(host.former_folder, disk.TakeImage());
+  spdlog::warn("FAULT {} {}", host.name(),
+               other ? "has its former folder back" : "finds an empty folder");
+  if (other) host.RollBack();
+  disk.Restore(other.value_or(sim::Disk::Image()));
 }
 
 void Nemesis::ReuseAddress(Node& host) {

@@ -68,7 +68,7 @@ Nemesis::Nemesis(Cluster& cluster)
     if (random_.Chance(0.1)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::SwapFolders, &Nemesis::RemoveLabel, &Nemesis::StartCopy,
-                            &Nemesis::ReuseAddress}) {
+                            &Nemesis::ReuseAddress, &Nemesis::MisplaceFolder}) {
     if (random_.Chance(cluster.setup().fault_share / 2)) repertoire_.push_back(fault);
   }
   if (cluster.setup().cores > 1 && random_.Chance(cluster.setup().fault_share)) {
@@ -432,6 +432,7 @@ void Nemesis::DestroyHost(Node& host) {
   if (host.destroyed || left <= cluster_.setup().cluster.replicas || !MayDamage(host)) return;
   cluster_.Stop(host, true);
   for (sim::Disk* disk : host.disks()) disk->Restore({});
+  host.former_folder.reset();
   host.destroyed = true;
   Inflict(host.name() + " is destroyed", [] {});
 }
@@ -454,7 +455,6 @@ void Nemesis::EmptyFolder(Node& host) {
 
 // The first time takes the image, and a later time restores it.
 void Nemesis::RollBackDisk(Node& host) {
-  if (host.folders > 1) return;  // It might be refused, for having a replica that the other has.
   if (images_.try_emplace(host.name(), host.machine.disk().TakeImage()).second) {
     spdlog::warn("FAULT {} has its disk copied", host.name());
     world_.RunFor(random_.Between(0ms, 1s));
@@ -463,7 +463,7 @@ void Nemesis::RollBackDisk(Node& host) {
   if (host.destroyed || !MayDamage(host)) return;
   Crash(host, true);
   spdlog::warn("FAULT {} has its disk rolled back", host.name());
-  host.rolled_back = true;
+  host.RollBack();
   host.machine.disk().Restore(images_.extract(host.name()).mapped());
 }
 

@@ -81,6 +81,7 @@ class Nemesis {
   void SwapFolders(Node& host);
   void RemoveLabel(Node& host);
   void StartCopy(Node& host);
+  void MisplaceFolder(Node& host);
   void ReuseAddress(Node& host);
   [[nodiscard]] bool Labelled(const Node& host) const;
 

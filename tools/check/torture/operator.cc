@@ -154,7 +154,7 @@ Task<Result<>> Operator::Purge(const Tenant& tenant) {
                 return admin::PurgeDatabase(session, tenant.name, true);
               }));
   Rare<"torture: a database was purged">();
-  Note(markers_.CheckClaim(purge.view.record, asked, "db purge --wait returned too soon"));
+  Note(markers_.CheckClaim(purge.view.record, asked, "db purge --wait returned too soon", asked));
   co_return {};
 }
 
@@ -183,11 +183,12 @@ Task<Result<>> Operator::PassTheRoleRound(const Tenant& tenant) {
 }
 
 Task<Result<>> Operator::Show(const Tenant& tenant) {
+  const Instant asked = cluster_.world().WallTime();
   NEAP_CO_LET(const admin::DatabaseView view,
               co_await desk_.Run("db show " + tenant.name, [&](Session& session) {
                 return admin::SurveyDatabase(session, tenant.name);
               }));
-  Note(markers_.CheckClaim(view.record, view.PurgedThrough(), "db show claims too much"));
+  Note(markers_.CheckClaim(view.record, view.PurgedThrough(), "db show claims too much", asked));
   co_return co_await desk_.Run("db show, noting the time", [&](Session& session) -> Task<Result<>> {
     co_await admin::RecordPurgedThrough(session, view);
     co_return {};

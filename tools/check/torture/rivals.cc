@@ -79,14 +79,15 @@ Task<> Rivals::Race(Task<Result<>> first, Task<Result<>> second) {
 }
 
 Task<Result<>> Rivals::Purge(const Tenant& tenant) {
+  const Instant asked = cluster_.world().WallTime();
   NEAP_CO_LET(const admin::Purge purge,
               co_await desk_.Run("db purge " + tenant.name, [&](Session& session) {
                 return admin::PurgeDatabase(session, tenant.name, false);
               }));
   requested_[tenant.id] = std::max(requested_[tenant.id], purge.requested);
   if (verdict_ && purge.done()) {
-    verdict_ =
-        markers_.CheckClaim(purge.view.record, purge.requested, "db purge says that it is done");
+    verdict_ = markers_.CheckClaim(purge.view.record, purge.requested,
+                                   "db purge says that it is done", asked);
   }
   co_return {};
 }
