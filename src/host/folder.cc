@@ -202,7 +202,7 @@ Task<Result<>> Folder::Write(Label label, log::Log& log) {
   written_.NotifyAll();
   NEAP_CO_TRY(co_await log.RaiseFormat(label.format));
   runtime_.set_format(std::max(runtime_.format(), label.format));
-  co_return {};
+  co_return co_await WriteLabel(disk_, label, kSpareLabelPath);
 }
 
 Task<Error> Folder::Keep(log::Log& log) {

@@ -57,10 +57,8 @@ Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk, const char* 
   co_return ParseLabel(text.view());
 }
 
-Task<Result<>> WriteLabel(io::Disk& disk, Label label) {
-  const Bytes text(ToText(label));
-  NEAP_CO_TRY(co_await files::ReplaceFile(disk, kLabelPath, text, io::Lane::kCommit));
-  co_return co_await files::ReplaceFile(disk, kSpareLabelPath, text, io::Lane::kCommit);
+Task<Result<>> WriteLabel(io::Disk& disk, const Label& label, const char* path) {
+  return files::ReplaceFile(disk, path, Bytes(ToText(label)), io::Lane::kCommit);
 }
 
 }  // namespace neap::host

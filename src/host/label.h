@@ -36,7 +36,7 @@ struct Label {
 // Waits out read errors. Fails with kDamaged if the label is missing or unsound, with kTooNew, or
 // with kSystem if it cannot be opened.
 Task<Result<Label>> ReadLabel(io::Runtime& runtime, io::Disk& disk, const char* path = kLabelPath);
-// Both copies. Each is atomic, and durable on return.
-Task<Result<>> WriteLabel(io::Disk& disk, Label label);
+// Atomic, and durable on return.
+Task<Result<>> WriteLabel(io::Disk& disk, const Label& label, const char* path = kLabelPath);
 
 }  // namespace neap::host

@@ -59,6 +59,13 @@ void NoteLeft(Database& record, const NodeName& host, std::span<const FolderId> 
   }
 }
 
+bool WouldBeListedAgain(const Database& record, const FormerFolder& folder) {
+  return Holds(record, folder.host) &&
+         std::ranges::all_of(record.removed, [&](const Holder& entry) {
+           return Witness(entry, folder.host).value_or(folder) == folder;
+         });
+}
+
 void NoteSuperseded(Database& record, const NodeName& host, std::optional<FolderId> home,
                     Instant now) {
   for (Holder& entry : record.removed) {

@@ -36,6 +36,8 @@ struct FormerFolder {
 // `host` has started without these. They are listed if they may have some of the database.
 void NoteLeft(catalog::Database& record, const NodeName& host,
               std::span<const catalog::FolderId> left, Instant now);
+// Whether NoteLeft would list the folder if it were taken off now, and left again.
+[[nodiscard]] bool WouldBeListedAgain(const catalog::Database& record, const FormerFolder& folder);
 // `host` is about to take part from the folder `home`.
 void NoteSuperseded(catalog::Database& record, const NodeName& host,
                     std::optional<catalog::FolderId> home, Instant now);

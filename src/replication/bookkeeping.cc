@@ -47,12 +47,12 @@ std::optional<catalog::Database> Replica::Correction() const {
 
   catalog::Database next = record();
   if (behind) purge::NoteBehind(next, context_.self, *reached);
-  // Unless the host is a holder, or the folder has nothing, nobody else would answer for it.
-  if (context_.id && (Holds(next, context_.self) || !store_.PurgedThrough())) {
-    purge::Unlist(next, {context_.self, *context_.id});
-  }
   if (asked_to_take_part_) {
     purge::NoteSuperseded(next, context_.self, context_.id, context_.runtime.WallTime());
+  }
+  if (context_.id) {
+    const purge::FormerFolder home{context_.self, *context_.id};
+    if (!store_.PurgedThrough() || purge::WouldBeListedAgain(next, home)) purge::Unlist(next, home);
   }
   return next == record() ? std::nullopt : std::optional(std::move(next));
 }

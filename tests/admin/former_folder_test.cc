@@ -92,6 +92,18 @@ TEST_F(FormerFolderTest, IsPurgedIfItReturnsAndTheOtherIsNamedInItsStead) {
   EXPECT_THAT(rig.machine(1).disk(kOwn).Search("kept-"), IsEmpty());
 }
 
+TEST_F(FormerFolderTest, IsStillNamedIfItLeavesAgainBeforeItHasCaughtUp) {
+  const FormerFolder former = FolderOf(1);
+  Refill(1, kBare);
+  for (const std::size_t other : {0, 2}) sim::World::Cut(rig.machine(1), rig.machine(other));
+  StartOn(1, kOwn);
+  world.RunFor(3s);
+  StartOn(1, kBare);
+  world.Heal();
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(former));
+}
+
 TEST_F(FormerFolderTest, ANewMachineUnderARemovedHostsNameDoesNotClearIt) {
   const FormerFolder former = FolderOf(2);
   rig.machine(2).Kill();
@@ -116,7 +128,6 @@ TEST_P(FormerFolderWithOrWithoutAnId, TwoThatWereReplacedDoNotOutvoteTheTrueCopy
   EXPECT_EQ(NamedByAPurge().size(), 2);
   rig.Fill(2, Rig::kKeys, "later");
   for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
-  // The second time, the records no longer say that they were replaced.
   for (int starts = 0; starts < 2; ++starts) {
     for (const std::size_t host : {0, 1}) StartOn(host, kOwn);
     world.RunFor(20s);
