@@ -140,6 +140,8 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
   const auto kin = by_seed_.find(record.settings.identity.phase_seed);
   if (kin == by_seed_.end()) return elsewhere;
   for (const catalog::Database* copy : kin->second) {
+    // A host may have listed a former folder since the caller read the record.
+    if (copy->id == record.id) AddRemoved(elsewhere, *copy);
     if (elsewhere.copies.size() == most_copies) {
       elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
     } else if (copy->name != record.name) {

@@ -36,7 +36,7 @@ Result<> Replica::CheckFolderIsNoted() {
 }
 
 std::optional<catalog::Database> Replica::Correction() const {
-  if (context_.failure) return std::nullopt;
+  if (context_.failure || estranged_) return std::nullopt;
   const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
   const std::optional<Instant> reached = store_.VouchedThrough();
   // The controller would strike off a host that has been removed, again and again.

@@ -105,7 +105,9 @@ Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& fi
                   elsewhere.Clauses()};
   for (const catalog::Holder& holder : before.holders) {
     if (!Holds(after.record, holder.host) &&
-        std::ranges::count(elsewhere.removed_hosts, holder.host) == 0) {
+        std::ranges::count(elsewhere.removed_hosts, holder.host) == 0 &&
+        std::ranges::count(elsewhere.former_folders, holder.host, &purge::FormerFolder::host) ==
+            0) {
       receipt.hosts.push_back(holder.host);
     }
   }
