@@ -26,7 +26,9 @@ Task<bool> HasBetterCopy(replication::Context& context, catalog::Database record
     if (host == context.self) continue;
     const DescribeReplicas request{{record.id}, true};
     const auto copies = co_await context.Call(host, request, replication::kSilence);
-    if (copies && !copies->empty() && IsBetter(host, copies->front(), last)) co_return true;
+    if (!copies || copies->empty() || !IsBetter(host, copies->front(), last)) continue;
+    // One that has not taken this record in may be asking the same of this host.
+    if (copies->front().record->version >= record.version) co_return true;
   }
   co_return false;
 }
