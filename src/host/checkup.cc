@@ -35,20 +35,27 @@ Task<> Checkup::Run() {
   }
 }
 
+// A replica that takes no part is evicted at once, unless too few others are left. It takes the
+// catalog's word for that, since a host that restarted without the catalog would serve nothing.
+static Task<bool> AnyDatabaseWaits(replication::Replicas& replicas, replication::Context& folder) {
+  const auto waits = [&](const catalog::Database& record) {
+    return !record.dropped && std::ranges::count(record.config.in_sync, folder.self) > 0;
+  };
+  for (const auto& [id, replica] : replicas.In(folder)) {
+    if (!waits(replica->record())) continue;
+    const Result<catalog::Database> record = co_await folder.catalog.Get(id);
+    co_return record&& waits(*record) && folder.commons.wound_back.empty();
+  }
+  co_return false;
+}
+
 Task<> Checkup::AwaitMended() {
   for (int passed = 0; passed < kProbesToReturn;) {
     co_await io::Sleep(context_.runtime, kPause);
-    const bool works = Needed() && (co_await folder_.Check()).value_or(false) && co_await Probe();
+    const bool works = co_await AnyDatabaseWaits(replicas_, context_) &&
+                       (co_await folder_.Check()).value_or(false) && co_await Probe();
     passed = works ? passed + 1 : 0;
   }
-}
-
-// A replica that takes no part is evicted at once, unless too few others are left.
-bool Checkup::Needed() const {
-  return std::ranges::any_of(replicas_.In(context_), [this](const auto& entry) {
-    const catalog::Database& record = entry.second->record();
-    return !record.dropped && std::ranges::count(record.config.in_sync, context_.self) > 0;
-  });
 }
 
 Task<Result<>> Checkup::Examine() {

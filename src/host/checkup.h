@@ -35,7 +35,6 @@ class Checkup {
 
  private:
   Task<Result<>> Examine();
-  [[nodiscard]] bool Needed() const;
   [[nodiscard]] bool Suspicious();
   Task<Result<>> Probe();
   void Judge(const Result<>& examined);

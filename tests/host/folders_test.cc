@@ -184,6 +184,17 @@ TEST_F(Folders, ButNotAtTheCostOfARestartWhileNoneDoes) {
   EXPECT_EQ(cluster.exit(0), "");
 }
 
+TEST_F(Folders, NorWhileTheCatalogIsDown) {
+  world.consensus().SetDown(true);
+  Break(disk(1));
+  cluster.Use("beta");
+  EXPECT_NE(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  disk(1).conditions() = {};
+  world.RunFor(1min);
+  cluster.Use("acme");
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+}
+
 TEST_F(Folders, OneWhoseLogTakesOverAMinuteToOpenIsNotGivenUp) {
   cluster.machine(0).Kill();
   disk(1).conditions().latency = {4s, 4s};
