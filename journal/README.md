@@ -74,6 +74,21 @@ The [manual](../README.md#manual) has the current ones.
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
 
+## Bugs
+
+Each `bug-ID-*.md` tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+
+| ids | kind |
+| --- | --- |
+| 1.x | recovery, copies and disks lost data |
+| 2.x | tenants got wrong answers |
+| 3.x | one client stopped a host, or kept access |
+| 4.x | purges and reports claimed too much |
+| 5.x | a database stayed down, or refused writes |
+| 6.x | rewrites came late, or in herds |
+| 7.x | first seen once, or only suspected |
+| 8.x | found while those were being fixed |
+
 ## Checking
 
 | page | the decision | what it gained |
