@@ -18,3 +18,6 @@ times a second. No system call is added to a healthy host's writes. Speed was no
 **What lost.** Dropping the writes of any closed connection would break `echo ... | nc`. Dropping those that took long, whatever the reason,
 would break a bulk load under `--max-ops`. A client whose end is queued behind more input than the kernel holds can't be seen to have gone
 until it is sent one reply.
+
+**What I missed at first.** A frozen backup delays a commit that then succeeds, and the writes behind it still ran. From the client's host
+that wait looks like a tenant's own. So after any slow answer the host sends its reply first, and drops the rest only if that brings a reset.

@@ -6,6 +6,6 @@
 
 **The fix.** The listener sweeps up after a closed connection a little at a time. A registration stores the list once.
 
-**The test.** `Subscribers.ManyPatternsAreWrittenAFewTimesAndNotOnceForEach` and `ClosingThousandsOfSubscriptionsTakesManyTurns`.
+**The test.** `Subscribers.ManyPatternsAreWrittenAFewTimesAndNotOnceForEach` and `test_closing_thousands_of_subscriptions_holds_nobody_up`.
 
 **The cost.** None.

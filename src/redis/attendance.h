@@ -3,7 +3,8 @@
 // By then the client may have written something newer, or a pop would take a job for nobody. But a
 // client that has closed its connection looks like one that has only stopped sending, and waits
 // for its replies. So its end counts only if it was kept waiting: by a host that stood still, or
-// for want of a primary.
+// for want of a primary. After any other long wait, which may be its own doing, a reply tells: a
+// closed connection answers it with a reset.
 #pragma once
 
 #include "io/network.h"
@@ -32,22 +33,28 @@ class Stalls {
 // Of one connection.
 class Attendance final : public Caller {
  public:
-  Attendance(const io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
+  Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
       : runtime_(runtime), stalls_(stalls), stream_(stream) {}
 
   // Input has come while none was waiting.
   void OnFreshInput() { seen_ = runtime_.Now(); }
   void OnHeldUp() override { held_up_ = runtime_.Now(); }
   [[nodiscard]] Result<> CheckPresent() override;
+  // A batch has been answered, but took long. While doubtful(), send the replies so far before a
+  // write, and then await their echo.
+  void OnSlowAnswer() { answered_slowly_ = runtime_.Now(); }
+  [[nodiscard]] bool doubtful() const;
+  Task<> AwaitEcho();
   // The same for a client that has been waiting by its own wish, and so was surely kept waiting.
   [[nodiscard]] Result<> Verify();
 
  private:
-  const io::Runtime& runtime_;
+  io::Runtime& runtime_;
   Stalls& stalls_;
   const io::Stream& stream_;
   Uptime seen_ = runtime_.Now();
   Uptime held_up_ = Uptime::min();
+  Uptime answered_slowly_ = Uptime::min();
   bool gone_ = false;
 };
 

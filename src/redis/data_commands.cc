@@ -9,6 +9,9 @@
 namespace neap::redis {
 namespace {
 
+// A refusal's message is its reply, and each that is for a limit of Neap's own says so.
+constexpr std::string_view kLimitWords = " the limit";
+
 constexpr std::size_t kShortReplyBytes = 64;
 
 // Other names for commands of the first format.
@@ -61,12 +64,14 @@ void Call::SetExpiry(std::string_view name, const engine::Value& old,
 
 void Call::Begin(Args words) {
   args = words;
+  past_limit = false;
   reply_start = reply.position();
   written_before = transaction.written_bytes();
 }
 
 Result<> Call::Conclude(Result<> ran) {
   if (ran ? !out_of_room : ran.error().kind != ErrorKind::kInvalid) return ran;
+  past_limit = past_limit || ran || ran.error().message.find(kLimitWords) != std::string::npos;
   transaction.Undo(written_before);
   reply.Rewind(reply_start);
   if (ran) {

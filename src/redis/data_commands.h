@@ -89,7 +89,7 @@ struct Call {
   bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
   bool resumed = false;      // Likewise: it has waited already.
-  bool stopped = false;      // A limit has ended the command, where Redis would have gone on.
+  bool past_limit = false;   // The command, or its script's latest, met a limit that Redis lacks.
   bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
   bool out_of_room = false;  // Then it is left, if it may be.
 

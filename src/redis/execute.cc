@@ -61,25 +61,17 @@ const DataCommand* Validate(const Step& step, const Batch& batch) {
                                                                                  : nullptr;
 }
 
-// After each step of a MULTI block. A write that a limit has ended must not be left out of it.
-Result<> CheckWhole(const Header& header, const Signature& signature, Call& call,
-                    const Result<>& ran) {
-  const bool stopped = std::exchange(call.stopped, false);
+// After each step of a MULTI block. A write that Redis would have done must not be left out of it.
+Result<> CheckWhole(const Signature& signature, const Call& call) {
   // A short command can write a lot: APPEND and EXPIRE log the whole value.
   if (call.transaction.written_bytes() > kMaxMessageBytes) {
     return Fail(ErrorKind::kInvalid, "transaction writes too much: the limit is {} MiB",
                 kMaxMessageBytes / kMiB);
   }
-  if (signature.access <= Access::kRead) return {};
-  if (stopped && !ran && ran.error().kind == ErrorKind::kInvalid) {
-    const std::string_view why = ran.error().message;
-    return Fail(ErrorKind::kInvalid, "transaction changed nothing: {}",
-                why.substr(why.starts_with("ERR ") ? 4 : 0));
-  }
-  if (!call.out_of_room || header.room_bytes < kMaxMessageBytes) return {};
-  return Fail(ErrorKind::kInvalid,
-              "transaction changed nothing: the reply to '{}' is too large: the limit is {} MiB",
-              signature.name, kMaxMessageBytes / kMiB);
+  std::string_view reply = call.reply.From(call.reply_start);
+  if (!call.past_limit || signature.access <= Access::kRead || !reply.starts_with('-')) return {};
+  reply = reply.substr(0, reply.find('\r')).substr(reply.starts_with("-ERR ") ? 5 : 1);
+  return Fail(ErrorKind::kInvalid, "transaction changed nothing: {}", reply);
 }
 
 // Every command that runs on the primary passes through here, where it is charged and made to rest.
@@ -116,7 +108,6 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       break;
     Result<> ran = co_await command->run(call);
     if (others_wait && call.may_wait) EndPrecedence(call, command->signature);
-    if (header.block_steps) NEAP_CO_TRY(CheckWhole(header, command->signature, call, ran));
     NEAP_CO_TRY(call.Conclude(std::move(ran)));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
@@ -130,6 +121,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
     }
     ++call.footer.steps_done;
+    if (header.block_steps) NEAP_CO_TRY(CheckWhole(command->signature, call));
 
     // A batch is logged in one turn, so beside other tenants it ends sooner.
     const std::size_t most_spent = meter.crowded() ? kTurnBytes / 4 : kTurnBytes;

@@ -183,6 +183,10 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   const bool writes = batch.access() >= Access::kShrink;
   const std::size_t bytes = batch.size_bytes();
   const bool bulk = writes && bytes >= tenancy::Intake::kBulkBytes;
+  if (writes && pipe.attendance().doubtful()) {
+    co_await pipe.AwaitReader(SIZE_MAX);
+    co_await pipe.attendance().AwaitEcho();
+  }
   if (bulk) co_await AwaitIntake(bytes);
   const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
@@ -195,13 +199,13 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   intake.reset();
   Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
   times.Add(took);
+  if (took >= kHeldUp) footer ? pipe.attendance().OnSlowAnswer() : pipe.attendance().OnHeldUp();
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark), tenant->id());
     }
     co_return footer;
   }
-  if (took >= kHeldUp) pipe.attendance().OnHeldUp();
   const Error& error = footer.error();
   if (error.kind == ErrorKind::kUnknown && writes) {
     Rare<"redis: a write's outcome is unknown">();

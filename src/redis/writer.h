@@ -88,6 +88,9 @@ class Writer {
   [[nodiscard]] Protocol protocol() const { return resp3_ ? Protocol::kResp3 : Protocol::kResp2; }
 
   [[nodiscard]] std::size_t position() const { return out_.size(); }
+  [[nodiscard]] std::string_view From(std::size_t position) const {
+    return std::string_view(out_).substr(position);
+  }
   void Reserve(std::size_t more_bytes) { out_.reserve(out_.size() + more_bytes); }
   void Rewind(std::size_t position) { out_.resize(position); }
 

@@ -75,6 +75,16 @@ def test_a_client_that_only_stops_sending_is_answered(servers):
         wait_until(lambda: answered(connect()))
 
 
+def test_so_is_one_whose_own_command_took_long(servers):
+    def answered(client):
+        commands = [["EVAL_RO", "while true do end", 0], ["PING"], ["SET", "k", "v"]]
+        client.socket.sendall(b"".join(encode(*command) for command in commands))
+        client.socket.shutdown(socket.SHUT_WR)
+        return [client.read() for _ in commands][-1] == ("+", b"OK")
+
+    wait_until(lambda: answered(servers[0]()))
+
+
 def test_a_blocked_client_that_has_gone_takes_no_job(servers):
     for connect in servers:
         worker, client = connect(), connect()

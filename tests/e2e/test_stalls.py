@@ -55,7 +55,7 @@ def loop_seconds(pid):
 
 
 @contextlib.contextmanager
-def holding_nobody_up(cluster):
+def holding_nobody_up(cluster, longest_s=LONGEST_WAIT_S):
     """The host may work only so long between two answers to a neighbour that is waiting."""
     pid, neighbour = cluster.node("host-0")["pid"], log_in(cluster, "quiet")
     waits, leaving = [], threading.Event()
@@ -73,7 +73,7 @@ def holding_nobody_up(cluster):
     finally:
         leaving.set()
         thread.join()
-    assert max(waits) < LONGEST_WAIT_S
+    assert max(waits) < longest_s
 
 
 def run_stuck(client, name):
@@ -104,6 +104,22 @@ def test_one_that_is_interrupted_goes_on_where_it_was(neighbours):
     for _ in range(10):
         reply = wait_until(lambda: (got := client("EVAL_RO", script, 0))[0] != "-" and got)
         assert reply == ("$", b"40.5")
+
+
+@pytest.mark.release_only
+def test_closing_thousands_of_subscriptions_holds_nobody_up(neighbours):
+    def subscriber(number):
+        client = log_in(neighbours, "greedy")
+        client.socket.sendall(encode("SUBSCRIBE", *(f"{n}:{number}" for n in range(16384))))
+        return client.read()[0] == "*" and [client.read() for _ in range(16383)] and client
+
+    crowd = [wait_until(lambda n=n: subscriber(n)) for n in range(16)]
+    asker = log_in(neighbours, "greedy")
+    with holding_nobody_up(neighbours, longest_s=0.2):
+        for client in crowd:
+            client.close()
+        wait_until(lambda: b"connected_clients:1\r" in asker("INFO", "clients")[1])
+        wait_until(lambda: asker("PUBLISH", "9999:9", "hello") == (":", 0))
 
 
 @pytest.mark.release_only

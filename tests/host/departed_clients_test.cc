@@ -73,6 +73,25 @@ TEST_F(DepartedClients, APrimaryThatLackedItsBackupsPopsNothingForThem) {
   }
 }
 
+TEST_F(DepartedClients, WhatTheySentBehindASlowCommitIsNotRun) {
+  for (const std::size_t host : {0, 3}) {
+    ASSERT_TRUE(cluster_.Settle());
+    Tenant later(cluster_, laptop_, 0);
+    {
+      Tenant client(cluster_, laptop_, host);
+      cluster_.machine(1).runtime().Pause();
+      client.Send({"SET", "first", "v"});
+      world_.RunFor(100ms);
+      client.Send({"SET", "k", "abandoned"});
+      world_.RunFor(300ms);
+    }
+    EXPECT_EQ(later.Do({"SET", "k", "confirmed"}), "OK");
+    cluster_.machine(1).runtime().Resume();
+    world_.RunFor(5s);
+    EXPECT_EQ(later.Do({"GET", "k"}), "confirmed") << host;
+  }
+}
+
 TEST_F(DepartedClients, OneThatWasBlockedWithMuchUnreadInputTakesNoJob) {
   {
     Tenant worker(cluster_, laptop_, 0);

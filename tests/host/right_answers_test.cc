@@ -133,5 +133,22 @@ TEST_F(RightAnswers, ABlockIsUndoneWholeIfALimitStopsOneOfItsWrites) {
   }
 }
 
+TEST_F(RightAnswers, OrIfALimitThatRedisLacksRefusesOne) {
+  const std::string member(100 * kKiB, 'm');
+  const auto commits = [&](const Command& command) {
+    Pipeline(client_, {{"MULTI"}, {"SET", "a", "1"}, command, {"EXEC"}});
+    return client_.Do({"DEL", "a"}) == "1";
+  };
+  EXPECT_FALSE(commits({"SADD", "k", member}));
+  EXPECT_FALSE(commits({"PUBLISH", member, "hello"}));
+  EXPECT_FALSE(commits({"XGROUP", "CREATE", "k", member, "0", "MKSTREAM"}));
+  EXPECT_FALSE(commits({"EVAL", "redis.call('SADD', 'k', ARGV[1])", "0", member}));
+
+  EXPECT_TRUE(commits({"LPUSH", "a", "another type"}));
+  EXPECT_TRUE(commits({"SETRANGE", "k", "100000000", "x"}));
+  EXPECT_TRUE(commits({"EVAL", "redis.pcall('SADD', 'k', ARGV[1])", "0", member}));
+  EXPECT_TRUE(commits({"EVAL", "return redis.error_reply('ERR over the limit')", "0"}));
+}
+
 }  // namespace
 }  // namespace neap::host

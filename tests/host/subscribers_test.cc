@@ -1,7 +1,6 @@
 // A subscriber hears just the messages that it was counted for, or else its connection is closed.
 #include <gmock/gmock.h>
 
-#include <ctime>
 #include <list>
 
 #include "tests/host/tenant.h"
@@ -147,9 +146,12 @@ TEST_F(Subscribers, ARefusedOneLeavesNoMessageInPlaceOfAReplyAndHarmsNoOther) {
   Tenant& other = Connect();
   Tenant& publisher = Connect(0);
   SlowTheForwarder();
-  refused.Send({"PSUBSCRIBE", "room0:*", "one-too-many:*"});
-  other.Send({"SUBSCRIBE", "news"});
-  for (int i = 0; i < 100; ++i) publisher.Do({"PUBLISH", "room0:a", "hello"});
+  for (int i = 0; i < 100; ++i, world_.RunFor(5ms)) {
+    publisher.Do({"PUBLISH", "room0:a", "hello"});
+    if (i != 50) continue;
+    refused.Send({"PSUBSCRIBE", "room0:*", "one-too-many:*"});
+    other.Send({"SUBSCRIBE", "news"});
+  }
   EXPECT_THAT(refused.Receive(), HasSubstr("1024 patterns"));
   EXPECT_EQ(refused.Do({"GET", "absent"}), "(nil)");
   EXPECT_EQ(other.Receive(), "[subscribe news 1]");
@@ -174,30 +176,6 @@ TEST_F(Subscribers, ManyPatternsAreWrittenAFewTimesAndNotOnceForEach) {
   const std::uint64_t before = logged;
   ASSERT_THAT(Connect().Do(patterns), StartsWith("[psubscribe"));
   EXPECT_LT(logged - before, kMiB);
-}
-
-// By the processor's time, and against the whole, so that the machine's speed does not matter.
-TEST_F(Subscribers, ClosingThousandsOfSubscriptionsTakesManyTurns) {
-  std::vector<std::string> channels{"SUBSCRIBE"};
-  for (int i = 0; i < 4096; ++i) channels.push_back(fmt::format("channel-{}", i));
-  for (int i = 0; i < 24; ++i) ASSERT_THAT(Connect().Do(channels), StartsWith("[subscribe"));
-  world_.RunFor(1s);
-  cluster_.machine(kForwarder).runtime().Pause();
-  clients_.clear();
-  world_.RunFor(10ms);
-  cluster_.machine(kForwarder).runtime().Resume();
-
-  const std::clock_t began = std::clock();
-  std::clock_t last = began;
-  std::clock_t longest = 0;
-  const auto time_event = [&] {
-    const std::clock_t now = std::clock();
-    longest = std::max(longest, now - std::exchange(last, now));
-    return false;
-  };
-  std::ignore = world_.RunUntil(time_event, 1s);
-  EXPECT_LT(longest, (last - began) / 2);
-  EXPECT_EQ(Publish("channel-7", "hello"), "0");
 }
 
 }  // namespace

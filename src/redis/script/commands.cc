@@ -51,9 +51,7 @@ Task<Result<>> Perform(script::Job& job) {
   NEAP_CO_TRY(TakeShebang(job));
   const auto [sandboxes, db, culprit] = call.venue;
   auto sandbox = sandboxes != nullptr ? sandboxes->Take(db) : std::make_unique<script::Sandbox>();
-  Result<> ran = co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job);
-  call.stopped = !ran;
-  NEAP_CO_TRY(std::move(ran));
+  NEAP_CO_TRY(co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job));
   call.meter.Give(job.paid_bytes);
   if (sandboxes != nullptr) sandboxes->Keep(db, std::move(sandbox));
   co_return {};

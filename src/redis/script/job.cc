@@ -91,6 +91,7 @@ Task<Result<>> Job::RunCommand() {
   NEAP_CO_TRY(inner.Conclude(co_await Dispatch(*this, inner)));
   if (!inner.PayForReply(0) || meter.starved()) co_return Meter::Starved();
   paid_bytes = inner.paid_position;
+  call.past_limit = inner.past_limit;
   if (call.transaction.written_bytes() - call.written_before > collections::kMaxWrittenBytes) {
     co_return collections::WritesTooMuch();
   }

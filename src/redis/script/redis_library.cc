@@ -45,6 +45,7 @@ int CallCommand(lua_State* lua) {
     size_bytes += job.words.back().size();
     if (size_bytes > kMaxMessageBytes) {
       static_assert(kMaxMessageBytes == 64 * kMiB);
+      job.call.past_limit = true;
       return Finish<Raises>(lua, "-ERR request is too large: the limit is 64 MiB\r\n");
     }
     if (job.words.back().size() > engine::kMaxValueBytes) {
