@@ -130,7 +130,8 @@ class Drills:
                 f" {status['databases']['complete']}"
                 * bool(unnamed),
             )
-        told = {db: self._silent_about(db) for db in before if db in named}
+        asked = sorted(before.keys() & named)
+        told = dict(zip(asked, side_by_side(self._silent_about, asked)))
         for db in stuck().keys() & told.keys() if told else ():
             self.pen.probe("S11", not told[db], f"{what}: {db} takes no writes, and {told[db]}")
 
