@@ -1,8 +1,10 @@
 """Drills in which a host's folder is mounted late, replaced, forgotten or copied."""
 
 import contextlib
+import glob
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -106,6 +108,65 @@ class Mixups(Drills):
                 self.pen.probe("B3", not wrong, f"{pair} are back on forgotten folders, and give "
                                f"{len(wrong or {})} wrong answers")
         witness.testify("B1", f"{pair} came back on forgotten folders")
+        self.trial.operator.drop(chance, witness.name)
+
+    def _switch(self, host: str, shelved: str, taken: str) -> None:
+        """Restarts it with its folders put aside under one name, and others in their places."""
+        with self.levers.killed([host]):
+            self.pen("rolling back", host=host)
+            for folder in self.fleet.folders(host):
+                os.makedirs(folder, exist_ok=True)
+                os.rename(folder, f"{folder}.{shelved}")
+                with contextlib.suppress(FileNotFoundError):
+                    os.rename(f"{folder}.{taken}", folder)
+        self.levers.note_its_start(host)
+
+    def _purge_names_each_folder(self, witness: Witness, hosts: Sequence[str]) -> None:
+        code, printed, _ = witness.neap("purge", "--wait", "--timeout", "10s")
+        for folder in (one for host in hosts for one in self.fleet.folders(host)):
+            for aside in glob.glob(folder + ".*") if code == 0 else ():
+                if witness.files_with(witness.secret, aside):
+                    with open(aside + "/label") as label:
+                        name = re.findall(r"(?m)^folder (\w+)", label.read()) + ["no id"]
+                    self.pen.probe("P10", name[0] in str(printed), f"{aside}, with {name[0]}, has "
+                                   f"a deleted value, and `db purge` says {printed}")
+
+    def wander_between_folders(self, chance: random.Random) -> None:
+        """Two hosts take turns to restart on one of three sets of folders, at times for a moment
+        only. In the end both go back at once, while the others are paused."""
+        witness, dropped = Witness(self.trial.operator), Witness(self.trial.operator)
+        using = dict.fromkeys(chance.sample(witness.shown()["in_sync"], 2), "a")
+        pair, others = list(using), [host for host in HOSTS if host not in using]
+        left: dict[str, list[str]] = {host: [] for host in pair}
+        with self._may_exit(pair), self.levers.fault("folders switched", pair, using="disk"):
+            for step, host in enumerate(pair * 2):
+                for _ in range(chance.randint(1, 3)):
+                    taken = chance.choice([one for one in "abc" if one != using[host]])
+                    self._switch(host, using[host], taken)
+                    left[host] += [using[host]] * (len(left[host]) <= step // 2)
+                    using[host] = taken
+                    time.sleep(chance.choice((0.03, 0.08, 0.2, 1)))
+                self._refilled(host, witness)
+                witness.fill("later")
+                if step == 1:
+                    witness.delete_the_secret()
+                    self.trial.operator.insist(chance, "db", "drop", dropped.name, "--yes")
+                if step >= 1:
+                    self._purge_names_each_folder(witness, pair)
+            self.fleet.kill(*pair)
+            with self.levers.paused(others):
+                for host in pair:
+                    taken = next((one for one in left[host] if one != using[host]), "d")
+                    self._switch(host, using[host], taken)
+                wrong = witness.read(6, pair)
+                self.pen.probe("B3", not wrong, f"{pair} are back on old folders, and give "
+                               f"{len(wrong or {})} wrong answers")
+        witness.testify("B1", f"{pair} had wandered between folders")
+        folders = [folder for host in pair for folder in self.fleet.folders(host)]
+        erased = until(lambda: not dropped.files_with(dropped.secret, *folders), 20)
+        self.pen.probe("P6", erased, f"a database that was dropped meanwhile leaves {folders}")
+        for aside in (one for folder in folders for one in glob.glob(folder + ".*")):
+            shutil.rmtree(aside)
         self.trial.operator.drop(chance, witness.name)
 
     def put_copies_in_the_folders_places(self, chance: random.Random) -> None:
