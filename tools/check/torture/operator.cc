@@ -9,6 +9,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/salvage.h"
 #include "admin/set_aside.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
@@ -19,6 +20,7 @@ namespace {
 using replication::Standing;
 
 constexpr int kMostCopies = 3;
+constexpr int kMostAddedFamilies = 4;
 
 std::optional<Standing> StandingOf(const Node& node, DbId id) {
   if (node.destroyed) return Standing::kUnsound;
@@ -46,7 +48,8 @@ Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers
   for (const Chore chore :
        {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
         &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
-        &Operator::BackUpAndRestore, &Operator::PurgeAgainAndAgain, &Operator::PassTheRoleRound}) {
+        &Operator::BackUpAndRestore, &Operator::PurgeAgainAndAgain, &Operator::PassTheRoleRound,
+        &Operator::AddFamily, &Operator::Salvage}) {
     if (random_.Chance(cluster.setup().chore_share)) repertoire_.push_back(chore);
   }
 }
@@ -204,6 +207,34 @@ Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
   NEAP_CO_TRY(co_await desk_.Run("db set " + tenant.name, [&](Session& session) {
     return admin::ChangeDatabase(session, tenant.name, {change});
   }));
+  co_return {};
+}
+
+// It may come in the middle of a clone or a backup, whose settings must then have it.
+Task<Result<>> Operator::AddFamily(const Tenant& tenant) {
+  const std::string name = fmt::format("added{}", random_.Below(kMostAddedFamilies));
+  NEAP_CO_TRY(co_await desk_.Run(
+      fmt::format("db set {} --add-family {}", tenant.name, name), [&](Session& session) {
+        return admin::ChangeDatabase(session, tenant.name, {.add_families = {name}});
+      }));
+  Rare<"torture: a family was added">();
+  co_return {};
+}
+
+// Some replica always has each file, however many reads fail. So this must give up nothing.
+Task<Result<>> Operator::Salvage(const Tenant& tenant) {
+  NEAP_CO_LET(const engine::Salvaged salvaged,
+              co_await desk_.Run("db salvage " + tenant.name,
+                                 [&](Session& session) -> Task<Result<engine::Salvaged>> {
+                                   NEAP_CO_LET(std::vector<FileId> lost,
+                                               co_await admin::FindLostFiles(session, tenant.name));
+                                   co_return co_await admin::SalvageFiles(session, tenant.name,
+                                                                          lost);
+                                 }));
+  Rare<"torture: a database was salvaged">();
+  if (salvaged.lost_bytes > 0) {
+    Note(Fail(ErrorKind::kDamaged, "db salvage gave up a part of {}", tenant.name));
+  }
   co_return {};
 }
 

@@ -41,6 +41,8 @@ class Operator {
   Task<Result<>> PassTheRoleRound(const Tenant& tenant);
   Task<Result<>> Show(const Tenant& tenant);
   Task<Result<>> ChangeSettings(const Tenant& tenant);
+  Task<Result<>> AddFamily(const Tenant& tenant);
+  Task<Result<>> Salvage(const Tenant& tenant);
   Task<Result<>> PausePool(const Tenant& tenant);
   Task<Result<>> Clone(const Tenant& tenant);
   Task<Result<>> BackUpAndRestore(const Tenant& tenant);
