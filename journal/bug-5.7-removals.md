@@ -4,7 +4,7 @@
 
 **Cause.** Any put was refused, and a removal stores the collection's head again. Scripts were refused by their name.
 
-**Fix.** `Quota::Vet` alone decides, by weighing what a transaction wrote against what that replaces.
+**Fix.** `Quota::Vet` alone decides, by weighing what a transaction wrote against what that replaces. The first fix weighed the text that `EVAL` keeps too, and so still refused a script that removed a small member.
 
 **Test.** `tests/host/removals_test.cc`.
 

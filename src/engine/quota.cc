@@ -21,6 +21,10 @@ constexpr Duration kRefusalRemembered = 3s;
 constexpr std::size_t kMostPageBytes = 4 * kKiB;
 constexpr std::size_t kWeighingBytes = 128;  // For each key.
 
+bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Entry& entry) {
+  return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
+}
+
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
 Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool grows) {
@@ -33,7 +37,7 @@ Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool gro
     const auto [family, entry, deletes_range, end] = TakeWrite(writes);
     meter.Spend(kOperationCost);
     if (meter.MustRest()) co_await meter.Rest();
-    if (deletes_range) continue;
+    if (deletes_range || IsCachedScript(attempt, family, entry)) continue;
     if (!meter.Take(kWeighingBytes)) co_return Meter::Starved();
     last[{family, entry.key}] = entry;
     if (entry.tombstone) continue;
@@ -69,7 +73,8 @@ bool Quota::Limits(bool grows) {
 
 Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   const Bytes writes = attempt.TakeWrites();
-  if (OnlyRemovals(grows)) {
+  const bool only_removals = OnlyRemovals(grows);
+  if (only_removals) {
     const Failure refusal = Refusal();
     NEAP_CO_LET(const bool removal, co_await IsRemoval(attempt, writes.view(), grows));
     if (!removal) {
@@ -86,6 +91,9 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
       if (!page.items.empty() || page.next) attempt.DeleteRange(family, std::move(range));
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
+    } else if (only_removals && IsCachedScript(attempt, family, entry)) {
+      NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
+      if (cached) attempt.Put(family, entry);
     } else {
       attempt.Put(family, entry);
     }

@@ -10,6 +10,10 @@
 
 namespace neap::engine {
 
+// The keys of scripts, in the hidden family, begin with this. One that expires is only a cache of
+// what EVAL sent, so at the limit it is renewed or left out, and never refused.
+inline constexpr char kScriptMark = 's';
+
 class Quota {
  public:
   Quota(const Context& context, const Memtables& memtables, const Tree& tree, Flusher& flusher)

@@ -64,6 +64,7 @@ TEST_P(Removals, EmptyEveryKindOfCollection) {
 
 TEST_P(Removals, MayComeFromAScript) {
   EXPECT_EQ(Do({"EVAL", "return redis.call('ZREM', 'zset', ARGV[1])", "0", Member(3)}), "1");
+  EXPECT_EQ(Do({"EVAL", "return redis.call('LPOP', KEYS[1])", "1", "list"}), Member(0));
   ExpectRefused({"EVAL", "return redis.call('ZADD', 'zset', 1, 'new')", "0"});
 }
 

@@ -2,6 +2,7 @@
 // failover and are purged like any value.
 #include <absl/strings/ascii.h>
 
+#include "engine/quota.h"
 #include "redis/limits.h"
 #include "redis/script/job.h"
 #include "redis/script/sandbox.h"
@@ -10,7 +11,8 @@
 namespace neap::redis {
 namespace {
 
-constexpr char kScriptMark = 's';
+using engine::kScriptMark;
+
 // For one that only EVAL has sent. Some programs put their data in the text.
 constexpr std::chrono::milliseconds kUnloadedLife = 24h;
 // Each use gives it that long again. It gets this much more, so that few uses store anything.
