@@ -140,6 +140,8 @@ Task<> Cluster::RunHost(Node& node) {
                                                .restless = true,
                                                .given_up = node.given_up});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
+  // A folder that it could not read before may name one that it did not know of.
+  if (node.folders > 1 && !node.disk_lost) GiveUpLostFolders(node);
   Exit(node);
 }
 
@@ -150,14 +152,18 @@ Task<> Cluster::TendFolders(Node& node) {
   do {
     co_await io::Sleep(node.machine.runtime(), kTendingGap);
   } while (node.disk_lost || std::ranges::none_of(node.host->replicas().contexts(), failed));
+  GiveUpLostFolders(node);
+  spdlog::warn("OPERATOR restarts it for its folders");
+  Exit(node);
+}
+
+void Cluster::GiveUpLostFolders(Node& node) {
   const std::vector<std::string> missing = node.host->Report().missing_folders;
   for (const std::string& id : missing) {
     const auto has = [&](sim::Disk* disk) { return HasSoundLabel(*disk, id); };
     if (std::ranges::none_of(node.disks(), has))
       node.given_up.push_back(host::ParseFolderId(id).value());
   }
-  spdlog::warn("OPERATOR restarts it for its folders");
-  Exit(node);
 }
 
 Task<> Cluster::EndExcuse(Node& node) {
