@@ -17,8 +17,9 @@ constexpr std::uint64_t kFlushesPerQuota = 16;
 // Giving keys a time to live is one way to get under the limit, so there is some room for it.
 constexpr std::uint64_t kSlackShare = 4;
 constexpr Duration kRefusalRemembered = 3s;
-// A collection's head or page is larger only if it holds one large item.
-constexpr std::size_t kMostPageBytes = 4 * kKiB;
+// A collection's head or page is larger only if it holds a large value. One may have three members.
+constexpr std::size_t kMostPageBytes = 4 * kMaxKeyBytes;
+constexpr std::size_t kUsualPageBytes = 4 * kKiB;
 constexpr std::size_t kWeighingBytes = 128;  // For each key.
 
 bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Entry& entry) {
@@ -29,7 +30,8 @@ bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Ent
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
 Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool grows) {
   std::map<std::pair<FamilyIndex, std::string_view>, table::Entry> last;
-  std::uint64_t restated_bytes = 0;  // Of whole values, which may be of any size.
+  std::uint64_t restated_bytes = 0;   // Of whole values, which may be of any size.
+  std::uint64_t long_page_bytes = 0;  // They count as such, unless a member goes.
   bool puts = false;
   const FamilyIndex hidden = attempt.hidden_family();
   Meter& meter = attempt.meter();
@@ -45,6 +47,8 @@ Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool gro
     const bool structure = entry.typed || (family == hidden && IdOfMember(entry.key));
     if (!structure || (grows && entry.value.size() > kMostPageBytes)) {
       restated_bytes += entry.key.size() + entry.value.size();
+    } else if (grows && entry.value.size() > kUsualPageBytes) {
+      long_page_bytes += entry.value.size();
     }
   }
   if (!puts) co_return true;
@@ -60,7 +64,8 @@ Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool gro
   }
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
-  co_return less&& restated_bytes <= before_bytes / 2;
+  if (fewer_members <= 0) restated_bytes += long_page_bytes;
+  co_return restated_bytes <= before_bytes / 2 && less;
 }
 
 }  // namespace

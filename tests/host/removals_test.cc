@@ -27,6 +27,7 @@ class Removals : public testing::TestWithParam<bool> {
       Do({"ZADD", "zset", "0", Member(i)});
       Do({"XADD", "stream", fmt::format("1-{}", i + 1), "f", Member(i)});
     }
+    for (int i = 0; i < 9; ++i) Do({"ZADD", "long", "0", Member(i * 2) + std::string(5000, 'm')});
     Do({"SET", "string", std::string(20'000, 's')});
     Do({"SET", "ballast", std::string(100, 's')});
     cluster_.worker().Kill();
@@ -65,6 +66,9 @@ TEST_P(Removals, EmptyEveryKindOfCollection) {
 TEST_P(Removals, MayComeFromAScript) {
   EXPECT_EQ(Do({"EVAL", "return redis.call('ZREM', 'zset', ARGV[1])", "0", Member(3)}), "1");
   EXPECT_EQ(Do({"EVAL", "return redis.call('LPOP', KEYS[1])", "1", "list"}), Member(0));
+  for (int i = 0; i < 9; ++i) {
+    EXPECT_EQ(Do({"EVAL", "return #redis.call('ZPOPMIN', 'long')", "0"}), "2");
+  }
   ExpectRefused({"EVAL", "return redis.call('ZADD', 'zset', 1, 'new')", "0"});
 }
 
