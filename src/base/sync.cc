@@ -6,7 +6,12 @@ namespace neap {
 
 // A place in the queue. Leaving it, by getting in or by being cancelled, calls the next task.
 struct Semaphore::Turn : Queued {
-  explicit Turn(Semaphore& owner) : semaphore(owner) { semaphore.queue_.push_back(*this); }
+  Turn(Semaphore& owner, Uptime by) : semaphore(owner) {
+    due = by;
+    auto place = owner.queue_.end();
+    while (place != owner.queue_.begin() && std::prev(place)->due > due) --place;
+    owner.queue_.insert(place, *this);
+  }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn() {
@@ -17,8 +22,8 @@ struct Semaphore::Turn : Queued {
   Semaphore& semaphore;
 };
 
-Task<Semaphore::Permit> Semaphore::Acquire() {
-  Turn turn(*this);
+Task<Semaphore::Permit> Semaphore::Acquire(Uptime due) {
+  Turn turn(*this, due);
   while (held_ >= permits_ || &queue_.front() != &turn) co_await turn.called.Wait();
   ++held_;
   co_return Permit(this);

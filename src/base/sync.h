@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "base/time.h"
 
 namespace neap {
 
@@ -68,7 +69,9 @@ class Semaphore {
 
   explicit Semaphore(std::size_t permits) : permits_(permits) {}
 
-  Task<Permit> Acquire();
+  Task<Permit> Acquire() { return Acquire(Uptime::max()); }
+  // Goes ahead of the tasks that are due later.
+  Task<Permit> Acquire(Uptime due);
   // Permits that are held stay good.
   void SetPermits(std::size_t permits);
   [[nodiscard]] bool idle() const { return held_ == 0 && queue_.empty(); }
@@ -76,6 +79,7 @@ class Semaphore {
  private:
   struct Turn;
   struct Queued : internal::Linked {
+    Uptime due;
     Signal called;
   };
 

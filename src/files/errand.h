@@ -85,6 +85,8 @@ class Errand : public internal::Linked {
   // The share of that which is for writing so many bytes.
   [[nodiscard]] Duration TimeToWrite(std::size_t bytes) const;
   [[nodiscard]] const Terms& terms() const { return terms_; }
+  // It grows for as long as the errand gets anywhere, however slowly.
+  [[nodiscard]] std::uint64_t turns() const { return turns_; }
 
  private:
   friend class Errands;
@@ -97,6 +99,7 @@ class Errand : public internal::Linked {
   Space::Share room_;
   std::uint64_t written_bytes_ = 0;
   std::uint64_t read_bytes_ = 0;
+  std::uint64_t turns_ = 0;
   Uptime due_;
   Duration work_left_;  // At the easy pace.
   Uptime spread_from_;  // What is left is spread evenly from here to `due_`.

@@ -20,10 +20,21 @@ constexpr Duration kForever = std::chrono::years(1);
 // Runs pile up behind a merge, until they slow their tenant's writes.
 constexpr Duration kLongestMerge = 30s;
 
-files::Terms TermsOf(const Job& job) {
-  Duration within = files::Unhurried(job.claim.interval).build;
+// The disk is stuck if the worker waits for it through this many pulses, and no piece is done.
+constexpr int kStuckPulses = 60;
+
+// The time that a job has spent waiting to start comes off the time that it may be paced for.
+Duration TimeToBuild(const Job& job, Uptime now) {
+  const files::Unhurried unhurried(job.claim.interval);
+  Duration within = unhurried.build;
   if (job.claim.share == schedule::Share::kMerge) within = std::min(within, kLongestMerge);
-  return {files::Purpose::kJob, within, job.InputBytes(), job.InputBytes(), job.claim.tenant};
+  if (job.behind) within = std::clamp(*job.behind + unhurried.copy - now, Duration{}, within);
+  return within;
+}
+
+files::Terms TermsOf(const Job& job, Uptime now) {
+  return {files::Purpose::kJob, TimeToBuild(job, now), job.InputBytes(), job.InputBytes(),
+          job.claim.tenant};
 }
 
 Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
@@ -90,8 +101,9 @@ Line::Line(io::Runtime& runtime, io::Network& network, Address address)
 Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, const Job& job)
     : runtime_(runtime),
       line_(line),
+      job_(job),
       progress_(std::make_shared<Progress>(runtime)),
-      errand_(store.errands().Begin(TermsOf(job))),
+      errand_(store.errands().Begin(TermsOf(job, runtime.Now()))),
       format_(runtime.format()),
       inputs_(runtime, job, errand_),
       output_(runtime, store, inputs_, job, format_, errand_, line.worker) {
@@ -100,7 +112,7 @@ Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, cons
 
 Task<Result<Outcome>> Attempt::Run(Offer offer) {
   NEAP_CO_TRY(co_await errand_->Reserve());
-  const Result<Offer::Reply> reply = co_await Call(std::move(offer));
+  const Result<Offer::Reply> reply = co_await WhenEither(Call(std::move(offer)), AwaitStall());
   if (inputs_.error()) co_return Failure(*inputs_.error());
   if (!reply) {
     Rare<"pool: a worker failed a job">();
@@ -118,6 +130,7 @@ void Attempt::On(Started /*message*/) {
   progress_->admitted = true;
   progress_->started = runtime_.Now();
   errand_->Restart();
+  errand_->Hasten(TimeToBuild(job_, runtime_.Now()));
   progress_->changed.NotifyAll();
 }
 
@@ -158,6 +171,17 @@ Task<Result<Offer::Reply>> Attempt::Call(Offer offer) {
     offer.plan.message_bytes = pieces(2);
   }
   co_return co_await line_.channel->Call(offer, kForever);
+}
+
+// It counts pulses rather than time, so that a pause of this process is not blamed on its disk.
+Task<Result<Offer::Reply>> Attempt::AwaitStall() {
+  for (int still = 0; still < kStuckPulses;) {
+    const std::uint64_t turns = errand_->turns();
+    co_await io::Sleep(runtime_, kPulse);
+    still = progress_->held.running() && errand_->turns() == turns ? still + 1 : 0;
+  }
+  co_return Fail(ErrorKind::kUnavailable, "it has waited {} s for this host's disk",
+                 kStuckPulses * kPulse / 1s);
 }
 
 Task<Result<Bytes>> Attempt::Own(Task<Result<Bytes>> read) {

@@ -66,10 +66,12 @@ class Attempt {
   Task<Result<table::SymbolSet>> On(WritePiece write);
 
   Task<Result<Offer::Reply>> Call(Offer offer);
+  Task<Result<Offer::Reply>> AwaitStall();
   Task<Result<Bytes>> Own(Task<Result<Bytes>> read);
 
   io::Runtime& runtime_;
   Line& line_;
+  const Job& job_;
   std::shared_ptr<Progress> progress_;
   files::ErrandRef errand_;
   Format format_;

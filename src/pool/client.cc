@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "schedule/measures.h"
+
 namespace neap::pool {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr Duration kWaitForAGap = 30s;
 // Up to 1 MiB, 16 MiB, 256 MiB and so on.
 int OrderOfSize(std::uint64_t bytes) {
   return (static_cast<int>(std::bit_width(bytes / kMiB)) + 3) / 4;
+}
+
+int OrderOfInterval(Duration interval) {
+  return static_cast<int>(std::bit_width(static_cast<std::uint64_t>(interval.count())));
 }
 
 }  // namespace
@@ -27,15 +33,27 @@ Task<Result<Outcome>> Client::Run(Job job) {
     claim.erasure = true;
     claim.due_in = std::min(claim.due_in, Duration::zero());
   }
-  const std::tuple gate(claim.share, claim.erasure, OrderOfSize(job.InputBytes()));
-  const Semaphore::Permit turn =
-      co_await gates_.try_emplace(gate, kJobsAtAGate).first->second.Acquire();
-  const std::pair hold(claim.tenant, job.reason.purpose == Purpose::kPeriodic);
-  while (held_until_.contains(hold) && commons_.runtime.Now() < held_until_[hold]) {
+  const std::tuple kind(claim.share, claim.erasure, OrderOfSize(job.InputBytes()),
+                        OrderOfInterval(claim.interval));
+  Semaphore& gate = gates_.try_emplace(kind, kJobsAtAGate).first->second;
+  Semaphore::Permit turn = co_await gate.Acquire(claimed + claim.due_in);
+  while (HeldBack(job)) {
+    turn.reset();  // Other databases need not wait with it.
     co_await io::Sleep(commons_.runtime, kHold);
+    turn = co_await gate.Acquire(claimed + claim.due_in);
   }
   Placement placement(commons_, job, claimed);
   co_return co_await placement.Run();
+}
+
+bool Client::HeldBack(const Job& job) const {
+  const Uptime now = commons_.runtime.Now();
+  // A slice has one rewrite at a time, so any of them may be the one that its deadline waits for.
+  const Duration behind = job.behind ? now - *job.behind : Duration::min();
+  if (behind > schedule::Allowance(job.claim.interval) / 2) return false;
+  const bool has_deadline = job.reason.purpose == Purpose::kPeriodic || behind >= 0s;
+  const auto held = held_until_.find({job.claim.tenant, has_deadline});
+  return held != held_until_.end() && now < held->second;
 }
 
 bool Client::WindDown(DbId db, Duration waited) {

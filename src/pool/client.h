@@ -24,17 +24,20 @@ class Client {
 
   // Whether the database has no job that has started. While it has, each call holds back its new
   // jobs for a moment, so repeat it until it says yes. Those with deadlines are held back only once
-  // it has `waited` in vain for a gap between them.
+  // it has `waited` in vain for a gap between them, and not so long that they would be late.
   [[nodiscard]] bool WindDown(DbId db, Duration waited);
 
   [[nodiscard]] Spending spending() const { return commons_.ledger.Report(); }
 
  private:
+  [[nodiscard]] bool HeldBack(const Job& job) const;
+
   Commons commons_;
   // However many jobs are due, these bound the connections and the offers in memory. There is one
-  // for each share, for erasures and for each order of size, so that none waits behind another.
-  std::map<std::tuple<schedule::Share, bool, int>, Semaphore> gates_;
-  std::map<std::pair<DbId, bool>, Uptime> held_until_;  // For periodic rewrites, and the rest.
+  // for each share, for erasures, and for each order of size and of interval, so that no job waits
+  // for one that may take far longer. Within one, jobs go by deadline.
+  std::map<std::tuple<schedule::Share, bool, int, int>, Semaphore> gates_;
+  std::map<std::pair<DbId, bool>, Uptime> held_until_;  // For jobs with deadlines, and the rest.
 };
 
 }  // namespace neap::pool

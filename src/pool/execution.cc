@@ -8,8 +8,9 @@
 namespace neap::pool {
 namespace {
 
-// A host that answers pings, but not a read or a write, has a stuck disk.
-constexpr Duration kHostLimit = 60s;
+// A call may wait for minutes at a busy host's pace. Only the host can tell that from a stuck disk,
+// so it is the one to give up. This is for a host that fails to.
+constexpr Duration kHostLimit = 1h;
 
 // A sweep holds three windows, and decodes one.
 constexpr std::size_t kCopiesOfWindow = 4;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -31,6 +32,8 @@ struct Job {
   std::vector<std::vector<Input>> slices;
   Instant floor{};  // For the outputs; see files::FileStore.
   Reason reason;
+  // When a rewrite's lateness began to count, or will. From then on it is paced less and less.
+  std::optional<Uptime> behind;
 };
 
 struct Output {

@@ -23,6 +23,7 @@ class Stopwatch {
     Count(1);
     return Lap(this);
   }
+  [[nodiscard]] bool running() const { return laps_ > 0; }
   [[nodiscard]] Duration total() const {
     return laps_ > 0 ? total_ + (runtime_.Now() - counted_) : total_;
   }

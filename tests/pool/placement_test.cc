@@ -221,6 +221,55 @@ TEST_F(PlacementTest, JobsThatTheirHostsPaceShareSlotsAndAreNotMoved) {
   EXPECT_EQ(workers_[0]->stats().jobs_failed + workers_[1]->stats().jobs_failed, 0);
 }
 
+TEST_F(PlacementTest, AShortIntervalWaitsForNoPacedJobsOfALongOne) {
+  rate_ = 0;
+  AddWorkers(2, 64);
+  Host& host = hosts_.front();
+  const Bytes large = MakeRun(300 * kKiB);
+  for (int job = 0; job < 100; ++job) {
+    scope_.Spawn(
+        Do(host, {std::make_shared<PacedSource>(host.runtime, large), Checksum(large.view())}));
+  }
+  world_.RunFor(1s);
+  const Duration asked = world_.elapsed();
+  EXPECT_TRUE(world_.Run(host.client.Run({.claim = {DbId{2}, schedule::Share::kRewrite, 0s, 4s},
+                                          .slices = {{table::AsInput(large)}}})));
+  EXPECT_LT(world_.elapsed() - asked, 1s);
+}
+
+TEST_F(PlacementTest, AHostsJobsGoByDeadlineWhateverTheirDatabases) {
+  AddWorkers(16);
+  Host& host = hosts_.front();
+  for (int job = 0; job < 200; ++job) scope_.Spawn(Do(host, table::AsInput(run_)));
+  world_.RunFor(1s);
+  const Duration asked = world_.elapsed();
+  EXPECT_TRUE(world_.Run(host.client.Run({.claim = {DbId{2}, schedule::Share::kRewrite, -9s, 200s},
+                                          .slices = {{table::AsInput(run_)}}})));
+  EXPECT_LT(world_.elapsed() - asked, 5 * kJobTime);
+}
+
+TEST_F(PlacementTest, AHandoverHoldsBackNoOtherDatabaseAndNoJobThatADeadlineWaitsFor) {
+  AddWorkers(4);
+  Host& host = hosts_.front();
+  const Bytes large = MakeRun(30 * run_.size());
+  scope_.Spawn(Do(host, table::AsInput(large)));
+  world_.RunFor(1s);
+  scope_.Spawn([](Host& on) -> Task<> {
+    while (!on.client.WindDown(DbId{1}, 1min)) co_await io::Sleep(on.runtime, 100ms);
+  }(host));
+  for (int job = 0; job < 40; ++job)
+    scope_.Spawn(Do(host, table::AsInput(run_), Purpose::kErasure));
+  world_.RunFor(1s);
+  for (const DbId db : {DbId{2}, DbId{1}}) {
+    const Duration asked = world_.elapsed();
+    EXPECT_TRUE(world_.Run(host.client.Run({.claim = {db, schedule::Share::kRewrite, 0s, 200s},
+                                            .slices = {{table::AsInput(run_)}},
+                                            .reason = {Purpose::kErasure},
+                                            .behind = host.runtime.Now()})));
+    EXPECT_LT(world_.elapsed() - asked, (db == DbId{1} ? 4 : 2) * kJobTime);
+  }
+}
+
 TEST_F(PlacementTest, TheLedgerShowsEachKindOverItsWindow) {
   Ledger ledger(hosts_[0].runtime);
   world_.RunFor(3h);
