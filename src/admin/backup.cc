@@ -5,6 +5,7 @@
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
 #include "admin/exporting.h"
+#include "admin/office_hours.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/checksum.h"
@@ -258,6 +259,8 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
         RequireFormat(cluster, index->format, "restoring a backup from an upgraded cluster"));
   }
   NEAP_CO_TRY(CheckRestorable(*index));
+  NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
+                            "the backup's database"));
   Database draft{.name = std::move(name),
                  .settings = index->settings,
                  .passwords = index->passwords,

@@ -183,8 +183,8 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
                  .passwords = original.passwords,
                  .origin = catalog::Origin{original.id},
                  .templates = original.templates};
-  draft.settings.identity.copy_seed = schedule::IdentityOf(draft.name).copy_seed;
-  NEAP_CO_LET(draft.settings.identity.band, co_await BandOfClone(cluster, original));
+  NEAP_CO_LET(const double band, co_await BandOfClone(cluster, original));
+  draft.settings.identity = schedule::IdentityOfClone(original.settings.identity, draft.name, band);
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));
   NEAP_CO_TRY(co_await cluster.Persevere([&] {

@@ -31,7 +31,7 @@ Agenda::Agenda(const Context& context, Tree& tree, Editor& editor, Jobs& jobs)
       tree_(tree),
       editor_(editor),
       jobs_(jobs),
-      last_active_(context.journal.logged_time()),
+      attendance_(context.journal.logged_time()),
       timer_(context.shared.runtime) {}
 
 void Agenda::Start() {
@@ -43,31 +43,20 @@ void Agenda::Start() {
 void Agenda::OnSettings() {
   if (!started_) return;
   const Settings& settings = context_.settings;
-  const bool in_order = context_.shared.runtime.format() >= Format::kV2;
-  const Instant now = context_.journal.Now();
-  bool returns =
-      std::exchange(pool_clock_, context_.shared.pool_clock) != context_.shared.pool_clock ||
-      !reviewed_;
-  std::optional<Duration> missed;
-  if (std::exchange(paused_, context_.shared.pool_paused) != context_.shared.pool_paused) {
-    const std::optional<Instant> began =
-        std::exchange(pause_began_, reviewed_ && paused_ ? std::optional(now) : std::nullopt);
-    if (began && in_order) missed = now - *began;
-    returns |= !paused_;
-  }
-  if (reviewed_ && reviewed_->interval != settings.interval) {
-    missed = in_order ? missed.value_or(0s) + reviewed_->interval - settings.interval : 0s;
-    returns = true;
-  }
-  if (returns) {
+  const Shared& shared = context_.shared;
+  const bool new_hours = std::exchange(pool_clock_, shared.pool_clock) != shared.pool_clock;
+  const std::optional<schedule::Absence> absence = attendance_.Follow(
+      context_.manifest.schedule, {BasisOf(context_), shared.pool_paused, shared.runtime.format()},
+      context_.journal.Now());
+  if (absence) {
     // Their waits belong to the old schedule.
     for (auto& [id, entry] : entries_) {
       entry.retries[kPeriodic].reset();
       entry.called = false;
     }
-    if (tree_.slice_count() > 0) {
+    if (tree_.slice_count() > 0 || context_.manifest.schedule.basis) {
       ++resuming_;
-      scope_.Spawn(Resume(missed));
+      scope_.Spawn(Resume(*absence));
     }
   }
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
@@ -75,7 +64,7 @@ void Agenda::OnSettings() {
   }
   const schedule::JobSize size = JobSizeOf(context_);
   const bool recut = std::exchange(cut_bytes_, size.CutBytes()) != size.CutBytes();
-  if (std::exchange(reviewed_, settings) != settings || returns || recut) ReviewAll();
+  if (std::exchange(reviewed_, settings) != settings || absence || new_hours || recut) ReviewAll();
   Wake();
 }
 
@@ -85,9 +74,9 @@ void Agenda::OnSchedule() {
 
 // Periodic rewrites wait until the schedule has stored how it will catch up, so that restarting
 // again and again cannot put them off.
-Task<> Agenda::Resume(std::optional<Duration> missed) {
+Task<> Agenda::Resume(schedule::Absence absence) {
   const auto store = [&]() -> Task<Result<>> {
-    const schedule::DatabaseState planned = PlanReturn(missed);
+    const schedule::DatabaseState planned = PlanReturn(absence);
     if (planned == context_.manifest.schedule) co_return {};
     co_return co_await tree_.Commit({.schedule = planned});
   };
@@ -96,26 +85,16 @@ Task<> Agenda::Resume(std::optional<Duration> missed) {
   Wake();
 }
 
-schedule::DatabaseState Agenda::PlanReturn(std::optional<Duration> missed) const {
+schedule::DatabaseState Agenda::PlanReturn(const schedule::Absence& absence) const {
   const Settings& settings = context_.settings;
-  const Instant now = context_.journal.Now();
-  const schedule::DatabaseState& stored = context_.manifest.schedule;
-  if (missed) return schedule::Replay(stored, {settings.interval, pool_clock_.get()}, now, *missed);
   std::vector<std::vector<schedule::SliceState>> states(tree_.families());
   std::vector<schedule::FamilySlices> families;
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     for (const SliceRef& slice : tree_.slices(family)) states[family].push_back(slice->state);
     families.push_back({settings.FamilyName(family), states[family]});
   }
-  return schedule::Resume(stored, settings.identity, settings.interval, families, now, LastActive(),
-                          pool_clock_.get());
-}
-
-// A pause of the pool counts as an outage, or all that came due in it would be asked for at once.
-Instant Agenda::LastActive() const {
-  const auto& due = queues_[kPeriodic];
-  const bool missed_in_pause = !due.empty() && due.begin()->first < context_.shared.pool_resumed;
-  return missed_in_pause ? Instant{} : last_active_;
+  return schedule::Resume(context_.manifest.schedule, settings.identity, settings.interval,
+                          families, context_.journal.Now(), absence, pool_clock_.get());
 }
 
 // If the replicas' clocks all step back, the database's time waits for them. Rewrites must not.

@@ -21,6 +21,7 @@
 #include "engine/report.h"
 #include "engine/tree.h"
 #include "io/runtime.h"
+#include "schedule/attendance.h"
 #include "schedule/backoff.h"
 
 namespace neap::engine {
@@ -68,10 +69,8 @@ class Agenda {
   // A family and a slice's number in it.
   using SliceId = std::pair<FamilyIndex, std::uint32_t>;
 
-  // `missed` is how far back all of the fleet's triggers were passed over, if that is known.
-  Task<> Resume(std::optional<Duration> missed);
-  [[nodiscard]] schedule::DatabaseState PlanReturn(std::optional<Duration> missed) const;
-  [[nodiscard]] Instant LastActive() const;
+  Task<> Resume(schedule::Absence absence);
+  [[nodiscard]] schedule::DatabaseState PlanReturn(const schedule::Absence& absence) const;
   void WatchClock(Instant now);
   void ReviewAll();
   void Review(Entry& entry);
@@ -98,13 +97,11 @@ class Agenda {
   Jobs& jobs_;
   bool started_ = false;
   std::optional<Settings> reviewed_;  // As of the last ReviewAll.
-  Instant last_active_;               // Before this engine.
+  schedule::Attendance attendance_;
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
-  // These four are as of the last OnSettings.
+  // These two are as of the last OnSettings.
   std::uint64_t cut_bytes_ = 0;
-  bool paused_ = false;
-  std::optional<Instant> pause_began_;  // If this engine saw it begin.
   std::shared_ptr<const schedule::PoolClock> pool_clock_;
   std::size_t resuming_ = 0;
   std::map<SliceId, Entry> entries_;

@@ -11,6 +11,7 @@
 #include "engine/manifest.h"
 #include "engine/settings.h"
 #include "engine/shared.h"
+#include "schedule/attendance.h"
 #include "schedule/job_size.h"
 #include "table/entry.h"
 
@@ -40,6 +41,11 @@ struct Context {
   const Settings& settings = context.settings;
   return {settings.identity, settings.FamilyName(family), settings.interval,
           context.manifest.schedule, context.shared.pool_clock.get()};
+}
+
+[[nodiscard]] inline schedule::Basis BasisOf(const Context& context) {
+  return schedule::BasisOf(context.settings.identity, context.settings.interval,
+                           context.shared.pool_clock.get(), context.shared.pool_resumed);
 }
 
 [[nodiscard]] inline schedule::JobSize JobSizeOf(const Context& context) {

@@ -273,7 +273,7 @@ EngineReport Engine::Report() const {
         family.next_deadline = deadline;
       }
       report.lateness = std::max(report.lateness, now - std::max(deadline, context.in_service));
-      report.held_up = std::max(report.held_up, now - std::max(deadline, next));
+      report.held_up = std::max(report.held_up, steering.HeldUp(slice->state, now));
       if (next > deadline) {
         report.catch_up_bytes += SizeBytes(slice->runs);
         report.catch_up_until = std::max(report.catch_up_until.value_or(next), next);

@@ -131,8 +131,9 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<
     if (taken.empty()) {
       for (const SliceRef& slice : tree_.slices(family)) taken.push_back(slice->state);
     }
-    for (const schedule::SliceState& state : schedule::SplitOff(
-             rewritten.state, rewritten.outputs.size() - 1, taken, context_.settings.interval)) {
+    for (const schedule::SliceState& state :
+         schedule::SplitOff(rewritten.state, rewritten.outputs.size() - 1, taken,
+                            context_.settings.interval, GoneBy(rewritten.outputs))) {
       stacks.push_back({.state = state});
       taken.push_back(state);
     }

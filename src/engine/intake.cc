@@ -166,7 +166,9 @@ Task<Result<>> Intake::Begin(FamilyIndex family, SliceRef previous, Excerpt exce
   for (const Change& change : draft_.changes) {
     if (change.family == family) taken.push_back(change.after.back().state);
   }
-  stack.state = schedule::SplitOff(stack.state, 1, taken, context_.settings.interval).front();
+  stack.state =
+      schedule::SplitOff(stack.state, 1, taken, context_.settings.interval, GoneBy(stack.runs))
+          .front();
   Stack unchanged = static_cast<const Stack&>(*previous);
   unchanged.top_index = stack.top_index;
   draft_.changes.push_back({family, {previous}, {std::move(unchanged), std::move(stack)}});

@@ -130,12 +130,16 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   slices.clear();
   std::vector<schedule::SliceState> states;
   Instant due = Instant::max();
+  Duration held_up = Duration::min();
   for (const Reservation::Held& held : reservation->held) {
     slices.push_back(held.slice);
     states.push_back(held.state);
     job.slices.push_back(Inputs(held.runs));
-    due = std::min(due, SteeringOf(context_, family).Due(held.state));
+    const schedule::Steering steering = SteeringOf(context_, family);
+    due = std::min(due, steering.Due(held.state));
+    held_up = std::max(held_up, steering.HeldUp(held.state, context_.journal.Now()));
   }
+  job.behind = context_.shared.runtime.Now() - held_up;
 
   // So an erasure that was refused ranks before those of later requests when it comes back.
   if (cause == schedule::Cause::kErasure) due = ask.first;
@@ -151,8 +155,10 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
                      : ClaimFor(schedule::Share::kRewrite, due);
   job.claim.drift =
       SteeringOf(context_, family).DriftOf(states.front(), reservation->moment.time, cause);
+  const schedule::Adviser::Job described{*job.claim.drift, job.InputBytes(), job.claim.interval,
+                                         job.claim.due_in};
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
-  const schedule::Advice advice = Heed(done.load.advice);
+  const schedule::Advice advice = Heed(done.load.advice, described);
   std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
   for (const RunRef& run : done.outputs) {
     run->rewritten = true;
@@ -202,9 +208,10 @@ Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<Slice
 }
 
 // An idle pool is no reason to hurry a host whose tenants would feel it.
-schedule::Advice Jobs::Heed(const schedule::Advice& given) const {
+schedule::Advice Jobs::Heed(const schedule::Advice& given,
+                            const schedule::Adviser::Job& job) const {
   Shared& shared = context_.shared;
-  const schedule::Advice advice = shared.opinion.Weigh(given);
+  const schedule::Advice advice = shared.opinion.Weigh(given, job, shared.runtime.Now());
   if (advice.calls > 0 && !shared.pool_paused && shared.store.errands().has_room()) {
     shared.waitlist.CallForward(advice.calls);
   }

@@ -48,7 +48,8 @@ class Jobs {
   Task<Result<>> MergeInPool(SliceRef slice, Runs inputs, Ask ask);
   Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
                                                      schedule::Cause cause);
-  [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given) const;
+  [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given,
+                                      const schedule::Adviser::Job& job) const;
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;
   // It gives the job up as soon as one of its inputs has left the manifest.
   Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs);

@@ -150,6 +150,11 @@ Task<Result<>> Tree::Commit(Draft draft) {
   const std::uint64_t edits = edits_;
   Result<> committed;
   if (edit != Edit{}) {
+    // A database's first edit in format 3 notes what its schedule is for.
+    if (!edit.schedule && !context_.manifest.schedule.basis &&
+        context_.shared.runtime.format() >= Format::kV3) {
+      edit.schedule.emplace(context_.manifest.schedule).basis = BasisOf(context_);
+    }
     committed = co_await context_.journal.Commit(std::move(edit));
     // It was drafted from this very manifest, so it must have fitted.
     NEAP_CHECK(edits_ == edits + (committed ? 1 : 0));

@@ -46,9 +46,7 @@ void AddFleet(Scenario& scenario, const FleetShape& shape, Random& random) {
   for (std::uint32_t i = 0; i < shape.databases; ++i) {
     Database& database = scenario.databases.emplace_back(NamedDatabase(fmt::format("db-{}", i)));
     database.interval = shape.intervals[i % shape.intervals.size()];
-    if (i >= originals) {
-      database.identity.phase_seed = scenario.databases[first_db + i % sources].identity.phase_seed;
-    }
+    if (i >= originals) database.identity = scenario.databases[first_db + i % sources].identity;
     for (std::uint32_t family = 0; family < shape.families; ++family) {
       const double bytes = weights[std::size_t{i} * shape.families + family] * scale;
       scenario.families.push_back({.db = static_cast<std::uint32_t>(first_db + i),
@@ -69,8 +67,9 @@ void BandClones(Scenario& scenario) {
   std::unordered_map<std::uint64_t, std::size_t> copies;
   for (std::size_t db = 0; db < first_slice.size(); ++db) {
     schedule::Identity& identity = scenario.databases[db].identity;
-    identity.band = schedule::BandOf(copies[identity.phase_seed]++,
-                                     static_cast<double>(first_slice[db]) / fleet_bytes);
+    const double band = schedule::BandOf(copies[identity.phase_seed]++,
+                                         static_cast<double>(first_slice[db]) / fleet_bytes);
+    identity = schedule::IdentityOfClone(identity, scenario.databases[db].name, band);
   }
 }
 

@@ -207,8 +207,7 @@ class Parser {
         }
         root = source->second;
       }
-      scenario_.databases[clone].identity.phase_seed =
-          scenario_.databases[root].identity.phase_seed;
+      scenario_.databases[clone].identity = scenario_.databases[root].identity;
     }
     return {};
   }

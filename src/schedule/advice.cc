@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "schedule/measures.h"
+
 namespace neap::schedule {
 namespace {
 
@@ -42,9 +44,13 @@ constexpr double kCalmAfterHerd = 0.065;  // Or that share of the herd, however 
 constexpr double kWatchedEnough = 2;
 constexpr double kLeftOfHerd = 0.08;
 constexpr double kWholeHerd = 0.62;  // One this large goes all the way.
-// So does the first stretch of any gap. Slices whose phases lie within a herd often took no part in
-// the wave, and others must not stop on top of them.
+// So does the first stretch of any gap, since slices whose phases lie within a herd often took no
+// part in the wave.
 constexpr double kWholeStretch = 0.17;
+// Rewrites beyond this multiple of the usual rate are a lump, and chance makes them up to this
+// size.
+constexpr double kLumpyRate = 1.1;
+constexpr double kLumpByChance = 0.03;
 // The rest of the way waits for savings, and until the herd has been paid for.
 constexpr double kHerdPaidFor = 0.1;
 
@@ -87,8 +93,16 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
   share = job_bytes / bytes * watched;
   displaced = displaced * std::exp(-elapsed) + (job.drift.displaced ? share : 0);
   usual = std::lerp(displaced, usual, std::exp(-elapsed / kHerdMemory));
-  herd = std::max(herd * std::exp(-elapsed / kHerdMemory), displaced - usual);
   crowd = std::max(0.0, crowd - kEvenRate * elapsed) + share;
+  const double remembered = std::exp(-elapsed / kHerdMemory);
+  sudden = std::max(sudden * remembered, job.drift.displaced ? crowd : 0);
+  herd = std::max(herd * remembered, displaced - usual);
+
+  // A herd comes round in each cycle, so one that formed before this worker started shows too.
+  const bool catching_up = job.due_in < -Scale(job.interval, kUsualLateness);
+  lump = std::max(0.0, lump - kLumpyRate * elapsed) + (catching_up ? 0 : share);
+  adrift = adrift * std::exp(-elapsed) + (job.drift.gap > 0 ? share : 0);
+  if (watched > 1) herd = std::max(herd, std::min(lump - kLumpByChance, adrift));
   if (savings > -kMostSavings || displaced < kRecentWave)
     savings = std::min(savings + kBudget * elapsed, kMostSavings);
 }
@@ -98,14 +112,19 @@ Advice Adviser::Ledger::Advise() const {
   const bool affordable = savings > -kDeepestDebt || crowd > kHugeCrowd;
   const bool rationed =
       savings < -kNearLimit * kDeepestDebt && crowd > kDoneLate && crowd < kCrowdInDebt;
-  const bool calm = displaced < std::max(kCalm, kCalmAfterHerd * herd) && watched > kWatchedEnough;
-  const double even = herd / (herd + kLeftOfHerd * Share(1 - herd / kWholeHerd) + 1e-9);
+  const bool quiet = displaced < std::max(kCalm, kCalmAfterHerd * herd);
+  const bool calm = quiet && watched > kWatchedEnough;
+  // A wave that the pool spread out leaves the slices that it had yet to reach at their phases, and
+  // others must not stop short on top of them.
+  const double left = kLeftOfHerd * Share(1 - herd / kWholeHerd) * Share(sudden / (herd + 1e-9));
+  const double even = herd / (herd + left + 1e-9);
   return {
       .after_burst = rationed ? kFractionInDebt : std::max(kLeastFraction, kFromSavings * saved),
       .room = affordable ? Share((crowd - kDoneLate) / kSpareRate) : 0,
       .adrift = 0,
       .flatten = calm ? even : 0,
-      .home = calm && herd < kHerdPaidFor && saved == 1};
+      .home = calm && herd < kHerdPaidFor && saved == 1,
+      .unsure = quiet && !calm};
 }
 
 Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
@@ -131,7 +150,9 @@ Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
   return advice;
 }
 
-Advice SecondOpinion::Weigh(const Advice& advice) {
+Advice SecondOpinion::Weigh(Advice advice, const Adviser::Job& job, Uptime now) {
+  const Advice own = own_.Advise(job, {}, now);
+  if (advice.unsure) advice.flatten = own.flatten;
   const Advice other = std::exchange(last_, advice);
   const auto least = [&](double Advice::* amount) {
     return std::min(Share(advice.*amount), Share(other.*amount));

@@ -24,6 +24,9 @@ struct Drift {
 // Fractions are of a slice's gap. The defaults are for a worker that gives no advice. They waste
 // 1.5%, however often bursts come.
 struct Advice {
+  static constexpr std::size_t kFieldsInV2 = 6;
+  static constexpr bool kAdvisory = true;
+
   // The fraction for a slice with this gap that was just displaced, and for one that flattens.
   [[nodiscard]] double ForDisplaced(double gap) const;
   [[nodiscard]] double ToFlatten(double gap) const;
@@ -35,6 +38,8 @@ struct Advice {
   bool home = false;     // Drifting slices can go all the way, and steer again.
   // The pool has room for this many of the host's slices that wait for a turn in a catch-up.
   std::uint8_t calls = 0;
+  // It has seen no bursts, but has not watched for long enough to say that they have stopped.
+  bool unsure = false;
 
   bool operator==(const Advice&) const = default;
 };
@@ -72,6 +77,9 @@ class Adviser {
     double usual = 0;      // and what that has been in the long run.
     double herd = 0;       // The most by which it has passed that, slowly forgotten.
     double crowd = 0;      // Rewritten so close together that it will come due all at once.
+    double sudden = 0;     // The largest crowd, forgotten like the herd.
+    double lump = 0;       // What the latest rewrites have added to an even load,
+    double adrift = 0;     // and the part of all in the last interval or so that drifts.
     double savings = 0;    // A crowd may overdraw them.
   };
 
@@ -81,12 +89,13 @@ class Adviser {
 };
 
 // One in each host. It follows advice only as far as the last two replies agree, so a worker that
-// is wrong does little harm.
+// is wrong does little harm. Where a worker is unsure, it goes by the host's own rewrites.
 class SecondOpinion {
  public:
-  [[nodiscard]] Advice Weigh(const Advice& advice);
+  [[nodiscard]] Advice Weigh(Advice advice, const Adviser::Job& job = {}, Uptime now = {});
 
  private:
+  Adviser own_;
   Advice last_;
 };
 

@@ -36,49 +36,63 @@ Duration WaitIn(const CatchUp& catch_up, const Timeline& time, Duration since_ph
   return Scale(catch_up.window, Random(since_phase.count()).Fraction());
 }
 
-}  // namespace
-
-void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant now, Duration outage,
-               Duration since_start) {
-  const auto cycles = [&](double count) { return Scale(time.cycle(), count); };
-  const auto rest = [&](const CatchUp& each) {
-    return time.In(each.returned) + each.window - time.In(now);
-  };
-  Duration window =
-      std::min(cycles(kShortestWindow) + Scale(outage, kWindowPerOutage), cycles(kLongestWindow));
-  if (!catch_ups.empty()) {
-    // For the second outage the window stands still. After more, the phases that they skipped need
-    // room.
-    const Duration own = window;
-    window = rest(catch_ups.back());
-    if (outage > cycles(kNegligibleOutage)) {
-      window = catch_ups.size() == 1
-                   ? std::max(own, window + outage)
-                   : std::max(window, rest(catch_ups.front()) + kPutOffPerStart * since_start);
-    }
-    window = std::min(window, cycles(kLongestWindow));
-    if (window <= 0s) return;
-    catch_ups.resize(1);
-  }
-  catch_ups.push_back({now, window});
+Duration WindowFor(const Timeline& time, Duration outage) {
+  return std::min(Scale(time.cycle(), kShortestWindow) + Scale(outage, kWindowPerOutage),
+                  Scale(time.cycle(), kLongestWindow));
 }
 
-CatchUp CatchUpInOrder(const Timeline& time, Instant now, Duration outage) {
+bool IsPutOff(std::span<const CatchUp> catch_ups, const Timeline& time) {
+  return Rest(catch_ups.front(), time, catch_ups.back().returned) != catch_ups.back().window;
+}
+
+// The window of a catch-up that must be over within `limit`. If it took all of that, further
+// outages would leave the rest to one moment. So it leaves out some of the time that they would
+// take if they kept coming like the last, and its last try fits between two of them.
+Duration WindowBefore(Duration limit, Duration open, Duration outage, Duration own) {
+  const Duration period = open + outage;
+  const Duration usable = Scale(limit - period, std::sqrt(ToSeconds(open) / ToSeconds(period)));
+  return std::min(limit, std::max(usable, limit > 2 * period ? own : open));
+}
+
+}  // namespace
+
+CatchUp BeginCatchUp(const Timeline& time, Instant now, Duration outage, bool in_order) {
   const Duration window = Scale(outage, 1 / kInOrderRate);
-  const Duration longest = Scale(time.cycle(), kLongestWindow);
-  return {now, std::min(window, longest), window < longest};
+  if (in_order && window < Scale(time.cycle(), kLongestWindow)) return {now, window, true};
+  return {now, WindowFor(time, outage)};
+}
+
+void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant now,
+               Duration outage) {
+  const CatchUp last = catch_ups.back();
+  CatchUp next{now, Rest(last, time, now), last.in_order};
+  if (outage > Scale(time.cycle(), kNegligibleOutage)) {
+    // For the second outage the window stands still. After more, the phases that they skipped need
+    // room.
+    const Duration own = WindowFor(time, outage);
+    const Duration open = std::max(time.In(left) - time.In(last.returned), Duration{});
+    const Duration limit = Rest(catch_ups.front(), time, now) + kPutOffPerStart * (open + outage);
+    next.window = IsPutOff(catch_ups, time)
+                      ? std::max(next.window, WindowBefore(limit, open, outage, own))
+                      : std::max(own, next.window + outage);
+    next.in_order = false;
+  }
+  next.window = std::min(next.window, Scale(time.cycle(), kLongestWindow));
+  if (next.window <= 0s) return;
+  catch_ups.resize(1);
+  catch_ups.push_back(next);
 }
 
 bool IsLong(const CatchUp& catch_up, const Timeline& time) {
   return catch_up.window >= Scale(time.cycle(), kLongestWindow);
 }
 
-Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_phase,
+Duration Wait(std::span<const CatchUp> catch_ups, const Timeline& time, Duration since_phase,
               Duration since_trigger) {
   const CatchUp& first = catch_ups.front();
   const CatchUp& last = catch_ups.back();
   const Duration elapsed = time.In(last.returned) - time.In(first.returned);
-  if (elapsed + last.window == first.window) {
+  if (!IsPutOff(catch_ups, time)) {
     // No outage has put its end off, so the turns that are still to come stand.
     const Duration then = ((since_phase - elapsed) % time.cycle() + time.cycle()) % time.cycle();
     const Duration wait = WaitIn(first, time, then, since_trigger - elapsed, true) - elapsed;
@@ -90,11 +104,11 @@ Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_ph
 
 // The catch-up recurs in each cycle, and fills the pool until slices have left it. So few go at
 // first, and those whose phases lie in it go last.
-std::optional<double> ByLot(const CatchUps& catch_ups, const Timeline& time, Duration to_phase,
+std::optional<double> ByLot(const CatchUp& cut, const Timeline& time, Duration to_phase,
                             double phase) {
   const std::int64_t cycles = to_phase / time.cycle();
-  if (!InOrder(catch_ups) || cycles > kLots + 2) return std::nullopt;
-  const bool crowded = to_phase % time.cycle() < catch_ups.back().window;
+  if (cycles > kLots + 2) return std::nullopt;
+  const bool crowded = to_phase % time.cycle() < cut.window;
   const auto drawn = static_cast<double>(crowded ? cycles - 1 : cycles + 1);
   return drawn > kLots * std::sqrt(std::fmod(phase * kShuffle, 1)) ? 1 : 0;
 }

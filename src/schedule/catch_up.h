@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -21,37 +22,35 @@ struct CatchUp {
   bool operator==(const CatchUp&) const = default;
 };
 
-// The last is in force. If there is an earlier one, outages have interrupted it.
+// One catch-up: as it was first planned, and then as it stands, if outages have interrupted it.
 using CatchUps = std::vector<CatchUp>;
 
 // In intervals: an outage shorter than this leaves too little to need spreading.
 inline constexpr double kNegligibleOutage = 0.005;
 
-// Plans for all that is missed by `now`. `catch_ups` is empty unless one is unfinished.
-// `since_start` is the time since the database last returned.
-void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant now, Duration outage,
-               Duration since_start);
-[[nodiscard]] CatchUp CatchUpInOrder(const Timeline& time, Instant now, Duration outage);
+// Plans for all that is missed by `now`.
+[[nodiscard]] CatchUp BeginCatchUp(const Timeline& time, Instant now, Duration outage,
+                                   bool in_order);
+// Likewise, if `catch_ups` was unfinished when the database went away at `left`.
+void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant now,
+               Duration outage);
 
-[[nodiscard]] inline bool InOrder(const CatchUps& catch_ups) {
-  return !catch_ups.empty() && catch_ups.back().in_order;
-}
-[[nodiscard]] inline bool Unfinished(const CatchUps& catch_ups, const Timeline& time, Instant at) {
-  return !catch_ups.empty() &&
-         time.In(catch_ups.back().returned) + catch_ups.back().window > time.In(at);
+// What was left of its window at that time. It is negative afterwards.
+[[nodiscard]] inline Duration Rest(const CatchUp& catch_up, const Timeline& time, Instant at) {
+  return time.In(catch_up.returned) + catch_up.window - time.In(at);
 }
 // Whether the outage was so long that any slice may have a turn that goes by its phase.
 [[nodiscard]] bool IsLong(const CatchUp& catch_up, const Timeline& time);
 
 // How long after the return a slice asks, if its phase and its trigger were so long before it.
-[[nodiscard]] Duration Wait(const CatchUps& catch_ups, const Timeline& time, Duration since_phase,
-                            Duration since_trigger);
+[[nodiscard]] Duration Wait(std::span<const CatchUp> catch_ups, const Timeline& time,
+                            Duration since_phase, Duration since_trigger);
 
 // A cut interval leaves the pool little room, and gaps that follow from times. Going part of the
 // way would fold slices onto each other, so each goes all of it, in a cycle drawn by lot. Returns
-// the fraction, 0 or 1, of a slice that would reach its phase `to_phase` after the return; or
-// nothing if no lots are being drawn.
-[[nodiscard]] std::optional<double> ByLot(const CatchUps& catch_ups, const Timeline& time,
+// the fraction, 0 or 1, of a slice that would reach its phase `to_phase` after the cut; or nothing
+// once all lots are drawn.
+[[nodiscard]] std::optional<double> ByLot(const CatchUp& cut, const Timeline& time,
                                           Duration to_phase, double phase);
 
 }  // namespace neap::schedule

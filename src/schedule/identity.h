@@ -14,7 +14,7 @@ struct Identity {
   static constexpr std::size_t kFieldsInV1 = 2;
 
   std::uint64_t phase_seed = 0;  // A clone keeps its source's.
-  std::uint64_t copy_seed = 0;   // Each clone has its own, for retries and for fanning out slices.
+  std::uint64_t copy_seed = 0;   // It turns the fan of slices. A clone with a band has its own.
   // How far after their phases its first slices may settle, in intervals. Only a clone has any.
   double band = 0;
 
@@ -24,6 +24,12 @@ struct Identity {
 // For a new database. The simulator gives one of that name the same, so its forecasts are exact.
 [[nodiscard]] inline Identity IdentityOf(std::string_view name) {
   return {.phase_seed = Checksum(name), .copy_seed = Checksum(name, 1)};
+}
+
+// A clone keeps every one of its source's phases, unless it needs a band.
+[[nodiscard]] inline Identity IdentityOfClone(const Identity& source, std::string_view name,
+                                              double band) {
+  return {source.phase_seed, band > 0 ? IdentityOf(name).copy_seed : source.copy_seed, band};
 }
 
 // The band of a new clone that has so many `siblings` with the same phases. Each has a first slice

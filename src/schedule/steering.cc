@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "base/check.h"
@@ -40,6 +39,15 @@ double Wrap(double turns) { return turns - std::floor(turns); }
 
 }  // namespace
 
+const CatchUp* DatabaseState::cut() const {
+  const bool kept = !catch_ups.empty() && catch_ups[0].in_order && catch_ups[0].returned == resumed;
+  return kept ? catch_ups.data() : nullptr;
+}
+
+std::span<const CatchUp> DatabaseState::current() const {
+  return std::span(catch_ups).subspan(cut() != nullptr && catch_ups.size() > 1 ? 1 : 0);
+}
+
 double Phase(const Identity& identity, std::string_view family) {
   return Random(Checksum(family, identity.phase_seed)).Fraction();
 }
@@ -49,7 +57,8 @@ SliceState FirstSlice(Instant oldest_write) {
 }
 
 std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
-                                 std::span<const SliceState> family, Duration interval) {
+                                 std::span<const SliceState> family, Duration interval,
+                                 std::optional<Instant> gone_by) {
   const Instant now = first.born = first.purged_through;
   std::size_t births = count;
   std::vector<bool> used(family.size() + count);
@@ -57,8 +66,12 @@ std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
     if (slice.number < used.size()) used[slice.number] = true;
     if (now - slice.born < Scale(interval, kTogether)) ++births;
   }
-  if (births >= std::max(kFewestInALoad, used.size() / kMostForEachInALoad))
+  if (gone_by && *gone_by < now + interval) {
+    // Files that expire whole need no rewrite, however many there are, so steering would be waste.
+    first = {.purged_through = now, .drifts = 1, .born = now};
+  } else if (births >= std::max(kFewestInALoad, used.size() / kMostForEachInALoad)) {
     first = {.purged_through = now, .born = now, .loaded = now};
+  }
   // The lowest free numbers keep the fan even, however slices have come and gone.
   std::vector<SliceState> more;
   for (std::uint32_t number = 0; more.size() < count; ++number) {
@@ -105,8 +118,10 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   // missed them.
   if (room > kNewFraction && IsNew(slice, slice.purged_through) && slice.born == slice.loaded)
     return kNewFraction;
-  const Duration to_phase = end - Gap(slice, end) - time_.In(database_.resumed);
-  if (const auto lot = ByLot(database_.catch_ups, time_, to_phase, SlicePhase(slice))) return *lot;
+  if (const CatchUp* cut = database_.cut()) {
+    const Duration to_phase = end - Gap(slice, end) - time_.In(cut->returned);
+    if (const auto lot = ByLot(*cut, time_, to_phase, SlicePhase(slice))) return *lot;
+  }
   return room * (room < 1 ? kFirstFraction : kUsualFraction);
 }
 
@@ -126,18 +141,27 @@ bool Steering::Missed(const SliceState& slice) const {
 }
 
 Instant Steering::Due(const SliceState& slice) const {
-  if (database_.catch_ups.empty() || InOrder(database_.catch_ups)) return Deadline(slice);
+  if (database_.catch_ups.empty() || database_.catch_ups.back().in_order) return Deadline(slice);
   return std::max(Deadline(slice), database_.catch_ups.back().returned);
 }
 
 Instant Steering::Trigger(const SliceState& slice) const {
   if (!Missed(slice)) return Steered(slice);
-  const Instant returned = database_.catch_ups.back().returned;
-  const Instant from = time_.In(returned);
-  const Instant turn =
-      from + Wait(database_.catch_ups, time_, Gap(slice, from), from - time_.In(Steered(slice)));
-  if (Deadline(slice) <= returned) return time_.Out(turn);
-  return std::min(time_.Out(std::min(turn, time_.In(Deadline(slice)))), Deadline(slice));
+  // Its deadline does not cut the wait short: deadlines can lie far closer together than phases.
+  const Instant from = time_.In(database_.catch_ups.back().returned);
+  return time_.Out(
+      from + Wait(database_.current(), time_, Gap(slice, from), from - time_.In(Steered(slice))));
+}
+
+Duration Steering::HeldUp(const SliceState& slice, Instant now) const {
+  const Instant deadline = Deadline(slice);
+  if (!Missed(slice)) return now - deadline;
+  const Duration waited = now - std::max(deadline, Trigger(slice));
+  const CatchUp& first = database_.current().front();
+  if (IsLong(first, time_)) return waited;
+  // A window is longer than its outage, so the slice was late before that began.
+  const Duration before = time_.In(first.returned) - first.window - time_.In(deadline);
+  return before > 0s ? before + std::max(waited, Duration{}) : waited;
 }
 
 Drift Steering::DriftOf(const SliceState& slice, Instant now, Cause cause) const {
@@ -163,8 +187,8 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
   }
 
   after.loaded = {};
-  const bool by_phase = Missed(before) && !InOrder(database_.catch_ups);
-  if (advice.home || (by_phase && IsLong(database_.catch_ups.front(), time_))) after.drifts = 0;
+  const bool by_phase = Missed(before) && !database_.catch_ups.back().in_order;
+  if (advice.home || (by_phase && IsLong(database_.current().front(), time_))) after.drifts = 0;
   const Instant now = time_.In(purged_through);
   if (after.drifts == kFlattened) {
     // It has a place now, so it takes a delay back, as far as its phase.
@@ -183,44 +207,6 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
     after.credit = now - Aim(before);
   }
   return after;
-}
-
-DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Duration interval,
-                     std::span<const FamilySlices> families, Instant now, Instant last_active,
-                     const PoolClock* clock) {
-  const auto earliest = [&](const DatabaseState& database, auto of) {
-    Instant least = now;
-    for (const FamilySlices& family : families) {
-      const Steering steering(identity, family.name, interval, database, clock);
-      for (const SliceState& slice : family.slices)
-        least = std::min(least, std::invoke(of, steering, slice));
-    }
-    return least;
-  };
-  // The database was away at least since its first missed trigger, unless it was there and refused.
-  const Timeline time(interval, clock);
-  const Instant left = std::clamp(last_active, earliest(stored, &Steering::Trigger), now);
-  const Duration outage = time.In(now) - time.In(left);
-  const bool interrupted = Unfinished(stored.catch_ups, time, now);
-  if (outage <= Scale(time.cycle(), kNegligibleOutage) && !interrupted) return stored;
-  if (outage == 0s) return {now, stored.catch_ups};
-
-  DatabaseState next{.resumed = now, .catch_ups = stored.catch_ups};
-  const Instant first = earliest(next, &Steering::Steered);
-  if (!next.catch_ups.empty() && next.catch_ups.back().returned < first) next.catch_ups.clear();
-  if (first < now)
-    CatchUpOn(next.catch_ups, time, now, outage, time.In(now) - time.In(stored.resumed));
-  return next;
-}
-
-DatabaseState Replay(const DatabaseState& stored, const Timeline& time, Instant now,
-                     Duration missed) {
-  if (missed <= 0s) return {.resumed = now};
-  Duration outage = time.In(now) - time.In(now - missed);
-  // What an unfinished catch-up left is older still.
-  if (Unfinished(stored.catch_ups, time, now - missed)) outage = time.cycle();
-  if (outage <= Scale(time.cycle(), kNegligibleOutage)) return {now, stored.catch_ups};
-  return {now, {CatchUpInOrder(time, now, outage)}};
 }
 
 }  // namespace neap::schedule

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -32,10 +33,27 @@ struct SliceState {
   bool operator==(const SliceState&) const = default;
 };
 
+// What a schedule was planned for. It lets a new primary tell what changed before it came.
+struct Basis {
+  Duration interval{};
+  std::uint64_t phases = 0;  // A hash of all else that places them: the identity, and office hours.
+  Instant pool_resumed{};    // It names the last pause. By the operator's clock, so it is no time.
+
+  bool operator==(const Basis&) const = default;
+};
+
 // Stored once for each database. A new database has the default.
 struct DatabaseState {
-  Instant resumed{};  // Steering reaches back no further than this.
-  CatchUps catch_ups;
+  static constexpr std::size_t kFieldsInV2 = 2;
+
+  // The catch-up that began when the interval was cut, if that is why the phases last moved.
+  [[nodiscard]] const CatchUp* cut() const;
+  // The latest catch-up, finished or not.
+  [[nodiscard]] std::span<const CatchUp> current() const;
+
+  Instant resumed{};   // When the phases last moved. Steering reaches back no further.
+  CatchUps catch_ups;  // The cut, if there is one, and then the current, unless it is the same.
+  std::optional<Basis> basis;  // From format 3.
 
   bool operator==(const DatabaseState&) const = default;
 };
@@ -53,10 +71,12 @@ enum class Cause : std::uint8_t {
 [[nodiscard]] SliceState FirstSlice(Instant oldest_write);
 
 // States for `count` more slices, cut from the same output as `first`. `family` has all of the
-// family's slices that remain, `first` among them, in any order.
+// family's slices that remain, `first` among them, in any order. `gone_by` is when all of their
+// keys will have expired, if they will.
 [[nodiscard]] std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
                                                std::span<const SliceState> family,
-                                               Duration interval);
+                                               Duration interval,
+                                               std::optional<Instant> gone_by = {});
 
 // One family's schedule. Cheap to make; make another when any argument changes.
 class Steering {
@@ -76,8 +96,10 @@ class Steering {
   // Whether that passed in an outage, so that the slice has a turn in a catch-up.
   [[nodiscard]] bool Missed(const SliceState& slice) const;
   // When to first ask the pool. It may have passed. It is after the deadline only for a slice that
-  // was overdue when its database returned to service.
+  // missed its trigger in an outage.
   [[nodiscard]] Instant Trigger(const SliceState& slice) const;
+  // How long it is past both its deadline and its turn. An outage excuses only what it caused.
+  [[nodiscard]] Duration HeldUp(const SliceState& slice, Instant now) const;
 
   // What to tell the worker of a rewrite that takes its inputs at `now`.
   [[nodiscard]] Drift DriftOf(const SliceState& slice, Instant now, Cause cause) const;
@@ -100,23 +122,5 @@ class Steering {
   Timeline time_;
   DatabaseState database_;
 };
-
-struct FamilySlices {
-  std::string_view name;
-  std::span<const SliceState> slices;
-};
-
-// Call when the database returns to service. `last_active` is the latest time at which it is known
-// to have been serving. If the result differs from `stored`, store it before asking for any
-// periodic rewrite. After a brief absence it seldom does.
-[[nodiscard]] DatabaseState Resume(const DatabaseState& stored, const Identity& identity,
-                                   Duration interval, std::span<const FamilySlices> families,
-                                   Instant now, Instant last_active,
-                                   const PoolClock* clock = nullptr);
-
-// The state to store if all of the fleet is known to have missed the triggers of the last `missed`:
-// at the end of a pause, or when the interval is cut by that much.
-[[nodiscard]] DatabaseState Replay(const DatabaseState& stored, const Timeline& time, Instant now,
-                                   Duration missed);
 
 }  // namespace neap::schedule

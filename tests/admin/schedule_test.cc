@@ -1,4 +1,6 @@
 // Nothing that an operator does may disturb the schedule. These go by when rewrites really run.
+#include <gmock/gmock.h>
+
 #include <cmath>
 
 #include "schedule/steering.h"
@@ -76,6 +78,32 @@ TEST_F(ScheduleTest, SurvivesMoves) {
 TEST_F(ScheduleTest, AClonesIsItsSources) {
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
   ExpectUndisturbed("copy");
+}
+
+TEST_F(ScheduleTest, InEverySlice) {
+  rig.Change([](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
+  rig.Fill(0, 400, "value");
+  rig.world().RunFor(10 * kInterval);
+  rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
+  ASSERT_GT(rig.Show("copy").engine()->families.at(0).slices, 10);
+  for (int look = 0; look < 20; ++look) {
+    rig.world().RunFor(kInterval / 7);
+    EXPECT_LT(abs(LastRewrite("copy") - LastRewrite("acme")), kInterval / 500);
+  }
+}
+
+TEST_F(ScheduleTest, ARestoreBringsInNoIntervalThatTheOfficeHoursWouldRefuse) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  rig.Must(rig.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) -> Result<> {
+    settings.office_hours = {.from_minute = 8 * 60, .until_minute = 18 * 60};
+    return {};
+  }));
+  rig.world().RunFor(1s);
+  const auto restored =
+      rig.world().Run(Restore(rig.admin(), "back", rig.desk().disk(), std::nullopt));
+  ASSERT_FALSE(restored);
+  EXPECT_THAT(restored.error().message, testing::HasSubstr("can't keep the deadlines"));
 }
 
 TEST_F(ScheduleTest, SurvivesBackupAndRestore) {

@@ -233,6 +233,55 @@ TEST_F(Schedule, APauseThatEndsWhileTheHostsAreDownLeavesNoHerd) {
   ExpectAnEvenCatchUp();
 }
 
+TEST_F(Schedule, NorDoesARestartDuringAPause) {
+  PauseForAnInterval();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).Kill();
+  world_.RunFor(kN / 50);
+  for (std::size_t host = 0; host < 3; ++host) cluster_.Start(host);
+  ASSERT_TRUE(cluster_.Settle());
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
+  mark_ = world_.WallTime();
+  SetPoolPaused(false);
+  ExpectAnEvenCatchUp();
+}
+
+TEST_F(Schedule, PausesOfFourteenHoursInEachDayStarveNoSlice) {
+  SilenceThePool();
+  const Duration day = kN / 7;
+  for (int days = 0; days < 28; ++days) {
+    SetPoolPaused(true);
+    world_.RunFor(day * 14 / 24);
+    SetPoolPaused(false);
+    world_.RunFor(day * 10 / 24);
+    ASSERT_GT(PurgedThrough(), world_.WallTime() - kN - 7 * day) << days;
+  }
+}
+
+TEST_F(Schedule, AFailoverWhileThePoolIsGoneAddsNoWaitThoughAnOperatorsClockWasAhead) {
+  observer_.runtime().SetClockError(24h);
+  SetPoolPaused(true);
+  SetPoolPaused(false);
+  observer_.runtime().SetClockError(0s);
+  cluster_.worker().Kill();
+  world_.RunFor(kN / 2);
+  cluster_.machine(0).Kill();
+  cluster_.StartWorker();
+  SilenceThePool();
+  world_.RunFor(kN / 20);
+  EXPECT_GT(PurgedThrough(), world_.WallTime() - kN - kN / 100);
+}
+
+TEST_F(Schedule, AnIntervalThatIsCutWhileTheHostsAreDownLeavesNoHerd) {
+  SilenceThePool();
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
+  for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).Kill();
+  SetInterval(kN / 2);
+  mark_ = world_.WallTime();
+  for (std::size_t host = 0; host < 3; ++host) cluster_.Start(host);
+  world_.RunFor(kN);
+  EXPECT_LT(Peak(Rewrites()), 2 * 2.2);  // The average has doubled.
+}
+
 TEST_F(Schedule, RewritesGoOnWhenEveryClockStepsBack) {
   for (std::size_t host = 0; host < 3; ++host) cluster_.machine(host).runtime().SetClockError(-24h);
   for (std::size_t key = 1; key <= 3; ++key) {

@@ -74,7 +74,7 @@ TEST(Parse, ACloneOfACloneHasTheFirstSourcesPhases) {
       {"db": "a", "cf": "x", "bytes": 1, "age": 0}]})")
                                 .value();
   EXPECT_EQ(scenario.databases[0].identity.phase_seed, scenario.databases[2].identity.phase_seed);
-  EXPECT_NE(scenario.databases[0].identity.copy_seed, scenario.databases[2].identity.copy_seed);
+  EXPECT_EQ(scenario.databases[0].identity.copy_seed, scenario.databases[2].identity.copy_seed);
 }
 
 TEST(Parse, TheShortFormMakesTheFleetThatItDescribes) {

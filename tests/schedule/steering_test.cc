@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/random.h"
+#include "schedule/attendance.h"
 
 namespace neap::schedule {
 namespace {
@@ -50,10 +51,14 @@ struct Family {
     now = end;
   }
 
+  void Return(const Absence& absence) {
+    const FamilySlices all{"a", slices};
+    stored = Resume(stored, identity, kN, {&all, 1}, now, absence);
+  }
+
   void RestartAfter(Duration down, Instant last_active = {}) {
     now += down;
-    const FamilySlices all{"a", slices};
-    stored = Resume(stored, identity, kN, {&all, 1}, now, last_active);
+    Return({.since = last_active});
   }
 
   Identity identity;
@@ -249,10 +254,10 @@ TEST(Steering, SoDoThoseOfAFamilyThatWasNewThen) {
   EXPECT_NEAR(NextFraction(family), 0.6, 1e-6);
 }
 
-TEST(Replay, APauseIsMadeUpOldestFirstAndLeavesNoTrace) {
+TEST(Resume, APauseIsMadeUpOldestFirstAndLeavesNoTrace) {
   Family family = Converged(10'000);
   family.now += N(0.3);
-  family.stored = Replay(family.stored, {kN, nullptr}, family.now, N(0.3));
+  family.Return({.since = family.now - N(0.3), .witnessed = true});
   std::vector<double> waits;
   for (std::size_t i = 0; i < family.slices.size(); ++i) {
     ASSERT_LT(InN(family.Trigger(i) - family.slices[i].purged_through), 1.335);
@@ -310,8 +315,7 @@ TEST(Resume, ASecondOutageOnlyPausesACatchUp) {
         ASSERT_LE(InN(family.Trigger(i) - due), window);
         waits.push_back(InN(family.Trigger(i) - family.now));
       }
-      // Slices that the first catch-up rewrote keep their new deadlines, wherever those fall.
-      EXPECT_LT(Peak(waits, 100), up + down > 1 ? 2.6 : 1.95);
+      EXPECT_LT(Peak(waits, 100), 1.95);
     }
   }
 }
@@ -343,9 +347,9 @@ void Disturb(Family& family, Random& random) {
     case 1:
       return family.RestartAfter(span);
     case 2:
-      family.stored =
-          Replay(family.stored, {kN, nullptr}, family.now, random.Chance(0.5) ? span : 0s);
-      return;
+      return family.Return({.since = family.now - (random.Chance(0.5) ? span : 0s),
+                            .witnessed = true,
+                            .cut = random.Chance(0.5) ? span - N(0.1) : 0s});
     default:
       family.now += span;
       family.Rewrite(i, family.now, static_cast<Cause>(random.Below(3)),
@@ -354,7 +358,7 @@ void Disturb(Family& family, Random& random) {
   }
 }
 
-TEST(Steering, NoTriggerPassesItsDeadlineUnlessItWasOverdueOnReturn) {
+TEST(Steering, NoTriggerPassesItsDeadlineUnlessItHadPassedOnReturn) {
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     Random random(seed);
     Family family(1 + random.Below(8), {random.Next(), random.Next()});
@@ -365,7 +369,9 @@ TEST(Steering, NoTriggerPassesItsDeadlineUnlessItWasOverdueOnReturn) {
         const Instant deadline = slice.purged_through + kN;
         Instant latest = deadline;
         for (const CatchUp& catch_up : family.stored.catch_ups) {
-          if (deadline <= catch_up.returned) latest = catch_up.returned + N(0.57);
+          if (family.steering().Steered(slice) > catch_up.returned) continue;
+          ASSERT_LE(catch_up.window, N(0.57));
+          latest = catch_up.returned + catch_up.window;
         }
         ASSERT_LE(family.steering().Trigger(slice), latest) << "seed " << seed;
         ASSERT_GT(family.steering().Trigger(slice), slice.purged_through) << "seed " << seed;

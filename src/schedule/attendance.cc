@@ -1,0 +1,88 @@
+#include "schedule/attendance.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace neap::schedule {
+
+Basis BasisOf(const Identity& identity, Duration interval, const PoolClock* clock,
+              Instant pool_resumed) {
+  const std::string hours = clock != nullptr ? Encode(clock->hours()) : "";
+  return {interval, Checksum(Encode(identity) + hours), pool_resumed};
+}
+
+std::optional<Absence> Attendance::Follow(const DatabaseState& stored, const Conditions& given,
+                                          Instant now) {
+  const bool starting = !planned_;
+  if (starting) planned_ = stored.basis.value_or(given.basis);
+  if (given.paused) {
+    if (!since_) witnessed_ = true;
+    // Tenants write in a pause, so the log does not tell a new primary when it began.
+    since_ = starting ? Instant{} : since_.value_or(now);
+    return std::nullopt;
+  }
+  const Basis before = *std::exchange(planned_, given.basis);
+  const std::optional<Instant> since = std::exchange(since_, {});
+  if (!since && before == given.basis) return std::nullopt;
+
+  const bool unseen_pause = starting && before.pool_resumed != given.basis.pool_resumed;
+  const bool witnessed = std::exchange(witnessed_, false) || !since;
+  return Absence{.since = unseen_pause ? Instant{} : since.value_or(now),
+                 .paused_until = starting && !stored.basis ? given.basis.pool_resumed : Instant{},
+                 .witnessed = witnessed && given.format >= Format::kV2,
+                 .cut = before.interval - given.basis.interval,
+                 .new_phases = before.phases != given.basis.phases,
+                 .basis = given.format >= Format::kV3 ? std::optional(given.basis) : stored.basis};
+}
+
+DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Duration interval,
+                     std::span<const FamilySlices> families, Instant now, const Absence& absence,
+                     const PoolClock* clock) {
+  const auto earliest = [&](const DatabaseState& database, auto of) {
+    Instant least = Instant::max();
+    for (const FamilySlices& family : families) {
+      const Steering steering(identity, family.name, interval, database, clock);
+      for (const SliceState& slice : family.slices)
+        least = std::min(least, std::invoke(of, steering, slice));
+    }
+    return least;
+  };
+  const Timeline time(interval, clock);
+  const Duration negligible = Scale(time.cycle(), kNegligibleOutage);
+
+  // The database was away at least since its first missed trigger, unless it was there and refused.
+  const Instant missed = std::min(earliest(stored, &Steering::Trigger), now);
+  const bool witnessed = absence.witnessed && !absence.new_phases;
+  const bool whole = absence.new_phases || missed < absence.paused_until;
+  const Instant left = std::min(witnessed ? absence.since
+                                : whole   ? missed
+                                          : std::max(absence.since, missed),
+                                now);
+  const Duration outage = time.In(now) - time.In(left - std::max(absence.cut, Duration{}));
+
+  DatabaseState next{stored.resumed, stored.catch_ups, absence.basis};
+  CatchUps current(stored.current().begin(), stored.current().end());
+  const bool moved = absence.cut != 0s || (absence.new_phases && outage > negligible);
+  if (moved) next = {now, {}, absence.basis};
+
+  const Instant first = earliest(next, &Steering::Steered);
+  if (!current.empty() && first <= current.back().returned &&
+      Rest(current.back(), time, left) >= 0s) {
+    CatchUpOn(current, time, left, now, outage);
+  } else if (outage > negligible && (first < now || moved)) {
+    current = {BeginCatchUp(time, now, outage, witnessed)};
+  } else {
+    return next;
+  }
+  // Lots go on being drawn after a cut, whatever else is caught up meanwhile.
+  const CatchUp* cut = next.cut();
+  if (cut != nullptr && current != CatchUps{*cut}) current.insert(current.begin(), *cut);
+  next.catch_ups = std::move(current);
+  return next;
+}
+
+}  // namespace neap::schedule
