@@ -12,6 +12,9 @@ namespace {
 
 // Jobs at once, by lane. An erasure makes every slice due at the same moment, so it gets few.
 constexpr std::array<std::size_t, 4> kMostRunning = {16, 64, 8, 32};
+// Rewrites that wait together share the editor's rounds, however long flushes make those. So when
+// that is what they have fallen behind for, this many may.
+constexpr std::size_t kMostInARush = 1024;
 
 // A timer runs on a clock that never steps, so it looks at the time again this often per interval.
 constexpr int kLooksPerInterval = 8;
@@ -220,8 +223,11 @@ void Agenda::Dispatch() {
   Instant next = Instant::max();
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
     if (HeldBack(lane)) continue;
-    while (!queues_[lane].empty() && running_[lane] < kMostRunning[lane]) {
+    while (!queues_[lane].empty()) {
       const auto [due, id] = *queues_[lane].begin();
+      const bool rush = lane == kPeriodic && jobs_.slowed_by_edits() &&
+                        now - due > context_.settings.interval / kTicksPerInterval;
+      if (running_[lane] >= (rush ? kMostInARush : kMostRunning[lane])) break;
       if (due > now) {
         next = std::min(next, due);
         break;

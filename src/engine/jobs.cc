@@ -119,6 +119,8 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
 }
 
 Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause, Ask ask) {
+  const io::Runtime& runtime = context_.shared.runtime;
+  const Uptime began = runtime.Now();
   NEAP_CO_LET(const std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause));
   if (reservation->held.empty()) co_return {};
   const Runs inputs = reservation->inputs();
@@ -139,7 +141,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
     due = std::min(due, steering.Due(held.state));
     held_up = std::max(held_up, steering.HeldUp(held.state, context_.journal.Now()));
   }
-  job.behind = context_.shared.runtime.Now() - held_up;
+  job.behind = runtime.Now() - held_up;
 
   // So an erasure that was refused ranks before those of later requests when it comes back.
   if (cause == schedule::Cause::kErasure) due = ask.first;
@@ -157,7 +159,9 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
       SteeringOf(context_, family).DriftOf(states.front(), reservation->moment.time, cause);
   const schedule::Adviser::Job described{*job.claim.drift, job.InputBytes(), job.claim.interval,
                                          job.claim.due_in};
+  const Uptime offered = runtime.Now();
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
+  const Duration in_pool = runtime.Now() - offered;
   const schedule::Advice advice = Heed(done.load.advice, described);
   std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
   for (const RunRef& run : done.outputs) {
@@ -170,6 +174,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
   NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
   done.tab->Keep();
+  slowed_by_edits_ = runtime.Now() - began > 2 * in_pool;
 
   Counters& counters = context_.shared.counters;
   const bool by_writes = cause == schedule::Cause::kWrites;

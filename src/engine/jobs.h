@@ -37,6 +37,8 @@ class Jobs {
 
   // When a slice that had been put off past its deadline was last rewritten.
   [[nodiscard]] std::optional<Instant> caught_up() const { return caught_up_; }
+  // Whether the last rewrite spent longer waiting for the editor than in the pool.
+  [[nodiscard]] bool slowed_by_edits() const { return slowed_by_edits_; }
 
  private:
   struct Done {
@@ -64,6 +66,7 @@ class Jobs {
   Flusher& flusher_;
   Orphans& orphans_;
   std::optional<Instant> caught_up_;
+  bool slowed_by_edits_ = false;
 };
 
 }  // namespace neap::engine

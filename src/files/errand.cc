@@ -113,6 +113,7 @@ Task<Result<>> Errand::TurnToWrite(std::size_t bytes) {
 
 Task<> Errand::Turn(Duration easy_time) {
   ++turns_;
+  if (terms_.purpose == Purpose::kJob && terms_.within == 0s) errands_.pace_.OnLateJob();
   const Duration work = std::max({work_left_, easy_time, Duration(1)});
   work_left_ = work - easy_time;
   if (!paced()) co_return;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::array kEasyBytesPerSecond = {96e6, 32e6, 48e6, 100e6};
 
 constexpr Duration kTenantsExpected = 1s;
+// Long enough for the edits that come between one batch of late jobs and the next.
+constexpr Duration kLateJobsExpected = 3s;
 
 // Each byte that tenants write is later merged a few times, and freed as often. So their writes
 // speed the pace up, and it keeps up with any flood.
@@ -70,6 +72,8 @@ void Pace::OnTenant(std::uint64_t written_bytes, DbId db) {
   recent_bytes_ = RecentBytes(now) + static_cast<double>(written_bytes);
   last_write_ = now;
 }
+
+void Pace::OnLateJob() { pressed_until_ = runtime_.Now() + kLateJobsExpected; }
 
 double Pace::RecentBytes(Uptime now) const {
   return recent_bytes_ * std::exp(-ToSeconds(now - last_write_) / ToSeconds(kWritesRemembered));

@@ -33,6 +33,12 @@ class Pace {
   void OnTenant(std::uint64_t written_bytes = 0, DbId db = {});
   [[nodiscard]] bool tenants_active() const { return runtime_.Now() < active_until_; }
 
+  // A job that is behind its deadline did some work. For a while the disk is not spared.
+  void OnLateJob();
+  [[nodiscard]] bool spares_disk() const {
+    return tenants_active() && runtime_.Now() >= pressed_until_;
+  }
+
   // Whether due times have lately driven the work past the easy pace. Small jobs can do that with
   // no backlog to show for it.
   [[nodiscard]] bool overdrawn() const;
@@ -48,6 +54,7 @@ class Pace {
   io::Runtime& runtime_;
   std::size_t piece_bytes_;
   Uptime active_until_;
+  Uptime pressed_until_;
   DbId last_tenant_{};
   Uptime shared_until_;
   Uptime next_turn_;

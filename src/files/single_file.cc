@@ -46,7 +46,7 @@ Task<Semaphore::Permit> SingleFile::Enter() {
   const Waiting waiting(*this);
   Semaphore::Permit permit = co_await running_.Acquire();
   const Duration rest = rest_until_ - runtime_.Now();
-  if (rest > Duration::zero() && pace_.tenants_active()) co_await io::Sleep(runtime_, rest);
+  if (rest > Duration::zero() && pace_.spares_disk()) co_await io::Sleep(runtime_, rest);
   co_return permit;
 }
 
@@ -55,7 +55,7 @@ void SingleFile::Adjust() {
   const Duration passed = now - std::exchange(adjusted_, now);
   strain_ += waiting_ > 0 ? passed : -kReliefPerStrain * passed;
   strain_ = std::clamp(strain_, Duration::zero(), kMostStrain);
-  const bool paced = pace_.tenants_active() && strain_ < kUnpacedStrain;
+  const bool paced = pace_.spares_disk() && strain_ < kUnpacedStrain;
   running_.SetPermits(paced ? std::size_t{1} << (strain_ / kStrainPerDoubling) : SIZE_MAX);
   // An operation that hangs must not hold up the others for good.
   if (widen_.pending()) return;

@@ -4,7 +4,7 @@
 // time, and a rest after each, that wait is short however much work there is. But work that has had
 // its turn must get done, on any disk. So while some of it is nearly always waiting, the rests
 // shrink to nothing, and then the number at once doubles every second, until there is no limit.
-// With no tenants active, nothing waits.
+// With no tenants active, or while jobs are behind their deadlines, nothing waits.
 #pragma once
 
 #include <cstddef>

@@ -45,9 +45,9 @@ double Ledger::Column::Rate(Uptime now) const {
 Ledger::Ledger(const io::Runtime& runtime)
     : runtime_(runtime), opened_(runtime.Now()), shortest_window_(kLongestWriteWindow) {}
 
-Ledger::Column::Key Ledger::KeyFor(Duration window) const {
+Ledger::Column::Key Ledger::KeyFor(Duration window, Duration late) const {
   const Duration part = window / kPartsInWindow;
-  const Uptime leaves = runtime_.Now() + window + part / 2;
+  const Uptime leaves = runtime_.Now() - late + window + part / 2;
   return {leaves - leaves.time_since_epoch() % part, window};
 }
 
@@ -81,7 +81,11 @@ void Ledger::Tab::Reach(std::uint64_t bytes) {
   const auto more = static_cast<double>(bytes - bytes_);
   bytes_ = bytes;
   const auto kind = static_cast<std::size_t>(reason_.purpose);
-  const Column::Key key = ledger_.KeyFor(WindowOf(kind, interval_));
+  // Work that is caught up counts for the time when it was due, or it would pass for more load.
+  const bool periodic = reason_.purpose == Purpose::kPeriodic;
+  const Duration late =
+      periodic ? std::min(std::max(reason_.age, interval_) - interval_, interval_) : 0s;
+  const Column::Key key = ledger_.KeyFor(WindowOf(kind, interval_), late);
   ledger_.shortest_window_ = std::min(ledger_.shortest_window_, key.second);
   booked_[key] += more;
   ledger_.columns_[kind].Add(key, more, ledger_.runtime_.Now());

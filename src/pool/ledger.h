@@ -115,7 +115,7 @@ class Ledger {
   [[nodiscard]] bool AtStake(DbId db) const { return started_.contains(db); }
 
  private:
-  [[nodiscard]] Column::Key KeyFor(Duration window) const;
+  [[nodiscard]] Column::Key KeyFor(Duration window, Duration late = {}) const;
 
   const io::Runtime& runtime_;
   Uptime opened_;

@@ -270,6 +270,23 @@ TEST_F(PlacementTest, AHandoverHoldsBackNoOtherDatabaseAndNoJobThatADeadlineWait
   }
 }
 
+TEST_F(PlacementTest, TheLedgerDoesNotTakeACatchUpForMoreLoad) {
+  constexpr Duration kInterval = 100s;
+  Ledger ledger(hosts_.front().runtime);
+  const auto rewrite = [&](Duration age) {
+    Ledger::Tab tab(ledger, DbId{1}, {Purpose::kPeriodic, age}, kInterval);
+    tab.Reach(1000);
+    tab.Keep();
+  };
+  // One in each second, but for a pause that is then made up oldest first.
+  for (int second = 0; second < 300; ++second) {
+    if (second < 100 || second >= 130) rewrite(kInterval);
+    if (second >= 130 && second < 160) rewrite(kInterval + 30s);
+    world_.RunFor(1s);
+    ASSERT_LE(ledger.Report().bytes_per_s.periodic, 1020) << second;
+  }
+}
+
 TEST_F(PlacementTest, TheLedgerShowsEachKindOverItsWindow) {
   Ledger ledger(hosts_[0].runtime);
   world_.RunFor(3h);

@@ -227,7 +227,7 @@ std::vector<Experiment> ThroughOutages() {
       {"twelve-losses",
        10,
        Coarse(RepeatedOutages()),
-       {{"twelve more during the catch-up: peak", 2.1, PeakOverIdeal(7, 10)}}},
+       {{"twelve more during the catch-up: peak", 2, PeakOverIdeal(7, 10)}}},
       {"four-losses",
        14,
        Coarse(
