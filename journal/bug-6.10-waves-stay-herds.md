@@ -1,0 +1,35 @@
+# A wave of writes stayed a herd
+
+## How it showed
+
+After one wave on 30% and a restart of the workers, the peak stayed at 2.0. After a wave on every tenant that the pool itself rewrote, it stayed at 1.74.
+
+## The cause
+
+The herd's size lived only in workers' memory, and a worker needs three intervals to say that bursts have stopped. And slices stopped short of their phases, on top of those that a slow wave had never displaced.
+
+## The fix
+
+A worker learns a herd from the lump of drifting slices in each cycle. One that is too young to judge says so, and the host then goes by the same rule on its own rewrites. A herd stops short only in so far as it came as a sudden crowd.
+
+The peak from the sixth interval after the wave, on 2,000 databases, seed 1:
+
+| | before | now |
+| --- | --- | --- |
+| 30%, and then every process restarts | 2.01 | 1.05 |
+| 30%, and each worker restarts once in four intervals | 2.34 | 1.11 |
+| the same, once in each interval | 2.65 | 1.12 |
+| 50%, rewritten by the pool | 1.26 | 1.05 |
+| 100%, rewritten by the pool | 1.75 | 1.05 |
+
+## The test
+
+`Sequences.AWaveOnEveryTenantIsGoneAfterSixIntervals`, `SoIsOneThatTheWorkersHaveForgotten`, and the seeded mixes beside them. Only 30% had been measured.
+
+## Cost
+
+A wave on 30% that the pool rewrites wastes 0.3 points more over eight intervals. `Advice::unsure` is format 3. If hosts and workers all restart more often than every three intervals, nobody can tell that bursts have stopped.
+
+## Wrong guesses
+
+Learning the lump alone looked enough, and did nothing for workers that keep restarting.

@@ -1,0 +1,21 @@
+# A second power loss passed the peak
+
+## How it showed
+
+Dark for 1 N, up for 0.7 and dark for 0.6, the second catch-up peaked at 2.6.
+
+## The cause
+
+A missed slice's turn was cut short at its deadline, and the first catch-up had left deadlines 1.75 times as dense as phases. A new fleet's are all at one moment.
+
+## The fix
+
+A missed slice keeps its turn, which the bound for that outage allows. The two can't both be kept: a new fleet that is dark from 0.5 to 0.8 has half its work left for 0.2 N.
+
+## The test
+
+`Resume.ASecondOutageOnlyPausesACatchUp`, `Sequences.ASecondPowerLossFitsThePoolToo`, and the seeded `EveryCatchUpKeepsItsBoundAndFitsThePool`.
+
+## Cost
+
+A slice that missed its trigger but not its deadline may now pass the deadline too, within the outage's bound.
