@@ -1,10 +1,10 @@
 """Where the scheduler's catch-ups still pass twice the average load, by `neap simulate`."""
 
 import json
-import os
 import subprocess
 
 import pytest
+from harness import NEAP
 
 
 def power_loss(at, down):
@@ -18,7 +18,7 @@ def peak(tmp_path, events):
         "interval_s": 604800, "intervals": 6, "events": events,
         "pool": {"workers": 10, "headroom": 2},
         "fleet": {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 1, "age": 0}}))
-    done = subprocess.run([os.environ["NEAP"], "simulate", scenario, "--json"],
+    done = subprocess.run([NEAP, "simulate", scenario, "--json"],
                           capture_output=True, check=True)
     run = json.loads(done.stdout)
     return max(run["demand"][300:]) / (run["fleet_bytes"] / 100)

@@ -53,7 +53,15 @@ struct Family {
 
   void Return(const Absence& absence) {
     const FamilySlices all{"a", slices};
-    stored = Resume(stored, identity, kN, {&all, 1}, now, absence);
+    Instant missed = now;
+    for (std::size_t i = 0; i < slices.size(); ++i) missed = std::min(missed, Trigger(i));
+    const Instant left = absence.witnessed ? absence.since : std::max(absence.since, missed);
+    const double outage = InN(now - left + std::max(absence.cut, Duration{}));
+    const DatabaseState before =
+        std::exchange(stored, Resume(stored, identity, kN, {&all, 1}, now, absence));
+    // A catch-up that begins here must fit the bound that is promised for this outage.
+    if (stored.catch_ups == before.catch_ups || stored.current().size() != 1) return;
+    ASSERT_LE(InN(stored.current().front().window), std::min(0.03 + 1.5 * outage, 0.57) + 1e-9);
   }
 
   void RestartAfter(Duration down, Instant last_active = {}) {
