@@ -12,6 +12,8 @@ Every return set `resumed`, which makes slices steer by only the part of their c
 
 Only a change of interval, hours or identity sets `resumed`. The time between two starts now comes from the last catch-up.
 
+The seeded test then found a second fault. A missed slice that was nearly at its phase went all the way, and so onto neighbours that had missed nothing. It now goes back to where it was.
+
 ## The test
 
 The seeded `Attendance.NoOutageOrPauseMovesATriggerThatIsStillToCome`, and `Sequences.NoPauseOrPowerLossLinesANewFleetUpAgain`. Every earlier experiment with an outage began on a converged fleet, where the fraction does not matter.

@@ -30,10 +30,10 @@ or their waste, and the waste was kept, so the promise on lateness now says so.
 `tests/e2e/test_schedule_limits.py` has an expected failure for each.
 
 **A catch-up of slices that are off their phases passes 2.** Missed slices take turns by phase, which dovetails with the others only if those are at theirs. Under bursts every 1.5 intervals, an outage of 0.8 peaks at 2.7. A longer interval in a catch-up gives 2.4, a
-fleet that has just begun to steer 2.4, and a new fleet 2.8 for two or three bins. Lateness stays within its bound.
+fleet that has just begun to steer 2.4, and a new fleet that is dark for over 0.4, 2.8 for two or three bins. Lateness stays within its bound.
 
 Each database was made to count how many of its slices had missed their triggers and how many had not, and to put that share of the early turns off. That gave 2.56 for 2.66, and was dropped: a burst hits a whole family, so one database says
 little about the fleet. A rule that does not know the outage's length can't get under 2.18 on paper. Turns by trigger would be flat here, and would leave a fleet that is lined up in one lump.
 
-**Repeated outages peak higher than they must.** Where the deadline forces about 2.1, demand reaches 3.5 to 6. What later outages miss is squeezed into the first one's limit, and a small database can't tell how long each was.
+**Repeated outages peak higher than they must.** Where the deadline forces about 2.1, demand reaches 2.4 to 5. What later outages miss is squeezed into the first one's limit, and a small database can't tell how long each was.
 [The shapes that were tried](bug-6.1-daily-pauses.md#the-fix) trade one pattern for another.

@@ -45,15 +45,6 @@ bool IsPutOff(std::span<const CatchUp> catch_ups, const Timeline& time) {
   return Rest(catch_ups.front(), time, catch_ups.back().returned) != catch_ups.back().window;
 }
 
-// The window of a catch-up that must be over within `limit`. If it took all of that, further
-// outages would leave the rest to one moment. So it leaves out some of the time that they would
-// take if they kept coming like the last, and its last try fits between two of them.
-Duration WindowBefore(Duration limit, Duration open, Duration outage, Duration own) {
-  const Duration period = open + outage;
-  const Duration usable = Scale(limit - period, std::sqrt(ToSeconds(open) / ToSeconds(period)));
-  return std::min(limit, std::max(usable, limit > 2 * period ? own : open));
-}
-
 }  // namespace
 
 CatchUp BeginCatchUp(const Timeline& time, Instant now, Duration outage, bool in_order) {
@@ -69,12 +60,13 @@ void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant 
   if (outage > Scale(time.cycle(), kNegligibleOutage)) {
     // For the second outage the window stands still. After more, the phases that they skipped need
     // room.
-    const Duration own = WindowFor(time, outage);
     const Duration open = std::max(time.In(left) - time.In(last.returned), Duration{});
     const Duration limit = Rest(catch_ups.front(), time, now) + kPutOffPerStart * (open + outage);
+    // One more outage like this must not cover the end, and leave all the rest to one moment.
+    const Duration safe = std::min(limit, std::max(limit - outage, open));
     next.window = IsPutOff(catch_ups, time)
-                      ? std::max(next.window, WindowBefore(limit, open, outage, own))
-                      : std::max(own, next.window + outage);
+                      ? std::max(next.window, safe)
+                      : std::max(WindowFor(time, outage), next.window + outage);
     next.in_order = false;
   }
   next.window = std::min(next.window, Scale(time.cycle(), kLongestWindow));

@@ -202,6 +202,10 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
     // It is part of a herd, or of a catch-up in the order of phases, which part of the way back
     // would fold onto itself.
     after.credit = Gap(after, now + kRounding) - kRounding;
+    // One that was nearly there goes back to where it was, in step with those that missed nothing.
+    const Duration short_by = Gap(before, Aim(before));
+    if (before.drifts == 0 && short_by < std::min(Scale(time_.cycle(), kNear), after.credit))
+      after.credit -= short_by;
   } else if (inputs.size() == 1 &&
              (!Missed(before) || Gap(before, Aim(before)) < Scale(time_.cycle(), kNear))) {
     after.credit = now - Aim(before);

@@ -91,8 +91,6 @@ TEST(Sequences, EveryCatchUpKeepsItsBoundAndFitsThePool) {
     Random random(seed);
     Scenario scenario = NewFleet(7, seed);
     const bool settled = seed % 2 == 1;
-    // A fleet that was loaded together has one brief bump in each of its next few intervals.
-    const double most = settled ? 2.05 : 1 + Peak(scenario, Simulate(scenario, {}));
     std::map<Instant, double> lengths;  // By their ends.
     for (double at = (settled ? 3 : 0) + random.Fraction(); at < 5;) {
       // A longer one, while slices are still off their phases, is a known issue.
@@ -112,7 +110,7 @@ TEST(Sequences, EveryCatchUpKeepsItsBoundAndFitsThePool) {
       ASSERT_LE(rewrite.finished, bound);
     };
     const Outcome outcome = Simulate(scenario, {.seed = seed, .on_rewrite = check});
-    EXPECT_LT(Peak(scenario, outcome), most);
+    EXPECT_LT(Peak(scenario, outcome), 2.05);
     EXPECT_EQ(outcome.still_late, 0);
   }
 }

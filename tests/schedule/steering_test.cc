@@ -61,6 +61,8 @@ struct Family {
         std::exchange(stored, Resume(stored, identity, kN, {&all, 1}, now, absence));
     // A catch-up that begins here must fit the bound that is promised for this outage.
     if (stored.catch_ups == before.catch_ups || stored.current().size() != 1) return;
+    if (stored.current().front().returned != now) return;
+    if (!before.catch_ups.empty() && before.current().front().returned == now) return;
     ASSERT_LE(InN(stored.current().front().window), std::min(0.03 + 1.5 * outage, 0.57) + 1e-9);
   }
 
