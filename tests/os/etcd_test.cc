@@ -2,6 +2,7 @@
 #include "os/etcd.h"
 
 #include <csignal>
+#include <list>
 
 #include "os/files.h"
 #include "os/process.h"
@@ -217,18 +218,28 @@ TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
 
 TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
   StartCluster(3);
-  // Each is frozen in turn, since the line may be to any, and a frozen leader silences all.
-  std::size_t turn = 0;
-  for (bool left = false; !left && turn < 30; ++turn) {
-    const Member& member = members[turn % members.size()];
-    Settle("before");
-    member.process.Send(SIGSTOP);
+  // A client picks its member at random, so there are many. A frozen leader silences all, so each
+  // member has its turn.
+  bool left = false;
+  for (std::size_t turn = 0; turn < 2 * members.size() && !left; ++turn) {
+    const Member& frozen = members[turn % members.size()];
+    const Member& next = members[(turn + 1) % members.size()];
+    std::list<Etcd> clients;
+    while (clients.size() < 10) {
+      Etcd& client = clients.emplace_back(runtime(), environment->network(),
+                                          std::vector<Endpoint>{{frozen.client}, {next.client}});
+      RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
+    }
+    frozen.process.Send(SIGSTOP);
     std::this_thread::sleep_for(100ms);
-    const Result<Swapped> swapped = runtime().Run(Add("a", "1"));
-    member.process.Send(SIGCONT);
-    left = !swapped && swapped.error().message.find("the next member") != std::string::npos;
+    std::vector<Task<Result<Swapped>>> swaps;
+    for (Etcd& client : clients) swaps.push_back(client.Swap({"a", std::nullopt}, {{"a", "1"}}));
+    for (const Result<Swapped>& swapped : runtime().Run(WhenAll(std::move(swaps)))) {
+      left |= !swapped && swapped.error().message.find("the next member") != std::string::npos;
+    }
+    frozen.process.Send(SIGCONT);
   }
-  EXPECT_LT(turn, 30);
+  EXPECT_TRUE(left);
 }
 
 TEST_F(EtcdTest, ASwapThatGetsNoAnswerIsUnknown) {
