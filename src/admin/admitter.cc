@@ -111,7 +111,8 @@ Task<Result<>> Admitter::CheckCatalogNotLost() {
 }
 
 Task<Result<>> Admitter::LookUp(const std::string& name) {
-  Result<Database> record = co_await cluster_.Find(name);
+  Result<Database> record =
+      co_await cluster_.Persevere([&] { return cluster_.catalog().Find(name); });
   if (record) {
     existing_[name] = std::move(*record);
     co_return {};

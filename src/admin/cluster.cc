@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/sight.h"
 #include "base/checksum.h"
 #include "control/lookout.h"
 
@@ -88,11 +89,15 @@ Result<catalog::Node> Cluster::FindHost(const NodeName& name) const {
 }
 
 Task<Result<catalog::Database>> Cluster::FindLatest(std::string name) {
-  co_return co_await Persevere([&] { return catalog_.FindLatest(name); });
+  Result<catalog::Database> found = co_await Persevere([&] { return catalog_.FindLatest(name); });
+  if (found || found.error().kind != ErrorKind::kNotFound) co_return found;
+  co_return NoSuchDatabase(co_await SurveyFleet(*this), name);
 }
 
 Task<Result<catalog::Database>> Cluster::Find(std::string name) {
-  co_return co_await Persevere([&] { return catalog_.Find(name); });
+  NEAP_CO_LET(catalog::Database found, co_await FindLatest(name));
+  if (!found.dropped) co_return found;
+  co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
 }
 
 Task<Result<catalog::Database>> Cluster::Update(

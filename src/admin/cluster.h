@@ -124,7 +124,7 @@ class Cluster {
     }
   }
 
-  // The catalog's calls, with perseverance.
+  // The catalog's calls, with perseverance. Before a name is called unknown, the hosts are asked.
   Task<Result<catalog::Database>> FindLatest(std::string name);
   Task<Result<catalog::Database>> Find(std::string name);
   Task<Result<catalog::Database>> Update(DbId id,

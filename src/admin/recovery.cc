@@ -166,6 +166,15 @@ class Rebuild {
     catalog::Catalog& catalog = cluster_.catalog();
     const catalog::Directory& directory = cluster_.directory();
     std::vector<catalog::Node>& nodes = recalled_.nodes;
+    for (const catalog::Node& node : nodes) {
+      const catalog::Node* const known = directory.Find(node.name);
+      if (survey_.marks.rebuilt || !partial_ || known == nullptr || known->draining ||
+          !node.draining || node.role != catalog::Role::kHost) {
+        continue;
+      }
+      NEAP_CO_TRY(
+          co_await cluster_.Persevere([&] { return catalog.SetDraining(node.name, true); }));
+    }
     std::erase_if(nodes, [&](const auto& node) { return directory.Knows(node.name); });
     rebuilt_.nodes = nodes.size();
     NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {

@@ -98,6 +98,14 @@ std::string Blindness(const Survey& survey) {
 }
 
 Failure NoSuchDatabase(const Survey& survey, const std::string& name) {
+  if (std::ranges::any_of(survey.databases, [&](const DatabaseView& view) {
+        return view.record.name == name && !view.record.dropped && !view.in_catalog;
+      })) {
+    return Fail(ErrorKind::kNotFound,
+                "the hosts have a database named '{}' that the catalog lacks. Run `neap catalog "
+                "rebuild` first",
+                name);
+  }
   if (const std::string blindness = Blindness(survey); !blindness.empty()) {
     return Fail(ErrorKind::kNotFound, "no host that answers has a database named '{}', but {}",
                 name, blindness);

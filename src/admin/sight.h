@@ -25,7 +25,7 @@ namespace neap::admin {
 // Names that a rebuild keeps for databases of which no host that answered knows.
 [[nodiscard]] std::vector<std::string> FrozenOutOfSight(const Survey& survey);
 
-// For a name that the survey lacks.
+// For a name that the catalog lacks.
 [[nodiscard]] Failure NoSuchDatabase(const Survey& survey, const std::string& name);
 
 // Where each database's data may lie besides, and what is unknown about that. It refers to the

@@ -46,17 +46,16 @@ Task<Result<>> AwaitRecalled(Cluster& cluster, NodeName host, const ClusterSetti
 
 }  // namespace
 
-// A rebuild excuses an in-sync host that is no longer wanted: see admin/strays.h.
 Result<> CheckStored(const DatabaseView& view, std::uint64_t version) {
   const catalog::Database& record = view.record;
   std::vector<NodeName> witnesses =
       record.config.in_sync.empty() ? record.wanted : record.config.in_sync;
   const auto erased = [&](const NodeName& host) { return !Holds(record, host); };
   const auto stored = [&](const NodeName& host) {
-    if (record.dropped) return erased(host) && std::ranges::count(record.wanted, host) > 0;
+    if (record.dropped) return erased(host);
     const auto replica = view.replicas.find(host);
-    return !view.Unseen(host) && replica != view.replicas.end() && replica->second.record &&
-           replica->second.stored_version.value_or(replica->second.record->version) >= version;
+    return !view.Unseen(host) && replica != view.replicas.end() &&
+           replica->second.HasStored(version);
   };
   if (std::ranges::any_of(witnesses, stored) || std::ranges::all_of(witnesses, erased)) return {};
   std::erase_if(witnesses, erased);

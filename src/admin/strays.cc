@@ -36,8 +36,7 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 // acting on it. So if none of them knows of a later record, none was ever used. Before the first
 // commit any host may have been given the database, and have gone on with it alone.
 //
-// One that was no longer wanted may have read the next record first, and erased itself, record and
-// all. If every host has answered, nobody else has used that record.
+// A witness erases itself only for a drop, or once another has stored a later record.
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
   if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
@@ -45,24 +44,18 @@ Verdict Strays::Judge(const DatabaseView& view) const {
   const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
   std::vector<NodeName> missing;
   std::vector<NodeName> disowning;
-  std::size_t empty_handed = 0;
   for (const NodeName& host : witnesses) {
     const auto replica = view.replicas.find(host);
     if (replica != view.replicas.end() && replica->second.record) continue;
-    missing.push_back(host);
-    if (view.Unseen(host)) continue;
-    ++empty_handed;
-    if (std::ranges::count(record.wanted, host) > 0) disowning.push_back(host);
+    (view.Unseen(host) ? missing : disowning).push_back(host);
   }
-  if (empty_handed == witnesses.size()) disowning = missing;
   if (!disowning.empty()) {
     return {kDisowned,
             fmt::format("{} answered, with no record of it. It was dropped or has moved while the "
                         "hosts that have it were away, or a disk is missing",
                         fmt::join(disowning, " and "))};
   }
-  if (unheard_.empty() && view.away.empty()) return {};
-  if (unborn) {
+  if (unborn && !(unheard_.empty() && view.away.empty())) {
     return {kUnborn, fmt::format("its record is from before it had any data, which may be on {}",
                                  fmt::join(unheard_.empty() ? view.away : unheard_, ", "))};
   }

@@ -99,6 +99,7 @@ void File(Survey& survey, DatabaseView view) {
 Task<Recalled> RecallDirectory(Cluster& cluster) {
   Recalled recalled;
   std::map<NodeName, catalog::Node> nodes;
+  std::map<NodeName, int> drained;  // Those that say so, less those that do not.
   std::set<NodeName> removed;
   std::vector<catalog::ClusterSettings> copies;
   // A few hosts are enough, unless they have lost their copies and know only of each other.
@@ -119,6 +120,7 @@ Task<Recalled> RecallDirectory(Cluster& cluster) {
       recalled.format = std::max(recalled.format, reports[i]->format);
       for (const catalog::Node& node : reports[i]->nodes) {
         nodes[node.name] = node;
+        drained[node.name] += node.draining ? 1 : -1;
         // A host tells of itself before it has registered.
         if (node.name != hosts[i] && !cluster.directory().Knows(node.name))
           recalled.forgotten.insert(node.name);
@@ -133,7 +135,8 @@ Task<Recalled> RecallDirectory(Cluster& cluster) {
       newest.version > recalled.settings.version) {
     recalled.settings = std::move(newest);
   }
-  for (const auto& [name, node] : nodes) {
+  for (auto& [name, node] : nodes) {
+    node.draining = drained[name] >= 0;
     cluster.Learn(node);
     recalled.nodes.push_back(node);
   }

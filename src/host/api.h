@@ -144,6 +144,10 @@ struct ReplicaReport {
   replication::Condition condition;  // Of its host.
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
 
+  // It needs the record. Before format 3, one that is on its way to the disk counts.
+  [[nodiscard]] bool HasStored(std::uint64_t version) const {
+    return record && stored_version.value_or(record->version) >= version;
+  }
   // Then the rest is from memory, or blank, and says nothing of what is on the disk.
   [[nodiscard]] bool InFailedFolder() const {
     return std::ranges::count(places, purge::Place::kFailedFolder, &purge::Bound::place) > 0;

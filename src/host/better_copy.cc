@@ -10,10 +10,13 @@ namespace {
 
 using replication::Standing;
 
-// Its own record must count it in, or it may be about to erase itself too.
-bool IsBetter(const NodeName& host, const ReplicaReport& copy, replication::Position last) {
-  return copy.record && std::ranges::count(copy.record->config.in_sync, host) > 0 &&
-         !copy.InFailedFolder() && copy.missing_files == 0 &&
+// Its own record must count it in, or it may be about to erase itself too. And a rebuild from an
+// earlier record would take the empty place of the one that left for a drop.
+bool IsBetter(const NodeName& host, const ReplicaReport& copy, std::uint64_t version,
+              replication::Position last) {
+  return copy.record && copy.HasStored(version) &&
+         std::ranges::count(copy.record->config.in_sync, host) > 0 && !copy.InFailedFolder() &&
+         copy.missing_files == 0 &&
          (copy.standing == Standing::kCurrent ||
           (copy.standing == Standing::kRestarted && copy.last >= last));
 }
@@ -26,9 +29,8 @@ Task<bool> HasBetterCopy(replication::Context& context, catalog::Database record
     if (host == context.self) continue;
     const DescribeReplicas request{{record.id}, true};
     const auto copies = co_await context.Call(host, request, replication::kSilence);
-    if (!copies || copies->empty() || !IsBetter(host, copies->front(), last)) continue;
-    // One that has not taken this record in may be asking the same of this host.
-    if (copies->front().record->version >= record.version) co_return true;
+    if (copies && !copies->empty() && IsBetter(host, copies->front(), record.version, last))
+      co_return true;
   }
   co_return false;
 }

@@ -5,8 +5,9 @@
 
 namespace neap::host {
 
-// Whether another host of the record's in-sync set has all of its files, and a log that is current
-// or goes at least as far as `last`. One that does not answer has shown nothing.
+// Whether another host of the record's in-sync set has stored that record, and has all of its files
+// and a log that is current or goes at least as far as `last`. One that does not answer has shown
+// nothing.
 Task<bool> HasBetterCopy(replication::Context& context, catalog::Database record,
                          replication::Position last);
 

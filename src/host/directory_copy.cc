@@ -34,6 +34,17 @@ Task<Result<std::vector<Item>>> Read(io::Disk& disk) {
   co_return Decode<std::vector<Item>>(sealed.items);
 }
 
+std::set<NodeName> Draining(const std::map<std::string, std::string>& values) {
+  std::set<NodeName> names;
+  for (const auto& [key, value] : values) {
+    if (!key.starts_with(layout::kNodes)) continue;
+    const auto node =
+        layout::FromValue<std::optional<catalog::Node>>(key, value).value_or(std::nullopt);
+    if (node && node->role == catalog::Role::kHost && node->draining) names.insert(node->name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Task<> DirectoryCopy::Load() {
@@ -62,6 +73,7 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
     const bool recalled = key == layout::kSettings || key.starts_with(layout::kNodes);
     if (recalled && !listed.contains(key)) listing.items.push_back({key, value});
   }
+  if (listing.items.size() > listed.size()) drains_ = Draining(values_);
   // All at once, lest a part of it be saved under its edition.
   values_.clear();
   for (const Item& item : listing.items) OnChanged(item);

@@ -6,8 +6,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
+#include "base/ids.h"
 #include "io/consensus.h"
 #include "io/disk.h"
 #include "io/runtime.h"
@@ -23,6 +25,10 @@ class DirectoryCopy {
   Task<Result<io::Consensus::Listing>> List();
   void OnChanged(const io::Consensus::Item& item);
 
+  // Whether the node was draining when the catalog was last found lost. It may have registered
+  // again since, knowing nothing of that.
+  [[nodiscard]] bool WasDraining(const NodeName& node) const { return drains_.contains(node); }
+
   // Stores it at once after an operator's change, and a moment after any other. It never returns.
   Task<> Keep();
   // Waits until operators' changes are stored, unless the disk is in trouble.
@@ -36,6 +42,7 @@ class DirectoryCopy {
   io::Consensus& consensus_;
   bool loaded_ = false;
   std::map<std::string, std::string> values_;
+  std::set<NodeName> drains_;
   bool unsaved_ = false;
   std::uint64_t orders_ = 0;  // The changes that only an operator could make again.
   std::uint64_t saved_orders_ = 0;

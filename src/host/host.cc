@@ -331,7 +331,9 @@ Task<> Host::HandOver() {
 
 ClusterReport Host::RecallCluster() const {
   ClusterReport report{.settings = directory_.settings(), .format = runtime_.format()};
-  for (const auto& [name, node] : directory_.nodes()) report.nodes.push_back(node);
+  for (const auto& [name, node] : directory_.nodes()) {
+    report.nodes.emplace_back(node).draining |= directory_copy_.WasDraining(name);
+  }
   if (report.format >= Format::kV3) report.removed = directory_.RemovedNodes();
   // The catalog may have been lost between its registering and anyone's hearing of that.
   if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);

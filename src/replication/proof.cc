@@ -35,7 +35,8 @@ void Extend(engine::Settings& settings, const engine::Settings& longer) {
 // A record says where replicas should be, and nothing of what their disks still have.
 Task<bool> Replica::Dispensable(catalog::Database record) {
   const Position last = store_.history().last();
-  if (record.dropped || !store_.PurgedThrough()) co_return true;
+  const bool blank = store_.standing() == Standing::kUnsound && !store_.PurgedThrough();
+  if (record.dropped || blank) co_return true;
   if (record.config.in_sync.empty()) co_return last.index == 0;
   co_return co_await context_.has_better_copy(std::move(record), last);
 }

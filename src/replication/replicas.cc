@@ -234,8 +234,16 @@ Task<> Replicas::Trace(DbId id) {
       if (record) replica->Confirm(*record);
       // Files with no log are what a crash leaves of an erasure. No manifest can name them again,
       // and the tombstone that would have them removed may have been lost with the catalog.
-      if (!record && record.error().kind == ErrorKind::kNotFound && replica->record().version == 0)
-        replica->store().holdings().Clear();
+      // But until a rebuild has left nothing out, they may be all that a peer's manifest can get.
+      if (!record && record.error().kind == ErrorKind::kNotFound &&
+          replica->record().version == 0 && replica->store().PurgedThrough()) {
+        const Result<catalog::Marks> marks = co_await context_.catalog.ReadMarks();
+        const Result<catalog::Database> again = co_await context_.catalog.Get(id);
+        if (marks && marks->rebuilt && marks->reserved.empty() && !again &&
+            again.error().kind == ErrorKind::kNotFound && !replica->confirmed()) {
+          replica->store().holdings().Clear();
+        }
+      }
     }
     if (replica->gone() && unlisted_.erase(id) > 0) {
       if (const auto named = by_name_.find(replica->record().name);

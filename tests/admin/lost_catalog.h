@@ -10,6 +10,8 @@ namespace neap::admin {
 
 class LostCatalogTest : public testing::Test {
  protected:
+  explicit LostCatalogTest(std::uint64_t seed = 1) : rig(seed) {}
+
   admin::Cluster& Operator() {
     admin::Cluster::Options options{.patience = 10s};
     for (const auto& [name, node] : nodes) options.seeds.push_back(node);

@@ -56,11 +56,25 @@ class StaleSurvivorTest : public testing::Test {
 TEST_F(StaleSurvivorTest, AnOverrideThatFailedIsWithdrawn) {
   const DatabaseView shown = rig.Show("acme");
   rig.machine(2).consensus().conditions().reachable = false;
+  const Duration began = world.elapsed();
   ASSERT_FALSE(world.Run(AcceptLoss(rig.admin(), shown, "host-2")));
+  EXPECT_LE(world.elapsed() - began, rig.admin().patience() + 3 * kQuickCall);
   EXPECT_FALSE(rig.Record().accept_loss_on);
   rig.machine(2).consensus().conditions().reachable = true;
   world.RunFor(30s);
   ExpectNothingLost();
+}
+
+TEST_F(StaleSurvivorTest, ItKeepsItsTimeoutWhateverFailsOnceTheOverrideIsGiven) {
+  const DatabaseView shown = rig.Show("acme");
+  rig.machine(2).consensus().conditions().reachable = false;
+  world.timeline().After(1s, [this] {
+    rig.machine(2).runtime().Pause();
+    world.consensus().SetDown(true);
+  });
+  const Duration began = world.elapsed();
+  ASSERT_FALSE(world.Run(AcceptLoss(rig.admin(), shown, "host-2")));
+  EXPECT_LE(world.elapsed() - began, rig.admin().patience() + 3 * kQuickCall);
 }
 
 TEST_F(StaleSurvivorTest, AnOverrideEndsWithACommandThatIsKilled) {

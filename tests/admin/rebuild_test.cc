@@ -157,6 +157,59 @@ TEST_F(RebuildTest, AcceptingLossRevivesADroppedDatabaseOnlyByName) {
   EXPECT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
 }
 
+TEST_F(RebuildTest, AHostThatWasLeavingMayHaveCarriedOnAndSeenTheDrop) {
+  rig.Fill(0, 20, "dropped");
+  rig.machine(3).runtime().Pause();
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0", "host-1", "host-3"}; });
+  world.RunFor(1s);
+  Kill({0, 1});
+  rig.machine(3).runtime().Resume();
+  world.RunFor(1s);
+  Kill({3});
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-2", "host-4"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.Must(DropDatabase(Operator(), Rig::kDb));
+  world.RunFor(1min);
+  LoseTheCatalog();
+  Start({0, 1, 3});
+  EXPECT_THAT(Rebuild().frozen, SizeIs(1));
+}
+
+TEST_F(RebuildTest, FilesWithNoLogAreKeptWhileTheCatalogIsLost) {
+  rig.Fill(0, 20, "kept");
+  world.RunFor(Rig::kInterval);
+  Kill({2});
+  for (const char* part : {"log", "checkpoints"}) rig.machine(2).disk().RemoveAll(part);
+  LoseTheCatalog();
+  Start({2});
+  Rebuild();
+  world.RunFor(1min);
+  EXPECT_FALSE(rig.machine(2).disk().Search("kept").empty());
+}
+
+TEST_F(RebuildTest, ADatabaseThatIsNotPutBackIsNotSaidNotToExist) {
+  LoseTheCatalog();
+  EXPECT_THAT(Refusal(PurgeDatabase(Operator(), "acme", false)), HasSubstr("neap catalog rebuild"));
+  EXPECT_THAT(Refusal(MoveDatabase(Operator(), "other", "host-1")), StartsWith("there is no"));
+  Kill({4});
+  EXPECT_THAT(Refusal(MoveDatabase(Operator(), "other", "host-1")), HasSubstr("host-4"));
+}
+
+TEST_F(RebuildTest, AHostThatWasDownWhenItWasDrainedStaysDrained) {
+  Kill({4});
+  rig.Must(Drain(Operator(), "host-4"));
+  world.RunFor(1s);
+  Kill({0, 1, 2, 3});
+  LoseTheCatalog();
+  Start({4});
+  Start({0, 1, 2, 3});
+  Rebuild();
+  EXPECT_TRUE(Operator().FindHost("host-4")->draining);
+  rig.Must(Undrain(Operator(), "host-4"));
+  Rebuild();
+  EXPECT_FALSE(Operator().FindHost("host-4")->draining);
+}
+
 TEST_F(RebuildTest, AcceptingLossCoversOnlyWhatWasShown) {
   LoseTheCatalog();
   Kill({2});

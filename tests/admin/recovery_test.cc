@@ -12,19 +12,19 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::StartsWith;
 
-// A move ends in the catalog. Only the replica that leaves stores that, and erases itself.
+// A move ends in the catalog. Only the replica that leaves hears of it.
 class RebuildAfterAMoveTest : public testing::Test {
  protected:
   void SetUp() override {
     rig.Fill(0, 20, "kept");
     rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
     ASSERT_TRUE(world.RunUntil([&] { return Moved(); }));
-    // It needs to see their copies first, but they store nothing more.
+    // They can still show it their copies, but store nothing more.
     for (const std::size_t host : {0, 1, 3}) rig.machine(host).disk().Stall(2s);
     world.RunFor(1s);
     for (const std::size_t host : {0, 1, 3}) rig.machine(host).LosePower();
     world.RunFor(5s);
-    ASSERT_TRUE(rig.machine(2).disk().Search("acme").empty());
+    ASSERT_FALSE(rig.machine(2).disk().Search("kept").empty());
 
     world.consensus().Wipe();
     for (const std::size_t host : {0, 1, 3}) rig.Start(host);
@@ -49,14 +49,16 @@ class RebuildAfterAMoveTest : public testing::Test {
   const std::map<NodeName, catalog::Node> nodes = rig.admin().nodes();
 };
 
-TEST_F(RebuildAfterAMoveTest, TheReplicaThatLeftIsNotWaitedFor) {
+TEST_F(RebuildAfterAMoveTest, TheReplicaThatIsLeavingStaysAWitnessUntilTheOthersKnow) {
   ASSERT_EQ(Rebuild(nodes).databases, 1);
   ASSERT_TRUE(rig.Settle());
   rig.ExpectFilled(0, 20, "kept");
+  world.RunFor(5s);
+  EXPECT_TRUE(rig.machine(2).disk().Search("acme").empty());
 }
 
-TEST_F(RebuildAfterAMoveTest, ItIsWaitedForWhileAnyHostIsAway) {
-  rig.machine(4).Kill();
+TEST_F(RebuildAfterAMoveTest, ItIsWaitedForWhileItIsAway) {
+  rig.machine(2).Kill();
   const Rebuilt rebuilt = Rebuild(nodes);
   ASSERT_EQ(rebuilt.frozen.size(), 1);
   EXPECT_EQ(rebuilt.frozen[0].why, "no record of it from host-2");
@@ -67,7 +69,7 @@ TEST_F(RebuildAfterAMoveTest, ItIsWaitedForIfItWasNotAsked) {
 }
 
 TEST_F(RebuildAfterAMoveTest, AFrozenDatabaseKeepsItsName) {
-  rig.machine(4).Kill();
+  rig.machine(2).Kill();
   ASSERT_EQ(Rebuild(nodes).frozen.size(), 1);
   catalog::Catalog& catalog = rig.admin().catalog();
   ASSERT_TRUE(rig.world().Run(catalog.Create({.id = DbId{2}, .name = "other", .dropped = true})));
