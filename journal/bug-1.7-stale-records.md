@@ -9,6 +9,9 @@ clone. One that lacked a column family made hosts abort at each start.
 host has it. A replica does not adopt a record that lacks its families: it adds them to the catalog, or, if their numbers were given away,
 waits for a better copy and starts again from that. A manifest with more families than its record stops that replica, and not the host.
 
+A record that overrules silent hosts takes its version and epoch from the time (`catalog/overruling.h`). A fixed leap did not pass a record that
+earlier rebuilds had leapt, and let the replicas that `db accept-loss` had left behind overrule its survivor. `tests/admin/ways_out_test.cc` found that.
+
 **Test.** `FirstRecordTest` and `MissedFamilyTest` in `tests/admin/rebuild_test.cc`.
 
 **Cost.** A database that was being created when the catalog was lost may need `--revive`, or to be dropped and created again.

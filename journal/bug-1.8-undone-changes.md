@@ -9,6 +9,9 @@
 `--accept-loss` covers only silent hosts, lists what it covers, and fails if that has grown by the time it is agreed to. Anything else takes
 `--revive NAME`. A host with an unread folder counts as silent.
 
+A rebuild also excused an in-sync host that was no longer wanted and had no record. That host may have carried on alone, and seen the drop. A replica
+now leaves only once another has stored the record that dismisses it, so no excuse is needed.
+
 **Test.** `RebuildTest` and `UnreadFolderTest` in `tests/admin/rebuild_test.cc`.
 
 **Cost.** Those commands fail at their timeout while every in-sync host is away. Format 3 adds the synced version to a replica's report;

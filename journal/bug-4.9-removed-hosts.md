@@ -8,6 +8,8 @@ rebuild was open again.
 **Fix.** Their copy of the directory keeps the nodes that a catalog lacks. They recall removals, and register as they last knew themselves.
 `host remove` takes any name in `cluster.json`.
 
+A host that was down when it was drained does not know that, so the others remember who was draining when they found the catalog lost.
+
 **Test.** `RemovalsAndDrainsOutlastARestartOfEveryHost` and `AHostThatIsOnlyListedCanBeRemoved`.
 
 **Cost.** Format 3 adds removals to a host's recollection.

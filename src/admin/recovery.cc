@@ -7,6 +7,7 @@
 
 #include "admin/sight.h"
 #include "admin/strays.h"
+#include "catalog/overruling.h"
 
 namespace neap::admin {
 namespace {
@@ -199,11 +200,11 @@ class Rebuild {
     Database record = lost.view->record;
     record.version += catalog::kLeap;
     EndOverride(record);
+    if (lost.kind != kWhole) Overrule(record, TimeOf(survey_));
     if (lost.kind == kDropped) {
       record.dropped = true;
       record.passwords.clear();
     } else if (lost.kind != kWhole) {
-      record.config.epoch += catalog::kLeap;
       record.config.primary.clear();
     }
     NEAP_CO_LET(const auto outcome,

@@ -7,6 +7,7 @@
 #include "admin/erasing.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
+#include "catalog/overruling.h"
 
 namespace neap::admin {
 namespace {
@@ -55,7 +56,7 @@ Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database reco
     co_return Fail(ErrorKind::kInvalid, "'{}' is no longer as it was shown. Run this again",
                    record.name);
   }
-  record.version += catalog::kLeap;
+  Overrule(record, survey.taken);
   record.dropped = true;
   record.passwords.clear();
   catalog::Catalog& catalog = cluster.catalog();

@@ -156,7 +156,7 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
 }
 
 Task<Result<Catalog::Swapped>> Catalog::Swap(Database current, Database next) {
-  next.version = current.version + 1;
+  next.version = std::max(next.version, current.version + 1);
   AddMissingHolders(next);
   Item guard{layout::DatabaseKey(current.id), layout::ToValue(current)};
   while (true) {

@@ -61,7 +61,7 @@ bool Lingers(const catalog::Database& record) {
 
 void Kinship::Add(const catalog::Database& record, bool in_catalog) {
   const std::uint64_t own = record.settings.identity.phase_seed;
-  if (record.version > catalog::kLeap || !in_catalog) before_rebuild_.insert(own);
+  if ((gaps_.lost && record.version > catalog::kLeap) || !in_catalog) before_rebuild_.insert(own);
   if (gaps_.upgraded && record.created <= *gaps_.upgraded) before_upgrade_.insert(own);
   for (const std::uint64_t seed : record.templates) {
     if (seed != own) offspring_[seed].insert(own);

@@ -47,6 +47,7 @@ inline constexpr std::size_t kMostCopiesNamed = 20;
 struct Gaps {
   bool catalog_read = true;
   Format format = kNewestFormat;
+  bool lost = false;  // A rebuild has at least begun.
   std::optional<Instant> rebuilt;
   std::optional<Instant> upgraded;  // From format 1.
   std::string blindness;            // Why there may be databases that nobody has told of.

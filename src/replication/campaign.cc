@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/overruling.h"
 #include "io/patience.h"
 #include "replication/replica.h"
 #include "replication/timing.h"
@@ -207,7 +208,11 @@ Task<Result<>> Replica::Stand(Votes votes) {
   if (NeedsSeed() && !seed_) NEAP_CO_TRY(co_await Plant(context_.copy_source(record())));
   catalog::Database next = Elected(current, votes, context_.self);
   store_.NoteHolders(next);
-  if (current.accept_loss_on == context_.self) excused_epoch_ = next.config.epoch;
+  if (current.accept_loss_on == context_.self) {
+    if (!HasEverything(current.config, votes, context_.self))
+      catalog::Overrule(next, context_.runtime.WallTime());
+    excused_epoch_ = next.config.epoch;
+  }
   NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
   Learn(std::move(outcome));
   co_return {};

@@ -175,6 +175,47 @@ TEST_F(RebuildTest, AHostThatWasLeavingMayHaveCarriedOnAndSeenTheDrop) {
   EXPECT_THAT(Rebuild().frozen, SizeIs(1));
 }
 
+TEST_F(RebuildTest, AcceptingLossOverrulesARecordFromAnEarlierRebuild) {
+  rig.Fill(0, 20, "kept");
+  Kill({2});
+  world.RunFor(5s);
+  for (int loss = 0; loss < 2; ++loss) {
+    LoseTheCatalog();
+    Rebuild();
+  }
+  Kill({0, 1});
+  LoseTheCatalog();
+  Start({2});
+  ASSERT_EQ(Rebuild(true).databases, 1);
+  Start({0, 1});
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, 20, "kept");
+}
+
+TEST_F(RebuildTest, TheReplicasThatALossLeftBehindDoNotOverruleItsSurvivor) {
+  Kill({2});
+  rig.Fill(0, 20, "given up");
+  Kill({0, 1});
+  Start({2});
+  rig.Change([](catalog::Database& record) {
+    record.wanted = {"host-2", "host-3"};
+    record.accept_loss_on = "host-2";
+  });
+  ASSERT_TRUE(rig.Settle());
+  rig.Fill(2, 20, "since");
+  Kill({2, 3});
+  LoseTheCatalog();
+  Start({0, 1});
+  Rebuild();
+  Start({2, 3});
+  world.RunFor(1min);
+  EXPECT_THAT(Refusal(RebuildCatalog(Operator(), false)), HasSubstr("Start etcd empty"));
+  LoseTheCatalog();
+  Rebuild();
+  Start({});
+  rig.ExpectFilled(2, 20, "since");
+}
+
 TEST_F(RebuildTest, FilesWithNoLogAreKeptWhileTheCatalogIsLost) {
   rig.Fill(0, 20, "kept");
   world.RunFor(Rig::kInterval);

@@ -172,6 +172,7 @@ class WaysOut : public LostCatalogTest, public testing::WithParamInterface<std::
   void Recover() {
     for (std::size_t host = 0; host < kHosts; ++host) Restart(host, false);
     world.RunFor(20s);
+    if (CatalogTrouble(world.Run(SurveyFleet(Operator()))).starts_with("older")) LoseTheCatalog();
     if (!Rebuild().frozen.empty()) {
       EXPECT_TRUE(emptied) << story;
       Rebuild(true, {.revive = {"acme"}});
