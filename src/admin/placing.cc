@@ -129,6 +129,18 @@ Task<Result<>> CheckEmpty(Cluster& cluster, const NodeName& host, std::vector<Da
   co_return NotYet("replicas left for {} to erase: {}{}", host, held.size(), why);
 }
 
+// So that a drain which is bound to be refused does not close its hosts first.
+Task<Result<>> CheckNoneFrozen(Cluster& cluster, const std::vector<NodeName>& hosts, Wiped wiped) {
+  NEAP_CO_LET(const std::set<std::string> reserved, co_await cluster.catalog().ReservedNames());
+  if (reserved.empty()) co_return {};
+  for (const NodeName& host : hosts) {
+    NEAP_CO_LET(std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
+    const Result<> empty = co_await CheckEmpty(cluster, host, std::move(held), wiped);
+    if (!empty && empty.error().kind == ErrorKind::kInvalid) co_return empty;
+  }
+  co_return {};
+}
+
 Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host, Wiped wiped) {
   NEAP_CO_LET(std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
   const auto member = [&](const Database& database) { return IsMember(database, host); };
@@ -213,6 +225,7 @@ Task<Result<>> Drain(Cluster& cluster, NodeName host) {
 
 Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped) {
   for (const NodeName& host : hosts) NEAP_CO_TRY(cluster.FindHost(host));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckNoneFrozen(cluster, hosts, wiped); }));
   const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), hosts);
   for (const NodeName& host : hosts) {
     NEAP_CO_TRY(

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/layout.h"
 #include "io/patience.h"
 
 namespace neap::replication {
@@ -36,6 +37,17 @@ std::vector<const Condition*> ConditionsOf(const std::deque<Shelf>& shelves) {
   conditions.reserve(shelves.size());
   for (const Shelf& shelf : shelves) conditions.push_back(&shelf.context().condition);
   return conditions;
+}
+
+// One that was lost has no database until a rebuild begins, and reserves names until that has left
+// nothing out. Meanwhile a peer may have the log that names a database's files.
+Task<bool> LackedByWholeCatalog(catalog::Catalog& catalog, DbId id) {
+  const auto names = co_await catalog.consensus().List(catalog::layout::kNames);
+  const Result<catalog::Marks> marks = co_await catalog.ReadMarks();
+  if (!names || !marks || !marks->reserved.empty()) co_return false;
+  if (names->items.empty() && !marks->rebuilt) co_return false;
+  const Result<catalog::Database> record = co_await catalog.Get(id);
+  co_return !record && record.error().kind == ErrorKind::kNotFound;
 }
 
 }  // namespace
@@ -234,15 +246,10 @@ Task<> Replicas::Trace(DbId id) {
       if (record) replica->Confirm(*record);
       // Files with no log are what a crash leaves of an erasure. No manifest can name them again,
       // and the tombstone that would have them removed may have been lost with the catalog.
-      // But until a rebuild has left nothing out, they may be all that a peer's manifest can get.
       if (!record && record.error().kind == ErrorKind::kNotFound &&
-          replica->record().version == 0 && replica->store().PurgedThrough()) {
-        const Result<catalog::Marks> marks = co_await context_.catalog.ReadMarks();
-        const Result<catalog::Database> again = co_await context_.catalog.Get(id);
-        if (marks && marks->rebuilt && marks->reserved.empty() && !again &&
-            again.error().kind == ErrorKind::kNotFound && !replica->confirmed()) {
-          replica->store().holdings().Clear();
-        }
+          replica->record().version == 0 && replica->store().PurgedThrough() &&
+          co_await LackedByWholeCatalog(context_.catalog, id) && !replica->confirmed()) {
+        replica->store().holdings().Clear();
       }
     }
     if (replica->gone() && unlisted_.erase(id) > 0) {

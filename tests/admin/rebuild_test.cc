@@ -302,8 +302,9 @@ TEST_F(RebuildTest, TheHostsOfAFrozenDatabaseAreNotDrained) {
   Kill({2});
   ASSERT_THAT(Rebuild().frozen, SizeIs(1));
   EXPECT_THAT(Refusal(Drain(Operator(), "host-0")), HasSubstr("has a replica of 'acme'"));
-  rig.Must(Undrain(Operator(), "host-0"));
+  EXPECT_FALSE(Operator().FindHost("host-0")->draining);
   EXPECT_THAT(Refusal(RemoveNode(Operator(), "host-2")), HasSubstr("can't say what it has"));
+  EXPECT_FALSE(Operator().FindHost("host-2")->draining);
   EXPECT_EQ(Refusal(Drain(Operator(), "host-4")), "");
   Rebuild(true);
   rig.Must(Undrain(Operator(), "host-4"));
