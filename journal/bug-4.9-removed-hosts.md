@@ -10,6 +10,9 @@ rebuild was open again.
 
 A host that was down when it was drained does not know that, so the others remember who was draining when they found the catalog lost.
 
+Still open: a node's entry has no version. If the first rebuild hears only hosts that missed a drain or a removal, their view is put back, and the
+others take it when they return. `test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it` shows that.
+
 **Test.** `RemovalsAndDrainsOutlastARestartOfEveryHost` and `AHostThatIsOnlyListedCanBeRemoved`.
 
 **Cost.** Format 3 adds removals to a host's recollection.

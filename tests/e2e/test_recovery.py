@@ -1,7 +1,10 @@
 """What an operator does when the cluster cannot safely go on alone."""
 
 import shutil
+import signal
 from pathlib import Path
+
+import pytest
 
 from harness import PASSWORD, neap, refusal
 from resp import Connection, is_error
@@ -122,6 +125,22 @@ def test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop(cluster):
     cluster.run("catalog", "rebuild", "--accept-loss", "--revive", "acme", "--yes")
     wait_until(lambda: serves(cluster.redis("acme")))
     assert holds(cluster.redis("acme"), data)
+
+
+@pytest.mark.xfail(reason="bug 7.10: the first rebuild's view of drains is final", strict=False)
+def test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it(start_cluster):
+    cluster = start_cluster("--hosts", 4)
+    others = ("host-1", "host-2", "host-3")
+    cluster.run("cluster", "set", "--replace-after", "2h")  # So each host stores the directory.
+    cluster.kill("host-0")
+    cluster.run("host", "drain", "host-3")
+    cluster.send_signal(signal.SIGSTOP, *others)
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.run("catalog", "rebuild")
+    cluster.send_signal(signal.SIGCONT, *others)
+    cluster.run("catalog", "rebuild")
+    assert [one["name"] for one in cluster.json("host", "list") if one["draining"]] == ["host-3"]
 
 
 def test_a_catalog_restored_from_a_snapshot_is_refused(cluster, tmp_path):
