@@ -32,6 +32,9 @@ class Guard {
   // The other side has been accepted. The calls below need that.
   [[nodiscard]] virtual bool established() const = 0;
 
+  // The secret, or the authority, on whose word it was accepted. Empty if there is none.
+  [[nodiscard]] virtual std::string voucher() const { return {}; }
+
   // Anyone would be accepted, and may send whatever takes longest to unwrap.
   [[nodiscard]] virtual bool open_to_all() const { return false; }
   // Of the other side's certificate, if it showed one.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "os/credentials.h"
 #include "os/files.h"
 #include "os/proof.h"
@@ -22,7 +24,39 @@ std::string TextOf(const fs::path& folder) {
   return text;
 }
 
+// Takes nothing more from a member once its credentials have been withdrawn.
+class MemberGuard final : public Guard {
+ public:
+  MemberGuard(std::unique_ptr<Guard> guard,
+              std::shared_ptr<const std::vector<std::string>> accepted)
+      : guard_(std::move(guard)), accepted_(std::move(accepted)) {}
+
+  Result<std::string_view> Unwrap(std::string_view wire, std::span<char> scratch,
+                                  std::string& reply) override {
+    Result<std::string_view> plain = guard_->Unwrap(wire, scratch, reply);
+    if (!plain || !guard_->established()) return plain;
+    if (voucher_.empty()) voucher_ = guard_->voucher();
+    if (std::ranges::count(*accepted_, voucher_) > 0) return plain;
+    return Fail(ErrorKind::kUnknown,
+                "the connection was made with credentials that have since been replaced");
+  }
+  [[nodiscard]] bool established() const override { return guard_->established(); }
+  [[nodiscard]] bool ended() const override { return guard_->ended(); }
+  Result<Bytes> Wrap(Bytes bytes) override { return guard_->Wrap(std::move(bytes)); }
+  Bytes Farewell() override { return guard_->Farewell(); }
+
+ private:
+  std::unique_ptr<Guard> guard_;
+  std::shared_ptr<const std::vector<std::string>> accepted_;
+  std::string voucher_;
+};
+
 }  // namespace
+
+void Keyring::ListVouchers() {
+  *vouchers_ = keys_.members.Authorities();
+  vouchers_->insert(vouchers_->end(), keys_.secrets.begin(), keys_.secrets.end());
+}
 
 Result<Keyring::Keys> Keyring::Load(const fs::path& folder) {
   NEAP_LET(std::vector<std::string> secrets, ReadSecrets(folder));
@@ -51,6 +85,7 @@ Task<> Keyring::Follow(io::Runtime& runtime) {
     trouble_ = keys ? "" : keys.error().message;
     if (keys) {
       keys_ = std::move(*keys);
+      ListVouchers();
       spdlog::info("took up its new credentials");
     } else {
       spdlog::warn("keeping its earlier credentials: {}", trouble_);
@@ -59,9 +94,13 @@ Task<> Keyring::Follow(io::Runtime& runtime) {
 }
 
 std::unique_ptr<Guard> Keyring::MakeGuard(bool tls, io::Audience audience, Side side) const {
-  const bool members = audience == io::Audience::kMembers;
-  if (!tls) return members ? MakeProofGuard(keys_.secrets, side) : nullptr;
-  const bool own = !members && side == Side::kListener && keys_.tenants;
+  if (audience == io::Audience::kMembers) {
+    return std::make_unique<MemberGuard>(
+        tls ? keys_.members.MakeGuard(side, audience) : MakeProofGuard(keys_.secrets, side),
+        vouchers_);
+  }
+  if (!tls) return nullptr;
+  const bool own = side == Side::kListener && keys_.tenants;
   return (own ? *keys_.tenants : keys_.members).MakeGuard(side, audience);
 }
 

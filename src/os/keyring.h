@@ -17,7 +17,8 @@ class Keyring {
  public:
   static Result<Keyring> Open(const std::filesystem::path& folder);
 
-  // Takes up the files whenever they have changed, and fit together. Open connections stay open.
+  // Takes up the files whenever they have changed, and fit together. A member's connection stays
+  // open for as long as the authority or secret that it was accepted by still is.
   Task<> Follow(io::Runtime& runtime);
 
   // Null for tenants without TLS.
@@ -32,12 +33,17 @@ class Keyring {
   };
 
   Keyring(std::filesystem::path folder, std::string text, Keys keys)
-      : folder_(std::move(folder)), text_(std::move(text)), keys_(std::move(keys)) {}
+      : folder_(std::move(folder)), text_(std::move(text)), keys_(std::move(keys)) {
+    ListVouchers();
+  }
+  void ListVouchers();
   static Result<Keys> Load(const std::filesystem::path& folder);
 
   std::filesystem::path folder_;
   std::string text_;  // Of all the files, when they were last tried.
   Keys keys_;
+  std::shared_ptr<std::vector<std::string>> vouchers_ =
+      std::make_shared<std::vector<std::string>>();
   std::string trouble_;
 };
 

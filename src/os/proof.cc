@@ -42,14 +42,17 @@ class ProofGuard final : public Guard {
       return CRYPTO_memcmp(ProofBy(other, secret).data(), &received_[kHelloBytes], kProofBytes) ==
              0;
     };
-    if (std::ranges::none_of(secrets_, proven)) {
+    const auto secret = std::ranges::find_if(secrets_, proven);
+    if (secret == secrets_.end()) {
       return Fail(ErrorKind::kInvalid, "the other side has another cluster's credentials");
     }
+    voucher_ = *secret;
     established_ = true;
     return wire.substr(taken.size());
   }
 
   [[nodiscard]] bool established() const override { return established_; }
+  [[nodiscard]] std::string voucher() const override { return voucher_; }
   Result<Bytes> Wrap(Bytes bytes) override { return bytes; }
   Bytes Farewell() override { return {}; }
 
@@ -70,6 +73,7 @@ class ProofGuard final : public Guard {
   const Side side_;
   std::string hello_;
   std::string received_;
+  std::string voucher_;
   bool established_ = false;
 };
 

@@ -48,6 +48,13 @@ Instant EndOf(const X509* certificate) {
   return Instant(std::chrono::seconds(timegm(&end)));
 }
 
+std::string Fingerprint(const X509* certificate) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  NEAP_CHECK(X509_digest(certificate, EVP_sha256(), reinterpret_cast<unsigned char*>(digest.data()),
+                         nullptr) == 1);
+  return digest;
+}
+
 class TlsGuard final : public Guard {
  public:
   TlsGuard(SSL_CTX* context, Side side, int verify) : session_(SSL_new(context)) {
@@ -82,6 +89,11 @@ class TlsGuard final : public Guard {
   }
 
   [[nodiscard]] bool established() const override { return established_; }
+  [[nodiscard]] std::string voucher() const override {
+    const STACK_OF(X509)* chain = SSL_get0_verified_chain(session_.get());
+    const int length = sk_X509_num(chain);
+    return length > 0 ? Fingerprint(sk_X509_value(chain, length - 1)) : "";
+  }
   [[nodiscard]] bool open_to_all() const override {
     return SSL_get_verify_mode(session_.get()) == SSL_VERIFY_NONE;
   }
@@ -181,6 +193,17 @@ Result<> Tls::CheckSignedByAuthority() const {
   ERR_clear_error();
   return Fail(ErrorKind::kInvalid, "{} is not from an authority in {}", kCertificateFile,
               kAuthorityFile);
+}
+
+std::vector<std::string> Tls::Authorities() const {
+  std::vector<std::string> authorities;
+  const auto* const objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context_.get()));
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    if (const X509* each = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i))) {
+      authorities.push_back(Fingerprint(each));
+    }
+  }
+  return authorities;
 }
 
 Instant Tls::ends() const { return EndOf(SSL_CTX_get0_certificate(context_.get())); }

@@ -6,6 +6,8 @@
 
 #include <filesystem>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "io/network.h"
@@ -20,6 +22,8 @@ class Tls {
                           const char* key_file);
 
   [[nodiscard]] Result<> CheckSignedByAuthority() const;
+  // Each authority that it accepts, as Guard::voucher names it.
+  [[nodiscard]] std::vector<std::string> Authorities() const;
   // Of its own certificate.
   [[nodiscard]] Instant ends() const;
 

@@ -1,6 +1,7 @@
 #include "os/rotation.h"
 
 #include "os/files.h"
+#include "os/network.h"
 #include "tests/os/fixture.h"
 
 namespace neap::os {
@@ -53,6 +54,58 @@ TEST_F(RotationTest, TakesNothingFromWhatIsLeftOfAFormerAuthority) {
   copy(former, next);
   Step();
   EXPECT_THAT(Must(ReadSecrets(authority)), testing::Not(testing::Contains(leaked)));
+}
+
+TEST_F(RotationTest, EndsOnlyTheConnectionsThatWereMadeWithWhatIsNoLongerAccepted) {
+  struct Pair {
+    Address address;
+    std::unique_ptr<Network> node;
+    std::unique_ptr<io::Listener> listener;
+    std::list<std::unique_ptr<Network>> callers;
+    std::list<End> accepted;
+    std::list<End> dialled;
+  };
+  Runtime runtime;
+  const fs::path node = folder() / "node";
+  const auto open = [&](const fs::path& credentials, bool tls) {
+    return Must(Network::Open(runtime, {.credentials = credentials, .tls = tls}));
+  };
+  std::array<Pair, 2> pairs;  // Without TLS, and with it.
+  Step();
+  Must(IssueCredentials(authority, node, {}));
+  Scope following;
+  for (const bool tls : {false, true}) {
+    Pair& pair = pairs.at(tls ? 1 : 0);
+    pair.address = FreeAddress();
+    pair.node = open(node, tls);
+    pair.listener = Must(pair.node->Listen(pair.address, io::Audience::kMembers,
+                                           [&pair](std::unique_ptr<io::Stream> stream) {
+                                             pair.accepted.emplace_back(std::move(stream));
+                                           }));
+    following.Spawn(pair.node->keyring().Follow(runtime));
+  }
+  // One caller shows the old credentials, and one the new.
+  for (const char* caller : {"old", "new"}) {
+    Must(IssueCredentials(authority, folder() / caller, {}));
+    for (const bool tls : {false, true}) {
+      Pair& pair = pairs.at(tls ? 1 : 0);
+      Network& network = *pair.callers.emplace_back(open(folder() / caller, tls));
+      pair.dialled.emplace_back(network.Dial(pair.address, io::Audience::kMembers)).Write("a");
+      RunUntil(runtime, [&] {
+        return pair.accepted.size() == pair.dialled.size() && pair.accepted.back().received == "a";
+      });
+    }
+    Step();
+  }
+  Must(IssueCredentials(authority, node, {}));
+  for (Pair& pair : pairs) {
+    RunUntil(runtime, [&] {
+      pair.dialled.front().Write("b");
+      return pair.accepted.front().closed.has_value();
+    });
+    pair.dialled.back().Write("b");
+    RunUntil(runtime, [&] { return pair.accepted.back().received == "ab"; });
+  }
 }
 
 }  // namespace
