@@ -28,6 +28,9 @@ constexpr std::size_t kVisitCost = 48;
 
 // What it takes to find one of its own writes again.
 constexpr std::size_t kWriteIndexBytes = 64;
+// About a tenth of a millisecond of work, and what that many of the smallest take up.
+constexpr std::size_t kWritesIndexedAtOnce = 1024;
+constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
@@ -61,6 +64,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   const std::shared_ptr<Memtable>* holder = &own_;
   std::optional<FamilyKeys::Hit> hit;
   if (maybe_written_[hashed.hash % maybe_written_.size()]) {
+    if (writes_.size() - own_bytes_ > kUnindexedBytes) co_await IndexGradually();
     if (const FamilyKeys* keys = Own()->keys(family)) hit = keys->Find(hashed);
   }
   if (!hit) hit = FindLogged(family, hashed, holder);
@@ -121,7 +125,9 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   if (!members && std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
     scanned_.push_back(family);
   }
-  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+  if (writes_.size() - own_bytes_ > kUnindexedBytes) co_await IndexGradually();
+  for (const auto& memtable :
+       {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()}) {
     if (memtable) co_await memtable->Order(family, [this] { return PayForOrdering(meter_); });
   }
   // A put may end the gap while the slice is being found.
@@ -131,6 +137,7 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
     located = start;
     NEAP_CO_LET(place, co_await tree_.Locate(family, start));
   }
+  if (torn()) co_return Fail(ErrorKind::kUnavailable, "a very large write came between");
   range.start = std::move(start);
   looked_at_ = context_.journal.last().index;
   View view(family, std::move(range), tree_, place,
@@ -176,7 +183,7 @@ void Attempt::NoteGap(const View& view, std::string end) {
   const FamilyIndex family = view.family();
   end = std::min(end, FirstOwnKey(family, view.start()).value_or(end));
   // The view is of a moment that may have passed.
-  if (memtables_.forgotten_index() > looked_at_ || meter_.starved()) return;
+  if (memtables_.forgotten_index() > looked_at_ || meter_.starved() || torn()) return;
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
     FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
     if (keys == nullptr || keys->newest_index() <= looked_at_) continue;
@@ -316,6 +323,7 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   if (!Outdated() && !context_.exclusive_since) co_await sleepers_.Await(vigil);
   // What it read decides nothing that anyone is told, so it need not be run again.
   key_reads_.clear();
+  lapses_ = memtables_.lapses();
   first_to_expire_ = Expiry::max();
 }
 
@@ -424,12 +432,23 @@ bool Attempt::Pay(std::size_t written_bytes) {
 }
 
 const std::shared_ptr<Memtable>& Attempt::Own() {
-  if (!own_) own_ = memtables_.NewMemtable();
-  if (own_bytes_ < writes_.size() && meter_.Take(writes_.size() - own_bytes_)) {
-    own_->Add(0, now_, Bytes(writes_.substr(own_bytes_)));
-    own_bytes_ = writes_.size();
+  while (IndexSome()) {
   }
   return own_;
+}
+
+Task<> Attempt::IndexGradually() {
+  while (IndexSome() && own_bytes_ < writes_.size()) co_await PayForOrdering(meter_);
+}
+
+bool Attempt::IndexSome() {
+  if (!own_) own_ = memtables_.NewMemtable();
+  std::string_view rest = std::string_view(writes_).substr(own_bytes_);
+  const std::string_view some = engine::TakeWrites(rest, kWritesIndexedAtOnce);
+  if (some.empty() || !meter_.Take(some.size())) return false;
+  own_->Add(0, now_, Bytes(std::string(some)));
+  own_bytes_ += some.size();
+  return true;
 }
 
 Result<> Attempt::CheckAlive() const {
@@ -442,7 +461,7 @@ Result<> Attempt::CheckAlive() const {
 }
 
 bool Attempt::Outdated() const {
-  if (cut_short_) return true;
+  if (cut_short_ || torn()) return true;
   if (!overtaken()) return false;
   if (key_reads_.empty() && scans_ == listed_scans_ && (scans_ == 0 || !has_writes())) return false;
   if (first_to_expire_ <= ToExpiry(context_.journal.logged_time())) return true;

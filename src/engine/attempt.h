@@ -70,6 +70,8 @@ class Attempt final : public Transaction {
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
+  // Whether the memtables have fallen behind since it began. Then even its errors mean nothing.
+  [[nodiscard]] bool torn() const { return memtables_.lapses() != lapses_; }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
@@ -103,6 +105,10 @@ class Attempt final : public Transaction {
   void NoteWritten(FamilyIndex family, std::string_view key);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
+  // Leaves Own little to do.
+  Task<> IndexGradually();
+  // Whether there were any, and it could pay for them.
+  bool IndexSome();
   // Looks in memory. `holder` is set to the memtable that has the answer.
   std::optional<FamilyKeys::Hit> FindLogged(FamilyIndex family, const HashedKey& key,
                                             const std::shared_ptr<Memtable>*& holder);
@@ -138,6 +144,7 @@ class Attempt final : public Transaction {
   std::optional<Uptime> giving_way_since_;
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
+  std::uint64_t lapses_ = memtables_.lapses();
 
   std::string writes_;
   bool oversized_ = false;

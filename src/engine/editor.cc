@@ -128,6 +128,24 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
     }
   }
 
+  // A very large entry may have been logged meanwhile.
+  for (;;) {
+    const auto unordered = std::ranges::find_if(ready, [this](const Reserving& request) {
+      const FamilyKeys* keys = request.slices.empty()
+                                   ? nullptr
+                                   : memtables_.active()->keys(request.slices.front()->family);
+      return keys != nullptr && keys->unordered_keys() > 4 * kWritesAtOnce;
+    });
+    if (memtables_.behind()) {
+      co_await memtables_.CaughtUp();
+    } else if (unordered != ready.end()) {
+      co_await memtables_.active()->Order(unordered->slices.front()->family,
+                                          [this] { return io::Yield(context_.shared.runtime); });
+    } else {
+      break;
+    }
+  }
+
   // Nothing suspends until every excerpt is cut, so they are all of this moment. So are the bounds:
   // a read that opens a repaired file moves one, and a key would then go to two slices or to none.
   const Moment moment{context_.Horizon(), context_.journal.last().index};

@@ -20,6 +20,7 @@
 #include "engine/throttle.h"
 #include "engine/tree.h"
 #include "engine/watchlist.h"
+#include "engine/writes.h"
 
 namespace neap::engine {
 namespace {
@@ -59,6 +60,8 @@ struct Engine::Parts {
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, Fence* fence);
+  void Absorb(LogIndex index, Instant time, Bytes writes);
+  Task<> AbsorbGradually(LogIndex index, Instant time, Bytes writes);
 
   ChoreMeter chores;
   Context context;
@@ -84,6 +87,7 @@ struct Engine::Parts {
   Throttle throttle{context, flusher, agenda};
   Changes::List listings;
   Sleepers sleepers{context.shared.runtime};
+  Scope absorbing;
 };
 
 Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest& manifest,
@@ -147,9 +151,16 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
   Turn turn(context);
   for (bool again = false;; again = true) {
+    while (memtables.behind()) co_await memtables.CaughtUp();
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter);
     if (again) context.exclusive_since = attempt.now();
-    NEAP_CO_TRY(co_await body(attempt));
+    const Result<> ran = co_await body(attempt);
+    if (attempt.torn() && !meter.starved()) {
+      Rare<"engine: a very large entry came during a transaction">();
+      if (!turn.held()) co_await turn.Take(writers);
+      continue;
+    }
+    NEAP_CO_TRY(ran);
     NEAP_CO_TRY(attempt.CheckSizes());
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
@@ -208,13 +219,14 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
     throttle.Charge(writes.size());
     const LogIndex index = journal.Append(writes);
     attempt.meter().Logged(writes.size());
-    for (Changes& changes : listings) changes.OnWrites(writes);
-    watchlist.OnWrites(writes.view(), index);
-    gaps.OnWrites(writes.view());
-    sleepers.OnWrites(writes.view());
-    memtables.active()->Add(index, journal.logged_time(), std::move(writes));
-    flusher.OnMemory();
-    dead_space.OnWrite();
+    std::string_view rest = writes.view();
+    std::ignore = TakeWrites(rest);
+    if (rest.empty()) {
+      Absorb(index, journal.logged_time(), std::move(writes));
+    } else {
+      memtables.FallBehind();
+      absorbing.Spawn(AbsorbGradually(index, journal.logged_time(), std::move(writes)));
+    }
     return index;
   }
   if (!attempt.last_expired()) return attempt.observed_index();
@@ -223,8 +235,27 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   return journal.last().index;
 }
 
+void Engine::Parts::Absorb(LogIndex index, Instant time, Bytes writes) {
+  for (Changes& changes : listings) changes.OnWrites(writes);
+  watchlist.OnWrites(writes.view(), index);
+  gaps.OnWrites(writes.view());
+  sleepers.OnWrites(writes.view());
+  memtables.active()->Add(index, time, std::move(writes));
+  flusher.OnMemory();
+  dead_space.OnWrite();
+}
+
+Task<> Engine::Parts::AbsorbGradually(LogIndex index, Instant time, Bytes writes) {
+  for (std::string_view rest = writes.view(); !rest.empty();) {
+    Absorb(index, time, writes.Share(TakeWrites(rest, kWritesAtOnce / 8)));
+    co_await io::Yield(context.shared.runtime);
+  }
+  memtables.CatchUp();
+}
+
 std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock clock,
                                        Body body) const {
+  if (parts_->memtables.behind()) return std::nullopt;
   engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, depth, clock);
   const std::optional<Result<>> ran = body(glance).RunAtOnce();
   if (!ran || !*ran || glance.gave_up()) return std::nullopt;

@@ -117,6 +117,7 @@ Task<> Flusher::FlushWhileWanted() {
 }
 
 Task<Result<>> Flusher::Step() {
+  while (memtables_.behind()) co_await memtables_.CaughtUp();
   wanted_ = hurried_ = false;
   timer_.Clear();
   const auto flush_waiters = std::exchange(flush_waiters_, {});

@@ -80,8 +80,22 @@ KeyHistory Memtables::HistoryOf(FamilyIndex family, std::string_view key) const 
   return history;
 }
 
+void Memtables::FallBehind() {
+  behind_ = true;
+  ++lapses_;
+}
+
+void Memtables::CatchUp() {
+  behind_ = false;
+  caught_up_.NotifyAll();
+}
+
+Task<> Memtables::CaughtUp() const {
+  while (behind_) co_await caught_up_.Wait();
+}
+
 void Memtables::Freeze() {
-  NEAP_CHECK(!frozen_);
+  NEAP_CHECK(!frozen_ && !behind_);
   frozen_ = std::exchange(active_, NewMemtable());
 }
 

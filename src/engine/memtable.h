@@ -87,6 +87,15 @@ class Memtables {
 
   [[nodiscard]] KeyHistory HistoryOf(FamilyIndex family, std::string_view key) const;
 
+  // An entry with very many writes is added over several turns of the loop. Meanwhile the memtables
+  // are behind the log: nothing else is written, and what is read from them is of no one moment.
+  void FallBehind();
+  void CatchUp();
+  [[nodiscard]] bool behind() const { return behind_; }
+  // How often they have fallen behind.
+  [[nodiscard]] std::uint64_t lapses() const { return lapses_; }
+  Task<> CaughtUp() const;
+
   // The writes up to here were flushed by an earlier engine.
   void Inherit(LogIndex flushed_index) { forgotten_index_ = flushed_index; }
   void Freeze();
@@ -100,6 +109,9 @@ class Memtables {
   std::shared_ptr<Memtable> active_;
   std::shared_ptr<Memtable> frozen_;
   LogIndex forgotten_index_ = 0;
+  bool behind_ = false;
+  std::uint64_t lapses_ = 0;
+  mutable Signal caught_up_;
 };
 
 }  // namespace neap::engine

@@ -25,6 +25,7 @@ std::optional<CollectionId> IdNamedBy(const Bytes& value) {
 
 Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
   const Instant began = context_.Horizon();
+  if (memtables_.behind()) co_await memtables_.CaughtUp();
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
     if (memtable) NEAP_CO_TRY(co_await ReapUnflushed(memtable));

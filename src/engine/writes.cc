@@ -108,4 +108,12 @@ Write TakeWrite(std::string_view& rest) {
   return write;
 }
 
+std::string_view TakeWrites(std::string_view& rest, std::size_t count) {
+  constexpr std::size_t kLeastWriteBytes = 2;
+  if (rest.size() <= count * kLeastWriteBytes) return std::exchange(rest, {});
+  const std::string_view all = rest;
+  for (; count > 0 && !rest.empty(); --count) std::ignore = TakeWrite(rest);
+  return all.substr(0, all.size() - rest.size());
+}
+
 }  // namespace neap::engine

@@ -36,6 +36,12 @@ Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry e
 // Removes the first write from `rest`, which AppendWrite made or CheckWrites passed.
 [[nodiscard]] Write TakeWrite(std::string_view& rest);
 
+// A transaction may have millions of writes. The loop takes in this many at a time.
+inline constexpr std::size_t kWritesAtOnce = 16'384;
+// Removes up to `count` writes from the start of `rest`.
+[[nodiscard]] std::string_view TakeWrites(std::string_view& rest,
+                                          std::size_t count = kWritesAtOnce);
+
 [[nodiscard]] inline table::Entry EntryOf(std::string_view write) { return TakeWrite(write).entry; }
 
 }  // namespace neap::engine

@@ -87,7 +87,10 @@ Task<bool> Primary::Replay() {
     if (!writes) continue;
     const std::size_t families = store_.record().settings.all_families();
     if (entry.part == Part::kWhole || engine::CheckWrites(writes->view(), families)) {
-      engine_.Replay(index, entry.time, *std::move(writes));
+      for (std::string_view rest = writes->view();; co_await io::Yield(context_.runtime)) {
+        engine_.Replay(index, entry.time, writes->Share(engine::TakeWrites(rest)));
+        if (rest.empty()) break;
+      }
     } else {
       spdlog::error("{}: the parts up to entry {} make no writes that a primary could have logged",
                     store_.record().name, index);

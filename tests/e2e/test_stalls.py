@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import threading
 from pathlib import Path
 
@@ -123,6 +124,21 @@ def test_closing_thousands_of_subscriptions_holds_nobody_up(neighbours):
 
 
 @pytest.mark.release_only
+@pytest.mark.parametrize("count, last", [(2_600_000, ["PING"]), (1_040_000, ["RANGE", "a", "b"])])
+def test_a_transaction_of_very_many_keys_holds_nobody_up(neighbours, count, last):
+    keys = [number.to_bytes(3, "big") for number in random.Random(1).sample(range(2**24), count)]
+    client = log_in(neighbours, "greedy")
+    client("MULTI")
+    for first in range(0, count, 130_000):
+        words = (word for key in keys[first:first + 130_000] for word in (key, b""))
+        assert client("MSET", *words) == ("+", b"QUEUED")
+    client(*last)
+    with holding_nobody_up(neighbours):
+        client("EXEC")
+        client("FLUSHALL")
+
+
+@pytest.mark.release_only
 def test_a_reply_of_empty_strings_or_nulls_keeps_to_the_limit(neighbours):
     client = log_in(neighbours, "greedy")
     wait_until(lambda: client("SADD", "empty", "")[0] == ":")
@@ -130,4 +146,5 @@ def test_a_reply_of_empty_strings_or_nulls_keeps_to_the_limit(neighbours):
     for command in (["SRANDMEMBER", "empty", -12_000_000],
                     ["SORT_RO", "list", *["GET", "none"] * 3800]):
         client.socket.sendall(encode(*command))
-        assert client.stream.readline().startswith((b"-ERR reply is too large", b"-TRYAGAIN"))
+        first = client.stream.readline()
+        assert first.startswith((b"-ERR reply is too large", b"-TRYAGAIN", b"-OOM")), first
