@@ -1,5 +1,7 @@
 #include "redis/blocking.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cmath>
 
 #include "base/codec.h"
@@ -17,6 +19,17 @@ constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 constexpr Duration kPause = 100ms;
 // A wait ends at once while some transaction holds writers off, and that one needs the loop to end.
 constexpr Duration kLeastWait = 1ms;
+
+// What a wait keeps for each key, beside its name: on the client's host, and on the primary.
+constexpr std::size_t kKeptForKeyBytes = 160;
+constexpr std::size_t kKeptOnPrimaryBytes = 144;
+
+// The names are kept as they came from the primary, encoded again, in a batch, and on their way.
+std::size_t KeptBytes(const Blocked& blocked, Args words) {
+  std::size_t bytes = words.size_bytes();
+  for (const std::string& key : blocked.vigil.keys) bytes += kKeptForKeyBytes + (4 * key.size());
+  return bytes;
+}
 
 Task<Result<>> AwaitHangUp(Session& session) {
   co_await session.pipe.AwaitHangUp();
@@ -64,8 +77,10 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
 
 Task<Result<>> AwaitChange(Call& call) {
   NEAP_CO_LET(Blocked seen, Decode<Blocked>(Bytes(nullptr, call.args[1])));
-  if (!call.meter.Take(2 * call.args[1].size())) co_return Meter::Starved();
   engine::Vigil& vigil = seen.vigil;
+  if (!call.meter.Take((2 * call.args[1].size()) + (vigil.keys.size() * kKeptOnPrimaryBytes))) {
+    co_return Meter::Starved();
+  }
   if (vigil.family >= call.transaction.all_families() || seen.digests.size() != vigil.keys.size()) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
   }
@@ -109,6 +124,10 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
     if (!footer || !footer->blocked) co_return;
 
     Blocked& blocked = *footer->blocked;
+    session.waiting_bytes = KeptBytes(blocked, words);
+    const absl::Cleanup release = [&session] { session.waiting_bytes = 0; };
+    if (const Result<> held = session.TryHold(); !held)
+      co_return session.reply().Error(held.error().message);
     if (!blocked.last_words.empty() && blocked.last_words.size() < words.size()) {
       resolved = std::exchange(blocked.last_words, {});
       std::ranges::copy(resolved, words.end() - std::ssize(resolved));

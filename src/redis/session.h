@@ -117,7 +117,7 @@ struct Session {
   // What stays buffered for as long as the client likes.
   [[nodiscard]] std::size_t held_bytes() const {
     // EXEC sends a copy of the watched keys.
-    return batch.size_bytes() + 2 * watches.size_bytes + subscriptions.size_bytes;
+    return batch.size_bytes() + 2 * watches.size_bytes + subscriptions.size_bytes + waiting_bytes;
   }
   // Claims that, and `more_bytes`, without waiting. The error is a reply for the client.
   Result<> TryHold(std::size_t more_bytes = 0);
@@ -135,6 +135,7 @@ struct Session {
   PendingBatch batch;
   std::optional<tenancy::Window::Place> intake;
   Watches watches;
+  std::size_t waiting_bytes = 0;  // What a blocked command keeps while it waits.
   std::optional<Block> block;
   std::optional<std::string> queued_reply;
   Subscriptions subscriptions;

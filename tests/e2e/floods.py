@@ -106,6 +106,7 @@ class Flood:
     connections: int
     reads: bool
     repeats: bool
+    port: str = "client"  # At any other, nobody logs in.
 
 
 def invent(command, rng):
@@ -133,7 +134,8 @@ def pour(flood, address, database, seconds):
         for _ in range(flood.connections):
             client = sockets.enter_context(socket.create_connection(split_address(address)))
             client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 128 * KIB)
-            client.sendall(encode("AUTH", database, PASSWORD))
+            if flood.port == "client":
+                client.sendall(encode("AUTH", database, PASSWORD))
             client.setblocking(False)
             sent[client] = 0
         reading = selectors.EVENT_READ if flood.reads else 0

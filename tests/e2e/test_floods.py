@@ -13,6 +13,7 @@ import pytest
 
 from floods import KIB, MIB, NOISE, Flood, Neighbour, invent, learn_commands, pour, stock
 from resp import encode, log_in
+from test_stalls import STUCK
 from tools.local_cluster import wait_until
 
 SEED = int(os.environ.get("NEAP_FLOOD_SEED", 1))
@@ -45,7 +46,7 @@ class Bench:
     def withstand(self, flood, host, seconds):
         stock(self.cluster, "greedy")
         with Neighbour(self.cluster, "quiet") as neighbour:
-            errors = pour(flood, self.cluster.node(host)["client"], "greedy", seconds)
+            errors = pour(flood, self.cluster.node(host)[flood.port], "greedy", seconds)
         nodes = self.cluster.nodes("host", "worker")
         print(f"{flood.title} at {host}: neighbour waited {neighbour.longest_s:.2f} s; peaks",
               [self.peak_bytes(node) // MIB for node in nodes], sorted(errors)[:3])
@@ -104,6 +105,35 @@ def test_floods_on_large_collections_and_of_scripts(bench):
                     ["EVAL", "local t = {} while true do t[#t + 1] = {} end", 0]):
         flood = Flood(command[0], encode(*command), 300, reads=True, repeats=True)
         bench.withstand(flood, "host-0", 2 * SECONDS)
+
+
+@pytest.mark.release_only
+def test_floods_of_stuck_scripts_long_waits_and_endless_replies(bench):
+    client = log_in(bench.cluster, "greedy")
+    wait_until(lambda: client("RPUSH", "list", *range(3800))[0] == ":")
+    wait_until(lambda: client("SADD", "set", "")[0] == ":")
+    commands = [(name, ["EVAL", STUCK[name][0], 0], 100)
+                for name in ("numerals", "rehash", "compiling", "comparing")] + [
+        ("long literals", ["EVAL", "return #'" + "x" * 1_000_000 + "'", 0], 300),
+        ("nulls", ["SORT_RO", "list", *["GET", "none"] * 3800], 100),
+        ("stored sorts", ["SORT", "list", "BY", "small:*", "GET", "large:*", "STORE", "to"], 100),
+        ("empty strings", ["SRANDMEMBER", "set", -10**9], 100),
+        ("many keys", ["BLPOP", *(n.to_bytes(2, "big") for n in range(1900)), 0], 1500),
+        ("long keys", ["BLPOP", NOISE[:60 * KIB], NOISE[1:60 * KIB], 0], 1500)]
+    for number, (title, command, connections) in enumerate(commands):
+        flood = Flood(title, encode(*command), connections, reads=True, repeats=True)
+        bench.withstand(flood, f"host-{(number + SEED) % 2}", 3 * SECONDS)
+
+
+@pytest.mark.release_only
+def test_floods_at_the_http_port(bench):
+    chunked = b"GET /ready HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+    for title, script in [("metrics", b"GET /metrics HTTP/1.1\r\n\r\n" * 12_000),
+                          ("chunk headers", chunked + b"1;" + b"a" * 32 * MIB),
+                          ("trailers", chunked + b"0\r\nName: " + b"a" * 32 * MIB)]:
+        for node in ("host-0", "worker-0"):
+            flood = Flood(title, script, 60, reads=True, repeats=True, port="http")
+            bench.withstand(flood, node, 3 * SECONDS)
 
 
 @pytest.mark.release_only
