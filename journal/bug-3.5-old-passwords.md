@@ -7,7 +7,8 @@ drained were never closed.
 database's record while its route named itself as the primary, even when its replica had gone.
 
 **Fix.** A host takes the middle of its own clock and two others, from its links' heartbeats (`host/common_time.h`), and dials some if an
-old password needs them. With fewer to hand it goes on from their last agreement. `db set` takes the time as `db purge` does.
+old password needs them. With fewer to hand it goes on from their last agreement. `db set` takes the middle of three too.
+It first took the database's time, but with one copy that is one host's clock.
 Having the primary erase the password was the other choice, but an overlap must end while etcd is away too. A host with no replica always asks.
 
 **Test.** `tests/host/access_test.cc` and `tests/admin/overlap_test.cc`. The simulation sets clocks wrong, but changes no password.

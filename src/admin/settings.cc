@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "admin/creating.h"
-#include "admin/erasing.h"
 #include "admin/office_hours.h"
 #include "admin/storing.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
+#include "replication/wary_clock.h"
 
 namespace neap::admin {
 namespace {
@@ -63,16 +63,38 @@ Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& rec
   co_return NotYet("'{}' has yet to open '{}'", record.name, last);
 }
 
-// Hosts hold an overlap to their own time, and the operator's clock may be the one that is wrong.
-Task<Result<Instant>> OverlapStart(Cluster& cluster, DbId id, const DatabaseChange& change) {
+// Hosts end an overlap by the middle of three clocks, of any hosts: see host/common_time.h.
+Task<Result<Instant>> CommonTime(Cluster& cluster) {
+  constexpr std::size_t kAskedAtOnce = 5;
+  std::vector<NodeName> hosts;
+  for (const auto& [name, node] : cluster.directory().nodes()) {
+    if (node.role == catalog::Role::kHost) hosts.push_back(name);
+  }
+  std::vector<Duration> leads{0s};  // Over this machine's clock.
+  for (auto next = hosts.begin(); next != hosts.end() && leads.size() < 3;) {
+    std::vector<NodeName> some;
+    while (next != hosts.end() && some.size() < kAskedAtOnce) some.push_back(*next++);
+    const Instant asked = cluster.runtime().WallTime();
+    for (const auto& report : co_await cluster.CallAll(some, host::DescribeHost{})) {
+      if (report) leads.push_back(report->wall_time - asked);
+    }
+  }
+  if (hosts.size() == 1) co_return cluster.runtime().WallTime() + leads.back();
+  if (leads.size() == 2 && abs(leads[1]) >= replication::kClockSlack) {
+    co_return NotYet("only one host answers, and that one's clock differs from this machine's");
+  }
+  std::ranges::sort(leads);
+  co_return cluster.runtime().WallTime() + leads[(leads.size() - 1) / 2];
+}
+
+// The operator's clock may be the one that is wrong.
+Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& change) {
   if (!change.password || change.overlap == 0s) co_return cluster.runtime().WallTime();
-  NEAP_CO_LET(const catalog::Database record,
-              co_await cluster.Persevere([&] { return cluster.catalog().Get(id); }));
-  co_return co_await cluster.Persevere([&] { return TimeOf(cluster, record); });
+  co_return co_await cluster.Persevere([&] { return CommonTime(cluster); });
 }
 
 Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const DatabaseChange& change) {
-  NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, id, change));
+  NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
   NEAP_CO_LET(catalog::Database changed,
               co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
                 NEAP_TRY(StillThere(record));

@@ -33,14 +33,15 @@ bool Logins::Revoked(const redis::Login& login, const catalog::Database& record)
 }
 
 bool Logins::MustClose(const redis::Login& login, const Route& route) const {
-  const auto given = [&](const catalog::PasswordHash& password) {
-    return Fingerprint(password) == login.password;
-  };
   if (route.shut) return true;
-  if (route.timed_version < route.record.version &&
-      std::ranges::any_of(route.record.passwords, given))
-    return false;
+  if (route.timed_version < route.record.version && Overlaps(login, route.record)) return false;
   return Revoked(login, route.record);
+}
+
+bool Logins::Overlaps(const redis::Login& login, const catalog::Database& record) {
+  return std::ranges::any_of(record.passwords, [&](const catalog::PasswordHash& password) {
+    return password.until && Fingerprint(password) == login.password;
+  });
 }
 
 Task<Instant> Logins::TimeFor(const catalog::Database& record) {

@@ -28,6 +28,8 @@ class Logins {
   [[nodiscard]] bool Revoked(const redis::Login& login, const catalog::Database& record) const;
   // The same, but it takes no overlap for ended before other clocks have been asked.
   [[nodiscard]] bool MustClose(const redis::Login& login, const Route& route) const;
+  // Whether its password is an old one, so that the time matters.
+  [[nodiscard]] static bool Overlaps(const redis::Login& login, const catalog::Database& record);
   // The time to hold the record's old passwords to.
   Task<Instant> TimeFor(const catalog::Database& record);
 

@@ -272,6 +272,11 @@ Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& 
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
                                       tenancy::Tab& tab, engine::Fence* fence) {
+  // A primary with no backups may have heard no other clock.
+  if (const auto* own = replicas_.Find(id);
+      own != nullptr && Logins::Overlaps(batch.login, own->record())) {
+    co_await logins_.TimeFor(own->record());
+  }
   if (replicas_.PrimaryOf(id) != nullptr) {
     const catalog::Database& record = replicas_.Find(id)->record();
     if (batch.login != redis::Login{} && logins_.Revoked(batch.login, record)) {

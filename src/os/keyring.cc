@@ -41,6 +41,9 @@ class MemberGuard final : public Guard {
                 "the connection was made with credentials that have since been replaced");
   }
   [[nodiscard]] bool established() const override { return guard_->established(); }
+  [[nodiscard]] std::optional<Instant> certificate_ends() const override {
+    return guard_->certificate_ends();
+  }
   [[nodiscard]] bool ended() const override { return guard_->ended(); }
   Result<Bytes> Wrap(Bytes bytes) override { return guard_->Wrap(std::move(bytes)); }
   Bytes Farewell() override { return guard_->Farewell(); }
