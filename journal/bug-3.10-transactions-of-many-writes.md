@@ -12,4 +12,4 @@ whatever it found. A limit on the number of writes would be far simpler, but `CO
 **Test.** `tests/engine/many_writes_test.cc`, and `test_a_transaction_of_very_many_keys_holds_nobody_up`. The simulation can't see a held loop,
 and its transactions are small. So it was run once with the limit at 2 writes: 100 seeds passed, in which 673 transactions were run again for this.
 
-**Cost.** A batch of over 32 KiB is parsed once more, to count it. After a failed flush, the writes that came during it are still indexed again in one turn.
+**Cost.** Not measured. A batch of over 32 KiB is parsed once more, to count it. After a failed flush, the writes that came during it are still indexed again in one turn.

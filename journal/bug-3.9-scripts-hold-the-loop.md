@@ -20,3 +20,14 @@ The handler is installed past the thread sanitizer, which would put the signal o
 **Test.** `tests/e2e/test_stalls.py`. The simulation can't see a held loop.
 
 **Cost.** A stuck script runs for 2 ms at a stretch. A host that runs scripts takes up to 1,000 signals a second.
+No cost to a small script showed above the noise, which was large. The table is also for the fixes to 3.1 to 3.7, 3.11, 3.14 and 3.15, which came
+with this one. It has thousands of requests a second from `redis-benchmark`, at the primary of three hosts on one shared 32-core machine: the median
+and range of five runs, taken in turn. All but the last row have 50 connections and pipelines of 16.
+
+| | before | after |
+| --- | --- | --- |
+| `SET` | 307 (179 to 498) | 244 (218 to 297) |
+| `GET` | 656 (622 to 852) | 660 (570 to 683) |
+| `EVAL_RO "return 1"` | 234 (225 to 347) | 237 (213 to 351) |
+| a script with one `GET` | 134 (130 to 191) | 145 (141 to 164) |
+| `return 1`, one at a time | 4.6 (3.7 to 5.1) | 5.4 (4.0 to 5.5) |
