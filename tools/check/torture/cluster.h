@@ -24,10 +24,7 @@ struct Node {
     return host == nullptr ? nullptr : host->replicas().Find(id);
   }
 
-  void RollBack() {
-    rolled_back = true;
-    excused_until = Instant::max();
-  }
+  void RollBack() { excused_until = Instant::max(); }
 
   [[nodiscard]] std::vector<sim::Disk*> disks() const;
   // The files, on any of its disks, that hold these bytes.
@@ -44,13 +41,12 @@ struct Node {
   bool disk_lost = false;  // Its second, which still has its data.
   std::vector<host::FolderId> given_up;
   bool destroyed = false;
-  bool stripped = false;     // A fault that lasts removed files under its running process.
-  bool garbling = false;     // A worker's patches may copy the wrong bytes.
-  bool crawling = false;     // A worker reads a few bytes a second.
-  bool removed = false;      // An operator has set about removing it, at some time.
-  bool rolled_back = false;  // Its disk has brought back data that no promise covers.
-  // Claims that are asked for before this need not allow for that. It is max() until the host has
-  // started on that disk, and has told the catalog.
+  bool stripped = false;  // A fault that lasts removed files under its running process.
+  bool garbling = false;  // A worker's patches may copy the wrong bytes.
+  bool crawling = false;  // A worker reads a few bytes a second.
+  bool removed = false;   // An operator has set about removing it, at some time.
+  // Claims that are asked for before this need not allow for a disk that went back. It is max()
+  // until the host has started on that disk, and has told the catalog.
   Instant excused_until{};
   // What it no longer finds: a disk that was taken away whole.
   std::optional<sim::Disk::Image> former_folder;

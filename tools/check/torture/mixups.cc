@@ -20,20 +20,18 @@ void Nemesis::SwapFolders(Node& host) {
   std::vector<Node*> mixed = cluster_.hosts();
   const double share = random_.Fraction();
   std::erase_if(mixed, [&](const Node* node) {
-    return !Labelled(*node) || node->folders > 1 || (node != &host && !random_.Chance(share));
+    return !Labelled(*node) || (node != &host && !random_.Chance(share));
   });
   if (mixed.size() < 2) return;
   const auto rotate = [&](std::size_t by) {
-    std::vector<std::tuple<sim::Disk::Image, bool, Instant>> folders;
+    std::vector<std::pair<sim::Disk::Image, Instant>> folders;
     for (Node* node : mixed) {
       cluster_.Stop(*node, true);
-      folders.emplace_back(node->machine.disk().TakeImage(), node->rolled_back,
-                           node->excused_until);
+      folders.emplace_back(node->machine.disk().TakeImage(), node->excused_until);
     }
     for (std::size_t i = 0; i < mixed.size(); ++i) {
-      const auto& [image, rolled_back, excused_until] = folders[(i + by) % mixed.size()];
+      const auto& [image, excused_until] = folders[(i + by) % mixed.size()];
       mixed[i]->machine.disk().Restore(image);
-      mixed[i]->rolled_back = rolled_back;
       mixed[i]->excused_until = excused_until;
     }
   };
@@ -58,7 +56,7 @@ void Nemesis::RemoveLabel(Node& host) {
 
 // What the copy acknowledges is lost with it, so the host is left with an old disk.
 void Nemesis::StartCopy(Node& host) {
-  if (host.host == nullptr || host.folders > 1 || !MayDamage(host)) return;
+  if (host.host == nullptr || !MayDamage(host)) return;
   host.RollBack();
   cluster_.copy_runs = true;
   copy_.record = host.record;

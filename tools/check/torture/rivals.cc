@@ -137,6 +137,7 @@ Task<Result<>> Rivals::Drop() {
 
 Task<Result<>> Rivals::PurgeNamesakes() {
   const int losses = cluster_.catalog_losses;
+  const Instant asked = cluster_.world().WallTime();
   std::vector<catalog::Database> dropped = cluster_.Records();
   std::erase_if(dropped, [](const auto& one) { return one.name != kContested || !one.dropped; });
   NEAP_CO_TRY(co_await desk_.Run("db purge --wait contested", [](Session& session) {
@@ -148,7 +149,7 @@ Task<Result<>> Rivals::PurgeNamesakes() {
       const Node& host = cluster_.Host(holder.host);
       const replication::Replica* replica = host.Find(namesake.id);
       // A copy of a host that has started in its place answers for it.
-      if (host.removed || host.rolled_back || replica == nullptr ||
+      if (host.removed || asked < host.excused_until || replica == nullptr ||
           !replica->store().PurgedThrough())
         continue;
       verdict_ =
