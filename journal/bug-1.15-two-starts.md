@@ -17,6 +17,7 @@ machine takes a flag.
 
 **What remains.** A copy that is given the very address of an original that still runs can't be told from a restart. With one replica, only a
 lease from etcd could stop the original, and reads and writes must go on without etcd. With more, it matters only if every backup has restarted
-within the last 0.9 s as well.
+within the last 0.9 s as well. An original that was frozen, and not cut off, could be made to ask etcd after any long gap in its loop. That has
+not been tried; `tests/e2e/test_twins.py` shows the case, as an expected failure.
 
 **A wrong guess.** Always waiting out a whole grant after a restart is simpler, but a cluster must serve within 150 ms of its hosts' return.

@@ -23,4 +23,4 @@ A comma in a `dir` that does not exist yet is refused.
 a disk is replaced, purges name it until an operator gives it up. No new format: version 0.2 ignores the key, and shows an entry as a removed host.
 
 **What remains.** Format 1 has nowhere to list a folder, so it is listed once the upgrade is finished. A folder that is lost while the catalog
-is lost too is not named.
+is lost too is not named, though purges after a rebuild no longer say "every copy".
