@@ -22,5 +22,8 @@ A comma in a `dir` that does not exist yet is refused.
 **Cost.** One more read of etcd at each start. A start on other folders lists every record, and makes up to two swaps for each replica. After
 a disk is replaced, purges name it until an operator gives it up. No new format: version 0.2 ignores the key, and shows an entry as a removed host.
 
+**A wrong guess.** The labels' roll call took any folder with an id for one of the host's own. Once every folder had one, a stand-in could keep the whole
+host from starting. It now asks whether a label lists the folder.
+
 **What remains.** Format 1 has nowhere to list a folder, so it is listed once the upgrade is finished. A folder that is lost while the catalog
 is lost too is not named, though purges after a rebuild no longer say "every copy".

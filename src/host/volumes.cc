@@ -23,6 +23,13 @@ bool Lists(const Label& label, std::optional<FolderId> id) {
   return id && std::ranges::count(label.folders, *id) > 0;
 }
 
+// If not, it may be the bare mount point of one that is missing.
+bool Enrolled(const std::deque<Volume>& volumes, const Volume& volume) {
+  return std::ranges::any_of(volumes, [&](const Volume& lister) {
+    return lister.folder.stored() && Lists(*lister.folder.stored(), volume.folder.id());
+  });
+}
+
 }  // namespace
 
 Volume::Volume(const DataFolder& given, const Parts& parts, Promise<bool> held_up)
@@ -65,7 +72,7 @@ Task<Result<>> Volumes::Open(Replicas& replicas) {
   }
   NEAP_CO_TRY(CallRoll());
   for (Context& context : replicas.contexts()) {
-    if (missing_.empty() || of(context).folder.id()) continue;
+    if (missing_.empty() || Enrolled(volumes_, of(context))) continue;
     Rare<"host: a data folder was missing">();
     replicas.GiveUp(context,
                     {ErrorKind::kSystem, "it is not the folder that this host had before"});
@@ -95,7 +102,8 @@ Result<> Volumes::CallRoll() {
   std::ranges::copy_if(listed, std::back_inserter(missing_), [&](FolderId id) {
     return !found.contains(id) && std::ranges::count(given_up_, id) == 0;
   });
-  if (missing_.empty() || found.size() < volumes_.size()) return {};
+  const auto enrolled = [this](const Volume& volume) { return Enrolled(volumes_, volume); };
+  if (missing_.empty() || !std::ranges::all_of(volumes_, enrolled)) return {};
   return Fail(ErrorKind::kInvalid,
               "this host has another data folder, {0}. Name it with --dir, even if its disk has "
               "failed. If that has been wiped or destroyed, say so with --give-up-folder {0}",

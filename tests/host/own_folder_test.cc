@@ -110,6 +110,23 @@ TEST_F(OwnFolder, ADamagedLabelCostsNoFolder) {
   EXPECT_THAT(cluster.Record().removed, IsEmpty());
 }
 
+// While the second can't be read, nothing says that the first is a stand-in, so it gets an id.
+TEST_F(OwnFolder, AStandInThatGotAnIdDoesNotKeepTheOtherFolderFromStarting) {
+  const auto restart = [&](const std::vector<std::size_t>& disks) {
+    cluster.machine(0).Kill();
+    cluster.Start(0, cluster.OptionsOf(0), disks);
+    world.RunFor(15s);
+  };
+  restart({0, 1});
+  cluster.machine(0).disk(0).conditions().name_error_chance = 1;
+  restart({0, 2});
+  cluster.machine(0).disk(0).conditions() = {};
+  restart({0, 2});
+  ASSERT_EQ(cluster.exit(0), "");
+  EXPECT_THAT(cluster.Report(0).folders.at(1).failure, HasSubstr("not the folder"));
+  EXPECT_TRUE(cluster.Settle());
+}
+
 TEST_F(OwnFolder, DeletingTheLabelLetsNewCredentialsAdoptTheFolderWithItsId) {
   const std::string id = cluster.Report(1).folders.at(0).id;
   cluster.machine(1).LosePower();
