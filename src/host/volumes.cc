@@ -187,6 +187,7 @@ Task<> Volumes::Enrol(Replicas& replicas) {
   while (runtime_.format() < Format::kV2) co_await io::Sleep(runtime_, kFormatPause);
   co_await AwaitLabels();
   std::vector<FolderId> ids;
+  ids.reserve(volumes_.size());
   for (const Volume& volume : volumes_) ids.push_back(*volume.folder.id());
   for (Volume& volume : volumes_) volume.folder.Enrol(ids);
   co_await AwaitLabels();
