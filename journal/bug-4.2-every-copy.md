@@ -11,8 +11,8 @@ restore notes its folder and keeps its templates.
 
 **Test.** The `APurge...` tests of `tests/admin/sight_test.cc`.
 
-**Cost.** Format 3 adds `neap/upgraded`. Once a catalog has been rebuilt, each purge and drop surveys the fleet; not measured. A cluster
-whose upgrade from 0.1 was finished by 0.2 has no note of that, and nothing else shows it.
+**Cost.** Format 3 adds `neap/upgraded`. Once a catalog has been rebuilt, each purge and drop surveys the fleet; not measured. Nothing shows whether a cluster at format 2 was ever at format 1,
+so no database from before format 3 is said to have left "every copy".
 
 **Rejected.** Naming the siblings of a database made from a template would put other tenants' names in its receipt, so it only says that
 there is a template.

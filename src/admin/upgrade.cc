@@ -9,8 +9,9 @@ namespace {
 
 constexpr std::size_t kStragglersNamed = 5;
 
-// Format 1 kept no note of backups or removed hosts, and purges must go on saying so.
-Task<Result<>> NoteFirstFormatEnds(Cluster& cluster) {
+// Format 1 kept no note of backups or removed hosts, and format 2 none of having followed format 1.
+// Purges must go on saying so.
+Task<Result<>> NoteUpgrade(Cluster& cluster) {
   NEAP_CO_LET(const auto records, co_await cluster.catalog().List());
   Instant latest = cluster.runtime().WallTime();
   for (const catalog::Database& record : records) latest = std::max(latest, record.created);
@@ -81,8 +82,8 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
   }
   if (!upgrade.finished())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
-  if (survey.format == Format::kV1)
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteFirstFormatEnds(cluster); }));
+  if (survey.format < Format::kV3)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHostsRose(cluster); }));

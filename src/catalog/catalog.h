@@ -24,7 +24,7 @@ struct Marks {
   std::optional<Instant> rebuilt;
   std::set<std::string> reserved;
   std::set<NodeName> unheard;       // A rebuild was told to do without what these hosts may have.
-  std::optional<Instant> upgraded;  // From format 1. No database that it had then is newer.
+  std::optional<Instant> upgraded;  // To format 3. No database that it had then is newer.
 };
 
 class Catalog {
@@ -60,7 +60,7 @@ class Catalog {
   // one is returned: if its id is the same, an earlier try applied.
   Task<Result<Swapped>> Create(Database database);
 
-  // One compare-and-swap from `current` to `next`. It sets the version to current.version + 1, and
+  // One compare-and-swap from `current` to `next`. It raises the version past the current one, and
   // adds members that are not yet holders. Repeating a call that failed with kUnknown settles it:
   // once the repeat has an answer the first can no longer apply, and `record` shows whether it did.
   Task<Result<Swapped>> Swap(Database current, Database next);

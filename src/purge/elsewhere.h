@@ -49,7 +49,7 @@ struct Gaps {
   Format format = kNewestFormat;
   bool lost = false;  // A rebuild has at least begun.
   std::optional<Instant> rebuilt;
-  std::optional<Instant> upgraded;  // From format 1.
+  std::optional<Instant> upgraded;  // To format 3.
   std::string blindness;            // Why there may be databases that nobody has told of.
 };
 
@@ -72,7 +72,7 @@ class Kinship {
 
   Gaps gaps_;
   Records strays_;
-  // The seeds of databases that are older than a rebuild, or than the upgrade from format 1.
+  // The seeds of databases that are older than a rebuild, or than the upgrade to format 3.
   std::set<std::uint64_t> before_rebuild_;
   std::set<std::uint64_t> before_upgrade_;
   // For each seed, those of the databases that were ever made from one that has it.

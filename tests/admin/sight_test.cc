@@ -89,7 +89,12 @@ TEST_F(SightTest, APurgeAdmitsThatARebuildForgotBackups) {
   EXPECT_THAT(Elsewhere("fresh").Clauses(), IsEmpty());
 }
 
-TEST_F(SightTest, APurgeAdmitsWhatFormat1DidNotNote) {
+TEST_F(SightTest, APurgeAdmitsWhatEarlierFormatsDidNotNote) {
+  const catalog::Database record = rig.Record();
+  for (const Format format : {Format::kV1, Format::kV2}) {
+    EXPECT_THAT(purge::Kinship({.format = format}).Of(record).unknown,
+                ElementsAre(HasSubstr("neap upgrade --finish")));
+  }
   rig.Must(rig.admin().catalog().MarkUpgraded(world.WallTime()));
   EXPECT_THAT(Elsewhere("acme").unknown, ElementsAre(HasSubstr("before the upgrade at")));
   world.RunFor(1s);

@@ -143,6 +143,16 @@ def test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it(start_clust
     assert [one["name"] for one in cluster.json("host", "list") if one["draining"]] == ["host-3"]
 
 
+@pytest.mark.xfail(reason="bug 1.20: with every host down, only etcd has a change", strict=False)
+def test_a_setting_that_is_changed_with_every_host_down_outlasts_the_catalog(cluster):
+    cluster.kill("host")
+    done = cluster.run("cluster", "set", "--replace-after", "2h", check=False)
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.run("catalog", "rebuild")
+    assert done.returncode or cluster.json("cluster", "show")["replace_after_s"] == 2 * 3600
+
+
 def test_a_catalog_restored_from_a_snapshot_is_refused(cluster, tmp_path):
     cluster.create("acme")
     etcd, = cluster.nodes("etcd")

@@ -34,7 +34,7 @@ Result<> Write(const OperatingOptions& options, const std::string& file, const R
   const std::string text = fmt::format(
       "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
       "Places that this did not reach, which may still hold that data:\n{}"
-      "The cluster knows of backups and removed hosts since version 0.2.\n",
+      "The cluster knows only of the backups that its own commands made or restored.\n",
       kTitle, record.name, static_cast<std::uint64_t>(record.id), FormatTime(record.created),
       FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
       Listed(receipt.unreached));
