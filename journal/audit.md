@@ -458,3 +458,92 @@ clocks, full disks, a lost catalog, a missing `fsync`, slices of full size, `upg
 | The stranger in etcd's test keeps its own authority; Prometheus's metrics are waited for; long floods run side by side; a start fails by write errors, not a full disk; queues are read back from each host in turn | yes |
 | Slow hosts are also tried while busy and with lost packets, and must stop leading | stricter |
 | Two new tests in `pool_events_test.cc` were enlarged before they were committed | they can fail: with too slow a worker they are 21 to 224 s late, against 15 s. They pass from half to 1.25 times their size. At 1.5 times, the pool that should be too small is never late |
+
+## The sixth audit
+
+From here on the list is [saved](../tools/check/promises/PROMISES.md), and `make promises` [repeats the check](../docs/audit.md). These runs were made
+while the bugs of 0d45019 were being fixed, on 32 cores with a load average of 55 to 145. **None is a run of the whole check on the final commit.**
+"Saved check" is the check as it stood at 0d45019. The others add drills, and most aim at a few faults with `--only`, so they check fewer promises.
+
+| seed | commit | what ran | requests | faults | markers | held | broken | why |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 0d45019 | saved check | 173,373 | 48 | 11,126 | 56 | B4 B5 B9 S11 P1 P2 P3 P8 | 4.1, 4.3, 6.12 |
+| 7102 | 0d45019 | saved check, `--crowded` | 159,053 | 52 | 10,204 | 55 | B4 B5 B9 S11 P1 P2 P3 P8 | 4.1, 4.3, 6.12 |
+| 7103 | 0d45019 | mix-ups, families, `WATCH` | 24,373 | 4 | 1,034 | 25 | B4 B5 B9 W4 W9 W21 S9 S12 S14 P2 P3 P6 P8 P9 | 1.1, after which the trial could not go on; 2.4, 2.5, 2.10 |
+| 7104 | 0d45019 | ways out, lasting faults | 153,138 | 19 | 10,229 | 42 | B4 B5 B9 W24 S9 S11 P1 P8 | 1.12, 4.7, 5.2 or 5.3. S9, B4 and B5 were the new drills' own mistakes |
+| 7105 | 0d45019 | forgotten folders, ways out | 146,677 | 18 | 9,380 | 39 | B1 B3 S10 P3 P8 P9 P10 | 1.3: 401 writes lost; 4.1. S10 was the drill's mistake |
+| 7115 | 0d45019 | clients that give up; copies in a folder's place | 39,985 | 11 | 2,384 | 38 | W5 | 2.1 |
+| 7106 | 08e9cf9 | stuck disks | 252,765 | 27 | 16,884 | 46 | B4 B5 B9 S11 P2 | 6.12. S11: `doctor` was asked too soon |
+| 7107 | 08e9cf9 | saved check | 158,940 | 66 | 10,488 | 64 | S5 S11 | 4.3. S5 was a false alarm |
+| 7108 | 08e9cf9 | one flaky disk of two | 93,814 | 5 | 6,109 | 40 | S4 S12 | **new:** the first fix of 5.5 |
+| 7109 | aa624fc | from 0.2; salvage, slow backup | 259,399 | 52 | 17,063 | 50 | B4 B5 B9 W24 S11 P1 P2 P3 P8 | 4.1, 4.5, 4.7, 6.12. W24: salvage now waits for format 3 |
+| 7110 | 1ba8bd1 | drills and a long storm | 236,850 | 86 | 15,995 | 53 | B4 B5 B9 S3 P2 P3 P8 | 4.1, 6.12. **New:** S3 |
+| 7111 | 0fbd6dc | stuck and flaky disks, salvage | 224,375 | 34 | 14,504 | 48 | B4 B5 B9 P1 P2 P8 | 6.12 |
+| 7112 | 0fbd6dc | one disk of two, with etcd down | 86,329 | 11 | 4,235 | 42 | S4 | **new:** the second fix of 5.5 |
+| 7113 | 440b46f | lost catalog, `accept-loss`, `host remove` | 239,532 | 67 | 16,073 | 56 | B4 B5 | 6.12: one file, 1.2 s late |
+| 7114 | faa841b | clients that give up, families, `WATCH` | 142,954 | 31 | 8,723 | 50 | none |  |
+| 7118 | faa841b | hosts that wander between folders | 125,956 | 17 | 7,402 | 14 | B1 B3 B4 B5 B9 W2 W3 W4 W5 W10 W11 W12 W14 W15 W17 W19 S14 P1 P2 P3 P8 P9 P10 | 1.3, before its fix: lost writes and stale reads |
+| 7116 | 4efb66b | mix-ups | 168,147 | 54 | 10,899 | 47 | none |  |
+| 7117 | 4efb66b | saved check | 164,201 | 62 | 11,166 | 62 | B4 B5 B9 P1 P8 | 6.12. Its shim missed opens, renames and removals in this build |
+| 7119 | 4efb66b | hosts that wander between folders | 155,600 | 40 | 10,754 | 41 | B4 B5 B9 P2 P8 | 6.12 |
+| 7120 | 4efb66b | from 0.2; mix-ups, old and empty disks | 145,086 | 49 | 9,701 | 54 | none |  |
+| 7121 | 847e035 | `--crowded`; slow backup; a disk with etcd down | 188,599 | 45 | 12,644 | 56 | B4 B5 B9 P1 P2 P8 | 6.12 |
+| 7122 | 1e55e96 | `--crowded`, after the fix of 6.12 | 110,669 | 62 | 7,240 | 60 | none |  |
+
+That is 3,449,815 requests, besides the floods of reads. No write was lost and no answer was wrong but by a known bug, before its fix.
+
+### New bugs
+
+| bug | what became of it |
+| --- | --- |
+| The first fix of 5.5 had a whole host exit, again and again, while one of its two disks failed now and then (S4, S12) | fixed by 0fbd6dc; seed 7111 held |
+| The second restarted it while etcd was down, which stopped the databases on its sound disk (S4) | fixed by 27b7f82; seed 7121 held |
+| A slow primary waited for its running job before it handed over (S3). Version 0.2 has the same code | fixed by b9c07c0, from reading. No later run is known to have had a job under way at that moment |
+
+### The list
+
+It has every row of `promises.md` at 0d45019, and each promise of the brief. It has no line for these statements of the manual: the bound of
+(0.05 + 1.5 d) N + 5 s after a short outage, and that a pause counts as one; that a move pauses writes for about 0.2 s; that a change by `db set` holds
+once it is reported; and most of the table in `disks.md` of what is erased on what proof. The list stays as it is.
+
+### Can the new drills fail?
+
+On a build before each fix, they showed 1.1, 1.3, 1.12, 2.1, 2.4, 2.5, 2.10, 4.5, 4.7, and 5.2 or 5.3. These passed on 0d45019 too, so they have not shown
+that they can: a copy in a folder's place (1.2), a copy of a frozen host (1.15), `accept-loss` and then a lost disk (1.5), `host remove`, and a
+rebuild after a missed change (1.8). Those bugs need a narrower ordering, or more faults than the other databases of a trial may suffer.
+
+### Mistakes in the check
+
+| mistake | now |
+| --- | --- |
+| Markers that were never recorded formed a database `None`, which could take a real one's id and give its files the wrong deadline. That is 206 of the 304 late files in seed 7101, and inflates seed 7117 | left out |
+| S5 blamed a move for a connection that had lain idle since its host's SIGTERM | such a request is not counted |
+| `doctor` was asked about a stuck disk after 8 s, though the stated limit for a call that is no commit is 10 s | after 26 s |
+| New drills gave a weekly database's files the short deadline, killed hosts in turn so that a database rightly needed an operator, and took a rebuild that left a dropped database frozen for a failure | mended |
+
+### The simulation's checks
+
+| check | now |
+| --- | --- |
+| Seed 429081: a report was blamed by a probe up to 1 s old | One more write follows the reports. It clears them only if it succeeds within 1 s with the same replicas in sync |
+| Right clocks within 20 ms, drift of 1%, a life 280 ms short | 48 ms, 4.5% and 200 ms, as promised |
+| No crawling worker, wrong patch or stuck desk in an inquest | allowed. A crawling worker counts as a fault of the pool: in seeds 7100724 and 7101729 the reports rightly blamed it |
+| A host with two folders could be blamed after any fault | only after a fault of its disk. With no excuse at all, seed 7100547 failed though `doctor` was right |
+| No swap or copy of a host with two folders | both |
+| An old disk was excused for ever from a namesake's purge | until its host has started |
+| **Kept:** a host whose files vanished while its disk is stalled or out of inodes may be blamed for disk errors | that is a true cause |
+| **Not restored:** the fault run excuses an old disk for ever; there is no inquest at format 1; CI has no fault run with `--large` | The audit checks the first strictly. `--large` passed seeds 1 and 2 at aa624fc |
+
+| seeds | commit | failed |
+| --- | --- | --- |
+| 7100001 to 7101800 | a first form of the strict checks | the three above |
+| 7102001 to 7103200 | the strict checks | none |
+| 7104001 to 7106000 | 08e9cf9 | none |
+| 7106001 to 7107500 | 1ba8bd1 | none |
+| 7107501 to 7109000 | 440b46f | none |
+| 7109001 to 7111000 | 4efb66b | 7109069, 7109327, 7109705, 7110262 |
+| 7112001 to 7112500 | 847e035, with swaps and copies of two folders | 7112261 |
+| 7113001 to 7113350 | 1e55e96 | none |
+
+In those last five a host with two folders refused to start, naming a folder whose disk had been emptied, and the simulated operator never gave it up.
+898a216 has it do so, and all five pass at 1e55e96, though any change also reshuffles a seed.
