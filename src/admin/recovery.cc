@@ -220,9 +220,10 @@ class Rebuild {
   // Giving up names does not show that the silent hosts have nothing.
   Task<Result<>> NoteUnheard() {
     if (std::max(recalled_.format, survey_.format) < Format::kV3) co_return {};
+    const bool gives_up = accept_loss_ && (partial_ || !survey_.marks.reserved.empty());
     for (const HostView& host : survey_.hosts) {
       const bool noted = survey_.marks.unheard.contains(host.node.name);
-      if (host.heard() ? !noted : noted || !partial_ || !accept_loss_) continue;
+      if (host.heard() ? !noted : noted || !gives_up) continue;
       NEAP_CO_TRY(co_await cluster_.Persevere(
           [&] { return cluster_.catalog().SetUnheard(host.node.name, !host.heard()); }));
     }

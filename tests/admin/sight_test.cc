@@ -66,6 +66,17 @@ TEST_F(SightTest, ARebuildThatMissedAHostLeavesDoubtUntilThatIsHeard) {
   EXPECT_EQ(Blind() + Trouble(), "");
 }
 
+TEST_F(SightTest, GivingUpAFrozenNameLeavesDoubtAboutItsHost) {
+  Kill({0, 1, 2});
+  for (const std::size_t host : {0, 1}) rig.machine(host).disk().Restore({});
+  LoseTheCatalog();
+  Start({0, 1, 2});
+  ASSERT_EQ(Rebuild().frozen.size(), 1);
+  Kill({2});
+  Rebuild(true);
+  EXPECT_THAT(Blind(), HasSubstr("host-2"));
+}
+
 TEST_F(SightTest, ARebuildIsNotCalledDoneBeforeItsMark) {
   LoseTheCatalog();
   admin::Cluster& cluster = Operator();

@@ -33,8 +33,8 @@ class WaysOut : public LostCatalogTest, public testing::WithParamInterface<std::
   static NodeName Name(std::size_t host) { return fmt::format("host-{}", host); }
   static std::size_t Number(const NodeName& host) { return host.back() - '0'; }
   static std::string Value(int write) { return fmt::format("write-{}-end", write); }
-  // The first two have a second folder.
-  static std::size_t Disks(std::size_t host) { return host < 2 ? 2 : 1; }
+  // The last two have a second folder.
+  static std::size_t Disks(std::size_t host) { return host > 2 ? 2 : 1; }
 
   template <class... Args>
   void Note(fmt::format_string<Args...> format, Args&&... args) {
@@ -80,7 +80,8 @@ class WaysOut : public LostCatalogTest, public testing::WithParamInterface<std::
 
   void Empty(std::size_t host) {
     TakeStock();
-    if (Disks(host) > 1 || std::ranges::count(has, 0) + 1 >= std::ssize(has)) return;
+    const bool last = has[host] > 0 && std::ranges::count(has, 0) + 1 == std::ssize(has);
+    if (Disks(host) > 1 || last) return;
     Note("{} is emptied", Name(host));
     rig.machine(host).LosePower();
     rig.machine(host).disk().Restore({});
@@ -88,6 +89,24 @@ class WaysOut : public LostCatalogTest, public testing::WithParamInterface<std::
     has[host] = 0;
     Settle(std::ranges::max(has));
     emptied = true;
+  }
+
+  // Chance alone seldom gets this far.
+  void LeaveOneStaleCopy(std::size_t stale) {
+    TakeStock();
+    if (has[stale] == 0) return;
+    Note("{} dies", Name(stale));
+    rig.machine(stale).LosePower();
+    world.RunFor(3s);
+    Write();
+    for (std::size_t host = 0; host < kHosts; ++host) {
+      if (host == stale || has[host] == 0) continue;
+      Note("{} dies", Name(host));
+      rig.machine(host).LosePower();
+      if (random.Chance(0.6)) Empty(host);
+    }
+    Note("{} starts", Name(stale));
+    Restart(stale, false);
   }
 
   void RebuildWith(bool accept_loss) {
@@ -151,8 +170,10 @@ class WaysOut : public LostCatalogTest, public testing::WithParamInterface<std::
       const bool unmounted = Disks(host) > 1 && random.Chance(0.4);
       Note("{} starts{}", Name(host), unmounted ? " with a disk not mounted" : "");
       Restart(host, unmounted);
-    } else if (roll < 11) {
+    } else if (roll < 10) {
       Empty(host);
+    } else if (roll < 11) {
+      LeaveOneStaleCopy(host);
     } else if (roll < 12) {
       Note("the catalog is lost");
       LoseTheCatalog();
