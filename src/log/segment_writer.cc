@@ -236,10 +236,13 @@ Task<Result<>> SegmentWriter::FreeOldest(Duration within) {
 
 // A copy that has been put in a segment's place has its name, and none of the later records.
 Task<Result<bool>> SegmentWriter::Intact() {
+  // A call that sticks keeps its file open, so that segment must not be freed meanwhile.
+  Semaphore::Permit permit = co_await changing_span_.Acquire();
   for (const std::shared_ptr<Segment>& segment : std::array{current_, spare_}) {
     if (!segment || !co_await segment->file->Displaced()) continue;
     if (segment == current_ || segment == spare_) co_return false;
   }
+  permit.reset();
   co_return co_await span_.Intact();
 }
 
