@@ -160,6 +160,23 @@ def test_an_upgrade_brings_no_rewrite_forward(old_cluster):
         assert phase_now == phase and then - 1 < now < time.time() + 7 * 86400
 
 
+@pytest.mark.xfail(reason="bug 2.4: format 2 does not say whose an expiry is", strict=False)
+@pytest.mark.parametrize("release", [Release("0.2.0", 2, RELEASE / "0.2")], indirect=True)
+def test_a_write_renews_a_familys_ttl_that_was_stored_before_the_upgrade(old_cluster):
+    cluster = old_cluster
+    cluster.neap("db", "create", "cold", "--password", PASSWORD)
+    cluster.neap("db", "set", "cold", "--default-ttl", "1h")
+    with cold_client(cluster) as client:
+        client.rpush("jobs", "old")
+        ends = client.execute_command("PEXPIRETIME", "jobs")
+    for node in (*WORKERS, *HOSTS):
+        restart(cluster, node, cluster.program)
+    cluster.neap("upgrade", "--finish")
+    with cold_client(cluster) as client:
+        client.rpush("jobs", "new")
+        assert client.execute_command("PEXPIRETIME", "jobs") > ends
+
+
 def test_after_the_upgrade_an_earlier_release_neither_starts_nor_counts_as_up(old_cluster):
     cluster = old_cluster
     cluster.neap("db", "create", "cold", "--password", PASSWORD)
