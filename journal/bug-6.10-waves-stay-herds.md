@@ -10,7 +10,7 @@ The herd's size lived only in workers' memory, and a worker needs three interval
 
 ## The fix
 
-A worker learns a herd from the lump of drifting slices in each cycle. One that is too young to judge says so, and the host then goes by the same rule on its own rewrites. A herd stops short only in so far as it came as a sudden crowd.
+In its first five intervals, a worker learns a herd from the lump of drifting slices in each cycle. One that is too young to judge says so, and the host then goes by the same rule on its own rewrites. A herd stops short only in so far as it came as a sudden crowd.
 
 The peak from the sixth interval after the wave, on 2,000 databases, seed 1:
 
@@ -32,4 +32,4 @@ A wave on 30% that the pool rewrites wastes 0.3 points more over eight intervals
 
 ## Wrong guesses
 
-Learning the lump alone looked enough, and did nothing for workers that keep restarting.
+Learning the lump alone looked enough, and did nothing for workers that keep restarting. Letting older workers learn it too raised the waste of two waves on mixed intervals from 1.995% to 2.09%.

@@ -51,6 +51,8 @@ constexpr double kWholeStretch = 0.17;
 // size.
 constexpr double kLumpyRate = 1.1;
 constexpr double kLumpByChance = 0.03;
+// A worker that has watched this long has seen every herd form, and knows its size better so.
+constexpr double kSeenItAll = 3;
 // The rest of the way waits for savings, and until the herd has been paid for.
 constexpr double kHerdPaidFor = 0.1;
 
@@ -102,7 +104,8 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
   const bool catching_up = job.due_in < -Scale(job.interval, kUsualLateness);
   lump = std::max(0.0, lump - kLumpyRate * elapsed) + (catching_up ? 0 : share);
   adrift = adrift * std::exp(-elapsed) + (job.drift.gap > 0 ? share : 0);
-  if (watched > 1) herd = std::max(herd, std::min(lump - kLumpByChance, adrift));
+  if (watched > 1 && watched < kSeenItAll)
+    herd = std::max(herd, std::min(lump - kLumpByChance, adrift));
   if (savings > -kMostSavings || displaced < kRecentWave)
     savings = std::min(savings + kBudget * elapsed, kMostSavings);
 }

@@ -41,10 +41,6 @@ Duration WindowFor(const Timeline& time, Duration outage) {
                   Scale(time.cycle(), kLongestWindow));
 }
 
-bool IsPutOff(std::span<const CatchUp> catch_ups, const Timeline& time) {
-  return Rest(catch_ups.front(), time, catch_ups.back().returned) != catch_ups.back().window;
-}
-
 }  // namespace
 
 CatchUp BeginCatchUp(const Timeline& time, Instant now, Duration outage, bool in_order) {
@@ -64,9 +60,8 @@ void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant 
     const Duration limit = Rest(catch_ups.front(), time, now) + kPutOffPerStart * (open + outage);
     // One more outage like this must not cover the end, and leave all the rest to one moment.
     const Duration safe = std::min(limit, std::max(limit - outage, open));
-    next.window = IsPutOff(catch_ups, time)
-                      ? std::max(next.window, safe)
-                      : std::max(WindowFor(time, outage), next.window + outage);
+    next.window = catch_ups.size() > 1 ? std::max(next.window, safe)
+                                       : std::max(WindowFor(time, outage), next.window + outage);
     next.in_order = false;
   }
   next.window = std::min(next.window, Scale(time.cycle(), kLongestWindow));
@@ -84,7 +79,7 @@ Duration Wait(std::span<const CatchUp> catch_ups, const Timeline& time, Duration
   const CatchUp& first = catch_ups.front();
   const CatchUp& last = catch_ups.back();
   const Duration elapsed = time.In(last.returned) - time.In(first.returned);
-  if (!IsPutOff(catch_ups, time)) {
+  if (elapsed + last.window == first.window) {
     // No outage has put its end off, so the turns that are still to come stand.
     const Duration then = ((since_phase - elapsed) % time.cycle() + time.cycle()) % time.cycle();
     const Duration wait = WaitIn(first, time, then, since_trigger - elapsed, true) - elapsed;
