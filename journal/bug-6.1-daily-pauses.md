@@ -19,7 +19,7 @@ Peaks after a power loss of 1 N, on 2,000 databases, seed 1:
 | 12 outages of 0.02, every 0.03 | 2.3 | 3.6 | 3.5 | 2.4 |
 | 12 of 0.03, every 0.05 | 2.8 | 7.1 | 5.8 | 3.2 |
 | 12 of 0.05, every 0.1 | 16.0 | 3.1 | 2.7 | 5.1 |
-| 40 of 0.03, every 0.05 | 53.4 | 11.2 | 10.5 | 6.8 |
+| 40 of 0.03, every 0.05 | 53.4 | 11.2 | 10.5 | 7.4 |
 
 ## The test
 
