@@ -1,4 +1,4 @@
-# A log was called purged while a stuck call held a removed segment open
+# 8.4: a log was called purged while a stuck call held a removed segment open
 
 **How it showed.** In the simulation, a host's `purged_through` passed a value that was still in a removed segment of its log.
 
