@@ -260,8 +260,18 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
   for (const FileInfo& info : stock.files) {
     fetches.push_back(context_.files.FetchFrom(record_.id, info, supply, stock.floor, errand));
   }
+  // A replica that has left would keep them past its erasure, which waits for them.
+  using Fetched = std::vector<Result<files::FileRef>>;
+  const auto left = [](Holdings& self) -> Task<Fetched> {
+    while (IsMember(self.record_, self.context_.self)) co_await self.released_.Wait();
+    co_return Fetched();
+  };
+  Fetched all = co_await WhenEither(WhenAll(std::move(fetches)), left(*this));
+  if (!IsMember(record_, context_.self) || all.size() != stock.files.size()) {
+    co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
+  }
   Spares spares;
-  for (Result<files::FileRef>& fetched : co_await WhenAll(std::move(fetches))) {
+  for (Result<files::FileRef>& fetched : all) {
     NEAP_CO_LET(files::FileRef file, std::move(fetched));
     if (!needed_.contains(file->id())) spares.files.push_back(std::move(file));
   }

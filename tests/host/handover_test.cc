@@ -55,6 +55,26 @@ TEST_F(SlowCommits, ItsPrimaryStopsInOrder) {
   EXPECT_EQ(errors, std::vector<std::string>());
 }
 
+TEST(Leaving, AFetchThatOutlastsItsReplicaKeepsNoFile) {
+  Cluster cluster(4);
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 20, "kept");
+  world.RunFor(Cluster::kInterval / 2);
+  const auto leaver = cluster.replicas(2).Require(Cluster::kDb).value();
+  cluster.Change([](catalog::Database& record) {
+    record.pinned = true;
+    record.wanted.back() = "host-3";
+  });
+  ASSERT_TRUE(world.RunUntil([&] { return leaver->gone(); }));
+
+  const replication::Stock late{
+      .db = Cluster::kDb, .files = cluster.replica(0).store().NeededFiles(), .within = 10min};
+  ASSERT_FALSE(late.files.empty());
+  (void)world.Run(leaver->store().holdings().Stock(late), 20min);
+  world.RunFor(1s);
+  EXPECT_EQ(cluster.machine(2).disk().Search("kept-"), std::vector<std::string>());
+}
+
 class OldRoute : public testing::TestWithParam<std::uint64_t> {};
 
 // Host 3 has no replica, so nothing tells it of the handover.
