@@ -19,3 +19,5 @@ A missed slice keeps its turn, which the bound for that outage allows. The two c
 ## Cost
 
 A slice that missed its trigger but not its deadline may now pass the deadline too, within the outage's bound.
+
+A pause every weekend is now 0.13 to 0.21 intervals late each week, where version 0.2 was not late after the first.

@@ -23,3 +23,8 @@ None. A pause that version 0.2 stored still looks like a cut, for up to ten inte
 ## Wrong guesses
 
 Letting a later catch-up replace the cut's looked harmless. It ends the lots, which moves triggers later.
+
+## Still open
+
+The fix made one case worse. A pause of an hour in the catch-up after a cut to 0.7 leaves peaks of 2.8 for three more intervals, where version 0.2 had one spike and then 2.0.
+The guess is that the catch-up drops its oldest-first order, and that the lots, which now outlast a pause, keep the lump in place. No fix has been tried. `tests/e2e/test_second_events.py` shows it.
