@@ -547,3 +547,38 @@ rebuild after a missed change (1.8). Those bugs need a narrower ordering, or mor
 
 In those last five a host with two folders refused to start, naming a folder whose disk had been emptied, and the simulated operator never gave it up.
 898a216 has it do so, and all five pass at 1e55e96, though any change also reshuffles a seed.
+
+## The seventh audit
+
+The whole check, on f704c44, by a checker who wrote none of the fixes. It ran on 32 cores with a load average of 50 to 75, and every run finished.
+The saved check's shim, and those of the bugs' cases, now also catch `openat`, `renameat` and `unlinkat`, which the program has come to use.
+
+| seed | what ran | requests | faults | markers | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8201 | saved check | 171,465 | 38 | 10,882 | 65 | 13 | C3 |
+| 8202 | saved check, `--crowded` | 205,315 | 58 | 13,741 | 65 | 13 | C3 |
+| 8203 | saved check | 172,828 | 69 | 11,309 | 68 | 11 | none |
+| 8204 | `make promises` | 257,189 | 95 | 17,159 | 66 | 13 | none |
+
+That is 806,797 requests and 260 faults, besides the floods of reads. No write was lost, no answer was wrong, and no purge claimed too much.
+No run checked B6, B11, W23, W25, S17, P11, C5, T2, T5 or T6.
+
+### A new bug: a host that leaves a database keeps one file (C3)
+
+In both failing runs a drain took a host out of the weekly database. The host erased its replica, but for one file that arrived within a second of
+its leaving. `host drain` and `db purge --wait` then failed again and again, with no fault under way. In seed 8201 the file, with two deleted markers,
+stayed 60 s, until the host was a member again. In seed 8202 it stayed 117 s, until the last power loss.
+
+The likely cause, from reading: membership is checked only before `Holdings::Stock`. A fetch that is under way outlives `Holdings::Clear`, and its file is then kept as
+a spare for the rest of its job's time, which is long at a long interval. Version 0.2 keeps spares in the same way. This is [bug 8.5](bug-8.5-a-fetch-outlasts-its-replica.md), which was then fixed.
+
+### The cases of the known bugs
+
+Of 159 cases, run once and five at a time, 155 held. Each of the other four was run once more, alone, at a load average of 30 to 50.
+
+| bug | first run | alone | |
+| --- | --- | --- | --- |
+| 6.12, scattered writes | **broken:** the purge was 18 s behind, where 13.4 s is promised | held | On a busy machine the bound can still be passed |
+| 1.2, a copy that is linked into place | the case stopped with `FileNotFoundError: directory.part` | held | It seems that its own removal of the old folder raced with the running host |
+| 6.7, a large tenant on a busy host | not ready: the database was not cut into slices in time | held | |
+| 4.7, a file that is damaged on every replica | not ready: the key could still be read | the same | The case damages the file's end, which the fix of 1.18 mends: all 4,000 keys read back. A variant that damages the value itself held |

@@ -12,3 +12,4 @@ A look during which the server stood still is made again.
 **Cost.** A fleet that is slow to answer is asked more often.
 
 **Wrong guess.** Comparing the figures' time with the browser's clock would trust two wall clocks.
+The first test counted on a hung etcd alone to age the figures. A look then takes 3 s, so they reach 8 s only by chance, and it failed under ThreadSanitizer. It now delays the page's requests too.

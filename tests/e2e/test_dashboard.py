@@ -192,7 +192,16 @@ def test_it_greys_out_while_etcd_hangs_and_soon_tells_of_dead_hosts(cluster, por
         wait_until(lambda: "1 / 1" in text(browser, "tiles") and not text(browser, "error"))
         cluster.pause("etcd-0")
         try:
+            wait_until(lambda: "cannot read the catalog" in text(browser, "tiles"))
+            # A look now takes about 3 s, which may or may not let its figures grow old.
+            browser.execute_script("""
+                window.plainFetch = window.fetch.bind(window);
+                window.fetch = async (url, options) => {
+                  if (url.startsWith("fleet")) await new Promise((go) => setTimeout(go, 6000));
+                  return window.plainFetch(url, options);
+                };""")
             wait_until(lambda: "slow to answer" in text(browser, "error"))
+            browser.execute_script("window.fetch = window.plainFetch")
         finally:
             cluster.resume("etcd-0")
         wait_until(lambda: not text(browser, "error"))
