@@ -582,3 +582,7 @@ Of 159 cases, run once and five at a time, 155 held. Each of the other four was 
 | 1.2, a copy that is linked into place | the case stopped with `FileNotFoundError: directory.part` | held | It seems that its own removal of the old folder raced with the running host |
 | 6.7, a large tenant on a busy host | not ready: the database was not cut into slices in time | held | |
 | 4.7, a file that is damaged on every replica | not ready: the key could still be read | the same | The case damages the file's end, which the fix of 1.18 mends: all 4,000 keys read back. A variant that damages the value itself held |
+
+### After the fix of 8.5
+
+The developer who made that fix ran the saved check again with seed 8201, on c3e5be5: 162,856 requests, 68 promises held, 11 not checked and none broken.
