@@ -25,7 +25,7 @@ Culprits::Culprits(Cluster& cluster) {
   }
   const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
   if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
-  if (std::ranges::any_of(cluster.workers(), &Node::crawling)) Add("", {"pool"}, false);
+  crawling_ = std::ranges::any_of(cluster.workers(), &Node::crawling);
   AddCatalog(cluster);
   AddMoves(cluster);
 }
@@ -101,10 +101,14 @@ void Culprits::AddMoves(Cluster& cluster) {
   }
 }
 
+// `why` tells of that within its finding of lateness.
+bool Culprits::SlowPoolNamedBy(const insight::Finding& finding) const {
+  return crawling_ && (finding.topic == "pool" ||
+                       finding.what.find("too little to keep deadlines") != std::string::npos);
+}
+
 bool Culprits::NamedBy(const insight::Finding& finding) const {
-  // `why` tells of a pool that is too slow within its finding of lateness.
-  const bool slow_pool = finding.what.find("too little to keep deadlines") != std::string::npos;
-  return faults_.contains({slow_pool ? "pool" : finding.topic, ""}) ||
+  return faults_.contains({finding.topic, ""}) ||
          std::ranges::any_of(finding.names, [&](const NodeName& name) {
            return faults_.contains({finding.topic, name});
          });

@@ -18,6 +18,7 @@ class Culprits {
   // Whether something is broken outright. A fault that comes and goes may not be there to be seen.
   [[nodiscard]] bool evident() const { return evident_ && !fitful_; }
   [[nodiscard]] bool NamedBy(const insight::Finding& finding) const;
+  [[nodiscard]] bool SlowPoolNamedBy(const insight::Finding& finding) const;
   // Whether it finds a problem with a machine that does not have it.
   [[nodiscard]] bool WrongedBy(const insight::Finding& finding) const;
 
@@ -33,6 +34,7 @@ class Culprits {
   std::set<std::pair<std::string, NodeName>> faults_;
   bool evident_ = false;
   bool fitful_ = false;
+  bool crawling_ = false;  // A worker is.
 };
 
 }  // namespace neap::torture

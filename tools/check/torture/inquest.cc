@@ -135,6 +135,7 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
     const auto names = [&](const Finding& finding) {
       // The cause of a catch-up is an outage that is over, whatever else is wrong by now.
       return culprits.NamedBy(finding) ||
+             (symptom == Symptom::kNoPurge && culprits.SlowPoolNamedBy(finding)) ||
              (symptom == Symptom::kNoPurge && finding.topic == "catching_up" &&
               (finding.names.empty() || std::ranges::count(finding.names, tenant.name) > 0));
     };
