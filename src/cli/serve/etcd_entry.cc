@@ -82,7 +82,7 @@ class Waiting {
       if (!started && peer != config_.peer && co_await GoesFirst(peer)) {
         co_return Fail(ErrorKind::kUnavailable, "{} is joining first", member);
       }
-      entry.members.push_back(member + "=" + peer);
+      entry.members.push_back(fmt::format("{}={}", member, peer));
     }
     co_return entry;
   }
