@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from typing import Any
 
 from .cluster import HOSTS, PASSWORD, Cluster, CommandFailed
-from .markers import Marker, Markers, session, word
+from .markers import Marker, Markers, Sighting, session, word
+from .nemesis import OldDisk
 from .record import Broken, Record
 
 # The earlier get more load. Only some are copied, since a copy has a purged_through of its own.
@@ -32,11 +33,11 @@ class Copy:
 
 class Operator:
     def __init__(self, cluster: Cluster, record: Record, markers: Markers,
-                 rolled_back: dict[str, float], slice_kib: int) -> None:
+                 old_disks: dict[str, OldDisk], slice_kib: int) -> None:
         self.cluster = cluster
         self.record = record
         self.markers = markers
-        self.rolled_back = rolled_back
+        self.old_disks = old_disks
         self.slice_kib = slice_kib
         self.copies: list[Copy] = []
         self.numbers = itertools.count()
@@ -115,32 +116,38 @@ class Operator:
                 session(chance.choice(self.cluster.clients), name) as call:
             call(f"SET key {value}")
         time.sleep(chance.uniform(0, 2))
+        asked = time.time()
         dropped = self.run(chance, "db", "drop", name, "--yes")
         self.markers.deleted.append(Marker(value, "a dropped value", name, 0, time.time()))
         if not dropped["still_held_by"]:
-            self.check_claim(name, math.inf, "db drop")
+            self.check_claim(name, math.inf, "db drop", asked)
 
     def purge(self, chance: random.Random) -> None:
         name, asked = chance.choice(NOT_COPIED), time.time()
         self.run(chance, "db", "purge", name, "--wait")
-        self.check_claim(name, asked, "db purge --wait")
+        self.check_claim(name, asked, "db purge --wait", asked)
 
     def show(self, chance: random.Random) -> None:
         self.record.stopping.wait(0.3)
-        name = chance.choice(NOT_COPIED)
+        name, asked = chance.choice(NOT_COPIED), time.time()
         with contextlib.suppress(CommandFailed):
             claim = self.cluster.neap("db", "show", name)["purged_through"]
-            self.check_claim(name, claim, "db show")
+            self.check_claim(name, claim, "db show", asked)
 
-    def check_claim(self, database: str, purged_through: float, command: str) -> None:
+    def check_claim(self, database: str, purged_through: float, command: str, asked: float) -> None:
         covered = [marker for marker in self.markers.deleted
                    if marker.database == database and marker.deleted < purged_through]
         for sighting in self.markers.search(covered):
-            # An old disk brings back what its host had purged, and nobody can know.
-            if sighting.marker.written > self.rolled_back.get(sighting.node, -1):
+            if not self.is_excused(sighting, asked):
                 raise Broken(f"`{command}` claims {purged_through:.3f}, but {sighting}")
         if covered:
             self.record.count("claims of purging checked against the disks")
+            if any(disk.started <= asked for disk in list(self.old_disks.values())):
+                self.record.count("claims of purging checked against a disk that went back")
+
+    def is_excused(self, sighting: Sighting, asked: float) -> bool:
+        disk = self.old_disks.get(sighting.node)
+        return disk is not None and sighting.marker.written < disk.restored and asked < disk.started
 
     def is_in_a_copy(self, marker: Marker) -> bool:
         """Whether it may have been copied before it was deleted."""

@@ -1,5 +1,6 @@
 """A cluster set up as on real machines, by `neap init`, whose processes this run owns."""
 
+import http.client
 import json
 import os
 import re
@@ -56,6 +57,8 @@ class Cluster:
                        stdout=subprocess.DEVNULL, check=True)
         nodes = json.loads(self.file.read_text())["nodes"]
         self.clients: list[str] = [node["client"] for node in nodes if node["role"] == "host"]
+        self.monitors: dict[str, str] = {node["name"]: node["http"] for node in nodes
+                                         if node["role"] == "host"}
 
     def data(self, node: str) -> Path:
         return self.folder / "data" / node
@@ -101,6 +104,16 @@ class Cluster:
 
     def running(self, node: str) -> bool:
         return node in self.processes and self.processes[node].poll() is None
+
+    def ready(self, host: str) -> bool:
+        connection = http.client.HTTPConnection(self.monitors[host], timeout=0.2)
+        try:
+            connection.request("GET", "/ready")
+            return connection.getresponse().status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+        finally:
+            connection.close()
 
     def send(self, node: str, number: signal.Signals) -> None:
         self.processes[node].send_signal(number)

@@ -2,11 +2,13 @@
 
 import contextlib
 import itertools
+import math
 import random
 import shutil
 import signal
 import time
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +23,14 @@ LONGEST_S = (0.5, 2, 2, 5, 12)
 LIMP_S = (6, 12)
 
 
+@dataclass
+class OldDisk:
+    """It brings back what its host had purged. Nobody can know until the host has started on it."""
+
+    restored: float
+    started: float = math.inf
+
+
 class Nemesis:
     def __init__(self, cluster: Cluster, record: Record, seed: int) -> None:
         self.cluster = cluster
@@ -32,8 +42,7 @@ class Nemesis:
         self.lame: set[str] = set()
         self.victim: str | None = None
         self.flipped: Path | None = None
-        # When each host last got an old disk, which may hold what it had already purged.
-        self.rolled_back: dict[str, float] = {}
+        self.old_disks: dict[str, OldDisk] = {}  # The last that each host got.
         self.faults: list[Callable[[], None]] = [
             self.kill_host, self.kill_two_hosts, self.stop_host, self.pause_host, self.harm_worker,
             self.harm_etcd, self.kill_etcd_majority, self.kill_all, self.empty_disk,
@@ -63,6 +72,16 @@ class Nemesis:
             time.sleep(0.01)
             self.undo_until(time.time())
             self.cluster.check_alive([node for node in NODES if node not in self.held])
+            self.note_starts()
+
+    def note_starts(self) -> None:
+        """A lame host may be ready without one of its disks. Earlier builds never tell of one."""
+        if self.cluster.earlier_program != self.cluster.program:
+            return
+        for host in self.old_disks.keys() - self.held - self.lame:
+            if self.old_disks[host].started == math.inf and self.cluster.ready(host):
+                self.old_disks[host].started = time.time()
+                self.record.say(f"FAULT {host} has started on its old disk")
 
     def undo_until(self, moment: float) -> None:
         self.undos.sort(key=lambda undo: undo[0])
@@ -247,7 +266,7 @@ class Nemesis:
                 self.strike("disk rolled back", signal.SIGKILL, [host])
             self.cluster.reap(host)
             shutil.rmtree(self.cluster.data(host))
-            self.rolled_back[host] = time.time()
+            self.old_disks[host] = OldDisk(time.time())
             image.rename(self.cluster.data(host))
             self.record.say(f"FAULT {host} now has its old disk")
 

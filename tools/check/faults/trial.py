@@ -64,7 +64,7 @@ class Trial:
         self.record = record
         self.nemesis = (PatchNemesis if plan.large else Nemesis)(cluster, record, plan.seed)
         self.markers = Markers(cluster, record)
-        self.operator = Operator(cluster, record, self.markers, self.nemesis.rolled_back,
+        self.operator = Operator(cluster, record, self.markers, self.nemesis.old_disks,
                                  plan.slice_kib)
         self.ledgers = [Ledger(cluster, record, self.markers, name)
                         for name in NOT_COPIED[:2] if plan.large]
