@@ -5,14 +5,20 @@ import copy
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from . import judge, record
+from . import record
 from .record import Event, Record
+from .verdicts.answers import counters, expiry, histories, messages
+from .verdicts.hearing import Hearing, grouped
+from .verdicts.purging import purging
+from .verdicts.rewrites import phases, rewrites, schedule
+from .verdicts.service import rest, service
 
 Forge = Callable[[Record], None]
-FORGERIES: list[tuple[str, str, Forge]] = []
+Check = Callable[[Hearing], None]
+FORGERIES: list[tuple[str, Check, Forge]] = []
 
 
-def forgery(promise: str, check: str) -> Callable[[Forge], Forge]:
+def forgery(promise: str, check: Check) -> Callable[[Forge], Forge]:
     def register(function: Forge) -> Forge:
         FORGERIES.append((promise, check, function))
         return function
@@ -23,7 +29,7 @@ def forgery(promise: str, check: str) -> Callable[[Forge], Forge]:
 def quiet_cell(events: Record, wanted: Callable[..., Any]) -> Any:
     """Keeps only the history of one cell that has no writes in doubt, and returns what wanted(its
     operations) found there."""
-    for ops in judge.grouped(events["op"], "db", "cell").values():
+    for ops in grouped(events["op"], "db", "cell").values():
         if all(op["out"] == "ok" for op in ops) and (found := wanted(ops)):
             events["op"] = ops
             return found
@@ -55,20 +61,20 @@ def counter_read_after_an_increment(ops: list[Event]) -> Any:
     )
 
 
-@forgery("B3", "histories")
+@forgery("B3", histories)
 def a_stale_read(events: Record) -> None:
     write, read = quiet_cell(events, counter_read_after_an_increment)
     read["reply"] = str(write["reply"] - write["cmds"][0][2])
 
 
-@forgery("W5", "histories")
+@forgery("W5", histories)
 def a_refused_write_that_applied(events: Record) -> None:
     quiet_cell(events, counter_read_after_an_increment)[0].update(
         out="refused", reply={"err": "TRYAGAIN"}
     )
 
 
-@forgery("B3", "histories")
+@forgery("B3", histories)
 def a_write_that_landed_after_its_outcome_was_called_unknown(events: Record) -> None:
     write, _ = quiet_cell(
         events,
@@ -80,7 +86,7 @@ def a_write_that_landed_after_its_outcome_was_called_unknown(events: Record) -> 
     write.update(out="unknown", t0=began - 2, t1=began - 1, conn="another")
 
 
-@forgery("B1", "histories")
+@forgery("B1", histories)
 def a_family_lost_by_the_end(events: Record) -> None:
     read = quiet_cell(
         events,
@@ -91,7 +97,7 @@ def a_family_lost_by_the_end(events: Record) -> None:
     read["reply"] = [None if i == 7 else reply for i, reply in enumerate(read["reply"])]
 
 
-@forgery("W3", "histories")
+@forgery("W3", histories)
 def half_of_a_transaction(events: Record) -> None:
     def its_increment_is_seen(ops: list[Event]) -> Any:
         final = next((op for op in ops if op.get("final")), None)
@@ -110,7 +116,7 @@ def half_of_a_transaction(events: Record) -> None:
     op["reply"] = [op["reply"][0] - op["cmds"][0][2], *op["reply"][1:]]
 
 
-@forgery("W9", "histories")
+@forgery("W9", histories)
 def an_exec_that_ignored_its_watch(events: Record) -> None:
     def a_commit(ops: list[Event]) -> Any:
         return next((op for op in ops if op["form"] == "watched" and op["reply"]), None)
@@ -139,7 +145,7 @@ def an_exec_that_ignored_its_watch(events: Record) -> None:
     ]
 
 
-@forgery("W5", "counters")
+@forgery("W5", counters)
 def an_increment_applied_twice(events: Record) -> None:
     events["flood"], events["tick"] = (
         [],
@@ -148,12 +154,12 @@ def an_increment_applied_twice(events: Record) -> None:
     events["tick"][-1]["reply"] += 1
 
 
-@forgery("W17", "counters")
+@forgery("W17", counters)
 def a_stale_read_at_a_desk(events: Record) -> None:
     first(events["flood"], lambda flood: len(flood["ticks"]) > 9)["ticks"][-1][0] -= 3
 
 
-@forgery("W7", "expiry")
+@forgery("W7", expiry)
 def a_key_that_expired_early(events: Record) -> None:
     life = first(events["life"], lambda life: life["out"] == "ok" and life["seconds"] > 2)
     first(events["look"], lambda look: (look["db"], look["key"]) == (life["db"], life["key"]))[
@@ -161,7 +167,7 @@ def a_key_that_expired_early(events: Record) -> None:
     ] = 0
 
 
-@forgery("W16", "messages")
+@forgery("W16", messages)
 def a_missed_message(events: Record) -> None:
     del first(events["subscribed"], lambda session: len(session["heard"]) > 20)["heard"][5:10]
 
@@ -172,7 +178,7 @@ def linger(events: Record, marker: Event, until: float) -> None:
     )
 
 
-@forgery("P3", "purging")
+@forgery("P3", purging)
 def a_false_claim(events: Record) -> None:
     marker = first(
         events["marker"], lambda marker: marker["db"] == "quiet" and marker["way"] == "DEL"
@@ -188,7 +194,7 @@ def a_false_claim(events: Record) -> None:
     )
 
 
-@forgery("P5", "purging")
+@forgery("P5", purging)
 def a_drop_that_left_data(events: Record) -> None:
     marker = first(events["marker"], lambda marker: marker["way"] == "db drop")
     linger(
@@ -199,7 +205,7 @@ def a_drop_that_left_data(events: Record) -> None:
     )
 
 
-@forgery("B9", "purging")
+@forgery("B9", purging)
 def a_missed_deadline(events: Record) -> None:
     linger(
         events,
@@ -208,13 +214,13 @@ def a_missed_deadline(events: Record) -> None:
     )
 
 
-@forgery("P1", "purging")
+@forgery("P1", purging)
 def a_deadline_missed_while_a_fault_lasted(events: Record) -> None:
     window = first(events["steadfast"])
     linger(events, first(events["marker"], lambda marker: marker["db"] == "quiet"), window["t"])
 
 
-@forgery("B4", "rewrites")
+@forgery("B4", rewrites)
 def a_file_that_was_never_rewritten(events: Record) -> None:
     events["run file"].append(
         dict(
@@ -225,14 +231,14 @@ def a_file_that_was_never_rewritten(events: Record) -> None:
     )
 
 
-@forgery("B8", "phases")
+@forgery("B8", phases)
 def a_phase_that_moved(events: Record) -> None:
     first(reversed(events["claim"]), lambda claim: claim.get("phases") and claim["db"] == "hot")[
         "phases"
     ]["a"] += 0.01
 
 
-@forgery("B7", "schedule")
+@forgery("B7", schedule)
 def rewrites_that_keep_coming_early(events: Record) -> None:
     watch = events["schedule"][0]
     watch["rewrites"] = [
@@ -240,7 +246,7 @@ def rewrites_that_keep_coming_early(events: Record) -> None:
     ]
 
 
-@forgery("B10", "schedule")
+@forgery("B10", schedule)
 def a_herd_that_the_capped_pool_smoothed(events: Record) -> None:
     """Half of the fleet asks as soon as it returns. The files' times stay as they were."""
     watch = first(events["schedule"], lambda watch: watch["after"] == "a power loss")
@@ -250,20 +256,20 @@ def a_herd_that_the_capped_pool_smoothed(events: Record) -> None:
     )
 
 
-@forgery("S9", "service")
+@forgery("S9", service)
 def a_slow_recovery(events: Record) -> None:
     first(events["recovery"], lambda one: one["seconds"])["seconds"] = 21
 
 
-@forgery("S12", "rest")
+@forgery("S12", rest)
 def a_crash(events: Record) -> None:
     events["exit"].append(dict(node="host-0", code=-11, t=0, excused=False))
 
 
 def main(path: str) -> int:
-    def evidence(events: Record, check: str, promise: str) -> int:
-        getattr(one := judge.Judge(events), check)()
-        return len(one.verdicts.evidence[promise])
+    def evidence(events: Record, check: Check, promise: str) -> int:
+        check(hearing := Hearing(events))
+        return len(hearing.evidence[promise])
 
     def fresh() -> Record:
         """The judge and the forgeries change what they are given."""
@@ -281,7 +287,7 @@ def main(path: str) -> int:
 
     saved, missed = record.read(path), 0
     for promise, check, forge in FORGERIES:
-        before, events = 0 if check == "histories" else evidence(fresh(), check, promise), fresh()
+        before, events = 0 if check is histories else evidence(fresh(), check, promise), fresh()
         try:
             forge(events)
             verdict = "noticed" if evidence(events, check, promise) > before else "MISSED"

@@ -1,0 +1,1 @@
+"""The checks of a record, by subject. judge.py runs them."""

@@ -1,0 +1,125 @@
+"""Whether any marker outlasted a claim of purging, or its deadline."""
+import math
+import re
+
+from ..record import Event
+from .hearing import EXPIRY_SLACK_S, Hearing, grouped
+
+CLOCK_SLACK_S = 0.1  # How far a database's time may be from a backup's clock.
+
+
+def kind_of(marker: Event) -> str:
+    return (
+        " P9"
+        if marker["what"] in ("a script", "a message")
+        else " P8" * bool(re.search("hash|set|list|stream", marker["what"]))
+    )
+
+
+class Claims:
+    """What `db show`, `db purge` and `db drop` said had gone."""
+
+    def __init__(self, hearing: Hearing) -> None:
+        self.events = hearing.events
+        self.purges = grouped(self.events["claim"], "db")
+        self.drops = grouped(self.events["dropped"], "db")
+        self.copies = grouped(self.events["copying"], "source")
+        self.copied = {one["db"]: one["t1"] for one in self.events["copied"]}
+        self.ids = hearing.database_ids()
+
+    def void_before(self, sighting: Event) -> float:
+        """A claim covers a disk that has gone back only if it is made once its host has started."""
+        host = sighting["node"]
+        back: float = max((one["t"] for one in self.events["rolling back"]
+                           if one["host"] == host and one["t"] <= sighting["last"]), default=0)
+        return back and next((one["t"] for one in self.events["started"]
+                              if one["host"] == host and one["t"] > back), math.inf)
+
+    def against(self, db: str, deleted: float, sighting: Event) -> Event | None:
+        """The first that the sighting refutes."""
+        since = self.void_before(sighting)
+        return next((one for one in self.purges[db] + self.drops[db]
+                     if since <= one["t0"] and one["t"] <= sighting["last"]
+                     and (sighting["node"] not in one["but"] if "but" in one
+                          else deleted + CLOCK_SLACK_S < one["through"])), None)
+
+    def may_be_in_a_copy(self, sighting: Event, marker: Event) -> bool:
+        """A copy keeps its own data."""
+        db, deleted = marker["db"], marker["deleted"] or math.inf
+        return f"/files/{self.ids.get(db)}" not in sighting["path"] and any(
+            copy["t"] <= sighting["last"]
+            and marker["written"] < self.copied.get(copy["db"], math.inf)
+            and not self.against(copy["db"], deleted if deleted < copy["moment_from"] else math.inf,
+                                 sighting)
+            for copy in self.copies[db])
+
+
+def purging(hearing: Hearing) -> None:
+    events, claims = hearing.events, Claims(hearing)
+    markers = {one["id"]: one for one in events["marker"]}
+    sightings = [(one, markers[one["id"]]) for one in events["sighting"] if one["id"] in markers]
+    for marker in markers.values():
+        if marker["way"] == "expiry":
+            marker["deleted"] += EXPIRY_SLACK_S + 60 * bool(
+                hearing.faults_during(marker["written"], marker["t"], "wrong clock"))
+    for sighting, marker in sightings:
+        if not claims.may_be_in_a_copy(sighting, marker):
+            judge_sighting(hearing, claims, sighting, marker)
+    for window in events["steadfast"]:
+        steadfast(hearing, window, [pair for pair in sightings if pair[0]["node"] != window["but"]])
+    count_markers(hearing, claims, [markers[name] for name in {one["id"] for _, one in sightings}])
+
+
+def judge_sighting(hearing: Hearing, claims: Claims, sighting: Event, marker: Event) -> None:
+    db, deleted, last = marker["db"], marker["deleted"] or math.inf, sighting["last"]
+    about = (f"{marker['what']} of {db}, removed by {marker['way']} at"
+             f" {hearing.at(marker['deleted'] or marker['t'])}, is in {sighting['path']} at"
+             f" {hearing.at(last)}")
+    if claim := claims.against(db, deleted, sighting):
+        promise = "P5" if "but" in claim else "P4" if claim["source"] == "db purge" else "P3"
+        said = (f"it was purged through {hearing.at(claim['through'])}" if "through" in claim
+                else "it was erased there")
+        if last - 60 < claims.void_before(sighting):
+            said += ". That host had started on an old disk"
+        hearing.broken(promise + kind_of(marker), (
+            f"{about}, though at {hearing.at(claim['t'])} `{claim.get('source', 'db drop')}`"
+            f" said {said}"))
+    due = min([deleted] + [one["t0"] for one in claims.drops[db]]) + hearing.deadline_s(db)
+    if last > due and last > (excuse := hearing.excused_until(db, last)):
+        hearing.broken(("B9 P1" if due > excuse else "B9 P2") + kind_of(marker),
+                       f"{about}, though it was due by {hearing.at(max(due, excuse))}")
+
+
+def steadfast(hearing: Hearing, window: Event, sightings: list[tuple[Event, Event]]) -> None:
+    """Deadlines on the sound hosts, while one fault lasts. Its failover is an outage."""
+    for sighting, marker in sightings:
+        db, last = marker["db"], min(sighting["last"], window["t"])
+        due = max((marker["deleted"] or math.inf) + hearing.deadline_s(db),
+                  window["t0"] + 0.6 * hearing.intervals[db] + 5)
+        if last > due >= sighting["first"]:
+            hearing.broken("B9 P1" + kind_of(marker), (
+                f"while {window['what']}, {marker['what']} of {db} is in {sighting['path']} at "
+                f"{hearing.at(last)}, though it was due by {hearing.at(due)}"))
+        elif window["t0"] < sighting["last"] and due < window["t"]:
+            hearing.checked("P1", "sightings that ended in time while a fault lasted")
+
+
+def count_markers(hearing: Hearing, claims: Claims, seen: list[Event]) -> None:
+    """A marker tests a promise only if it was once on a disk, and the promise came to cover it."""
+    what = "markers that had been seen on disk"
+    watched_until = max((one["t0"] for one in hearing.events["sweep"]), default=0)
+    latest: dict[tuple[str, str], float] = {}
+    for claim in hearing.events["claim"]:
+        key = "P4" if claim["source"] == "db purge" else "P3", claim["db"]
+        latest[key] = max(latest.get(key, 0), claim["through"])
+    for marker in seen:
+        db, deleted = marker["db"], marker["deleted"] or math.inf
+        for promise in ("P3", "P4"):
+            if deleted < latest.get((promise, db), 0):
+                hearing.checked(promise, what)
+        if claims.drops[db]:
+            hearing.checked("P5 P6", what)
+        due, excuse = deleted + hearing.deadline_s(db), hearing.excused_until(db, watched_until)
+        if max(due, excuse) < watched_until:
+            hearing.checked(("B9 P1" if due > excuse else "B9 P2") + kind_of(marker), what)
+    hearing.checked("P3", "claims", len(hearing.events["claim"]))
