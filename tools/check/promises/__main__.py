@@ -37,8 +37,8 @@ def parse() -> argparse.Namespace:
                         help="time for single faults (default: 75)")
     parser.add_argument("--aimed", type=float, default=120, metavar="SECONDS",
                         help="time for mix-ups, ways out and lasting faults (default: 120)")
-    parser.add_argument("--upgrade-from",   metavar="PROGRAM",
-                        help="start on this earlier program, and upgrade under load")
+    parser.add_argument("--upgrade-from", metavar="PROGRAM",
+                        help="start on this program, 0.2 or later, and upgrade under load")
     parser.add_argument("--storm", type=float, default=120, metavar="SECONDS",
                         help="time for overlapping faults (default: 120)")
     parser.add_argument("--crowded", action="store_true",
