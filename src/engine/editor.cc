@@ -92,8 +92,9 @@ Task<Result<>> Editor::InstallAll(const std::vector<Installing>& batch) {
   std::set<SliceRef> levelled;
   for (const Installing& each : batch) {
     for (const SliceRef& slice : SlicesThatTradeKeys(tree_, each.result)) {
-      if (tree_.Above(*slice).empty() || !levelled.insert(slice).second) continue;
-      NEAP_CO_TRY(co_await intake.Add(slice));
+      if (!levelled.insert(slice).second) continue;
+      NEAP_CO_LET(const bool must, co_await tree_.MustSettle(slice));
+      if (must) NEAP_CO_TRY(co_await intake.Add(slice));
     }
   }
   NEAP_CO_TRY(co_await intake.Commit());
@@ -168,6 +169,12 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
   if (taken) taken = co_await intake.Commit();
   for (const Reserving& request : ready) {
     const Moment at{std::min(moment.time, request.latest), moment.index};
+    // A rewrite would keep them, and claim to have purged them.
+    const auto has_strays = [this](auto& slice) { return !slice->gone && tree_.HasStrays(*slice); };
+    if (taken && std::ranges::any_of(request.slices, has_strays)) {
+      request.done.Set(Fail(ErrorKind::kUnavailable, "overlapping slices await a repair"));
+      continue;
+    }
     request.done.Set(taken.map([&] { return std::make_unique<Reservation>(request.slices, at); }));
   }
 }

@@ -136,12 +136,19 @@ Task<Result<>> Flusher::Step() {
           static_cast<double>(bytes) / ToSeconds(context_.shared.runtime.Now() - began_ + 1us);
       bytes_per_s_ = bytes_per_s_ == 0 ? rate : (bytes_per_s_ + rate) / 2;
     }
-    if (!flushed) memtables_.Thaw();
+    if (!flushed) co_await Thaw();
     OnMemory();
   }
   for (const auto& waiter : flush_waiters) waiter.Set(flushed);
   for (const auto& waiter : snapshot_waiters) waiter.Set(flushed.map([this] { return Capture(); }));
   co_return flushed;
+}
+
+Task<> Flusher::Thaw() {
+  io::Runtime& runtime = context_.shared.runtime;
+  std::shared_ptr<Memtable> spare = co_await memtables_.Thaw([&] { return io::Yield(runtime); });
+  const std::size_t bytes = spare->memory_bytes();
+  io::Discard(runtime, bytes / 8, std::move(spare));
 }
 
 Task<Result<>> Flusher::Write(LogIndex through) {

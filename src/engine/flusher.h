@@ -45,6 +45,7 @@ class Flusher {
   void SetAgeTimer();
   Task<> FlushWhileWanted();
   Task<Result<>> Step();
+  Task<> Thaw();
   Task<Result<>> Write(LogIndex through);
   // Shares out one family's writes between its slices and its top. Returns how many slices' parts
   // it left in the top.

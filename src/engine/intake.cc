@@ -66,7 +66,9 @@ Task<Result<>> Intake::Commit() {
     std::vector<Task<Result<>>> tasks = std::exchange(tasks_, {});
     NEAP_CO_TRY(co_await RunSideBySide(tasks));
     for (const SliceRef& heir : std::exchange(heirs_, {})) {
-      if (!heir || added_.contains(heir.get()) || tree_.Above(*heir).empty()) continue;
+      if (!heir || added_.contains(heir.get())) continue;
+      NEAP_CO_LET(const bool must, co_await tree_.MustSettle(heir));
+      if (!must) continue;
       Rare<"engine: a slice took in the top for its neighbour">();
       NEAP_CO_LET(const Place place, co_await tree_.Locate(heir));
       NEAP_CO_TRY(co_await Add(heir, options_.part ? options_.part(place) : Excerpt{}));
@@ -123,12 +125,16 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   if (!CoversAll(newer.deleted, newer.bounds)) {
     for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
   }
-  if (options_.fold && (owed || has_news)) {
-    const auto end =
-        stack.runs.begin() + static_cast<std::ptrdiff_t>(CountFolded(slice, stack.runs));
-    newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);
-    stack.runs.erase(stack.runs.begin(), end);
+  std::size_t folded = options_.fold && (owed || has_news) ? CountFolded(slice, stack.runs) : 0;
+  // A fold leaves out what lies beyond the slice's bounds.
+  if (tree_.HasStrays(slice) && std::ranges::none_of(stack.runs, &RunFile::damaged) &&
+      !IsBlind(*tree_.After(slice))) {
+    Rare<"engine: overlapping slices were pulled apart">();
+    folded = stack.runs.size();
   }
+  const auto end = stack.runs.begin() + static_cast<std::ptrdiff_t>(folded);
+  newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);
+  stack.runs.erase(stack.runs.begin(), end);
   if (slice.forsaken) {
     stack.runs.clear();
   } else {

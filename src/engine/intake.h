@@ -3,6 +3,7 @@
 //
 // When a slice's bound moves up, the keys that it leaves pass to its neighbour. So that none of
 // them is then taken from the top twice, or never, the neighbour takes in the top in the same edit.
+// A slice that is added also loses its strays; see engine/tree.h.
 #pragma once
 
 #include <functional>

@@ -42,8 +42,37 @@ void Memtable::Add(LogIndex index, Instant time, Bytes writes) {
   entries_.push_back({index, time, std::move(writes)});
 }
 
-void Memtable::AddAll(const Memtable& later) {
-  for (const Entry& entry : later.entries_) Add(entry.index, entry.time, entry.writes);
+Task<> Memtable::AddAll(const Memtable& later, std::function<Task<>()> pause) {
+  // A count of bytes needs no parsing. It stands for at most half as many writes.
+  constexpr std::size_t kBytesAtOnce = 32 * kKiB;
+  std::size_t next = 0;
+  for (std::size_t arrived = 0; next < later.entries_.size();) {
+    // The backlog shrinks at each step, however fast new entries arrive.
+    for (std::size_t bytes = 0; next < later.entries_.size() && bytes < kBytesAtOnce + arrived;) {
+      const Entry& entry = later.entries_[next++];
+      AddInOrder(entry);
+      bytes += entry.writes.size() + kEntryOverheadBytes;
+    }
+    const std::size_t before = later.memory_bytes();
+    if (next < later.entries_.size()) co_await pause();
+    arrived = later.memory_bytes() - before;
+  }
+}
+
+// A scan that has put the keys in order must not find a heap of new ones when it comes to cut them.
+void Memtable::AddInOrder(const Entry& entry) {
+  std::vector<std::size_t> unordered(families_.size());
+  for (std::size_t family = 0; family < unordered.size(); ++family) {
+    if (families_[family]) unordered[family] = families_[family]->unordered_keys();
+  }
+  Add(entry.index, entry.time, entry.writes);
+  unordered.resize(families_.size());
+  for (std::size_t family = 0; family < unordered.size(); ++family) {
+    FamilyKeys* const grown = families_[family].get();
+    if (grown != nullptr && grown->unordered_keys() > unordered[family]) {
+      grown->Order(grown->unordered_keys() - unordered[family]);
+    }
+  }
 }
 
 Task<> Memtable::Order(FamilyIndex family, std::function<Task<>()> pause) const {
@@ -65,7 +94,7 @@ std::shared_ptr<Memtable> Memtables::NewMemtable() const {
 }
 
 std::size_t Memtables::memory_bytes() const {
-  return active_->memory_bytes() + (frozen_ ? frozen_->memory_bytes() : 0);
+  return active_->memory_bytes() + (frozen_ ? frozen_bytes_ : 0);
 }
 
 KeyHistory Memtables::HistoryOf(FamilyIndex family, std::string_view key) const {
@@ -97,11 +126,12 @@ Task<> Memtables::CaughtUp() const {
 void Memtables::Freeze() {
   NEAP_CHECK(!frozen_ && !behind_);
   frozen_ = std::exchange(active_, NewMemtable());
+  frozen_bytes_ = frozen_->memory_bytes();
 }
 
-void Memtables::Thaw() {
-  frozen_->AddAll(*active_);
-  active_ = std::exchange(frozen_, nullptr);
+Task<std::shared_ptr<Memtable>> Memtables::Thaw(std::function<Task<>()> pause) {
+  co_await frozen_->AddAll(*active_, std::move(pause));
+  co_return std::exchange(active_, std::exchange(frozen_, nullptr));
 }
 
 void Memtables::ForgetFrozen() {

@@ -38,7 +38,9 @@ class Memtable {
 
   // Entries come in the order of the log.
   void Add(LogIndex index, Instant time, Bytes writes);
-  void AddAll(const Memtable& later);
+  // Adds the entries of `later`, which may gain more meanwhile. It has them all as it returns.
+  // It calls `pause` after every few thousand writes.
+  Task<> AddAll(const Memtable& later, std::function<Task<>()> pause);
 
   // Null if the family has no writes here.
   [[nodiscard]] FamilyKeys* keys(FamilyIndex family) const {
@@ -63,6 +65,8 @@ class Memtable {
     Instant time;
     Bytes writes;
   };
+
+  void AddInOrder(const Entry& entry);
 
   KeyHasher hasher_;
   std::vector<Entry> entries_;
@@ -99,8 +103,9 @@ class Memtables {
   // The writes up to here were flushed by an earlier engine.
   void Inherit(LogIndex flushed_index) { forgotten_index_ = flushed_index; }
   void Freeze();
-  // The flush failed: the frozen memtable takes writes again.
-  void Thaw();
+  // The flush failed: the frozen memtable takes writes again. Reads and writes go on meanwhile,
+  // since all that it gains is shadowed by the active one. Returns that, to be freed.
+  Task<std::shared_ptr<Memtable>> Thaw(std::function<Task<>()> pause);
   // A flush has committed.
   void ForgetFrozen();
 
@@ -108,6 +113,7 @@ class Memtables {
   KeyHasher hasher_;
   std::shared_ptr<Memtable> active_;
   std::shared_ptr<Memtable> frozen_;
+  std::size_t frozen_bytes_ = 0;  // What it gains in a thaw is counted already.
   LogIndex forgotten_index_ = 0;
   bool behind_ = false;
   std::uint64_t lapses_ = 0;

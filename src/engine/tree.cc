@@ -96,8 +96,19 @@ Runs Tree::Layers(const LiveSlice& slice) const {
   return runs;
 }
 
+bool Tree::HasStrays(const LiveSlice& slice) const {
+  const SliceRef next = After(slice);
+  return next && ReachesInto(slice.runs, next->runs);
+}
+
+Task<Result<bool>> Tree::MustSettle(SliceRef slice) const {
+  if (!Above(*slice).empty()) co_return true;
+  NEAP_CO_TRY(co_await OpenAllReadable(slice->runs));
+  co_return HasStrays(*slice);
+}
+
 // A key in two slices would outlive a delete, which reaches only one. An overlap that is there
-// already is let be, or the slices could never be rewritten.
+// already does no harm while the bound stands.
 Result<> Tree::CheckNeighbours(const Draft& draft) const {
   std::map<const LiveSlice*, const Change*> changed;
   for (const Change& change : draft.changes) {
@@ -110,8 +121,12 @@ Result<> Tree::CheckNeighbours(const Draft& draft) const {
     return after.empty() ? RunSpan() : (last ? after.back() : after.front()).runs;
   };
   const auto come_to_overlap = [&](const SliceRef& left, const SliceRef& right) {
-    return left && right && ReachesInto(next_runs(left, true), next_runs(right, false)) &&
-           !ReachesInto(left->runs, right->runs);
+    if (!left || !right) return false;
+    const RunSpan left_runs = next_runs(left, true);
+    const RunSpan right_runs = next_runs(right, false);
+    if (!HasStrays(*left)) return ReachesInto(left_runs, right_runs);
+    return ReachesInto(left_runs, right->runs) && !IsBlind(*right) &&
+           LeastKey(right_runs) != LeastKey(right->runs);
   };
   for (const Change& change : draft.changes) {
     if (change.before.empty()) continue;

@@ -5,6 +5,9 @@
 //
 // A slice with an unreadable run is *blind*. It is taken to begin just after the last key of the
 // slice before, so it gets every key that the run might hold and no key of any other run.
+//
+// Version 0.2 could leave a slice with *strays*: copies of keys that belong to the next. No read or
+// delete reaches them, so they must go before that one's bound moves.
 #pragma once
 
 #include <cstdint>
@@ -128,7 +131,7 @@ class Tree {
                              Guess guess = Guess::kIfSafe);
   // These two are for the Editor's steps. The place's bounds are fit to take in the top by.
   Task<Result<Place>> Locate(SliceRef slice);
-  // Fails if the draft would make a slice reach into its neighbour.
+  // Fails if the draft would make a slice reach into its neighbour, or lay strays bare.
   Task<Result<>> Commit(Draft draft);
   // Once Locate has returned for the slice, and until the next edit. A guessed bound may move up
   // during any wait, so bounds that must fit each other are taken with none between them.
@@ -140,6 +143,10 @@ class Tree {
 
   // Whether it, or the slice before it, has top runs to take in. Its start must then be known.
   [[nodiscard]] bool OwesTopAtStart(const LiveSlice& slice) const;
+  // As far as its runs and the next slice's are open.
+  [[nodiscard]] bool HasStrays(const LiveSlice& slice) const;
+  // Whether it must go through an Intake before keys can pass to it or from it.
+  Task<Result<bool>> MustSettle(SliceRef slice) const;
 
  private:
   using RunsById = std::map<FileId, RunRef>;

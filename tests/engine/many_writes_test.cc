@@ -100,5 +100,42 @@ TEST_F(ManyWrites, ComeBeforeALaterWriteAndAreFlushedWhole) {
   EXPECT_EQ(rig_.Get(db_, KeyOf(kKeys - 1)).value(), "later");
 }
 
+// They are indexed once more, in the memtable that was to be flushed.
+TEST_F(ManyWrites, ThatCameDuringAFailedFlushAreTakenInAFewAtATimeToo) {
+  ASSERT_TRUE(rig_.world.Run(rig_.Put(db_, KeyOf(0), "old")));
+  Semaphore::Permit hold = rig_.world.Run(rig_.copy(db_).HoldEdits());
+  Scope scope;
+  std::optional<Result<>> flushed;
+  const auto flush = [&]() -> Task<> { flushed = co_await rig_.engine(db_).Flush(); };
+  scope.Spawn(flush());
+  rig_.world.RunFor(1s);
+  rig_.world.Run(PutAll("new"));
+  rig_.world.RunFor(1s);
+
+  // The flush fails as it hands this task the permit.
+  std::size_t turns = 0;
+  const auto watch = [&]() -> Task<> {
+    const Semaphore::Permit again = co_await rig_.copy(db_).HoldEdits();
+    rig_.copy(db_).commit_failure_chance = 0;
+    scope.Spawn(ReadEnds(3));
+    scope.Spawn(After(5, [](Task<Result<>> put) -> Task<> {
+      EXPECT_TRUE(co_await put);
+    }(rig_.Put(db_, KeyOf(1), "newer"))));
+    for (; !flushed.has_value(); ++turns) co_await Turns(1);
+  };
+  scope.Spawn(watch());
+  rig_.copy(db_).commit_failure_chance = 1;
+  hold = {};
+  rig_.world.RunFor(10s);
+  EXPECT_TRUE(scope.empty());
+  EXPECT_FALSE(flushed.value());
+  EXPECT_GE(turns, 2 * kKeys / kWritesAtOnce);
+
+  rig_.Flush(db_);
+  EXPECT_EQ(rig_.Get(db_, KeyOf(0)).value(), "new");
+  EXPECT_EQ(rig_.Get(db_, KeyOf(1)).value(), "newer");
+  EXPECT_EQ(rig_.Get(db_, KeyOf(kKeys - 1)).value(), "new");
+}
+
 }  // namespace
 }  // namespace neap::engine
