@@ -6,8 +6,13 @@
 
 **Fix.** `Quota::Vet` alone decides, by weighing what a transaction wrote against what that replaces. The first fix weighed the text that `EVAL` keeps too, and so still refused a script that removed a small member.
 
-**Test.** `tests/host/removals_test.cc`.
+`XREADGROUP`, `LMOVE`, `EXPIRE` and `RENAME` are no removals, and were still refused. They, and overwrites that are no larger, now draw on an [allowance](../docs/engine.md#quotas),
+which is measured in the bytes that the files have really grown by. So it comes back as old copies are reclaimed. A script that calls only such commands is judged as they are.
 
-**Cost.** A write that will be refused now runs first, and reads the values that it would replace.
+**Test.** `tests/host/removals_test.cc`, `tests/e2e/test_collections_in_trouble.py`.
 
-**Rejected.** Taking every write that leaves the data no larger. `EXPIRE` or `LMOVE` of a large value could then be repeated until the log had no room.
+**Cost.** A write that will be refused now runs first, and reads the values that it would replace. Each database on a full disk may take up to twice its allowance, and one write more, from the reserve.
+A new primary starts a new allowance. A script that adds data as it takes a job, as BullMQ's do, is still growth.
+
+**Rejected.** Taking every write that leaves the data no larger, with no allowance. `EXPIRE` of a large value could then be repeated until the log had no room.
+An allowance that removals pay back: `XCLAIM` and `XACK` could then feed each other for ever.

@@ -28,6 +28,11 @@ std::string MemberKey(std::string_view prefix, char mark, std::uint64_t number,
   return key.append(rest);
 }
 
+std::uint64_t NumberIn(std::string_view key, std::string_view prefix) {
+  return boost::endian::load_big_u48(
+      reinterpret_cast<const unsigned char*>(key.data() + prefix.size() + 1));
+}
+
 }  // namespace
 
 Collection::Collection(engine::Transaction& transaction, Name name, Type type)
@@ -106,6 +111,22 @@ void Collection::DeletePage(std::uint64_t page) {
   transaction_.Delete(transaction_.hidden_family(), PageKey(page));
 }
 
+Task<Result<std::vector<std::uint64_t>>> Collection::ListPages() {
+  std::vector<std::uint64_t> pages;
+  engine::KeyRange rest{{}, prefix_ + static_cast<char>(kPageMark + 1)};
+  for (std::optional<std::string> next = PageKey(0); next;) {
+    rest.start = *std::move(next);
+    NEAP_CO_LET(engine::Page found, co_await transaction_.Scan(transaction_.hidden_family(), rest,
+                                                               kPageKeys, engine::Contents::kKeys));
+    for (const auto& [key, unused] : found.items) {
+      if (key.size() != prefix_.size() + 1 + kNumberBytes) co_return Incomplete();
+      pages.push_back(NumberIn(key.view(), prefix_));
+    }
+    next = std::move(found.next);
+  }
+  co_return pages;
+}
+
 std::string Collection::IndexKey(std::uint64_t hash, std::string_view member) const {
   return MemberKey(prefix_, kIndexMark, hash, member);
 }
@@ -138,8 +159,7 @@ Task<Result<std::uint64_t>> Collection::ScanIndex(std::uint64_t cursor, std::uin
                                            std::min(count, kPageKeys) + 1, contents));
     for (const auto& [key, value] : page.items) {
       if (key.size() < hash_at + kNumberBytes) co_return Incomplete();
-      const std::uint64_t hash =
-          boost::endian::load_big_u48(reinterpret_cast<const unsigned char*>(key.data() + hash_at));
+      const std::uint64_t hash = NumberIn(key.view(), prefix_);
       // A cursor can't stand between two members with the same hash.
       if (count == 0 && hash != cursor) co_return hash;
       if (!visit({key.view().substr(hash_at + kNumberBytes), value.view()})) co_return 0;

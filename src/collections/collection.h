@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "collections/arena.h"
 #include "collections/keys.h"
@@ -49,6 +50,8 @@ class Collection {
   Task<Result<std::optional<engine::Value>>> ReadPage(std::uint64_t page);
   void WritePage(std::uint64_t page, const Node& node);
   void DeletePage(std::uint64_t page);
+  // The numbers of all that are stored, in order.
+  Task<Result<std::vector<std::uint64_t>>> ListPages();
 
   // The index finds a member by its name. It is in the order of the names' hashes, so a hash is a
   // cursor that works anywhere, and a random one leads to a random member.

@@ -30,7 +30,8 @@ Failure WrongType() {
 
 Failure Incomplete() {
   return Fail(ErrorKind::kInvalid,
-              "ERR some of the key's members were given up with a damaged file: delete the key");
+              "ERR some of the key's members were given up with a damaged file, and the "
+              "operator's `neap db salvage` has yet to finish");
 }
 
 Failure WritesTooMuch() {

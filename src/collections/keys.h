@@ -31,7 +31,7 @@ struct Name {
 };
 
 [[nodiscard]] Failure WrongType();
-// A command meets this when a write overtakes it, and is then run again. Or else after a salvage.
+// A command meets this when a write overtakes it, and is then run again. Or else during a salvage.
 [[nodiscard]] Failure Incomplete();
 [[nodiscard]] Failure WritesTooMuch();
 [[nodiscard]] Failure KeyTooLong();

@@ -8,6 +8,7 @@ namespace neap::collections {
 namespace {
 
 constexpr std::size_t kScoreBytes = sizeof(double);
+constexpr std::uint64_t kMendedAtOnce = 256;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 
 // A number that is in the scores' order. The two zeros are one.
@@ -51,6 +52,13 @@ Task<Result<std::uint64_t>> SortedSet::RankOf(Scored scored) {
   co_return position.rank;
 }
 
+Task<Result<std::uint64_t>> SortedSet::RankOfMember(Scored scored) {
+  const std::string key = KeyOf(OrderOf(scored.score), scored.member);
+  NEAP_CO_LET(const Position position, co_await Find(key));
+  if (!position.value) co_return Incomplete();
+  co_return position.rank;
+}
+
 Task<Result<std::uint64_t>> SortedSet::RankByMember(std::string_view member) {
   Ranks unknown{0, size()};
   while (unknown.size() > 0) {
@@ -91,7 +99,7 @@ Task<Result<std::uint64_t>> SortedSet::Scan(std::uint64_t cursor, std::uint64_t 
 Task<Result<>> SortedSet::Put(Scored scored, std::optional<double> old) {
   NEAP_CO_TRY(CheckSizes({scored.member}));
   if (old) {
-    NEAP_CO_LET(const std::uint64_t rank, co_await RankOf({scored.member, *old}));
+    NEAP_CO_LET(const std::uint64_t rank, co_await RankOfMember({scored.member, *old}));
     NEAP_CO_TRY(co_await Tree::Erase({rank, rank + 1}));
   }
   const bool was_large = large();
@@ -116,40 +124,49 @@ Task<Result<>> SortedSet::Erase(Ranks ranks) {
   co_return co_await Tree::Erase(ranks);
 }
 
-Task<Result<bool>> SortedSet::Reindex(Progress& progress) {
-  constexpr int kRanksAtOnce = 256;
-  const auto is_lost = [](const auto& result) {
-    return !result && result.error().kind == ErrorKind::kInvalid;
-  };
-  std::uint64_t& rank = progress.rank;
-  if (!progress.last_key.empty()) {
-    const Result<Position> last = co_await Find(progress.last_key);
-    if (!is_lost(last)) NEAP_CO_TRY(last);
-    if (last) rank = last->rank + (progress.unreadable == 0 ? 0 : 1 + progress.unreadable);
-  }
+Task<Result<bool>> SortedSet::Mend() {
+  NEAP_CO_LET(const Mended mended, co_await Tree::Mend());
+  // An empty set would be deleted.
+  if (std::uint64_t cursor = 0; size() == 0) NEAP_CO_TRY(co_await Relist(cursor));
+  co_return mended.whole;
+}
+
+Task<Result<bool>> SortedSet::Reindex(std::string& last_key) {
+  NEAP_CO_LET(const Position last, co_await Find(last_key));
+  std::uint64_t rank = last.rank;
   std::string previous;
-  for (int left = kRanksAtOnce; left > 0 && rank < size(); --left) {
-    const Result<Item> item = co_await Tree::At(rank);
-    if (is_lost(item)) {
-      ++progress.unreadable;
-      ++rank;
-      continue;
-    }
-    NEAP_CO_TRY(item);
-    const Item indexed = IndexItem(item->key);
+  for (std::uint64_t left = kMendedAtOnce; left > 0 && rank < size(); --left) {
+    NEAP_CO_LET(const Item item, co_await Tree::At(rank));
+    const Item indexed = IndexItem(item.key);
     NEAP_CO_LET(const auto score, co_await LookUp(indexed.key));
-    progress.last_key = item->key;
-    progress.unreadable = 0;
-    if (item->key == previous || (score && score->view() != indexed.value)) {
+    last_key = item.key;
+    if (item.key == previous || (score && score->view() != indexed.value)) {
       NEAP_CO_TRY(co_await Tree::Erase({rank, rank + 1}));
       continue;
     }
     if (!score) Index(indexed);
     root_.changed = root_.changed || !score;
-    previous = item->key;
+    previous = item.key;
     ++rank;
   }
+  if (std::uint64_t cursor = 0; size() == 0) NEAP_CO_TRY(co_await Relist(cursor));
   co_return rank >= size();
+}
+
+Task<Result<bool>> SortedSet::Relist(std::uint64_t& cursor) {
+  std::vector<std::string> keys;
+  const auto note = [&](const Item& item) {
+    keys.push_back(std::string(item.value).append(item.key));
+    return true;
+  };
+  // Each may change a page at every level, and members may be long.
+  NEAP_CO_LET(cursor, co_await ScanIndex(cursor, kMendedAtOnce / 16,
+                                         engine::Contents::kKeysAndValues, note));
+  for (const std::string& key : keys) {
+    NEAP_CO_LET(const Position position, co_await Find(key));
+    if (!position.value) NEAP_CO_TRY(co_await Insert(position.rank, {key}));
+  }
+  co_return cursor == 0;
 }
 
 }  // namespace neap::collections

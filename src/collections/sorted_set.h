@@ -26,6 +26,8 @@ class SortedSet : private Tree {
   Task<Result<std::optional<double>>> ScoreOf(std::string_view member);
   // How many come before this, which need not be there.
   Task<Result<std::uint64_t>> RankOf(Scored scored);
+  // The same for one that is there, by what ScoreOf says.
+  Task<Result<std::uint64_t>> RankOfMember(Scored scored);
   // How many members come before this one. That means something only if members rise with scores.
   Task<Result<std::uint64_t>> RankByMember(std::string_view member);
   // How many have a score up to this one.
@@ -40,15 +42,15 @@ class SortedSet : private Tree {
   Task<Result<>> Put(Scored scored, std::optional<double> old);
   Task<Result<>> Erase(Ranks ranks);
 
-  // How far Reindex has come. It holds while the set changes.
-  struct Progress {
-    std::string last_key;
-    std::uint64_t unreadable = 0;  // Ranks after that.
-    std::uint64_t rank = 0;        // The next, if the set has not changed.
-  };
-  // For a large one, after a salvage. Puts a few more of the members that the tree lists back in
-  // the index, and erases the older of two listings. Returns whether that was all.
-  Task<Result<bool>> Reindex(Progress& progress);
+  // These are for a large one, after a salvage, in this order. Each does a little, and returns
+  // whether that was all. The set may be saved and changed between calls.
+  //
+  // Forgets lost pages.
+  Task<Result<bool>> Mend();
+  // Puts the members that the tree lists back in the index, and erases the older of two listings.
+  Task<Result<bool>> Reindex(std::string& last_key);
+  // Lists again those that only the index has.
+  Task<Result<bool>> Relist(std::uint64_t& cursor);
 };
 
 }  // namespace neap::collections

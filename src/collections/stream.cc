@@ -1,5 +1,6 @@
 #include "collections/stream.h"
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 namespace neap::collections {
@@ -151,6 +152,83 @@ Task<Result<std::uint64_t>> Stream::RemoveConsumer(std::string_view group,
   }
   NEAP_CO_TRY(co_await Remove(Shelf::Consumers(group).KeyOf(consumer)));
   co_return owned.size();
+}
+
+Task<Result<bool>> Stream::Mend() {
+  NEAP_CO_LET(const Mended mended, co_await Tree::Mend());
+  // Until then the summary may be on a leaf that has yet to be put back.
+  if (mended.whole && size() > 0) NEAP_CO_TRY(co_await MendSummary(mended.gaps));
+  co_return mended.whole;
+}
+
+// If it was lost, no id that the stream still knows of may be given out again.
+Task<Result<>> Stream::MendSummary(std::span<const std::string_view> gaps) {
+  NEAP_CO_LET(const auto stored, co_await Get<Summary>(std::string(kSummaryKey)));
+  Summary summary = stored.value_or(Summary{});
+  const Shelf shelf = Shelf::Entries();
+  NEAP_CO_LET(const Ranks entries, co_await RanksOf(shelf));
+  if (entries.size() > 0) {
+    NEAP_CO_LET(const Item last, co_await At(entries.end - 1));
+    summary.last = std::max(summary.last, shelf.IdOf(last));
+  }
+  summary.added = std::max(summary.added, entries.size());
+  for (const std::string_view gap : gaps) {
+    NEAP_CO_LET(const Position position, co_await Find(gap));
+    if (position.value || !gap.starts_with(kEntryMark)) continue;
+    summary.greatest_deleted = std::max(summary.greatest_deleted, shelf.IdOf({gap}));
+    summary.last = std::max(summary.last, summary.greatest_deleted);
+  }
+  if (!stored) {
+    NEAP_CO_LET(const Ranks groups, co_await RanksOf(Shelf::Groups()));
+    NEAP_CO_TRY(co_await ForEach(groups, Direction::kUp, [&](const Item& item) {
+      const auto group = Parse<Group>(item.value);
+      // A group may be set to any id, but one with no count has read nothing there.
+      if (group.read) summary.last = std::max(summary.last, group.last);
+      summary.added = std::max(summary.added, group.read.value_or(0));
+      return true;
+    }));
+  }
+  if (!stored || Encode(summary) != Encode(*stored)) NEAP_CO_TRY(co_await PutSummary(summary));
+  co_return {};
+}
+
+Task<Result<bool>> Stream::MendGroups(std::string& next_key) {
+  constexpr int kRecordsAtOnce = 256;
+  const std::string start{kInGroupMark};
+  for (int left = kRecordsAtOnce; left > 0; --left) {
+    NEAP_CO_LET(const Ranks rest, co_await Between(std::max(next_key, start), After(start)));
+    if (rest.size() == 0) co_return true;
+    NEAP_CO_LET(const Item item, co_await At(rest.first));
+    next_key = std::string(item.key) + '\0';
+    NEAP_CO_TRY(co_await MendInGroup(item));
+  }
+  co_return false;
+}
+
+Task<Result<>> Stream::MendInGroup(Item item) {
+  const auto group = Parse<std::string_view>(item.key.substr(1));
+  NEAP_CO_LET(const auto known, co_await Get<Group>(Shelf::Groups().KeyOf(group)));
+  if (!known) {
+    NEAP_CO_TRY(co_await Remove(std::string(item.key)));
+    co_return {};
+  }
+  if (item.key.starts_with(Shelf::Consumers(group).prefix_)) co_return {};
+
+  const auto pending = Parse<Pending>(item.value);
+  const StreamId id = Shelf("").IdOf({item.key.substr(item.key.size() - kIdBytes)});
+  NEAP_CO_LET(const auto shared, co_await Get<Pending>(Shelf::Pendings(group).KeyOf(id)));
+  // Another consumer has been given it since.
+  if (shared && shared->consumer != pending.consumer) {
+    NEAP_CO_TRY(co_await Remove(std::string(item.key)));
+    co_return {};
+  }
+  NEAP_CO_LET(const auto own,
+              co_await Get<Pending>(Shelf::Pendings(group, pending.consumer).KeyOf(id)));
+  if (!shared || !own) NEAP_CO_TRY(co_await Assign(group, id, pending));
+  const std::string key = Shelf::Consumers(group).KeyOf(pending.consumer);
+  NEAP_CO_LET(const auto consumer, co_await Get<Consumer>(key));
+  if (!consumer) NEAP_CO_TRY(co_await Put(key, Encode(Consumer{pending.delivered})));
+  co_return {};
 }
 
 }  // namespace neap::collections

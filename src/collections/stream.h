@@ -5,6 +5,7 @@
 #pragma once
 
 #include <compare>
+#include <span>
 #include <vector>
 
 #include "collections/tree.h"
@@ -80,6 +81,7 @@ class Stream : private Tree {
   using Tree::Erase;
   using Tree::existed;
   using Tree::ForEach;
+  using Tree::large;
   using Tree::Load;
   using Tree::Save;
   using Tree::Tree;
@@ -115,8 +117,17 @@ class Stream : private Tree {
   // Returns how many entries it had pending.
   Task<Result<std::uint64_t>> RemoveConsumer(std::string_view group, std::string_view consumer);
 
+  // These are for a large one, after a salvage, on the same terms as SortedSet's.
+  //
+  // Forgets lost pages. Their entries count as deleted.
+  Task<Result<bool>> Mend();
+  // Makes the records of groups, consumers and pending entries agree again.
+  Task<Result<bool>> MendGroups(std::string& next_key);
+
  private:
   Task<Result<Ranks>> Between(std::string start, std::string end);
+  Task<Result<>> MendSummary(std::span<const std::string_view> gaps);
+  Task<Result<>> MendInGroup(Item item);
 };
 
 }  // namespace neap::collections

@@ -96,6 +96,14 @@ Task<Result<>> Table::ForEach(engine::Contents contents, Visitor visit) {
   co_return {};
 }
 
+Task<Result<>> Table::Recount() {
+  std::uint64_t members = 0;
+  NEAP_CO_TRY(co_await ScanIndex(0, UINT64_MAX, engine::Contents::kKeys,
+                                 [&](const Item&) { return ++members > 0; }));
+  root_.changed = std::exchange(counter_, members) != members;
+  co_return {};
+}
+
 Task<Result<std::uint64_t>> Table::Scan(std::uint64_t cursor, std::uint64_t count, Visitor visit) {
   constexpr auto kContents = engine::Contents::kKeysAndValues;
   if (large()) co_return co_await ScanIndex(cursor, count, kContents, visit);

@@ -30,6 +30,9 @@ class Table : public Collection {
   // Up to `count` different members, in random order. They last as long as the table.
   Task<Result<std::vector<Item>>> Sample(std::uint64_t count, engine::Contents contents);
 
+  // For a large one, after a salvage. It reads all the members' names.
+  Task<Result<>> Recount();
+
  private:
   Task<Result<>> Spill();
   // Both give that many keys of a large table.

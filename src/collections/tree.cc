@@ -240,6 +240,73 @@ Item Tree::NewPage(Node node) {
   return item;
 }
 
+Task<Result<Tree::Mended>> Tree::Mend() {
+  // With one large leaf more, and the pages above, it is still within kMaxWrittenBytes.
+  constexpr std::size_t kBytesAtOnce = 4 * kMiB;
+  constexpr std::size_t kDeleteBytes = 32;
+  Census census;
+  NEAP_CO_LET(census.pages, co_await ListPages());
+  census.reached.resize(census.pages.size());
+  Mended mended;
+  NEAP_CO_LET(const bool pruned, co_await Prune(root_, census, mended));
+  if (pruned) NEAP_CO_TRY(co_await SettleRoot(/*shrunk=*/true));
+  std::size_t bytes = 0;
+  for (std::size_t at = 0; at < census.pages.size() && mended.whole; ++at) {
+    if (census.reached[at]) continue;
+    if (type() != Type::kList) {
+      NEAP_CO_LET(const std::size_t more, co_await TakeBack(census.pages[at]));
+      bytes += more;
+    }
+    DeletePage(census.pages[at]);
+    NEAP_CO_TRY(co_await Pace());
+    root_.changed = true;
+    bytes += kDeleteBytes;
+    mended.whole = bytes < kBytesAtOnce || size() == 0;
+  }
+  co_return mended;
+}
+
+// It goes backwards, and so never meets the pages that Adopt splits off.
+Task<Result<bool>> Tree::Prune(Node& node, Census& census, Mended& mended) {
+  NEAP_CO_TRY(co_await Pace(node.items.size() * kOperationCost / 8));
+  bool changed = false;
+  for (std::size_t at = node.height > 0 ? node.items.size() : 0; at-- > 0;) {
+    const auto page = std::ranges::lower_bound(census.pages, node.items[at].page);
+    if (page == census.pages.end() || *page != node.items[at].page) {
+      mended.gaps.push_back(node.items[at].key);
+      node.items.erase(Nth(node.items, at));
+      changed = true;
+      continue;
+    }
+    census.reached[page - census.pages.begin()] = true;
+    if (node.height == 1) continue;
+    NEAP_CO_LET(Node* const child, co_await Child(node, at));
+    NEAP_CO_LET(const bool shrunk, co_await Prune(*child, census, mended));
+    if (shrunk) child->items.empty() ? Drop(node, at) : Adopt(node, at);
+    changed = changed || shrunk;
+  }
+  co_return changed;
+}
+
+Task<Result<std::size_t>> Tree::TakeBack(std::uint64_t page) {
+  NEAP_CO_LET(const auto stored, co_await ReadPage(page));
+  if (!stored) co_return Incomplete();
+  Node leaf;
+  Decoder decoder(stored->bytes);
+  leaf.Get(decoder);
+  if (decoder.failed()) co_return Incomplete();
+  if (leaf.height > 0) co_return 0;
+  std::size_t bytes = leaf.size_bytes();
+  for (const Item& item : leaf.items) {
+    NEAP_CO_LET(const Position position, co_await Find(item.key));
+    if (position.value) continue;
+    NEAP_CO_LET(const Path path, co_await Descend(position.rank, 0));
+    if (const Node& into = *path.steps.back().node; !into.changed) bytes += into.size_bytes();
+    NEAP_CO_TRY(co_await Insert(position.rank, item));
+  }
+  co_return bytes;
+}
+
 Task<Result<>> Tree::Save() {
   for (auto& [page, node] : pages_) {
     if (!std::exchange(node.changed, false)) continue;

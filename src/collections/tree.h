@@ -50,7 +50,20 @@ class Tree : public Collection {
   Task<Result<>> Erase(Ranks ranks);
   Task<Result<>> Save();
 
+  struct Mended {
+    bool whole = true;                   // If not, it must be saved and mended again.
+    std::vector<std::string_view> gaps;  // The first key of each lost page. They last as it does.
+  };
+  // For a large one, just loaded, after a salvage. It forgets the pages that have been lost. The
+  // leaves beneath a lost page are put back by their keys, but a list's have none, and are deleted.
+  Task<Result<Mended>> Mend();
+
  private:
+  // The stored pages, and whether the tree leads to each.
+  struct Census {
+    std::vector<std::uint64_t> pages;
+    std::vector<bool> reached;
+  };
   struct Step {
     Node* node = nullptr;
     std::size_t at = 0;
@@ -74,6 +87,10 @@ class Tree : public Collection {
   void Adopt(Node& parent, std::size_t at);
   void Drop(Node& parent, std::size_t at);
   [[nodiscard]] Item NewPage(Node node);
+  // Returns whether the node changed.
+  Task<Result<bool>> Prune(Node& node, Census& census, Mended& mended);
+  // Of a page that nothing leads to. Returns about how many bytes that gives Save to write.
+  Task<Result<std::size_t>> TakeBack(std::uint64_t page);
 
   std::map<std::uint64_t, Node> pages_;  // Those that it has read or made.
   std::uint64_t pages_made_ = 0;

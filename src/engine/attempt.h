@@ -67,6 +67,7 @@ class Attempt final : public Transaction {
   void DeleteRange(FamilyIndex family, KeyRange range) override;
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
   void Undo(std::size_t written_bytes) override;
+  void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
@@ -80,6 +81,7 @@ class Attempt final : public Transaction {
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
 
+  [[nodiscard]] bool may_grow() const { return grows_.value_or(true); }
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
@@ -148,6 +150,7 @@ class Attempt final : public Transaction {
 
   std::string writes_;
   bool oversized_ = false;
+  std::optional<bool> grows_;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
   std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.

@@ -73,7 +73,7 @@ struct Engine::Parts {
   Semaphore writers{1};
   // Its transactions are never slowed, so they wait in none of the later parts.
   Orphans orphans{context, memtables, tree,
-                  [this](Body body) { return Try({.meter = &chores}, body); }};
+                  [this](Body body) { return Try({.meter = &chores, .upkeep = true}, body); }};
   Editor editor{context, memtables, tree};
   Salvager salvager{context, tree, editor};
   Drainer drainer{context, tree, editor};
@@ -179,13 +179,12 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   }
 }
 
-// The engine's own writes are on the way to freeing space.
 bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {
-  return attempt.has_writes() && intent.meter != &chores && quota.Limits(intent.grows);
+  return attempt.has_writes() && !intent.upkeep && quota.Limits(intent.grows && attempt.may_grow());
 }
 
 Task<Result<>> Engine::Parts::Vet(Intent intent, Attempt& attempt) {
-  const Result<> vetted = co_await quota.Vet(attempt, intent.grows);
+  const Result<> vetted = co_await quota.Vet(attempt, intent.grows && attempt.may_grow());
   if (!vetted) dead_space.OnRefusal();
   co_return vetted;
 }

@@ -36,6 +36,7 @@ struct Intent {
   bool grows = false;  // It may store more, so Settings::max_bytes applies.
   Fence* fence = nullptr;
   Meter* meter = &Meter::Unlimited();
+  bool upkeep = false;  // It is no tenant's, and neither a quota nor a full disk refuses it.
 };
 
 // One moment of a database, all of it in files.

@@ -14,8 +14,13 @@ namespace {
 // Near the limit, a flush comes whenever this share of it is in memory.
 constexpr std::uint64_t kFlushesPerQuota = 16;
 
-// Giving keys a time to live is one way to get under the limit, so there is some room for it.
-constexpr std::uint64_t kSlackShare = 4;
+// The allowance is at least a sixteenth of what the database holds, so that dead space is found and
+// reclaimed before it runs out. On a full disk it must fit the reserve, beside other databases'.
+constexpr std::uint64_t kShareOfData = 16;
+constexpr std::uint64_t kShareOfQuota = 4;
+constexpr std::uint64_t kLeastShareOfMemtable = 64;
+constexpr std::uint64_t kMostShareOfMemtableOnFullDisk = 4;
+constexpr Duration kFlushWait = 1s;
 constexpr Duration kRefusalRemembered = 3s;
 // A collection's head or page is larger only if it holds a large value. One may have three members.
 constexpr std::size_t kMostPageBytes = 4 * kMaxKeyBytes;
@@ -26,9 +31,11 @@ bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Ent
   return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
 }
 
+enum class Weight : std::uint8_t { kRemoval, kNoLarger, kLarger };
+
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
-Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool grows) {
+Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows) {
   std::map<std::pair<FamilyIndex, std::string_view>, table::Entry> last;
   std::uint64_t restated_bytes = 0;   // Of whole values, which may be of any size.
   std::uint64_t long_page_bytes = 0;  // They count as such, unless a member goes.
@@ -51,7 +58,7 @@ Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool gro
       long_page_bytes += entry.value.size();
     }
   }
-  if (!puts) co_return true;
+  if (!puts) co_return Weight::kRemoval;
 
   std::uint64_t before_bytes = 0;
   std::uint64_t after_bytes = 0;
@@ -65,24 +72,32 @@ Task<Result<bool>> IsRemoval(Attempt& attempt, std::string_view writes, bool gro
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
   if (fewer_members <= 0) restated_bytes += long_page_bytes;
-  co_return restated_bytes <= before_bytes / 2 && less;
+  if (restated_bytes <= before_bytes / 2 && less) co_return Weight::kRemoval;
+  co_return after_bytes <= before_bytes ? Weight::kNoLarger : Weight::kLarger;
 }
 
 }  // namespace
 
 bool Quota::Limits(bool grows) {
   // Unflushed writes shrink when they are flushed, so only files count for certain.
-  return (Reached() && (!grows || tree_.size_bytes() >= context_.settings.max_bytes)) ||
-         context_.journal.ShortOfSpace();
+  const bool reached = Reached();
+  if (AtLimit()) {
+    least_held_bytes_ = std::min(least_held_bytes_.value_or(UINT64_MAX), held_bytes());
+    return true;
+  }
+  least_held_bytes_.reset();
+  return reached && !grows;
 }
 
 Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   const Bytes writes = attempt.TakeWrites();
-  const bool only_removals = OnlyRemovals(grows);
-  if (only_removals) {
+  const bool at_limit = AtLimit();
+  if (at_limit) {
     const Failure refusal = Refusal();
-    NEAP_CO_LET(const bool removal, co_await IsRemoval(attempt, writes.view(), grows));
-    if (!removal) {
+    NEAP_CO_LET(const Weight weight, co_await Weigh(attempt, writes.view(), grows));
+    const bool taken = weight == Weight::kRemoval || ((!grows || weight == Weight::kNoLarger) &&
+                                                      co_await Allow(writes.size(), grows));
+    if (!taken) {
       NoteRefusal();
       co_return refusal;
     }
@@ -96,7 +111,7 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
       if (!page.items.empty() || page.next) attempt.DeleteRange(family, std::move(range));
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
-    } else if (only_removals && IsCachedScript(attempt, family, entry)) {
+    } else if (at_limit && IsCachedScript(attempt, family, entry)) {
       NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
       if (cached) attempt.Put(family, entry);
     } else {
@@ -120,14 +135,45 @@ std::optional<NodeName> Quota::FullDisk() const {
   return context_.journal.ShortOfSpace();
 }
 
-bool Quota::OnlyRemovals(bool grows) const {
-  if (context_.journal.ShortOfSpace()) return true;
+bool Quota::AtLimit() const {
   const std::uint64_t limit = context_.settings.max_bytes;
-  if (limit == 0 || tree_.size_bytes() < limit) return false;
-  if (grows) return true;
-  if (held_bytes() - limit < limit / kSlackShare) return false;
-  Rare<"engine: only deletes are taken">();
-  return true;
+  return (limit > 0 && tree_.size_bytes() >= limit) || context_.journal.ShortOfSpace();
+}
+
+std::uint64_t Quota::AllowanceBytes() const {
+  const std::uint64_t memtable_bytes = context_.shared.memory.limits().flush_bytes;
+  const std::uint64_t share = least_held_bytes_.value_or(held_bytes()) / kShareOfData;
+  return std::max(memtable_bytes / kLeastShareOfMemtable,
+                  context_.journal.ShortOfSpace()
+                      ? std::min(share, memtable_bytes / kMostShareOfMemtableOnFullDisk)
+                      : std::max(share, context_.settings.max_bytes / kShareOfQuota));
+}
+
+// Overwrites get half of it, so that they don't keep a queue from being drained.
+Task<bool> Quota::Allow(std::size_t bytes, bool grows) {
+  io::Runtime& runtime = context_.shared.runtime;
+  for (const Uptime deadline = runtime.Now() + kFlushWait;;) {
+    const std::uint64_t allowance = AllowanceBytes();
+    if (least_held_bytes_ &&
+        tree_.size_bytes() >= *least_held_bytes_ + (allowance / (grows ? 2 : 1))) {
+      Rare<"engine: only deletes are taken">();
+      co_return false;
+    }
+    if (allowed_after_ != context_.manifest.flushed_index) allowed_bytes_ = 0;
+    allowed_after_ = context_.manifest.flushed_index;
+    if (allowed_bytes_ < allowance) {
+      allowed_bytes_ += bytes;
+      if (allowed_bytes_ > allowance / 2) flusher_.Request();
+      co_return true;
+    }
+    const LogIndex before = allowed_after_;
+    if (runtime.Now() >= deadline ||
+        !co_await io::WithTimeout(runtime, deadline - runtime.Now(), flusher_.Flush())) {
+      co_return false;
+    }
+    // What was allowed may never have been logged, and then there was nothing to flush.
+    if (context_.manifest.flushed_index == before) allowed_bytes_ = 0;
+  }
 }
 
 void Quota::NoteRefusal() {

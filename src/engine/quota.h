@@ -22,8 +22,8 @@ class Quota {
   // Whether Vet must see a transaction's writes. `grows` is as in Intent.
   [[nodiscard]] bool Limits(bool grows);
   // Writes take space until what they replace is reclaimed. So at the limit a transaction loses the
-  // range deletes that would delete nothing, and it may store only as part of a removal. One that
-  // can't grow the data has some slack first, unless a disk is full.
+  // range deletes that would delete nothing. A removal is always taken. One that stores no more, or
+  // only what a command that can't grow must note, is taken while an allowance lasts.
   Task<Result<>> Vet(Attempt& attempt, bool grows);
   // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
   // fro, and a report must not miss that.
@@ -35,7 +35,11 @@ class Quota {
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();
-  [[nodiscard]] bool OnlyRemovals(bool grows) const;
+  [[nodiscard]] bool AtLimit() const;
+  // The files may grow by this much while it is at the limit, and as much again may be unflushed.
+  [[nodiscard]] std::uint64_t AllowanceBytes() const;
+  // Takes the bytes out of the allowance, after a flush if need be.
+  Task<bool> Allow(std::size_t bytes, bool grows);
   [[nodiscard]] Failure Refusal() const;
   void NoteRefusal();
 
@@ -43,6 +47,9 @@ class Quota {
   const Memtables& memtables_;
   const Tree& tree_;
   Flusher& flusher_;
+  std::optional<std::uint64_t> least_held_bytes_;  // Since it came to the limit.
+  std::uint64_t allowed_bytes_ = 0;                // Since the flush through `allowed_after_`.
+  LogIndex allowed_after_ = 0;
   std::optional<std::pair<NodeName, Uptime>> refused_;  // The last time, for a full disk.
 };
 

@@ -150,6 +150,10 @@ class Transaction {
   virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/) { co_return; }
   virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/) {}
 
+  // A body that was begun as one that may grow can say, before each such part, whether it really
+  // can. If it says so of none, a quota takes it for one that can't.
+  virtual void NoteStep(bool /*grows*/) {}
+
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {
     Put(family, {key, value, expiry});

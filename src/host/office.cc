@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "collections/reindexing.h"
+#include "collections/mending.h"
 #include "host/figures.h"
 #include "host/reach.h"
 #include "table/mending.h"
@@ -177,7 +177,7 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
     NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
     if (salvaged.files > 0) co_return {};
-    co_return co_await collections::ReindexSortedSets(context_.runtime, engine);
+    co_return co_await collections::MendAll(context_.runtime, engine);
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
   co_return salvaged;

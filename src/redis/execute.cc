@@ -106,6 +106,10 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     const bool others_wait = call.transaction.has_takers();
     if (others_wait && !call.may_wait && !co_await GiveWayToBlocked(call, command->signature))
       break;
+    // A script is judged by the commands that it calls.
+    if (command->signature.access == Access::kGrow) {
+      call.transaction.NoteStep((command->flags & DataCommand::kNotInScript) == 0);
+    }
     Result<> ran = co_await command->run(call);
     if (others_wait && call.may_wait) EndPrecedence(call, command->signature);
     NEAP_CO_TRY(call.Conclude(std::move(ran)));

@@ -13,7 +13,7 @@
 namespace neap::redis {
 
 // What a command does to the database. Each level may be refused while those before it still work.
-// kRestate stores a value again as it is, with another expiry.
+// kRestate removes a part of a value, or stores it again with little or nothing added.
 enum class Access : std::uint8_t { kNone, kRead, kShrink, kRestate, kGrow };
 
 // Which arguments are keys. A command that finds others among its options checks them itself.

@@ -1,4 +1,5 @@
-// Version 0.2 could store a key in two neighbouring slices. Only the second is ever told of a delete.
+// Version 0.2 could store a key in two neighbouring slices. Only the second is ever told of a
+// delete.
 #include <gmock/gmock.h>
 
 #include "tests/engine/rig.h"
@@ -45,9 +46,8 @@ class Overlap : public testing::Test {
     rig_.Flush(db_);
   }
   void Delete(const std::string& start, const std::string& end) {
-    EXPECT_TRUE(rig_.Write(db_, [&](Transaction& transaction) {
-      transaction.DeleteRange(0, {start, end});
-    }));
+    EXPECT_TRUE(rig_.Write(
+        db_, [&](Transaction& transaction) { transaction.DeleteRange(0, {start, end}); }));
     model_.erase(model_.lower_bound(start), model_.lower_bound(end));
   }
   void Purge(Instant before) {
@@ -63,8 +63,8 @@ class Overlap : public testing::Test {
 
   Rig rig_{{}};
   Random& random_ = rig_.world.random();
-  Stored& db_ = rig_.Create(
-      {.interval = 8760h, .slice_bytes = 64 * kKiB, .compression = Compression::kNone});
+  Stored& db_ =
+      rig_.Create({.interval = 8760h, .slice_bytes = 64 * kKiB, .compression = Compression::kNone});
   std::map<std::string, std::string> model_;
   std::uint64_t first_keys_ = 0;
   std::string deleted_;

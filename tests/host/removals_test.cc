@@ -1,4 +1,4 @@
-// On a full disk, and far past its quota, a database takes whatever leaves less of it.
+// On a full disk, and far past its quota, a database takes whatever leaves no more of it.
 #include <gmock/gmock.h>
 
 #include "tests/host/cluster.h"
@@ -9,6 +9,7 @@ namespace {
 using Command = std::vector<std::string>;
 
 constexpr int kMembers = 60;
+constexpr int kNoisy = 40;
 
 // Of very different lengths, so that the pages above grow as some are taken out.
 std::string Member(int number) {
@@ -29,6 +30,12 @@ class Removals : public testing::TestWithParam<bool> {
     }
     for (int i = 0; i < 9; ++i) Do({"ZADD", "long", "0", Member(i * 2) + std::string(5000, 'm')});
     Do({"SET", "string", std::string(20'000, 's')});
+    for (int i = 0; i < kNoisy; ++i) {
+      std::string noise(50'000, '\0');
+      for (char& byte : noise) byte = static_cast<char>(cluster_.world().random().Next());
+      Do({"SET", fmt::format("noise-{}", i), noise});
+    }
+    Do({"SET", "small", "value"});
     Do({"SET", "ballast", std::string(100, 's')});
     cluster_.worker().Kill();
     if (GetParam()) {
@@ -72,11 +79,73 @@ TEST_P(Removals, MayComeFromAScript) {
   ExpectRefused({"EVAL", "return redis.call('ZADD', 'zset', 1, 'new')", "0"});
 }
 
-TEST_P(Removals, AreNoExcuseToStoreAValueAgain) {
-  ExpectRefused({"EXPIRE", "string", "100"});
-  ExpectRefused({"EXPIRE", "list", "100"});
-  ExpectRefused({"SET", "string", std::string(19'999, 's')});
-  EXPECT_EQ(Do({"SET", "string", "short"}), "OK");
+// The next member is so much longer that the pages above it grow, and split.
+TEST_P(Removals, FromAScriptMayLengthenThePagesAbove) {
+  for (int i = 0; i < kMembers; ++i) {
+    EXPECT_EQ(Do({"EVAL", "return redis.call('ZREM', 'zset', ARGV[1])", "0", Member(i)}), "1");
+  }
+}
+
+TEST_P(Removals, AQueueCanBeDrainedByWayOfAnother) {
+  for (int i = 0; i < kMembers; ++i) {
+    ExpectRefused({"RPUSH", "list", "another"});
+    EXPECT_EQ(
+        i % 2 == 0
+            ? Do({"LMOVE", "list", "working", "LEFT", "RIGHT"})
+            : Do({"EVAL", "return redis.call('LMOVE', 'list', 'working', 'LEFT', 'LEFT')", "0"}),
+        Member(i));
+    EXPECT_EQ(Do({"LREM", "working", "1", Member(i)}), "1");
+  }
+  EXPECT_EQ(Do({"EXISTS", "list", "working"}), "0");
+}
+
+// These hosts are so small that it needs the pool to reclaim the old pages on the way.
+TEST_P(Removals, AStreamCanBeDrainedByAGroup) {
+  cluster_.StartWorker();
+  const auto insist = [this](const Command& command) {
+    std::string reply = Do(command);
+    for (int left = 30; left > 0 && reply.starts_with("-TRYAGAIN"); --left, reply = Do(command)) {
+      cluster_.world().RunFor(1s);
+    }
+    return reply;
+  };
+  EXPECT_EQ(Do({"XGROUP", "CREATE", "stream", "workers", "0"}), "OK");
+  for (int i = 0; i < kMembers; ++i) {
+    const std::string id = fmt::format("1-{}", i + 1);
+    ExpectRefused({"XADD", "stream", "*", "f", "another"});
+    ASSERT_EQ(
+        insist({"XREADGROUP", "GROUP", "workers", "first", "COUNT", "1", "STREAMS", "stream", ">"}),
+        "");
+    ASSERT_EQ(insist({"XCLAIM", "stream", "workers", "second", "0", id}), "");
+    EXPECT_EQ(Do({"XACK", "stream", "workers", id}), "1");
+    EXPECT_EQ(Do({"XDEL", "stream", id}), "1");
+  }
+}
+
+TEST_P(Removals, AValueMayBeStoredAgainButNotGrow) {
+  EXPECT_EQ(Do({"EXPIRE", "list", "100"}), "1");
+  EXPECT_EQ(Do({"RENAME", "small", "a longer name"}), "OK");
+  EXPECT_EQ(Do({"SET", "a longer name", "other"}), "OK");
+  ExpectRefused({"SET", "a longer name", "longer"});
+  ExpectRefused({"COPY", "a longer name", "copy"});
+  EXPECT_EQ(Do({"EXPIRE", "string", "100"}), "1");
+}
+
+// With no pool, nothing reclaims the old copies.
+TEST_P(Removals, AreNoExcuseToStoreAValueAgainWithoutEnd) {
+  sim::Disk& disk = cluster_.machine(0).disk();
+  const std::uint64_t before = disk.UsedBytes();
+  std::uint64_t most = 0;
+  for (int i = 0; i < 800; ++i) {
+    Do({"EXPIRE", i < 400 ? "string" : fmt::format("noise-{}", i % kNoisy), "10000"});
+    most = std::max(most, disk.UsedBytes());
+    cluster_.world().RunFor(20ms);
+  }
+  EXPECT_LT(most, before + (3 * kMiB));
+  ExpectRefused({"EXPIRE", "noise-0", "10000"});
+  EXPECT_EQ(Do({"LPOP", "list"}), Member(0));
+  EXPECT_EQ(Do({"DEL", "noise-0"}), "1");
+  EXPECT_EQ(cluster_.InSync().size(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(FullDiskOrQuota, Removals, testing::Bool());

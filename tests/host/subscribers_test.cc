@@ -70,6 +70,11 @@ TEST_F(Subscribers, OneIsClosedIfItsSubscriptionCannotBeRenewed) {
   cluster_.Fill(0, 100, "bulk");
   world_.RunFor(10s);
   cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = kKiB; });
+  // A long name uses up what a database may still write past its quota.
+  std::string name(60'000, '\0');
+  for (char& byte : name) byte = static_cast<char>(world_.random().Next());
+  world_.RunFor(1s);
+  ASSERT_EQ(cluster_.Do(0, {"RENAME", "key-0", name}), "OK");
   EXPECT_EQ(subscriber.Receive(59s), "(closed)");
 }
 

@@ -63,6 +63,7 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
     co_return Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
+  call.transaction.NoteStep(signature->access == Access::kGrow);
   co_return co_await command->run(call);
 }
 

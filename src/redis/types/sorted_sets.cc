@@ -85,7 +85,7 @@ Task<Result<>> Add(Call& call) {
 Task<Result<std::optional<std::uint64_t>>> RankOf(SortedSet& set, std::string_view member) {
   NEAP_CO_LET(const auto score, co_await set.ScoreOf(member));
   if (!score) co_return std::nullopt;
-  co_return co_await set.RankOf({member, *score});
+  co_return co_await set.RankOfMember({member, *score});
 }
 
 Task<Result<>> Remove(Call& call) {

@@ -1,0 +1,195 @@
+#include "collections/mending.h"
+
+#include <functional>
+#include <set>
+#include <utility>
+
+#include "collections/sorted_set.h"
+#include "collections/stream.h"
+#include "collections/table.h"
+#include "engine/chore_meter.h"
+
+namespace neap::collections {
+namespace {
+
+constexpr std::size_t kPageKeys = 256;
+
+// For the steps that always begin at the beginning.
+struct NoProgress {};
+
+Task<Result<bool>> Recount(Table& table, NoProgress& /*progress*/) {
+  NEAP_CO_TRY(co_await table.Recount());
+  co_return true;
+}
+
+Task<Result<bool>> MendList(Tree& list, NoProgress& /*progress*/) {
+  NEAP_CO_LET(const Tree::Mended mended, co_await list.Mend());
+  co_return mended.whole;
+}
+
+template <class Kind>
+Task<Result<bool>> MendPages(Kind& collection, NoProgress& /*progress*/) {
+  return collection.Mend();
+}
+
+// Finds a collection by its id, since its key may be renamed meanwhile.
+class Mender {
+ public:
+  // The name serves if the id's first entry has been lost.
+  Mender(engine::Engine& engine, Meter& meter, engine::CollectionId id, Name name)
+      : engine_(engine), meter_(meter), id_(id), family_(name.family), key_(name.key) {}
+
+  // Returns whether there is such a collection.
+  Task<Result<bool>> Run() {
+    const auto look = [this](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(const auto value, co_await FindHead(transaction));
+      type_ = value ? TypeOf(*value) : Type::kString;
+      co_return {};
+    };
+    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_}, look));
+    NEAP_CO_TRY(co_await Mend(type_));
+    co_return type_ != Type::kString;
+  }
+
+ private:
+  Task<Result<>> Mend(Type type) {
+    if (type == Type::kHash || type == Type::kSet) {
+      co_return co_await Repeat<Table, NoProgress>(Recount);
+    }
+    if (type == Type::kList) co_return co_await Repeat<Tree, NoProgress>(MendList);
+    if (type == Type::kSortedSet) {
+      NEAP_CO_TRY((co_await Repeat<SortedSet, NoProgress>(MendPages<SortedSet>)));
+      NEAP_CO_TRY((co_await Repeat<SortedSet, std::string>(&SortedSet::Reindex)));
+      co_return co_await Repeat<SortedSet, std::uint64_t>(&SortedSet::Relist);
+    }
+    if (type != Type::kStream) co_return {};
+    NEAP_CO_TRY((co_await Repeat<Stream, NoProgress>(MendPages<Stream>)));
+    co_return co_await Repeat<Stream, std::string>(&Stream::MendGroups);
+  }
+
+  // One transaction for each step, until it is done or the collection has ended.
+  template <class Kind, class Progress>
+  Task<Result<>> Repeat(std::function<Task<Result<bool>>(Kind&, Progress&)> step) {
+    Progress progress{};
+    for (;;) {
+      Progress next{};
+      bool done = false;
+      const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+        next = progress;
+        done = true;
+        NEAP_CO_LET(auto value, co_await FindHead(transaction));
+        if (!value) co_return {};
+        Kind collection(transaction, {family_, key_}, type_);
+        NEAP_CO_TRY(collection.Load(std::move(value)));
+        NEAP_CO_LET(done, co_await step(collection, next));
+        if constexpr (std::same_as<Kind, Table>) {
+          co_return collection.Save();
+        } else {
+          co_return co_await collection.Save();
+        }
+      };
+      NEAP_CO_TRY(
+          co_await engine_.Transact({.writes = true, .meter = &meter_, .upkeep = true}, body));
+      if (done) co_return {};
+      progress = std::move(next);
+    }
+  }
+
+  Task<Result<std::optional<engine::Value>>> FindHead(engine::Transaction& transaction) {
+    const std::string prefix = engine::PrefixOf(id_);
+    NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
+    if (first) {
+      NEAP_CO_LET(const engine::Owner owner, Decode<engine::Owner>(first->bytes));
+      if (owner.family >= transaction.all_families()) co_return std::nullopt;
+      family_ = owner.family;
+      key_ = owner.key;
+    }
+    NEAP_CO_LET(auto value, co_await transaction.Get(family_, key_));
+    co_return value&& IdOf(*value) == id_ ? value : std::nullopt;
+  }
+
+  engine::Engine& engine_;
+  Meter& meter_;
+  engine::CollectionId id_;
+  FamilyIndex family_;
+  std::string key_;
+  Type type_{};
+};
+
+class Round {
+ public:
+  Round(io::Runtime& runtime, engine::Engine& engine) : engine_(engine), meter_(runtime) {}
+
+  Task<Result<>> Run() {
+    NEAP_CO_TRY(co_await Scan(0, {}, 0));
+    for (FamilyIndex family = 0; family < families_; ++family) {
+      if (family != hidden_) NEAP_CO_TRY(co_await ByHeads(family));
+    }
+    co_return co_await ByMembers();
+  }
+
+ private:
+  Task<Result<>> ByHeads(FamilyIndex family) {
+    for (std::optional<std::string> next = ""; next;) {
+      NEAP_CO_LET(engine::Page page, co_await Scan(family, {*std::move(next)}, kPageKeys));
+      for (const auto& [key, value] : page.items) {
+        // A string may look like a head. The mender then finds none.
+        const auto id = IdOf({.bytes = value, .typed = true});
+        if (id) NEAP_CO_TRY(co_await MendOnce(*id, {family, key.view()}));
+      }
+      next = std::move(page.next);
+    }
+    co_return {};
+  }
+
+  // A head may have been renamed to where the search had already been.
+  Task<Result<>> ByMembers() {
+    for (engine::KeyRange rest = engine::AllMembers(); !rest.empty();) {
+      NEAP_CO_LET(const engine::Page page, co_await Scan(hidden_, rest, 1));
+      const auto id =
+          page.items.empty() ? std::nullopt : engine::IdOfMember(page.items[0].key.view());
+      if (id) NEAP_CO_TRY(co_await MendOnce(*id, {}));
+      const std::optional<std::string> next = id ? engine::MembersOf(*id).end : page.next;
+      if (!next) break;
+      rest.start = *next;
+    }
+    co_return {};
+  }
+
+  Task<Result<>> MendOnce(engine::CollectionId id, Name name) {
+    if (mended_.contains(id)) co_return {};
+    Mender mender(engine_, meter_, id, name);
+    NEAP_CO_LET(const bool found, co_await mender.Run());
+    if (found) mended_.insert(id);
+    co_return {};
+  }
+
+  Task<Result<engine::Page>> Scan(FamilyIndex family, engine::KeyRange range, std::size_t limit) {
+    engine::Page page;
+    const auto scan = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      families_ = transaction.all_families();
+      hidden_ = transaction.hidden_family();
+      NEAP_CO_LET(
+          page, co_await transaction.Scan(family, range, limit, engine::Contents::kKeysAndValues));
+      co_return {};
+    };
+    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_}, scan));
+    co_return page;
+  }
+
+  engine::Engine& engine_;
+  engine::ChoreMeter meter_;
+  std::size_t families_ = 0;
+  FamilyIndex hidden_ = 0;
+  std::set<engine::CollectionId> mended_;
+};
+
+}  // namespace
+
+Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
+  Round round(runtime, engine);
+  NEAP_CO_TRY(co_await round.Run());
+  co_return co_await engine.Flush();
+}
+
+}  // namespace neap::collections

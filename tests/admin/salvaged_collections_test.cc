@@ -1,0 +1,184 @@
+// Whichever of a large collection's entries a salvage gives up, the rest are a whole collection.
+#include <gmock/gmock.h>
+
+#include "admin/salvage.h"
+#include "engine/members.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using Command = std::vector<std::string>;
+
+constexpr int kMembers = 1500;
+
+// So long that a tree has three levels.
+std::string Member(int number) { return fmt::format("{:04}{}", number, std::string(100, 'm')); }
+
+// Each script gives the number of members, if every way of counting them agrees.
+const std::map<std::string, std::string> kChecks = {
+    {"hash", R"(
+      local all = redis.call('HGETALL', 'hash')
+      assert(#all == 2 * redis.call('HLEN', 'hash'))
+      assert(#redis.call('HRANDFIELD', 'hash', 9999) == #all / 2)
+      return #all / 2)"},
+    {"set", R"(
+      local all = redis.call('SMEMBERS', 'set')
+      assert(#all == redis.call('SCARD', 'set'))
+      return #all)"},
+    {"list", R"(
+      local all = redis.call('LRANGE', 'list', 0, -1)
+      assert(#all == redis.call('LLEN', 'list'))
+      for i = 2, #all do assert(all[i - 1] < all[i], 'order') end
+      return #all)"},
+    {"zset", R"(
+      local all = redis.call('ZRANGE', 'zset', 0, -1)
+      assert(#all == redis.call('ZCARD', 'zset'))
+      assert(#redis.call('ZSCAN', 'zset', 0, 'COUNT', 9999)[2] == 2 * #all, 'index')
+      for i = 1, #all, 7 do assert(redis.call('ZRANK', 'zset', all[i]) == i - 1, 'rank') end
+      return #all)"},
+    {"stream", R"(
+      local all = redis.call('XRANGE', 'stream', '-', '+')
+      assert(#all == redis.call('XLEN', 'stream'))
+      if #all > 0 then
+        assert(redis.pcall('XADD', 'stream', all[#all][1], 'f', 'v').err, 'an id was used again')
+      end
+      local pending = redis.pcall('XPENDING', 'stream', 'group', '-', '+', 9999)
+      if not pending.err then
+        local owned = 0
+        for _, consumer in ipairs(redis.call('XINFO', 'CONSUMERS', 'stream', 'group')) do
+          owned = owned + consumer[4]
+        end
+        assert(owned == #pending, 'pending')
+      elseif #all > 0 then
+        redis.call('XGROUP', 'CREATE', 'stream', 'group', 0)
+        assert(redis.call('XPENDING', 'stream', 'group')[1] == 0, 'a new group has old entries')
+      end
+      return #all)"},
+};
+
+class SalvagedCollections : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  SalvagedCollections() {
+    rig_.Change([](catalog::Database& record) {
+      record.settings.interval = 24h;
+      record.settings.slice_bytes = kGiB;
+      record.settings.compression = Compression::kNone;
+    });
+    Command hash = {"HSET", "hash"};
+    Command set = {"SADD", "set"};
+    Command list = {"RPUSH", "list"};
+    Command zset = {"ZADD", "zset"};
+    for (int i = 0; i < kMembers; ++i) {
+      hash.insert(hash.end(), {Member(i), "v"});
+      set.push_back(Member(i));
+      list.push_back(Member(i));
+      zset.insert(zset.end(), {std::to_string(i), Member(i)});
+    }
+    for (const Command& command : {hash, set, list, zset}) {
+      EXPECT_EQ(rig_.Do(0, command), std::to_string(kMembers));
+    }
+    EXPECT_EQ(rig_.Do(0, {"EVAL", R"(
+      for i = 1, ARGV[1] do redis.call('XADD', 'stream', '1-' .. i, 'f', ARGV[2]) end
+      redis.call('XGROUP', 'CREATE', 'stream', 'group', 0)
+      for i = 1, 3 do
+        redis.call('XREADGROUP', 'GROUP', 'group', 'worker' .. i, 'COUNT', 100, 'STREAMS', 'stream', '>')
+      end
+      return 1)",
+                          "0", std::to_string(kMembers), Member(0)}),
+              "1");
+  }
+
+  int Count(const std::string& key) {
+    const std::string reply = rig_.Do(0, {"EVAL", kChecks.at(key), "0"});
+    if (reply.starts_with('-')) ADD_FAILURE() << key << ": " << reply;
+    return reply.starts_with('-') ? -1 : std::stoi(reply);
+  }
+
+  // Deletes the members' entries that `lose` picks, as giving up their blocks would.
+  void Lose(const std::function<bool(std::string_view key)>& lose) {
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      const FamilyIndex hidden = transaction.hidden_family();
+      for (engine::KeyRange rest = engine::AllMembers();;) {
+        NEAP_CO_LET(const engine::Page page,
+                    co_await transaction.Scan(hidden, rest, 1024, engine::Contents::kKeys));
+        for (const auto& [key, value] : page.items) {
+          if (lose(key.view())) transaction.Delete(hidden, key.view());
+        }
+        if (!page.next) co_return {};
+        rest.start = *page.next;
+      }
+    };
+    rig_.Must(rig_.replica(0).primary()->Serve({.writes = true}, body));
+  }
+  static bool IsPage(std::string_view key) { return key.size() > 9 && key[9] == 'p'; }
+
+  Rig rig_{GetParam()};
+};
+
+TEST_P(SalvagedCollections, AreWholeAfterBlocksAreGivenUp) {
+  rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+  rig_.world().RunFor(1min);
+  for (std::size_t host = 0; host < 3; ++host) {
+    sim::Disk& disk = rig_.machine(host).disk();
+    for (const std::string& path : disk.Paths()) {
+      const std::size_t size = disk.Contents(path).size();
+      if (!path.starts_with("files/") || size < 50 * kKiB) continue;
+      for (std::size_t at = GetParam() * 5000; at < size - (20 * kKiB); at += 45'000) {
+        disk.FlipBit(path, at);
+        disk.FlipBit(path, at + 1);
+      }
+    }
+  }
+  rig_.RestartEverything();
+  ASSERT_TRUE(rig_.Settle());
+  rig_.Reconnect();
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", rig_.Must(FindLostFiles(rig_.admin(), "acme"))));
+  for (const auto& [key, script] : kChecks) EXPECT_GT(Count(key), 0) << key;
+  EXPECT_LT(Count("hash"), kMembers);
+  EXPECT_LT(Count("list"), kMembers);
+}
+
+TEST_P(SalvagedCollections, AreWholeWhateverIsLostAndLeaveNothingBehind) {
+  const double share = std::array{0.02, 0.2, 0.6, 0.97}[GetParam() % 4];
+  Lose([&](std::string_view) { return rig_.world().random().Chance(share); });
+  rig_.Change([](catalog::Database& record) { record.settings.max_bytes = 1; });
+  rig_.world().RunFor(1s);
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
+  rig_.Change([](catalog::Database& record) { record.settings.max_bytes = 0; });
+  rig_.world().RunFor(1s);
+
+  std::map<std::string, int> counts;
+  for (const auto& [key, script] : kChecks) counts[key] = Count(key);
+  for (const char* key : {"hash", "set", "zset", "stream"}) {
+    EXPECT_GE(counts[key], (1 - share) * kMembers / 4) << key;
+  }
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
+  for (const auto& [key, script] : kChecks) EXPECT_EQ(Count(key), counts[key]) << key;
+
+  // A page that nothing led to would never be purged.
+  rig_.Do(0, {"RPUSH", "list", "~"});
+  rig_.Do(0, {"LTRIM", "list", "-1", "-1"});
+  rig_.Do(0, {"ZADD", "zset", "9999", "last"});
+  rig_.Do(0, {"ZREMRANGEBYRANK", "zset", "0", "-2"});
+  rig_.Do(0, {"XGROUP", "DESTROY", "stream", "group"});
+  rig_.Do(0, {"XTRIM", "stream", "MAXLEN", "0"});
+  std::size_t pages = 0;
+  Lose([&](std::string_view key) {
+    pages += IsPage(key) ? 1 : 0;
+    return false;
+  });
+  EXPECT_EQ(pages, 0);
+}
+
+TEST_P(SalvagedCollections, ASortedSetThatLosesEveryPageKeepsEveryMember) {
+  Lose(IsPage);
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
+  EXPECT_EQ(Count("zset"), kMembers);
+  EXPECT_EQ(rig_.Do(0, {"EXISTS", "list", "stream"}), "0");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SalvagedCollections, testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace neap::admin
