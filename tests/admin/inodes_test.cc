@@ -24,10 +24,11 @@ TEST(Inodes, ABackupThatCouldNotStoreAFileIsNotAdmittedAgainAtOnce) {
 TEST(Inodes, AHostRefusesGrowthFromTheLastFewUntilItHasTwiceAsMany) {
   Rig rig;
   sim::Disk& disk = rig.machine(0).disk();
+  int keys = 0;
   const auto takes_writes_with = [&](std::uint64_t free_inodes) {
     disk.conditions().inodes = disk.Paths().size() + free_inodes;
     rig.world().RunFor(2s);
-    return rig.Do(0, {"SET", "k", "v"}) == "OK";
+    return rig.Do(0, {"SET", fmt::format("key-{}", ++keys), "v"}) == "OK";
   };
   EXPECT_TRUE(takes_writes_with(24));
   EXPECT_FALSE(takes_writes_with(8));
