@@ -15,3 +15,7 @@ tenant's and runs out once; `PERSIST` gives the key the family's.
 
 **What lost.** A flag in a collection's head leaves out `INCR` and `APPEND`. Renewing every expiry would break a rate limiter's `INCR` and
 `EXPIRE`. A record beside each key would double the writes.
+
+**What no fix can reach.** Under a default TTL of an hour, `RPUSH` alone, and `RPUSH` followed by an `EXPIRE` of an hour, leave the same entry in formats 1 and 2.
+The next write must renew the first and must not renew the second, so any rule is wrong for one of them. The same holds for what is written before
+`upgrade --finish`, since a node may still go back. `test_a_write_renews_a_familys_ttl_that_was_stored_before_the_upgrade` is expected to fail.
