@@ -74,8 +74,9 @@ Duration DatabaseView::Unflushed() const {
 }
 
 bool DatabaseView::Damaged() const {
-  return serving() &&
-         std::ranges::all_of(replicas, [](auto& each) { return each.second.missing_files > 0; });
+  return serving() && std::ranges::all_of(replicas, [this](auto& each) {
+           return each.second.missing_files > 0 || !IsMember(record, each.first);
+         });
 }
 
 bool DatabaseView::Ailing() const {

@@ -35,7 +35,7 @@ struct DatabaseView {
   // How long its oldest write has waited for a flush. Zero unless it serves, and that is far too
   // long.
   [[nodiscard]] Duration Unflushed() const;
-  // It serves, but every replica that answers has a file that it can't read.
+  // It serves, but every member that answers has a file that it can't read.
   [[nodiscard]] bool Damaged() const;
   // Whether it is short of anything: service, a copy, a flush or a purge.
   [[nodiscard]] bool Ailing() const;

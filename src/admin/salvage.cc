@@ -8,6 +8,16 @@
 #include "admin/waiting.h"
 
 namespace neap::admin {
+namespace {
+
+Failure MayHaveSoundCopy(const NodeName& host) {
+  return Fail(ErrorKind::kUnavailable,
+              "{} did not answer, and may have a sound copy. Bring it back, or remove it with "
+              "`neap host remove`",
+              host);
+}
+
+}  // namespace
 
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
   NEAP_CO_TRY(RequireFormat(cluster, Format::kV2, "db salvage"));
@@ -17,19 +27,21 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   std::map<FileId, std::size_t> damaged_copies;
   for (const NodeName& host : members) {
     const auto verified = verification.replicas.find(host);
-    if (verified == verification.replicas.end()) {
-      co_return Fail(ErrorKind::kUnavailable,
-                     "{} did not answer, and may have a sound copy. Bring it back, or remove it "
-                     "with `neap host remove`",
-                     host);
-    }
+    if (verified == verification.replicas.end()) co_return MayHaveSoundCopy(host);
     for (const FileId file : verified->second.damaged_files) ++damaged_copies[file];
   }
   std::vector<FileId> lost;
   for (const auto& [file, copies] : damaged_copies) {
     if (copies == members.size()) lost.push_back(file);
   }
-  if (!lost.empty() && members.size() > 1) {
+  if (lost.empty()) co_return lost;
+  // A former member may have the files too.
+  const DatabaseView view = co_await View(cluster, record);
+  for (const catalog::Holder& holder : record.holders) {
+    if (!IsMember(record, holder.host) && view.Unseen(holder.host))
+      co_return MayHaveSoundCopy(holder.host);
+  }
+  if (record.holders.size() > 1) {
     NEAP_CO_TRY(
         RequireFormat(cluster, Format::kV3, "saving the sound parts of each replica's copy"));
   }

@@ -9,7 +9,8 @@
 
 namespace neap::admin {
 
-// Reads every replica. Fails if one does not answer, since it might have a sound copy.
+// Reads every replica. Fails if one does not answer, even a former one, since it might have a sound
+// copy.
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name);
 
 // Puts each file together from the replicas' copies, as far as it can. The keys that still cannot

@@ -7,6 +7,7 @@
 
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "purge/former_folders.h"
 #include "replication/override.h"
 
 namespace neap::admin {
@@ -57,13 +58,15 @@ std::string_view OwnFate(const ReplicaReport& kept) {
                                  : ". It is kept, and their keys are lost unless a peer has them";
 }
 
+std::string_view FateOfUnseen(const ReplicaReport& kept) {
+  return HasLog(kept) ? ". Writes that only it has are lost"
+                      : ". ALL THAT IT HAS IS ERASED when it returns";
+}
+
 std::string_view Fate(const DatabaseView& view, const NodeName& host, const NodeName& survivor) {
   const ReplicaReport& kept = view.replicas.at(survivor);
   if (host == survivor) return OwnFate(kept);
-  if (view.Unseen(host)) {
-    return HasLog(kept) ? ". Writes that only it has are lost"
-                        : ". ALL THAT IT HAS IS ERASED when it returns";
-  }
+  if (view.Unseen(host)) return FateOfUnseen(kept);
   const ReplicaReport* const other = Seen(view, host);
   if (other == nullptr || (!HasLog(*other) && other->stored_files == 0)) return "";
   if (!HasLog(kept)) return ". ALL OF THAT IS ERASED";
@@ -195,6 +198,14 @@ std::string DescribeLoss(const DatabaseView& view, const NodeName& survivor) {
   std::string text;
   for (const NodeName& host : Holders(view.record)) {
     text += fmt::format("  {} {}{}.\n", host, Contents(view, host), Fate(view, host, survivor));
+  }
+  for (const catalog::Holder& entry : view.record.removed) {
+    const auto folder = purge::FormerFolder::Of(entry);
+    const std::string what = folder ? "no longer finds its data folder " + ToString(folder->id)
+                                    : "was removed while down";
+    text +=
+        fmt::format("  {} {}, and a replica may lie there{}.\n", folder ? folder->host : entry.host,
+                    what, FateOfUnseen(view.replicas.at(survivor)));
   }
   return text;
 }

@@ -15,7 +15,8 @@ namespace neap::admin {
 [[nodiscard]] Result<NodeName> ChooseSurvivor(const DatabaseView& view,
                                               const std::optional<NodeName>& chosen);
 
-// A line for each holder: what it has, and what becomes of that if `survivor` leads.
+// A line for each holder, former folder and removed host: what it has, and what becomes of that if
+// `survivor` leads.
 [[nodiscard]] std::string DescribeLoss(const DatabaseView& view, const NodeName& survivor);
 
 // Lets `survivor` lead with what `shown` says that it has. Acknowledged writes that it lacks are

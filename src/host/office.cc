@@ -171,7 +171,7 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
   const auto mend = [&](FileInfo file) {
     return table::Mend(context_.runtime, replica->context().files, request.id, file,
-                       replica->store().holdings().Peers(), files::Mending::kBest);
+                       replica->store().holdings().Keepers(), files::Mending::kBest);
   };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "purge/former_folders.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -48,6 +49,11 @@ Failure NoCandidate(const catalog::Database& record, const Votes& votes) {
   std::vector<NodeName> absent;
   std::ranges::copy_if(record.config.in_sync, std::back_inserter(absent),
                        [&](const NodeName& host) { return !votes.contains(host); });
+  for (const catalog::Holder& entry : record.removed) {
+    const auto folder = purge::FormerFolder::Of(entry);
+    if (folder && InSync(record.config, folder->host) && !purge::Superseded(record, *folder))
+      absent.push_back(fmt::format("{}'s data folder {}", folder->host, ToString(folder->id)));
+  }
   const std::string remedy =
       absent.empty() ? "" : fmt::format("bring back {}, or ", fmt::join(absent, " or "));
   return Fail(ErrorKind::kUnavailable,

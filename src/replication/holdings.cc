@@ -150,6 +150,16 @@ std::vector<Address> Holdings::Peers() const {
   return peers;
 }
 
+std::vector<Address> Holdings::Keepers() const {
+  std::vector<Address> keepers = Peers();
+  for (const catalog::Holder& holder : record_.holders) {
+    if (holder.host == context_.self || IsMember(record_, holder.host)) continue;
+    if (const catalog::Node* node = context_.directory.Find(holder.host))
+      keepers.push_back(node->peer);
+  }
+  return keepers;
+}
+
 void Holdings::StartMending() {
   if (missing_files() > 0 && mending_.empty()) mending_.Spawn(Mend());
 }
@@ -220,7 +230,7 @@ Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
   Result<files::FileRef> fetched =
       co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}, errand);
   if (!fetched && damaged_.contains(info.id)) {
-    NEAP_CO_TRY(co_await table::Mend(context_.runtime, context_.files, record_.id, info, Peers(),
+    NEAP_CO_TRY(co_await table::Mend(context_.runtime, context_.files, record_.id, info, Keepers(),
                                      files::Mending::kWhole, std::move(errand)));
     if (files::FileRef mended = context_.files.Find(record_.id, info.id)) fetched = mended;
   }

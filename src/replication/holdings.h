@@ -59,8 +59,9 @@ class Holdings {
 
   void Clear();
 
-  // The other members, the primary first.
-  [[nodiscard]] std::vector<Address> Peers() const;
+  // Whom to mend a file from: the other members, and then the former ones. Those keep their files
+  // for as long as no member has a sound copy of each.
+  [[nodiscard]] std::vector<Address> Keepers() const;
 
  private:
   struct Needed {
@@ -73,6 +74,8 @@ class Holdings {
     std::vector<files::FileRef> files;
   };
 
+  // The other members, the primary first.
+  [[nodiscard]] std::vector<Address> Peers() const;
   void Adopt(Needed& needed, files::FileRef file);
   void StartMending();
   Task<> Mend();

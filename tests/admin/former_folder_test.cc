@@ -1,6 +1,7 @@
 // Hosts that start on another folder than the one they had, which is whole and may come back.
 #include <gmock/gmock.h>
 
+#include "admin/survivor.h"
 #include "purge/former_folders.h"
 #include "tests/admin/rig.h"
 
@@ -65,6 +66,23 @@ TEST_F(FormerFolderTest, IsNamedByPurgesUntilItIsGivenUp) {
   StartOn(1, kBare, {former.id});
   world.RunFor(5s);
   EXPECT_THAT(NamedByAPurge(), IsEmpty());
+}
+
+TEST_F(FormerFolderTest, IsNamedToWhoeverWouldAcceptLoss) {
+  rig.machine(2).LosePower();
+  ASSERT_EQ(rig.Do(0, {"SET", "later", "new"}), "OK");
+  const std::array former{FolderOf(0), FolderOf(1)};
+  for (const std::size_t host : {0, 1}) rig.machine(host).LosePower();
+  for (const std::size_t host : {0, 1}) StartOn(host, kBare);
+  rig.Start(2);
+  world.RunFor(5s);
+
+  const DatabaseView view = rig.Show("acme");
+  for (const auto& [host, id] : former) {
+    EXPECT_THAT(view.WhyNotServing(), HasSubstr(ToString(id)));
+    EXPECT_THAT(DescribeLoss(view, "host-2"),
+                HasSubstr(host + " no longer finds its data folder " + ToString(id)));
+  }
 }
 
 TEST_F(FormerFolderTest, IsNamedByADrop) {

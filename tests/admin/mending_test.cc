@@ -141,5 +141,58 @@ TEST_F(MendingBeforeASalvage, GivesNothingUpWhileAReplicaIsSilent) {
   EXPECT_THAT(salvaged.error().message, testing::HasSubstr("may have a sound part"));
 }
 
+// host-2 was replaced while it was away, and has the only sound copy.
+class MendingFromAFormerReplica : public Mending {
+ protected:
+  MendingFromAFormerReplica() {
+    rig_.machine(2).LosePower();
+    rig_.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+    rig_.world().RunFor(20s);
+    for (const std::size_t host : {0, 1, 3}) {
+      Spoil(host, 100, 2000);
+      rig_.machine(host).LosePower();
+      rig_.Start(host);
+    }
+    rig_.world().RunFor(20s);
+    rig_.Reconnect();
+    EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::SizeIs(3));
+  }
+};
+
+TEST_F(MendingFromAFormerReplica, NeedsNoOperator) {
+  rig_.Start(2);
+  rig_.world().RunFor(1min);
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+  EXPECT_EQ(CountKept(), kKeys);
+  EXPECT_THAT(disk(2).Search("key-"), testing::IsEmpty());
+}
+
+TEST_F(MendingFromAFormerReplica, ASalvageWaitsForIt) {
+  const auto lost = rig_.world().Run(FindLostFiles(rig_.admin(), "acme"));
+  ASSERT_FALSE(lost);
+  EXPECT_THAT(lost.error().message, testing::HasSubstr("host-2 did not answer"));
+
+  rig_.Must(RemoveNode(rig_.admin(), "host-2", Wiped::kYes));
+  EXPECT_THAT(rig_.Must(FindLostFiles(rig_.admin(), "acme")), testing::SizeIs(1));
+}
+
+TEST_F(MendingFromAFormerReplica, ASalvageTakesAFileThatNoMemberHas) {
+  for (const std::size_t host : {0, 1, 3}) disk(host).RemoveAll(path_);
+  rig_.Start(2);
+  rig_.world().RunFor(2s);
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).lost_bytes, 0);
+  EXPECT_EQ(CountKept(), kKeys);
+}
+
+TEST_F(MendingFromAFormerReplica, ItHidesNoDamageFromReports) {
+  Spoil(2, 100, 2000);
+  rig_.Start(2);
+  rig_.world().RunFor(1s);
+  const DatabaseView view = rig_.Show("acme");
+  ASSERT_TRUE(view.replicas.contains("host-2"));
+  EXPECT_TRUE(view.Damaged());
+}
+
 }  // namespace
 }  // namespace neap::admin

@@ -59,6 +59,29 @@ def test_up_leaves_a_strangers_credentials_and_settings_alone(tmp_path, port):
         assert before.items() <= contents(folder).items()
 
 
+def test_up_takes_no_strangers_certificate_for_its_own(tmp_path, port):
+    plant(tmp_path, "credentials/cert.pem")
+    before = plant(tmp_path, "config/etcd-0.toml")
+    assert "is not Neap's" in refusal("up", "--dir", tmp_path, "--port", port, "--detach")
+    assert before.items() <= contents(tmp_path).items()
+
+
+def test_init_leaves_a_strangers_keys_alone(tmp_path):
+    machines = ["--hosts", "127.0.0.1", "--workers", "127.0.0.1", "--etcd", "127.0.0.1"]
+    for number, name in enumerate(("credentials/key.pem", "authority/ca-key.pem",
+                                   "machines/127.0.0.1/credentials/key.pem")):
+        folder = tmp_path / str(number)
+        before = plant(folder, name)
+        assert "is not Neap's" in refusal("init", "--dir", folder, *machines)
+        assert contents(folder) == before
+
+    before = plant(tmp_path / "shared", "notes.txt")
+    neap("init", "--dir", tmp_path / "shared", *machines)
+    (tmp_path / "shared/cluster.json").unlink()  # As if it had been cut off.
+    neap("init", "--dir", tmp_path / "shared", *machines)
+    assert before.items() <= contents(tmp_path / "shared").items()
+
+
 def test_a_backup_leaves_a_strangers_files_alone(shared_cluster, tmp_path):
     shared_cluster.create("acme").set("key", "value")
     for number, name in enumerate(("owner", "files/video.mp4.part", "files/3fa91c07be5d2e48")):

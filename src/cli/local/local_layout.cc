@@ -53,30 +53,6 @@ NodeConfig LocalConfig(const ClusterFile& cluster, const ClusterFile::Node& node
   return config;
 }
 
-// A folder that `neap up` has worked in has its credentials, before it has anything else.
-Result<> CheckVacant(const ClusterFile& cluster) {
-  std::vector<fs::path> paths{cluster.access.credentials};
-  for (const ClusterFile::Node& node : cluster.nodes) paths.push_back(ConfigPath(node));
-  for (const fs::path& path : paths) {
-    std::error_code absent;
-    if (fs::is_empty(path, absent) || absent) continue;
-    return Fail(ErrorKind::kInvalid,
-                "{} is not Neap's, and a new cluster would replace it. Give --dir another folder",
-                path.native());
-  }
-  return {};
-}
-
-// All at once, so that an attempt that is cut off leaves nothing that looks like a stranger's.
-Result<> CreateCredentials(const fs::path& folder) {
-  const fs::path draft = folder.parent_path() / ".neap-credentials";
-  NEAP_TRY(os::CreateAuthority(draft));
-  NEAP_TRY(os::IssueCredentials(draft, draft, {}));
-  if (std::rename(draft.c_str(), folder.c_str()) != 0)
-    return os::Refused("create", folder.native());
-  return os::SyncFolder(folder.parent_path());
-}
-
 }  // namespace
 
 fs::path ClusterFilePath(const fs::path& dir) { return dir / "cluster.json"; }
@@ -116,11 +92,12 @@ Result<ClusterFile> PlanLocalCluster(const LocalClusterOptions& options) {
 
 Result<> WriteLocalFiles(const ClusterFile& cluster, const LocalClusterOptions& options) {
   const fs::path& credentials = cluster.access.credentials;
-  const bool issued = fs::exists(credentials / os::kCertificateFile);
-  if (!issued && !fs::exists(ClusterFilePath(options.dir))) {
-    NEAP_TRY(CheckVacant(cluster));
-    NEAP_TRY(CreateCredentials(credentials));
-  } else if (!issued) {
+  if (!fs::exists(ClusterFilePath(options.dir))) {
+    std::vector<fs::path> configs;
+    std::ranges::transform(cluster.nodes, std::back_inserter(configs), ConfigPath);
+    NEAP_TRY(BeginCluster(credentials, std::move(configs)));
+  }
+  if (!fs::exists(credentials / os::kCertificateFile)) {
     NEAP_TRY(os::CreateAuthority(credentials));
     NEAP_TRY(os::IssueCredentials(credentials, credentials, {}));
   }

@@ -98,13 +98,16 @@ Result<> Init(const InitOptions& options) {
   NEAP_LET(const Common common, FindCommon(options, cluster));
   const Site site(options.dir);
   // The cluster file is written after the authority. A new one would be another cluster's.
-  if (fs::exists(site.cluster_file()) && !fs::exists(site.authority() / os::kAuthorityFile)) {
+  if (!fs::exists(site.cluster_file())) {
+    std::vector others{site.dir() / kCredentialsFolder};
+    for (const auto& node : cluster.nodes) others.push_back(site.FolderOf(MachineOf(node)));
+    NEAP_TRY(BeginCluster(site.authority(), std::move(others)));
+  } else if (!fs::exists(site.authority() / os::kAuthorityFile)) {
     return Fail(
         ErrorKind::kInvalid,
         "{} is missing, and new machines need this cluster's own. Put it back, and run this again",
         site.authority().native());
   }
-  NEAP_TRY(os::CreateAuthority(site.authority()));
 
   std::map<std::string, std::string> nodes_on;
   std::size_t hosts = 0;

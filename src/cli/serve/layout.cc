@@ -7,15 +7,37 @@
 #include "cli/output.h"
 #include "os/address.h"
 #include "os/credentials.h"
+#include "os/files.h"
 
 namespace neap::cli {
 namespace {
+
+namespace fs = std::filesystem;
 
 os::HostPort PeerOf(const ClusterFile::Node& node) {
   return os::SplitAddress(node.peer).value_or(os::HostPort{});
 }
 
 }  // namespace
+
+Result<> BeginCluster(const fs::path& authority, std::vector<fs::path> others) {
+  if (fs::exists(authority / os::kAuthorityFile) && fs::exists(authority / os::kSecretFile))
+    return {};
+  others.push_back(authority);
+  for (const fs::path& path : others) {
+    std::error_code absent;
+    if (fs::is_empty(path, absent) || absent) continue;
+    return Fail(ErrorKind::kInvalid,
+                "{} is not Neap's, and a new cluster would replace it. Give --dir another folder",
+                path.native());
+  }
+  // All at once, so that an attempt that is cut off leaves nothing that looks like a stranger's.
+  const fs::path draft = authority.parent_path() / ".neap-authority";
+  NEAP_TRY(os::CreateAuthority(draft));
+  if (std::rename(draft.c_str(), authority.c_str()) != 0)
+    return os::Refused("create", authority.native());
+  return os::SyncFolder(authority.parent_path());
+}
 
 Result<> CheckMachine(const std::string& machine) {
   if (os::IsHostName(machine) || os::IsIpAddress(machine)) return CheckReachable(machine);

@@ -2,6 +2,7 @@
 // them.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,11 @@ namespace neap::cli {
 
 inline constexpr int kFirstPort = 7400;
 inline constexpr const char* kCredentialsFolder = "credentials";
+
+// Makes a new cluster's authority, unless an attempt that was cut off has. That comes first, so
+// whatever else lies at its path or at the `others` is a stranger's, and this then fails.
+Result<> BeginCluster(const std::filesystem::path& authority,
+                      std::vector<std::filesystem::path> others);
 
 // That it is a host name or an IP address, at which others can reach it.
 Result<> CheckMachine(const std::string& machine);
