@@ -22,13 +22,16 @@ The peak from the sixth interval after the wave, on 2,000 databases, seed 1:
 | 50%, rewritten by the pool | 1.26 | 1.05 |
 | 100%, rewritten by the pool | 1.75 | 1.05 |
 
+If hosts and workers had all restarted, nobody could tell for three more intervals, and for ever if that kept happening. A slice now counts its periodic rewrites adrift. When worker and host both
+say that they have seen no burst but are too young to judge, one that has had three goes home after the next. A restart at any time then leaves 1.05 to 1.13 from the fifth interval on, where it left 2.05.
+
 ## The test
 
-`Sequences.AWaveOnEveryTenantIsGoneAfterSixIntervals`, `SoIsOneThatTheWorkersHaveForgotten`, and the seeded mixes beside them. Only 30% had been measured.
+`Sequences.AWaveOnEveryTenantIsGoneAfterSixIntervals`, `SoIsOneThatTheWorkersHaveForgotten`, `AndOneThatEveryProcessHasForgotten...`, and the seeded mixes beside them. Only 30% had been measured.
 
 ## Cost
 
-A wave on 30% that the pool rewrites wastes 0.3 points more over eight intervals. `Advice::unsure` is format 3. If hosts and workers all restart more often than every three intervals, nobody can tell that bursts have stopped.
+A wave on 30% that the pool rewrites wastes 0.3 points more over eight intervals. `Advice::unsure` is format 3. If all restart between two waves, slices that have drifted for four intervals go home once, for half a rewrite each.
 
 ## Wrong guesses
 

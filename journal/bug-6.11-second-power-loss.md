@@ -20,4 +20,6 @@ A missed slice keeps its turn, which the bound for that outage allows. The two c
 
 A slice that missed its trigger but not its deadline may now pass the deadline too, within the outage's bound.
 
-A pause every weekend is now 0.13 to 0.21 intervals late each week, where version 0.2 was not late after the first.
+With a pause every weekend, some slices are up to 0.3 late in each week, against a bound of 0.48. Version 0.2 was not late after the first, but it peaked at over 2, and its pauses [switched steering off](bug-6.3-lots-after-a-pause.md).
+The late ones are those whose triggers lie just before the resume and whose deadlines just after: the newest that were missed, which go last. Cutting the turns of only such slices short was dropped on paper. In a fleet that is
+still converging they are many, and would add a whole load to the start of the catch-up.

@@ -24,7 +24,13 @@ None. A pause that version 0.2 stored still looks like a cut, for up to ten inte
 
 Letting a later catch-up replace the cut's looked harmless. It ends the lots, which moves triggers later.
 
-## Still open
+## What that fix broke
 
-The fix made one case worse. A pause of an hour in the catch-up after a cut to 0.7 leaves peaks of 2.8 for three more intervals, where version 0.2 had one spike and then 2.0.
-The guess is that the catch-up drops its oldest-first order, and that the lots, which now outlast a pause, keep the lump in place. No fix has been tried. `tests/e2e/test_second_events.py` shows it.
+A pause of an hour in the catch-up after a cut to 0.7 then left peaks of 2.8 for three more intervals. So did a short outage at any time in the nine cycles of lots.
+
+The slices that such an absence missed took their turns by phase, and then went to their phases at once, while all the others waited for their lots. A change of interval moves every phase by the
+same amount, so they landed as one block, and the lots kept it there. Whether that block fell on the cut's own catch-up depends on the time of the cut, which is why some times showed nothing.
+
+While lots are drawn, a missed slice now takes its turn by its trigger and goes back there (`Steering::KeepsItsPlace`). The peak is 1.87. `Sequences.AnAbsenceAfterACutLeavesNoHerd` tries five times for the cut.
+
+The guess was that the catch-up lost its oldest-first order. It does, and that is harmless. Turns by trigger for every slice were tried too: they keep the lumps of a fleet that is still converging, and took 2.2 to 3.0.

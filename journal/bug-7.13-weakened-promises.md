@@ -9,9 +9,8 @@ This covers bugs 7.13 and 7.14, as far as they concern the scheduler. Times are 
 
 ## What no scheduler can keep
 
-**A peak of 2 and any fixed bound on lateness, through repeated outages.** After a loss of 1, the whole fleet must be rewritten in the time that the pool is open before the bound. Version 0.1 let the
-bound start again twice. With outages of 0.05 every 0.1, it then ends 0.8 after the first return, of which 0.4 is open: a peak of 2.5. Five periods only move that limit: twelve outages of 0.02 every 0.03
-leave 0.48. So one of the two gives way. Deleted data has a deadline and a pool can refuse, so it is the peak.
+**A peak of 2.1 and the bound on lateness, through any twelve outages.** After a loss of 1, the whole fleet must be rewritten in the time that the pool is open before the bound. Twelve outages of 0.05, each
+a moment after the last, move that bound to 0.85 and leave 0.25 of it open: a peak of 4. Deleted data has a deadline and a pool can refuse, so the peak gives way. The promise excuses that much and no more.
 
 **0.6 after an outage, under office hours.** A pool of twice the load needs half of its open hours for one fleet. If it is closed mon-fri 08:00-18:00, and the power returns on Monday at 08:00, those take until Friday evening: 0.64.
 The bound holds in the time that the pool is open.
@@ -20,20 +19,40 @@ The bound holds in the time that the pool is open.
 keeps that rate in all the others too, and what it does beyond one fleet there is waste.
 
 **On time after a wave, for nothing.** A wave on a share `w` comes due together. A pool of 2 can do 0.1 of it late, so the rest must go early, which wastes at least `(w - 0.1)^2 / (2 (1 + w))`: 20% for the whole fleet.
-To be flat again, the herd must spread over the interval, and so go half of one early on average. The 4.6% that was promised held only for a wave on 30%. [Waves that keep coming](waves.md) can have their lateness
-or their waste, and the waste was kept, so the promise on lateness now says so.
+To be flat again, the herd must spread over the interval, and so go half of one early on average. The 4.6% that was promised holds for a wave on 30%, and says so. [Waves that keep coming](waves.md) can have their lateness
+or their waste, and the waste was kept: each is then a herd that the pool must refuse.
 
-**Deadlines that new office hours cover,** and **a job that takes longer than the allowed lateness,** can't be met by any order of work.
+**Deadlines that new office hours cover** can't be met by any order of work.
+
+## Catch-ups of slices that are off their phases
+
+Missed slices took turns by phase, which dovetails with the others only if those are at theirs. Peaks on 1,000 databases, seed 1:
+
+| an outage of | 0.5 | 0.65 | 0.8 | 0.95 |
+| --- | --- | --- | --- | --- |
+| under bursts every 1.5 intervals: before, now | 1.98, 1.90 | 2.41, 2.07 | 2.51, 2.04 | 2.38, 1.88 |
+| in a new fleet's first interval | 2.44, 1.94 | 2.47, 1.93 | 2.48, 1.92 | 2.45, 1.91 |
+
+A long catch-up now stores how much of the cycle the database was there for: halfway between what its log and its oldest missed trigger say (format 3). Drifting slices leave room for the slices that went then. One that
+is nearly at its phase takes its turn by where it will go next. `test_schedule_limits.py` and `Sequences.ANewFleetThatIsDarkForMostOfAnIntervalFitsThePool` test these.
+
+Counting a database's own missed slices gave 2.56 for 2.66, since a burst hits a whole family. Going by the log alone gave 2.22 at 0.8, since an idle database seems to have been away for longer.
 
 ## What stays open
 
 `tests/e2e/test_schedule_limits.py` has an expected failure for each.
 
-**A catch-up of slices that are off their phases passes 2.** Missed slices take turns by phase, which dovetails with the others only if those are at theirs. Under bursts every 1.5 intervals, an outage of 0.8 peaks at 2.7. A longer interval in a catch-up gives 2.4, a
-fleet that has just begun to steer 2.4, and a new fleet that is dark for over 0.4, 2.8 for two or three bins. Lateness stays within its bound.
+**A catch-up beside a herd passes 2.** The herd from a wave peaks at 2 by itself. If it misses nothing and comes round in the window, the sum is up to 3.8. A fleet that has just begun to steer gives 2.4, and one that was
+all due at once 3.0. A missed slice does not know where other databases' herd lies. Turns by trigger for all steering slices made these 2.8 and 3.9, and leaving them the room that drifting ones leave made them 4.1 and 4.4.
+[A change of interval](bug-8.50-a-change-of-interval.md) close to a long outage still gives up to 3.5. Lateness stays within its bound.
 
-Each database was made to count how many of its slices had missed their triggers and how many had not, and to put that share of the early turns off. That gave 2.56 for 2.66, and was dropped: a burst hits a whole family, so one database says
-little about the fleet. A rule that does not know the outage's length can't get under 2.18 on paper. Turns by trigger would be flat here, and would leave a fleet that is lined up in one lump.
+**Repeated outages peak higher than they must.** Where the deadline forces about 2.1, demand reaches 2.4 to 5. A database can't know whether they will go on, and a small one can't tell how long each was.
+Beside [the first shapes](bug-6.1-daily-pauses.md#the-fix), these were tried. Each trades one pattern for another, so none was kept.
 
-**Repeated outages peak higher than they must.** Where the deadline forces about 2.1, demand reaches 2.4 to 5. What later outages miss is squeezed into the first one's limit, and a small database can't tell how long each was.
-[The shapes that were tried](bug-6.1-daily-pauses.md#the-fix) trade one pattern for another.
+| peak after a loss of 1, and then | 12 of 0.03, every 0.05 | 12 of 0.05, every 0.1 | 40 of 0.03, every 0.05 | no loss, but paused half of each day |
+| --- | --- | --- | --- | --- |
+| **as it is** | 3.2 | 5.0 | 6.8 | 4.2 |
+| what later outages miss gets a window of its own, of 0.3 | 3.2 | 3.5 | 6.9 | 5.8, and twice the lateness |
+| two more outages left out of the window | 3.6 | 4.4 | 13.8 | 2.5 |
+| 30% of those that could still come left out | 4.0 | 4.9 | 7.5 | 3.2 |
+| no last stretch that is shorter than the one before | 3.2 | 5.0 | 6.9 | 4.2 |

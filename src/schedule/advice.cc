@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/random.h"
 #include "schedule/measures.h"
 
 namespace neap::schedule {
@@ -55,6 +56,9 @@ constexpr double kLumpByChance = 0.03;
 constexpr double kSeenItAll = 3;
 // The rest of the way waits for savings, and until the herd has been paid for.
 constexpr double kHerdPaidFor = 0.1;
+// In intervals: ever more slices are then sent home over this time. If all were from one moment on,
+// they would land on those that had just gone before it.
+constexpr double kSettingOut = 1;
 
 // In intervals: how long the usual rate and a herd are remembered.
 constexpr double kRateMemory = 4;
@@ -108,15 +112,17 @@ void Adviser::Ledger::Add(const Job& job, double elapsed) {
     herd = std::max(herd, std::min(lump - kLumpByChance, adrift));
   if (savings > -kMostSavings || displaced < kRecentWave)
     savings = std::min(savings + kBudget * elapsed, kMostSavings);
+  paid_for = Quiet() && watched > kWatchedEnough && herd < kHerdPaidFor ? paid_for + elapsed : 0;
 }
 
-Advice Adviser::Ledger::Advise() const {
+bool Adviser::Ledger::Quiet() const { return displaced < std::max(kCalm, kCalmAfterHerd * herd); }
+
+Advice Adviser::Ledger::Advise(double lot) const {
   const double saved = Share(2 * savings / kMostSavings);
   const bool affordable = savings > -kDeepestDebt || crowd > kHugeCrowd;
   const bool rationed =
       savings < -kNearLimit * kDeepestDebt && crowd > kDoneLate && crowd < kCrowdInDebt;
-  const bool quiet = displaced < std::max(kCalm, kCalmAfterHerd * herd);
-  const bool calm = quiet && watched > kWatchedEnough;
+  const bool calm = Quiet() && watched > kWatchedEnough;
   // A wave that the pool spread out leaves the slices that it had yet to reach at their phases, and
   // others must not stop short on top of them.
   const double left = kLeftOfHerd * Share(1 - herd / kWholeHerd) * Share(sudden / (herd + 1e-9));
@@ -126,8 +132,8 @@ Advice Adviser::Ledger::Advise() const {
       .room = affordable ? Share((crowd - kDoneLate) / kSpareRate) : 0,
       .adrift = 0,
       .flatten = calm ? even : 0,
-      .home = calm && herd < kHerdPaidFor && saved == 1,
-      .unsure = quiet && !calm};
+      .home = paid_for > lot * kSettingOut && saved == 1,
+      .unsure = Quiet() && !calm};
 }
 
 Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
@@ -136,7 +142,7 @@ Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
   const Duration elapsed = now - std::exchange(ledger.updated, now);
   ledger.Add(job, ledger.watched > 0 ? ToSeconds(elapsed) / ToSeconds(interval) : kFirstLook);
 
-  Advice advice = ledger.Advise();
+  Advice advice = ledger.Advise(Random(now.time_since_epoch().count()).Fraction());
   const double gap = Share(job.drift.gap);
   const double fraction = job.drift.displaced ? advice.ForDisplaced(gap) : advice.home ? 1 : 0;
   ledger.savings = std::max(ledger.savings - ledger.share * gap * fraction, -kDeepestDebt);
@@ -148,7 +154,10 @@ Advice Adviser::Advise(const Job& job, Pressure pressure, Uptime now) {
     if (sudden && job.due_in < -Scale(interval, kBacklog)) jobs_ = 0;
   }
   const double doubt = std::exp(-static_cast<double>(++jobs_) / kJobsToTell);
-  if (pressure.queued == 0 && pressure.busy + doubt < kIdle)
+  // After a pause, a backlog takes a moment to show.
+  if (now - std::exchange(worked_, now) > Scale(interval, kWhile)) woke_ = now;
+  if (now - woke_ >= Scale(interval, kOnTime) && pressure.queued == 0 &&
+      pressure.busy + doubt < kIdle)
     advice.calls = pressure.full ? 1 : kMostCalls;
   return advice;
 }
@@ -165,7 +174,8 @@ Advice SecondOpinion::Weigh(Advice advice, const Adviser::Job& job, Uptime now) 
           .adrift = least(&Advice::adrift),
           .flatten = least(&Advice::flatten),
           .home = advice.home && other.home,
-          .calls = other.calls > 0 ? std::min(advice.calls, kMostCalls) : std::uint8_t{0}};
+          .calls = other.calls > 0 ? std::min(advice.calls, kMostCalls) : std::uint8_t{0},
+          .unsure = advice.unsure && other.unsure && own.unsure};
 }
 
 }  // namespace neap::schedule

@@ -39,6 +39,7 @@ struct Advice {
   // The pool has room for this many of the host's slices that wait for a turn in a catch-up.
   std::uint8_t calls = 0;
   // It has seen no bursts, but has not watched for long enough to say that they have stopped.
+  // A host passes that on if it is as young itself.
   bool unsure = false;
 
   bool operator==(const Advice&) const = default;
@@ -67,7 +68,9 @@ class Adviser {
   // Of the tenants with about one interval. Amounts are shares of their usual bytes in an interval.
   struct Ledger {
     void Add(const Job& job, double elapsed);
-    [[nodiscard]] Advice Advise() const;
+    [[nodiscard]] bool Quiet() const;
+    // `lot` is in [0, 1).
+    [[nodiscard]] Advice Advise(double lot) const;
 
     Uptime updated{};
     double watched = 0;  // The intervals that `bytes` stands for.
@@ -80,12 +83,15 @@ class Adviser {
     double sudden = 0;     // The largest crowd, forgotten like the herd.
     double lump = 0;       // What the latest rewrites have added to an even load,
     double adrift = 0;     // and the part of all in the last interval or so that drifts.
+    double paid_for = 0;   // For how many intervals there has been no herd, and no burst.
     double savings = 0;    // A crowd may overdraw them.
   };
 
   std::map<int, Ledger> ledgers_;  // By the interval's power of two.
   std::uint64_t jobs_ = 0;         // Since it started, or a backlog reached it.
-  std::optional<Uptime> late_;     // When it last did a job that was late.
+  std::optional<Uptime> late_;     // When it last did a job that was late,
+  Uptime worked_{};                // any job,
+  Uptime woke_{};                  // and the first after a while with none.
 };
 
 // One in each host. It follows advice only as far as the last two replies agree, so a worker that

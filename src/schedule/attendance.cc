@@ -68,19 +68,24 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
   CatchUps current(stored.current().begin(), stored.current().end());
   const bool moved = absence.cut != 0s || (absence.new_phases && outage > negligible);
   if (moved) next = {now, {}, absence.basis};
+  if (absence.cut != 0s && (absence.witnessed || absence.basis))
+    next.catch_ups = {BeginChange(time, now, absence.cut)};
 
   const Instant first = earliest(next, &Steering::Steered);
-  if (!current.empty() && first <= current.back().returned &&
+  if (!current.empty() && first <= (moved ? now : current.back().returned) &&
       Rest(current.back(), time, left) >= 0s) {
     CatchUpOn(current, time, left, now, outage);
   } else if (outage > negligible && (first < now || moved)) {
-    current = {BeginCatchUp(time, now, outage, witnessed)};
+    std::optional<Duration> at_most;
+    if (absence.basis && !moved) at_most = time.In(now) - time.In(std::min(absence.since, left));
+    current = {BeginCatchUp(time, now, outage, witnessed, at_most)};
   } else {
     return next;
   }
-  // Lots go on being drawn after a cut, whatever else is caught up meanwhile.
-  const CatchUp* cut = next.cut();
-  if (cut != nullptr && current != CatchUps{*cut}) current.insert(current.begin(), *cut);
+  // Lots go on being drawn, whatever else is caught up meanwhile. A cut's catch-up stands for both.
+  const DatabaseState alone{next.resumed, current};
+  if (next.change() != nullptr && (current.size() > 1 || alone.change() == nullptr))
+    current.insert(current.begin(), *next.change());
   next.catch_ups = std::move(current);
   return next;
 }

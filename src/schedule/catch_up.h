@@ -13,11 +13,15 @@ namespace neap::schedule {
 // Slices whose triggers passed before `returned` ask within `window` after it.
 struct CatchUp {
   static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 3;
 
   Instant returned{};
   Duration window{};  // By the Timeline.
   bool in_order =
       false;  // Oldest first, which takes knowing when the outage began. Otherwise by phase.
+  // After a long outage, how much of the last cycle the database was probably there for. The slices
+  // that went then come round again as the window opens. From format 3.
+  Duration attended{};
 
   bool operator==(const CatchUp&) const = default;
 };
@@ -28,9 +32,14 @@ using CatchUps = std::vector<CatchUp>;
 // In intervals: an outage shorter than this leaves too little to need spreading.
 inline constexpr double kNegligibleOutage = 0.005;
 
-// Plans for all that is missed by `now`.
+// Plans for all that is missed by `now`. An idle database knows only that its outage lasted between
+// `outage` and `at_most`.
 [[nodiscard]] CatchUp BeginCatchUp(const Timeline& time, Instant now, Duration outage,
-                                   bool in_order);
+                                   bool in_order, std::optional<Duration> at_most);
+// For a change of interval. Only a cut leaves anything to catch up.
+[[nodiscard]] CatchUp BeginChange(const Timeline& time, Instant now, Duration cut);
+// What that took off the cycle, up to about half of the new one.
+[[nodiscard]] Duration CutBy(const CatchUp& change);
 // Likewise, if `catch_ups` was unfinished when the database went away at `left`.
 void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant now,
                Duration outage);
@@ -42,15 +51,22 @@ void CatchUpOn(CatchUps& catch_ups, const Timeline& time, Instant left, Instant 
 // Whether the outage was so long that any slice may have a turn that goes by its phase.
 [[nodiscard]] bool IsLong(const CatchUp& catch_up, const Timeline& time);
 
-// How long after the return a slice asks, if its phase and its trigger were so long before it.
-[[nodiscard]] Duration Wait(std::span<const CatchUp> catch_ups, const Timeline& time,
-                            Duration since_phase, Duration since_trigger);
+// A slice that missed its trigger. The times are until the return.
+struct Straggler {
+  Duration since_place{};  // Its phase, or wherever else in the cycle it will settle.
+  Duration since_trigger{};
+  bool adrift = false;  // Its trigger had nothing to do with that place.
+};
 
-// A cut interval leaves the pool little room, and gaps that follow from times. Going part of the
-// way would fold slices onto each other, so each goes all of it, in a cycle drawn by lot. Returns
-// the fraction, 0 or 1, of a slice that would reach its phase `to_phase` after the cut; or nothing
-// once all lots are drawn.
-[[nodiscard]] std::optional<double> ByLot(const CatchUp& cut, const Timeline& time,
+// How long after the return it asks.
+[[nodiscard]] Duration Wait(std::span<const CatchUp> catch_ups, const Timeline& time,
+                            Straggler slice);
+
+// A change of interval leaves gaps that follow from times. Going part of the way would fold slices
+// onto each other, so each goes all of it, in a cycle drawn by lot. Returns the fraction, 0 or 1,
+// of a slice that would reach its phase `to_phase` after the change; or nothing once all lots are
+// drawn.
+[[nodiscard]] std::optional<double> ByLot(const CatchUp& change, const Timeline& time,
                                           Duration to_phase, double phase);
 
 }  // namespace neap::schedule

@@ -1,6 +1,7 @@
 #include "schedule/steering.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -24,6 +25,8 @@ constexpr double kNewFraction = 0.97;
 // What SliceState::drifts becomes once a slice has taken its one step to flatten a herd. Version
 // 0.1 stored 1 and 2.
 constexpr std::uint8_t kFlattened = 3;
+// Until then it counts its periodic rewrites, from the next number on, up to three.
+constexpr std::uint8_t kLongAdrift = kFlattened + 3;
 // In intervals: a slice that aims this near its phase has a place worth going back to.
 constexpr double kNear = 0.05;
 // The pool's clock rounds, so a slice that asks at its phase may seem to have just missed it.
@@ -37,15 +40,21 @@ constexpr std::size_t kMostForEachInALoad = 8;
 
 double Wrap(double turns) { return turns - std::floor(turns); }
 
+// How much earlier than in this cycle a slice with that gap goes in the next, if it is nearly
+// there.
+Duration LastStep(Duration gap, const Timeline& time) {
+  return gap < Scale(time.cycle(), kNear) ? Scale(gap, kUsualFraction) : Duration{};
+}
+
 }  // namespace
 
-const CatchUp* DatabaseState::cut() const {
+const CatchUp* DatabaseState::change() const {
   const bool kept = !catch_ups.empty() && catch_ups[0].in_order && catch_ups[0].returned == resumed;
   return kept ? catch_ups.data() : nullptr;
 }
 
 std::span<const CatchUp> DatabaseState::current() const {
-  return std::span(catch_ups).subspan(cut() != nullptr && catch_ups.size() > 1 ? 1 : 0);
+  return std::span(catch_ups).subspan(change() != nullptr && catch_ups.size() > 1 ? 1 : 0);
 }
 
 double Phase(const Identity& identity, std::string_view family) {
@@ -107,6 +116,41 @@ bool Steering::IsNew(const SliceState& slice, Instant now) const {
   return slice.drifts == 0 && now - slice.loaded < time_.interval();
 }
 
+bool Steering::LeavesItsLoad(const SliceState& slice) const {
+  const Duration room =
+      time_.In(slice.purged_through) + time_.cycle() - time_.In(database_.resumed);
+  // Version 0.1 stored another time as `born`. Its slices keep their triggers, or many would have
+  // missed them.
+  return room > Scale(time_.cycle(), kNewFraction) && IsNew(slice, slice.purged_through) &&
+         slice.born == slice.loaded;
+}
+
+// If the interval changed before a load had left its common deadline, what the rest of it has to
+// spread over. Otherwise zero or less.
+Duration Steering::RoomAfterChange(const SliceState& slice) const {
+  const CatchUp* change = database_.change();
+  if (change == nullptr || !IsNew(slice, slice.purged_through) || LeavesItsLoad(slice)) return {};
+  const Duration left = time_.In(slice.purged_through) + time_.cycle() - time_.In(change->returned);
+  return std::min(left + CutBy(*change), Scale(time_.cycle(), kNewFraction));
+}
+
+// Whether it takes its turn by its trigger and then goes back there, rather than to its phase. That
+// is for triggers that are known to be spread, and to lie beside their phases: slices that went to
+// those would land on neighbours that missed nothing.
+bool Steering::KeepsItsPlace(const SliceState& missed) const {
+  const CatchUp& first = database_.current().front();
+  const CatchUp& last = database_.catch_ups.back();
+  // After an outage of a whole cycle there are no such neighbours.
+  const bool partial = (IsLong(last, time_) ? last : first).attended > 0s;
+  if (missed.drifts != 0) return false;
+  const CatchUp* change = database_.change();
+  if (change == nullptr || IsLong(*change, time_) ||
+      (IsNew(missed, missed.purged_through) && RoomAfterChange(missed) <= 0s))
+    return partial && Steered(missed) > database_.resumed &&
+           Gap(missed, Aim(missed)) < Scale(time_.cycle(), kNear);
+  return first.returned < database_.resumed || !IsLong(first, time_) || partial;
+}
+
 // The share of its gap that the slice closes in the cycle that ends at `end`.
 double Steering::Fraction(const SliceState& slice, Instant end) const {
   // A slice that resumes with only part of its cycle left steers by only that part.
@@ -114,19 +158,22 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   const double room = std::clamp(cycles, 0.0, 1.0);
   if (slice.drifts != 0)
     return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
-  // Version 0.1 stored another time as `born`. Its slices keep their triggers, or many would have
-  // missed them.
-  if (room > kNewFraction && IsNew(slice, slice.purged_through) && slice.born == slice.loaded)
-    return kNewFraction;
-  if (const CatchUp* cut = database_.cut()) {
-    const Duration to_phase = end - Gap(slice, end) - time_.In(cut->returned);
-    if (const auto lot = ByLot(*cut, time_, to_phase, SlicePhase(slice))) return *lot;
+  if (LeavesItsLoad(slice)) return kNewFraction;
+  if (const CatchUp* change = database_.change()) {
+    const Duration to_phase = end - Gap(slice, end) - time_.In(change->returned);
+    if (const auto lot = ByLot(*change, time_, to_phase, SlicePhase(slice))) return *lot;
   }
   return room * (room < 1 ? kFirstFraction : kUsualFraction);
 }
 
 Instant Steering::Aim(const SliceState& slice) const {
   const Instant end = time_.In(slice.purged_through) + time_.cycle();
+  if (const Duration room = RoomAfterChange(slice); room > 0s) {
+    // Those that are left have phases close together, so those can't spread them.
+    Random lot(std::bit_cast<std::uint64_t>(SlicePhase(slice)) ^
+               database_.resumed.time_since_epoch().count());
+    return end - Scale(room, lot.Fraction());
+  }
   const Duration delay = slice.drifts != 0 ? Duration{} : slice.credit;
   return end - (delay + Scale(Gap(slice, end - delay), Fraction(slice, end))) % time_.cycle();
 }
@@ -149,8 +196,13 @@ Instant Steering::Trigger(const SliceState& slice) const {
   if (!Missed(slice)) return Steered(slice);
   // Its deadline does not cut the wait short: deadlines can lie far closer together than phases.
   const Instant from = time_.In(database_.catch_ups.back().returned);
-  return time_.Out(
-      from + Wait(database_.current(), time_, Gap(slice, from), from - time_.In(Steered(slice))));
+  const Duration since_trigger = from - time_.In(Steered(slice));
+  const Duration since_place = KeepsItsPlace(slice)
+                                   ? since_trigger + LastStep(Gap(slice, Aim(slice)), time_)
+                                   : Gap(slice, from);
+  const Straggler straggler{since_place, since_trigger,
+                            slice.drifts != 0 && slice.drifts != kFlattened};
+  return time_.Out(from + Wait(database_.current(), time_, straggler));
 }
 
 Duration Steering::HeldUp(const SliceState& slice, Instant now) const {
@@ -187,7 +239,10 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
   }
 
   after.loaded = {};
-  const bool by_phase = Missed(before) && !database_.catch_ups.back().in_order;
+  const bool missed = Missed(before);
+  const bool by_phase = missed && !database_.catch_ups.back().in_order && !KeepsItsPlace(before);
+  // A trigger from before the phases moved may be one that the whole fleet shares.
+  const bool placed = Steered(before) > database_.resumed;
   if (advice.home || (by_phase && IsLong(database_.current().front(), time_))) after.drifts = 0;
   const Instant now = time_.In(purged_through);
   if (after.drifts == kFlattened) {
@@ -196,19 +251,26 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
     after.credit =
         Scale(time_.cycle(), delay >= gap ? 1 : std::max(delay / (gap + 1e-9), advice.adrift));
   } else if (after.drifts != 0) {
-    if (advice.flatten > 0) after.drifts = kFlattened;
-    after.credit = Scale(time_.cycle(), advice.flatten > 0 ? advice.ToFlatten(gap) : advice.adrift);
+    // If workers and host have all restarted, only the slice knows how long ago the bursts were.
+    Advice heeded = advice;
+    if (advice.unsure && after.drifts == kLongAdrift) heeded.flatten = 1;
+    const int counted = std::clamp<int>(after.drifts + 1, kFlattened + 1, kLongAdrift);
+    after.drifts = heeded.flatten > 0 ? kFlattened : static_cast<std::uint8_t>(counted);
+    after.credit = Scale(time_.cycle(), heeded.flatten > 0 ? heeded.ToFlatten(gap) : advice.adrift);
   } else if (inputs.size() == 1 && (by_phase || before.drifts != 0)) {
     // It is part of a herd, or of a catch-up in the order of phases, which part of the way back
     // would fold onto itself.
     after.credit = Gap(after, now + kRounding) - kRounding;
     // One that was nearly there goes back to where it was, in step with those that missed nothing.
     const Duration short_by = Gap(before, Aim(before));
-    if (before.drifts == 0 && short_by < std::min(Scale(time_.cycle(), kNear), after.credit))
+    if (before.drifts == 0 && placed &&
+        short_by < std::min(Scale(time_.cycle(), kNear), after.credit))
       after.credit -= short_by;
-  } else if (inputs.size() == 1 &&
-             (!Missed(before) || Gap(before, Aim(before)) < Scale(time_.cycle(), kNear))) {
-    after.credit = now - Aim(before);
+  } else if (inputs.size() == 1 && (!missed || placed || !database_.current().front().in_order ||
+                                    Gap(before, Aim(before)) < Scale(time_.cycle(), kNear))) {
+    // It takes its delay back, unless a cut left it overdue and so with no place in this cycle.
+    const Duration early = LastStep(Gap(before, Aim(before)), time_) + kRounding;
+    after.credit = (now + early - Aim(before)) % time_.cycle() - early;
   }
   return after;
 }

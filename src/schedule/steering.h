@@ -46,13 +46,14 @@ struct Basis {
 struct DatabaseState {
   static constexpr std::size_t kFieldsInV2 = 2;
 
-  // The catch-up that began when the interval was cut, if that is why the phases last moved.
-  [[nodiscard]] const CatchUp* cut() const;
+  // The catch-up that began when the interval changed, if slices go to their new phases by lot. Its
+  // window is empty unless that was a cut.
+  [[nodiscard]] const CatchUp* change() const;
   // The latest catch-up, finished or not.
   [[nodiscard]] std::span<const CatchUp> current() const;
 
   Instant resumed{};   // When the phases last moved. Steering reaches back no further.
-  CatchUps catch_ups;  // The cut, if there is one, and then the current, unless it is the same.
+  CatchUps catch_ups;  // The change, if there is one, and then the current, unless it is the same.
   std::optional<Basis> basis;  // From format 3.
 
   bool operator==(const DatabaseState&) const = default;
@@ -115,6 +116,9 @@ class Steering {
   [[nodiscard]] double Fraction(const SliceState& slice, Instant end) const;
   [[nodiscard]] Instant Aim(const SliceState& slice) const;
   [[nodiscard]] bool IsNew(const SliceState& slice, Instant now) const;
+  [[nodiscard]] bool LeavesItsLoad(const SliceState& slice) const;
+  [[nodiscard]] Duration RoomAfterChange(const SliceState& slice) const;
+  [[nodiscard]] bool KeepsItsPlace(const SliceState& missed) const;
 
   double phase_;
   double fan_turn_;

@@ -1,4 +1,4 @@
-"""Where the scheduler's catch-ups still pass twice the average load, by `neap simulate`."""
+"""Where the scheduler still passes its bounds, and where it no longer does, by `neap simulate`."""
 
 import json
 import subprocess
@@ -11,16 +11,21 @@ def power_loss(at, down):
     return {"at": at, "kind": "power_loss", "down": down, "restart_within": 120 / 604800}
 
 
-def peak(tmp_path, events):
-    """From the fourth interval on, over the fleet's even share."""
+def simulate(tmp_path, events, **changes):
     scenario = tmp_path / "scenario.json"
     scenario.write_text(json.dumps({
         "interval_s": 604800, "intervals": 6, "events": events,
         "pool": {"workers": 10, "headroom": 2},
-        "fleet": {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 1, "age": 0}}))
+        "fleet": {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 1, "age": 0},
+        **changes}))
     done = subprocess.run([NEAP, "simulate", scenario, "--json"],
                           capture_output=True, check=True)
-    run = json.loads(done.stdout)
+    return json.loads(done.stdout)
+
+
+def peak(tmp_path, events):
+    """From the fourth interval on, over the fleet's even share."""
+    run = simulate(tmp_path, events)
     return max(run["demand"][300:]) / (run["fleet_bytes"] / 100)
 
 
@@ -28,11 +33,32 @@ def test_a_catch_up_of_a_settled_fleet_fits_the_pool(tmp_path):
     assert peak(tmp_path, [power_loss(3, 0.8)]) <= 2.1
 
 
-@pytest.mark.xfail(reason="bug 7.14: slices that are off their phases add to a catch-up",
-                   strict=False)
 def test_so_does_that_of_a_fleet_that_bursts_keep_displacing(tmp_path):
     bursts = {"at": 0, "kind": "scattered_bursts", "every": 1.5, "share": 1}
     assert peak(tmp_path, [bursts, power_loss(3, 0.8)]) <= 2.1
+
+
+@pytest.mark.xfail(reason="bug 7.14: a catch-up makes no room for a herd that missed nothing",
+                   strict=True)
+def test_and_that_of_a_fleet_that_a_wave_has_just_hit(tmp_path):
+    wave = {"at": 2, "kind": "wave", "tenants": 0.3, "share": 1}
+    assert peak(tmp_path, [wave, power_loss(3.3, 0.65)]) <= 2.5
+
+
+@pytest.mark.xfail(reason="bug 7.14: a longer interval in a new fleet's catch-up", strict=True)
+def test_and_one_in_which_the_interval_grows(tmp_path):
+    pause = {"at": 0.44, "kind": "pool_pause", "for": 1.06}
+    longer = {"at": 1.74, "kind": "set_interval", "factor": 1.245}
+    run = simulate(tmp_path, [pause, longer])
+    assert max(run["demand"]) / (run["fleet_bytes"] / 100) <= 2.1
+
+
+@pytest.mark.xfail(reason="bug 8.52: with no cap, slices are not cut to suit slow workers",
+                   strict=True)
+def test_a_job_that_takes_a_tenth_of_an_interval_is_on_time(tmp_path):
+    run = simulate(tmp_path, [], slice_bytes="100GB",
+                   pool={"workers": 100, "slots": 1, "headroom": 2})
+    assert max(run["lateness"][3:]) <= 0.05
 
 
 @pytest.mark.xfail(reason="bug 7.13: repeated outages peak higher than their deadline needs",

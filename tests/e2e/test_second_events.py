@@ -23,8 +23,6 @@ def peaks(tmp_path, factor, events, intervals=10):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 6.3: a pause in the catch-up of a cut leaves a herd that recurs",
-                   strict=False)
 def test_a_pause_of_an_hour_just_after_a_cut_leaves_no_herd_in_later_intervals(tmp_path):
     """Without the pause they peak at 1.9."""
     cut = {"at": 6, "kind": "set_interval", "factor": 0.7}
@@ -33,8 +31,6 @@ def test_a_pause_of_an_hour_just_after_a_cut_leaves_no_herd_in_later_intervals(t
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 7.14: a change of interval late in a catch-up passes 3",
-                   strict=False)
 @pytest.mark.parametrize("factor", [0.99, 1.01])
 def test_a_small_change_of_interval_adds_at_most_one_load_to_a_catch_up(tmp_path, factor):
     loss = {"at": 6, "kind": "power_loss", "down": 1, "restart_within": 120 / 604800}
@@ -43,8 +39,6 @@ def test_a_small_change_of_interval_adds_at_most_one_load_to_a_catch_up(tmp_path
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 6.10: a restart of every process keeps a wave's herd for longer",
-                   strict=False)
 def test_a_wave_is_gone_after_six_intervals_though_all_restart_in_the_fourth(tmp_path):
     wave = {"at": 6, "kind": "wave", "tenants": 0.3, "share": 1}
     restart = {"at": 9.5, "kind": "power_loss", "down": 0.001, "restart_within": 120 / 604800}

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 
@@ -84,6 +85,79 @@ TEST(Sequences, SoIsOneThatTheWorkersHaveForgotten) {
   }
 }
 
+TEST(Sequences, AndOneThatEveryProcessHasForgottenJustBeforeItWasToBeFlattened) {
+  for (const double restart : {6.9, 7.5, 7.9}) {
+    Scenario scenario = NewFleet(12);
+    Random random(1);
+    AddWave(scenario, 4, 0.3, 1, random);
+    scenario.events.emplace(restart, PowerLoss{0.001, kRestart});
+    EXPECT_LT(Peak(scenario, Simulate(scenario, {}), 10), 1.15) << restart;
+  }
+}
+
+TEST(Sequences, TheLastOfTheWayHomeAfterAWaveMakesNoPeak) {
+  Scenario scenario = NewFleet(14);
+  Random random(1);
+  AddWave(scenario, 2, 0.3, 1, random);
+  scenario.events.emplace(6.5, PowerLoss{0.001, kRestart});
+  EXPECT_LT(Peak(scenario, Simulate(scenario, {}), 8), 1.15);
+}
+
+// How far a change of interval moves the phases depends on when it comes.
+constexpr std::array kTimesOfChange = {2.0, 3.0, 4.0, 5.0, 6.0};
+
+TEST(Sequences, AnAbsenceAfterACutLeavesNoHerd) {
+  for (const double at : kTimesOfChange) {
+    for (const auto& [after, absence] : {std::pair(0.02, Event(PoolPause{kHour})),
+                                         std::pair(1.2, Event(PowerLoss{0.1, kRestart}))}) {
+      Scenario scenario = NewFleet(static_cast<std::uint32_t>(at) + 3);
+      scenario.headroom /= 0.7;
+      scenario.events.emplace(at, SetInterval{0.7});
+      scenario.events.emplace(at + after, absence);
+      EXPECT_LT(0.7 * Peak(scenario, Simulate(scenario, {})), 2.05) << at << " " << after;
+    }
+  }
+}
+
+TEST(Sequences, AChangeOfIntervalMakesNoHerdOfASettledFleet) {
+  for (const double at : kTimesOfChange) {
+    Scenario scenario = NewFleet(static_cast<std::uint32_t>(at) + 3);
+    scenario.events.emplace(at, SetInterval{1.01});
+    EXPECT_LT(Peak(scenario, Simulate(scenario, {})), 2) << at;
+  }
+}
+
+TEST(Sequences, NorOfOneInItsFirstInterval) {
+  for (const double factor : {0.6, 0.8, 0.99, 1.05, 1.5}) {
+    for (const double at : {0.1, 0.55, 0.9}) {
+      SCOPED_TRACE(testing::Message() << factor << " at " << at);
+      Scenario scenario = NewFleet(3);
+      const double shorter = std::min(factor, 1.0);
+      scenario.headroom /= shorter;
+      scenario.events.emplace(at, SetInterval{factor});
+      const Outcome outcome = Simulate(scenario, {});
+      // A cut of over a third is caught up by phase, beside slices that are not at theirs.
+      EXPECT_LT(shorter * Peak(scenario, outcome), factor < 0.67 ? 2.6 : 2.1);
+      EXPECT_LT(std::ranges::max(outcome.lateness), 0.05 + (1 - shorter));
+    }
+  }
+}
+
+TEST(Sequences, ALongerIntervalLateInACatchUpDoesNotReleaseTheRestAtOnce) {
+  Scenario scenario = NewFleet(5);
+  scenario.events.emplace(2, PoolPause{0.7});
+  scenario.events.emplace(3.1, SetInterval{1.2});
+  EXPECT_LT(Peak(scenario, Simulate(scenario, {})), 2.1);
+}
+
+TEST(Sequences, ANewFleetThatIsDarkForMostOfAnIntervalFitsThePool) {
+  for (const double down : {0.65, 0.8, 0.95}) {
+    Scenario scenario = NewFleet(3);
+    scenario.events.emplace(0.3, PowerLoss{down, kRestart});
+    EXPECT_LT(Peak(scenario, Simulate(scenario, {})), 2.05) << down;
+  }
+}
+
 // Outages and pauses of any length, each once the fleet has caught up from the last.
 TEST(Sequences, EveryCatchUpKeepsItsBoundAndFitsThePool) {
   for (std::uint64_t seed = 0; seed < 8; ++seed) {
@@ -111,6 +185,78 @@ TEST(Sequences, EveryCatchUpKeepsItsBoundAndFitsThePool) {
     };
     const Outcome outcome = Simulate(scenario, {.seed = seed, .on_rewrite = check});
     EXPECT_LT(Peak(scenario, outcome), 2.05);
+    EXPECT_EQ(outcome.still_late, 0);
+  }
+}
+
+// An outage, a pause or a cut excuses lateness until its bound, and keeps that through a second.
+class Excuses {
+ public:
+  explicit Excuses(const Scenario& scenario) : scenario_(scenario) {}
+
+  // In initial intervals.
+  void Add(double start, double end, double length, double interval) {
+    double allowed = std::min((0.05 * interval) + (1.5 * length), 0.6 * interval);
+    if (start < over_) allowed = std::max(allowed, allowed_);
+    allowed_ = allowed;
+    over_ = end + allowed;
+    bounds_.emplace(At(start), At(over_));
+  }
+
+  [[nodiscard]] double over() const { return over_; }
+  [[nodiscard]] Instant Bound(const schedule::Rewrite& rewrite) const {
+    const Instant usual = rewrite.purged_through + Scale(rewrite.interval, 1.05);
+    const auto next = bounds_.upper_bound(rewrite.finished);
+    return next == bounds_.begin() ? usual : std::max(usual, std::prev(next)->second);
+  }
+
+ private:
+  [[nodiscard]] Instant At(double time) const {
+    return StartOf(scenario_) + Scale(scenario_.interval, time);
+  }
+
+  const Scenario& scenario_;
+  std::map<Instant, Instant> bounds_;
+  double allowed_ = 0;
+  double over_ = 0;
+};
+
+// Pairs of outages, pauses and changes of interval, the second at any moment of the first's
+// catch-up, with moves meanwhile. Peaks of over 2 are a known issue, but none may be a herd.
+TEST(Sequences, EveryRewriteKeepsItsBoundThroughPairsOfEvents) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const bool settled = seed % 2 == 1;
+    Scenario scenario = NewFleet(settled ? 7 : 5, seed);
+    Excuses excuses(scenario);
+    double interval = 1;
+    double shortest = 1;
+    double at = (settled ? 2 : 0) + random.Fraction();
+    for (std::uint32_t event = 0; event < 2; ++event) {
+      const double start = at;
+      double length = 1.2 * std::pow(random.Fraction(), 3);
+      if (random.Chance(0.4)) {
+        const double factor = 0.7 + (0.6 * random.Fraction());
+        scenario.events.emplace(at, SetInterval{factor});
+        length = std::max(interval * (1 - factor), 0.0);
+        interval *= factor;
+        shortest = std::min(shortest, interval);
+      } else {
+        scenario.events.emplace(
+            at, random.Chance(0.5) ? Event(PoolPause{length}) : Event(PowerLoss{length, kRestart}));
+        at += length;
+      }
+      excuses.Add(start, at, length, interval);
+      at += kHour + ((excuses.over() - at) * random.Fraction());
+      scenario.events.emplace(at - (kHour / 2), Migrate{event});
+    }
+    scenario.headroom /= shortest;
+    const auto check = [&](const Family&, const schedule::Rewrite& rewrite) {
+      ASSERT_LE(rewrite.finished, excuses.Bound(rewrite));
+    };
+    const Outcome outcome = Simulate(scenario, {.seed = seed, .on_rewrite = check});
+    EXPECT_LT(shortest * Peak(scenario, outcome), 3.5);
     EXPECT_EQ(outcome.still_late, 0);
   }
 }

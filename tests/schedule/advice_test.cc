@@ -105,6 +105,15 @@ TEST(Adviser, DoubtsThatItIsIdleWhenABacklogArrives) {
   EXPECT_EQ(late().calls, 2);
 }
 
+TEST(Adviser, CallsNothingForwardJustAfterAPause) {
+  Worker worker;
+  worker.Run(1);
+  worker.now += kN / 4;
+  EXPECT_EQ(worker.Do().calls, 0);
+  worker.Run(0.01);
+  EXPECT_EQ(worker.Do().calls, 2);
+}
+
 TEST(Adviser, IsIdleOnlyOnceItKnowsAndWhileNothingWaits) {
   Worker worker;
   EXPECT_EQ(worker.Do().calls, 0);
