@@ -586,3 +586,55 @@ Of 159 cases, run once and five at a time, 155 held. Each of the other four was 
 ### After the fix of 8.5
 
 The developer who made that fix ran the saved check again with seed 8201, on c3e5be5: 162,856 requests, 68 promises held, 11 not checked and none broken.
+
+## The eighth audit
+
+By a checker who wrote none of the system, on 32 cores with a load average of 15 to 110. Each seed ran once.
+
+| seed | commit | what ran | requests | faults | markers | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9301 | 3d11fe7 | `--crowded` | 305,771 | 90 | 18,843 | 69 | 10 | none |
+| 9302 | 3d11fe7 | from 0.2 | 261,499 | 100 | 16,486 | 69 | 9 | W21 |
+| 9303 | 3d11fe7 | from 0.1: the hosts did not start | 0 | 0 | 0 | 0 | 79 | |
+| 9304 | 3d11fe7 | `make promises` | 260,463 | 94 | 16,523 | 66 | 13 | none |
+| 9305 | 3d11fe7 | `make promises` | 270,614 | 94 | 16,957 | 66 | 13 | none |
+| 9306 | 3d11fe7 | saved check, whose shim misses `openat`, `renameat` and `unlinkat` | 149,262 | 65 | 9,788 | 68 | 11 | none |
+| 9308 | 938b5aa | `make promises` | 250,401 | 86 | 17,380 | 64 | 15 | none |
+| 9309 | 938b5aa | `--crowded` | 247,966 | 86 | 16,805 | 69 | 10 | none |
+
+That is 1,745,976 requests and 615 faults, besides the floods of reads. No write was lost, and no purge claimed too much.
+
+- **W21** is [bug 2.4](bug-2.4-family-ttl-from-the-last-write.md). Before `upgrade --finish`, a list that was written again under a default TTL of 100 s had 97 s left.
+- **From 0.1** the audit can't start, since it gives hosts desks and second disks. The fault run can: seed 9307 passed, with 231,062 operations in 150 s.
+- The saved judge's false alarms for B4 and S5 did not recur, in seed 9306 or on the records of 9301, 9304 and 9305. Both causes are still in its code.
+
+### A new bug: a host is ready before it has told of its old disk (P3, 8.60)
+
+No seed showed it. It was found by asking when a host "has started". On 3d11fe7, a host on a disk that had gone back was killed as soon as `/ready` answered 200.
+In five tries of five, `db show` then claimed a purge past a delete that was in its files. With the kill 20 ms or 300 ms later, it did not.
+`/ready` waited only for the catalog's listing, which is what starts the corrections. The simulation hid that by ending its excuse once they were done.
+
+### The cases of the known bugs
+
+Of 159 cases, run once and three at a time on 3d11fe7, 157 held. The other two could not be set up, and both were the case's fault.
+
+| bug | why not | with the case mended |
+| --- | --- | --- |
+| 4.7 | It damages a file's end, which is now mended. | It damages the value, and held. |
+| 6.7 | It waits for 7,000 slices. In a run that counted them, the load left 4,235, mostly under twice their size, and no more were cut. | A purge cuts them first. **Broken** on a shared disk at a load of 55 to 85, and held on a disk in memory. |
+
+There 47 s is promised. On the shared disk the catch-up took 42 and 46 s with no tenant, and 54 and 57 s beside one. In memory it took 15 and 29 s, and 41 s twice.
+So the miss needs a machine that can barely keep the bound with no tenant. Why a few small writes then cost a quarter more time was not traced.
+
+### The checks
+
+| check | now | evidence |
+| --- | --- | --- |
+| The fault run excused an old disk for ever | until its host answers `/ready`; for ever only with `--upgrade-from` | Seeds 9410, 9417, 9418, 9443, 9458 and 9468 begin with rollbacks, and pass. On 0.2, seed 9458 fails by bug 4.1, and the other five pass. |
+| CI had no fault run with `--large` | seed 8, for 30 s, not under sanitizers | 13 runs of 13 passed, in about a minute each. |
+| The judge was one file | split by subject | The self-test notices all 20 forgeries. Counts and evidence are the same as before, also on a record that was made to break nine promises. |
+
+Of the 38 files of tests and checks that lost lines between 0d45019 and 3d11fe7, two became less strict. `NoTriggerPassesItsDeadline…` lets a slice that missed only its trigger
+pass its deadline, within the outage's bound: that is the recorded cost of [6.11](bug-6.11-second-power-loss.md). The other is the inquest's second probe, described above.
+
+Two rows of `promises.md` had come to promise less than the list, with no proof that they must: one excused a long job, and one had dropped the bound through twelve outages. da5892b restored both.
