@@ -88,11 +88,25 @@ class Mender {
           co_return co_await collection.Save();
         }
       };
-      NEAP_CO_TRY(
-          co_await engine_.Transact({.writes = true, .meter = &meter_, .upkeep = true}, body));
+      NEAP_CO_TRY(co_await Write(body));
       if (done) co_return {};
       progress = std::move(next);
     }
+  }
+
+  // A write that overtakes the body makes pages seem lost. The engine then runs it again, but only
+  // if it has not failed.
+  Task<Result<>> Write(engine::Engine::Body body) {
+    Result<> outcome;
+    const auto attempt = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      outcome = co_await body(transaction);
+      if (outcome || outcome.error().kind != ErrorKind::kInvalid) co_return outcome;
+      transaction.Undo(0);
+      co_return {};
+    };
+    NEAP_CO_TRY(
+        co_await engine_.Transact({.writes = true, .meter = &meter_, .upkeep = true}, attempt));
+    co_return outcome;
   }
 
   Task<Result<std::optional<engine::Value>>> FindHead(engine::Transaction& transaction) {

@@ -4,7 +4,9 @@ NEAP_SEED picks other commands, and NEAP_ROUNDS says how many pipelines each tes
 """
 
 import os
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -109,3 +111,25 @@ def test_members_count_toward_a_quota_only_while_their_key_holds_them(cluster):
     wait_until(lambda: is_error(add("large"), "ERR the database's files hold"))
     assert client("FLUSHDB") == OK
     wait_until(lambda: add("next") == (":", 100))
+
+
+def test_a_salvage_finishes_beside_a_busy_queue(shared_cluster):
+    jobs = [b"%0900d" % number for number in range(10_000)]
+    shared_cluster.create("busy").rpush("jobs", *jobs)
+    stop = threading.Event()
+
+    def work():
+        with shared_cluster.redis("busy") as client:
+            while not stop.is_set():
+                client.pipeline().rpush("jobs", *jobs[:20]).lpop("jobs", 20).execute()
+
+    with ThreadPoolExecutor() as threads:
+        workers = [threads.submit(work) for _ in range(3)]
+        try:
+            for _ in range(10):
+                assert shared_cluster.neap("db", "salvage", "busy").endswith("Nothing changed.\n")
+        finally:
+            stop.set()
+    for worker in workers:
+        worker.result()
+    assert len(shared_cluster.redis("busy").lrange("jobs", 0, -1)) == len(jobs)

@@ -334,9 +334,12 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
                           FormatSize(salvaged.lost_bytes));
   } else {
     // An earlier run may have been cut off before its last step.
-    const auto ended = co_await admin::SalvageFiles(cluster, options.name, {});
-    if (!ended)
-      text += fmt::format("Its sorted sets were not checked: {}.\n", ended.error().message);
+    if (const auto ended = co_await admin::SalvageFiles(cluster, options.name, {}); !ended) {
+      co_return Fail(
+          ended.error().kind,
+          "every file of '{}' has a sound copy, but its collections were not checked: {}",
+          options.name, ended.error().message);
+    }
   }
   co_return Outcome{
       {{"name", options.name}, {"files", salvaged.files}, {"lost_bytes", salvaged.lost_bytes}},
