@@ -63,6 +63,22 @@ TEST_F(FamilyTtl, EveryWriteStartsItAgainButLeavesTheTenantsOwn) {
   EXPECT_EQ(Do({"TTL", "own-number"}), "10");
 }
 
+TEST_F(FamilyTtl, AddingAMemberThatIsThereStartsItAgainButAFailedLockDoesNot) {
+  const std::vector<Command> adds{{"ZADD", "seen", "NX", "1", "same"},
+                                  {"ZADD", "best", "GT", "1", "same"},
+                                  {"ZADD", "least", "LT", "1", "same"},
+                                  {"HSETNX", "first", "same", "1"}};
+  Retain({.default_ttl = 60s});
+  for (const Command& add : adds) ASSERT_EQ(Do(add), "1");
+  ASSERT_EQ(Do({"SETNX", "lock", "1"}), "1");
+  world_.RunFor(50s);
+  for (const Command& add : adds) EXPECT_EQ(Do(add), "0");
+  EXPECT_EQ(Do({"SETNX", "lock", "1"}), "0");
+
+  for (const Command& add : adds) EXPECT_EQ(Do({"TTL", add[1]}), "60") << add[1];
+  EXPECT_EQ(Do({"TTL", "lock"}), "10");
+}
+
 TEST_F(FamilyTtl, ANewPrimaryKnowsWhoseExpiryItIsAndAWriteEndsOneThatWasEnded) {
   Retain({.max_ttl = 60s});
   ASSERT_EQ(Do({"RPUSH", "jobs", "1"}), "1");

@@ -61,6 +61,7 @@ Task<Result<>> Add(Call& call) {
   for (; !words.empty(); words = words.subspan(2)) {
     NEAP_CO_LET(double score, ToDouble(words[0]));
     NEAP_CO_LET(const auto old, co_await set.ScoreOf(words[1]));
+    if (old) set.Touch();
     if (old ? options.only_new : options.only_existing) continue;
     if (old && options.increments) score += *old;
     if (std::isnan(score)) co_return Refusal("ERR resulting score is not a number (NaN)");
@@ -68,7 +69,6 @@ Task<Result<>> Add(Call& call) {
       continue;
     }
     last = score;
-    set.Touch();
     if (score == old) continue;
     NEAP_CO_TRY(co_await set.Put({words[1], score}, old));
     if (!old || options.counts_changes) ++counted;

@@ -28,8 +28,13 @@ Task<Result<>> Set(Call& call) {
 Task<Result<>> SetIfNew(Call& call) {
   NEAP_CO_LET(Table hash, co_await OpenHash(call));
   NEAP_CO_LET(const auto old, co_await hash.Find(call.args[2]));
-  if (!old) NEAP_CO_TRY(co_await PutField(call, hash, call.args[3]));
-  co_return call.Answer(old ? 0 : 1);
+  if (old) {
+    hash.Touch();
+    NEAP_CO_TRY(hash.Save());
+    co_return call.Answer(0);
+  }
+  NEAP_CO_TRY(co_await PutField(call, hash, call.args[3]));
+  co_return call.Answer(1);
 }
 
 template <bool Several>
