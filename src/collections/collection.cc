@@ -82,6 +82,14 @@ Result<> Collection::CheckSizes(const Item& item) {
               kMaxElementBytes / kMiB);
 }
 
+Task<Result<>> Collection::CheckMended() {
+  if (!large()) co_return {};
+  NEAP_CO_LET(const auto unmended,
+              co_await transaction_.Get(transaction_.hidden_family(), kUnmendedKey));
+  if (unmended) co_return Incomplete();
+  co_return {};
+}
+
 Task<Result<>> Collection::Enlarge() {
   if (id_) co_return {};
   NEAP_CO_LET(const engine::CollectionId id, co_await ClaimId(transaction_, name_));

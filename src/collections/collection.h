@@ -22,6 +22,9 @@ namespace neap::collections {
 // The item lasts only during the call. Returns whether to go on.
 using Visitor = absl::FunctionRef<bool(const Item&)>;
 
+// In the hidden family, from before a salvage gives up any member until MendAll has finished.
+inline constexpr std::string_view kUnmendedKey = "u";
+
 // What every type has: a head, and once it is large, members in the hidden family.
 class Collection {
  public:
@@ -44,6 +47,9 @@ class Collection {
   [[nodiscard]] Item Keep(const Item& item) {
     return {arena_.Keep(item.key), arena_.Keep(item.value)};
   }
+
+  // Fails if mending may yet bring back a member that this command takes to be absent or removes.
+  Task<Result<>> CheckMended();
 
   // Gives it an id, which all that follows needs.
   Task<Result<>> Enlarge();

@@ -30,7 +30,7 @@ Failure WrongType() {
 
 Failure Incomplete() {
   return Fail(ErrorKind::kInvalid,
-              "ERR some of the key's members were given up with a damaged file, and the "
+              "ERR some of the key's members may have been given up with a damaged file, and the "
               "operator's `neap db salvage` has yet to finish");
 }
 

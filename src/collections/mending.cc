@@ -1,5 +1,6 @@
 #include "collections/mending.h"
 
+#include <algorithm>
 #include <functional>
 #include <set>
 #include <utility>
@@ -200,9 +201,32 @@ class Round {
 
 }  // namespace
 
+// Like the one that ends it, this write is not slowed: the damage may be what holds up flushes.
+Task<Result<>> AnnounceLoss(engine::Engine& engine, const engine::Manifest& manifest,
+                            std::span<const FileId> files) {
+  const auto announce = [&](engine::Transaction& transaction) -> Task<Result<>> {
+    const FamilyIndex hidden = transaction.hidden_family();
+    if (transaction.format() < Format::kV3 || hidden >= manifest.families.size()) co_return {};
+    const std::vector<FileInfo> held = engine::Files({.families = {manifest.families[hidden]}});
+    if (std::ranges::find_first_of(held, files, {}, &FileInfo::id) != held.end()) {
+      transaction.Put(hidden, kUnmendedKey, "", std::nullopt);
+    }
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await engine.Transact({.upkeep = true}, announce));
+  co_return {};
+}
+
 Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
   Round round(runtime, engine);
   NEAP_CO_TRY(co_await round.Run());
+  const auto end = [](engine::Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(const auto unmended,
+                co_await transaction.Get(transaction.hidden_family(), kUnmendedKey));
+    if (unmended) transaction.Delete(transaction.hidden_family(), kUnmendedKey);
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await engine.Transact({.upkeep = true}, end));
   co_return co_await engine.Flush();
 }
 

@@ -36,6 +36,12 @@ Item IndexItem(std::string_view key) { return {Parse(key).member, key.substr(0, 
 }  // namespace
 
 Task<Result<std::optional<double>>> SortedSet::ScoreOf(std::string_view member) {
+  NEAP_CO_LET(const auto score, co_await ScoreToReplace(member));
+  if (!score) NEAP_CO_TRY(co_await CheckMended());
+  co_return score;
+}
+
+Task<Result<std::optional<double>>> SortedSet::ScoreToReplace(std::string_view member) {
   if (large()) {
     NEAP_CO_LET(const auto stored, co_await LookUp(member));
     co_return stored ? std::optional(Parse(stored->view()).score) : std::nullopt;
@@ -115,6 +121,7 @@ Task<Result<>> SortedSet::Put(Scored scored, std::optional<double> old) {
 }
 
 Task<Result<>> SortedSet::Erase(Ranks ranks) {
+  NEAP_CO_TRY(co_await CheckMended());
   if (large()) {
     NEAP_CO_TRY(co_await ForEach(ranks, Direction::kUp, [this](const Scored& scored) {
       Unindex(scored.member);

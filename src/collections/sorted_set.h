@@ -24,6 +24,8 @@ class SortedSet : private Tree {
   using Tree::Tree;
 
   Task<Result<std::optional<double>>> ScoreOf(std::string_view member);
+  // For a member that is put if it is absent. Mending then drops any listing that was left of it.
+  Task<Result<std::optional<double>>> ScoreToReplace(std::string_view member);
   // How many come before this, which need not be there.
   Task<Result<std::uint64_t>> RankOf(Scored scored);
   // The same for one that is there, by what ScoreOf says.
@@ -38,7 +40,7 @@ class SortedSet : private Tree {
   // As Table::Scan.
   Task<Result<std::uint64_t>> Scan(std::uint64_t cursor, std::uint64_t count, Visitor visit);
 
-  // `old` is what ScoreOf says.
+  // `old` is what ScoreToReplace says.
   Task<Result<>> Put(Scored scored, std::optional<double> old);
   Task<Result<>> Erase(Ranks ranks);
 

@@ -90,8 +90,14 @@ Task<Result<bool>> Stream::Put(std::string key, std::string encoded) {
 
 Task<Result<bool>> Stream::Remove(std::string key) {
   NEAP_CO_LET(const Position position, co_await Find(key));
-  if (position.value) NEAP_CO_TRY(co_await Erase({position.rank, position.rank + 1}));
+  NEAP_CO_TRY(
+      co_await (position.value ? Tree::Erase({position.rank, position.rank + 1}) : CheckMended()));
   co_return position.value.has_value();
+}
+
+Task<Result<>> Stream::Erase(Ranks ranks) {
+  NEAP_CO_TRY(co_await CheckMended());
+  co_return co_await Tree::Erase(ranks);
 }
 
 Task<Result<Ranks>> Stream::Between(std::string start, std::string end) {
@@ -131,8 +137,7 @@ Task<Result<>> Stream::Assign(std::string_view group, StreamId id, Pending pendi
 Task<Result<bool>> Stream::Acknowledge(std::string_view group, StreamId id) {
   const std::string key = Shelf::Pendings(group).KeyOf(id);
   NEAP_CO_LET(const auto old, co_await Get<Pending>(key));
-  if (!old) co_return false;
-  NEAP_CO_TRY(co_await Remove(Shelf::Pendings(group, old->consumer).KeyOf(id)));
+  if (old) NEAP_CO_TRY(co_await Remove(Shelf::Pendings(group, old->consumer).KeyOf(id)));
   co_return co_await Remove(key);
 }
 

@@ -78,7 +78,6 @@ class Stream : private Tree {
   static constexpr std::size_t kMaxNameBytes = kKiB;
 
   using Tree::At;
-  using Tree::Erase;
   using Tree::existed;
   using Tree::ForEach;
   using Tree::large;
@@ -102,6 +101,8 @@ class Stream : private Tree {
   // These two return whether the key was there.
   Task<Result<bool>> Put(std::string key, std::string encoded);
   Task<Result<bool>> Remove(std::string key);
+
+  Task<Result<>> Erase(Ranks ranks);
 
   Task<Result<Ranks>> RanksOf(Shelf shelf);
   Task<Result<Ranks>> RanksOf(Shelf shelf, Ids ids);

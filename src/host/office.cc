@@ -175,6 +175,8 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
+    NEAP_CO_TRY(co_await collections::AnnounceLoss(engine, replica->store().history().manifest(),
+                                                   request.files));
     NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
     if (salvaged.files > 0) co_return {};
     co_return co_await collections::MendAll(context_.runtime, engine);

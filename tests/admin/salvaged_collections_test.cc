@@ -95,6 +95,25 @@ class SalvagedCollections : public testing::TestWithParam<std::uint64_t> {
     return reply.starts_with('-') ? -1 : std::stoi(reply);
   }
 
+  void DamageBlocks() {
+    rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+    rig_.world().RunFor(1min);
+    for (std::size_t host = 0; host < 3; ++host) {
+      sim::Disk& disk = rig_.machine(host).disk();
+      for (const std::string& path : disk.Paths()) {
+        const std::size_t size = disk.Contents(path).size();
+        if (!path.starts_with("files/") || size < 50 * kKiB) continue;
+        for (std::size_t at = GetParam() * 5000; at < size - (20 * kKiB); at += 45'000) {
+          disk.FlipBit(path, at);
+          disk.FlipBit(path, at + 1);
+        }
+      }
+    }
+    rig_.RestartEverything();
+    ASSERT_TRUE(rig_.Settle());
+    rig_.Reconnect();
+  }
+
   // Deletes the members' entries that `lose` picks, as giving up their blocks would.
   void Lose(const std::function<bool(std::string_view key)>& lose) {
     const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
@@ -117,22 +136,7 @@ class SalvagedCollections : public testing::TestWithParam<std::uint64_t> {
 };
 
 TEST_P(SalvagedCollections, AreWholeAfterBlocksAreGivenUp) {
-  rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
-  rig_.world().RunFor(1min);
-  for (std::size_t host = 0; host < 3; ++host) {
-    sim::Disk& disk = rig_.machine(host).disk();
-    for (const std::string& path : disk.Paths()) {
-      const std::size_t size = disk.Contents(path).size();
-      if (!path.starts_with("files/") || size < 50 * kKiB) continue;
-      for (std::size_t at = GetParam() * 5000; at < size - (20 * kKiB); at += 45'000) {
-        disk.FlipBit(path, at);
-        disk.FlipBit(path, at + 1);
-      }
-    }
-  }
-  rig_.RestartEverything();
-  ASSERT_TRUE(rig_.Settle());
-  rig_.Reconnect();
+  DamageBlocks();
   rig_.Must(SalvageFiles(rig_.admin(), "acme", rig_.Must(FindLostFiles(rig_.admin(), "acme"))));
   for (const auto& [key, script] : kChecks) EXPECT_GT(Count(key), 0) << key;
   EXPECT_LT(Count("hash"), kMembers);
@@ -176,6 +180,30 @@ TEST_P(SalvagedCollections, ASortedSetThatLosesEveryPageKeepsEveryMember) {
   rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
   EXPECT_EQ(Count("zset"), kMembers);
   EXPECT_EQ(rig_.Do(0, {"EXISTS", "list", "stream"}), "0");
+}
+
+// Tenants are served between the giving up and the mending, for long if the command is cut off.
+TEST_P(SalvagedCollections, NothingThatIsRemovedBeforeTheMendingComesBack) {
+  DamageBlocks();
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  for (std::size_t left = lost.size(); left > 0; --left) {
+    const host::Salvage step{Rig::kDb, lost};
+    ASSERT_EQ(rig_.Must(rig_.admin().Call(rig_.Record().config.primary, step, 1min)).files, 1);
+  }
+  rig_.RestartEverything();
+  ASSERT_TRUE(rig_.Settle());
+  rig_.Reconnect();
+
+  std::vector<int> removed;
+  for (int i = 0; i < kMembers; ++i) {
+    if (rig_.Do(0, {"ZSCORE", "zset", Member(i)}) == std::to_string(i)) continue;
+    if (i % 2 == 0) rig_.Do(0, {"ZADD", "zset", "-1", Member(i)});
+    if (!rig_.Do(0, {"ZREM", "zset", Member(i)}).starts_with('-')) removed.push_back(i);
+  }
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
+  for (const int i : removed) ASSERT_EQ(rig_.Do(0, {"ZSCORE", "zset", Member(i)}), "(nil)");
+  EXPECT_EQ(rig_.Do(0, {"ZADD", "zset", "0", "new"}), "1");
+  EXPECT_EQ(rig_.Do(0, {"ZREM", "zset", "new"}), "1");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SalvagedCollections, testing::Range<std::uint64_t>(1, 5));

@@ -78,6 +78,7 @@ Task<Result<>> EraseMembers(SortedSet& set, Ranks ranks, const Cut& start, const
     inside.back().first = rank;
     return true;
   }));
+  if (inside.empty()) inside.emplace_back();  // It may be refused all the same.
   for (const Ranks each : inside) NEAP_CO_TRY(co_await set.Erase(each));
   co_return {};
 }

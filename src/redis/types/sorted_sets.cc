@@ -60,7 +60,8 @@ Task<Result<>> Add(Call& call) {
   std::optional<double> last;
   for (; !words.empty(); words = words.subspan(2)) {
     NEAP_CO_LET(double score, ToDouble(words[0]));
-    NEAP_CO_LET(const auto old, co_await set.ScoreOf(words[1]));
+    NEAP_CO_LET(const auto old, co_await (options.only_existing ? set.ScoreOf(words[1])
+                                                                : set.ScoreToReplace(words[1])));
     if (old) set.Touch();
     if (old ? options.only_new : options.only_existing) continue;
     if (old && options.increments) score += *old;
