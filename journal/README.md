@@ -77,6 +77,7 @@ The [manual](../README.md#manual) has the current ones.
 ## Bugs
 
 Each `bug-ID-*.md` tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+[One page](cost-of-the-fixes.md) measures what they cost a request, all together.
 
 | ids | kind |
 | --- | --- |

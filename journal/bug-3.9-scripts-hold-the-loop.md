@@ -20,7 +20,7 @@ The handler is installed past the thread sanitizer, which would put the signal o
 **Test.** `tests/e2e/test_stalls.py`. The simulation can't see a held loop.
 
 **Cost.** A stuck script runs for 2 ms at a stretch. A host that runs scripts takes up to 1,000 signals a second.
-No cost to a small script showed above the noise, which was large. The table is also for the fixes to 3.1 to 3.7, 3.11, 3.14 and 3.15, which came
+On a quiet machine, a small script was later [8 to 16% slower](cost-of-the-fixes.md) with all the fixes. At first no cost showed above the noise, which was large. The table is also for the fixes to 3.1 to 3.7, 3.11, 3.14 and 3.15, which came
 with this one. It has thousands of requests a second from `redis-benchmark`, at the primary of three hosts on one shared 32-core machine: the median
 and range of five runs, taken in turn. All but the last row have 50 connections and pipelines of 16.
 

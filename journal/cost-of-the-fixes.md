@@ -1,0 +1,30 @@
+# What the fixes of 0.3 cost a request
+
+Version 0.2 and the fixes ran in turn on a 32-core VM that ran nothing else, with three hosts and no TLS. Figures are in thousands: the median, and the range.
+In some runs the VM's own host took much of its processor time, and those are the low ends. Every median lies within 0.2's range, so a cost of a few percent would not show.
+That of scripts is probably real: 0.3 was slower in six pairs of seven for the first, and five for the second. It was not traced, but [3.9](bug-3.9-scripts-hold-the-loop.md) added a timer to each.
+
+`make bench BENCH='set get'`, five runs each, at 3d11fe7:
+
+| | 0.2 | 0.3 | ratio |
+| --- | --- | --- | --- |
+| `SET`s a second, one database | 34.5 (24.1 to 41.3) | 33.8 (30.6 to 35) | 0.98 |
+| the same, pipeline 16 | 280 (92.4 to 352) | 288 (256 to 312) | 1.03 |
+| `SET`s a second, 24 databases | 37.7 (35.8 to 44.6) | 39.4 (37.9 to 41.5) | 1.04 |
+| the same, pipeline 16 | 346 (122 to 395) | 351 (288 to 369) | 1.01 |
+| cached `GET`s a CPU-second | 44.3 (42.9 to 48.9) | 43.8 (41.2 to 53.5) | 0.99 |
+| the same, pipeline 16 | 303 (292 to 348) | 292 (273 to 313) | 0.96 |
+
+Requests a second from `redis-benchmark -r 100000 -P 16` at the primary, seven runs each, at 938b5aa:
+
+| | 0.2 | 0.3 | ratio |
+| --- | --- | --- | --- |
+| `SET` | 426 (130 to 476) | 410 (142 to 483) | 0.96 |
+| `GET` | 786 (551 to 920) | 845 (540 to 908) | 1.08 |
+| `EVAL_RO "return 1"` | 388 (222 to 420) | 324 (184 to 403) | 0.84 |
+| a script with one `GET` | 236 (132 to 262) | 217 (123 to 229) | 0.92 |
+| `HSET` | 292 (173 to 307) | 270 (200 to 294) | 0.92 |
+| `LPUSH` | 90.7 (57.3 to 92.7) | 86.4 (61.1 to 94.8) | 0.95 |
+| `LPOP` | 101 (58.4 to 109) | 101 (40.1 to 109) | 1.00 |
+| `ZADD` | 47.7 (28.4 to 54.3) | 49.4 (13.1 to 53.9) | 1.03 |
+| `PUBLISH` to nobody | 806 (303 to 941) | 767 (243 to 879) | 0.95 |
