@@ -274,10 +274,11 @@ Task<Result<std::optional<Start>>> Catalog::LatestStart(NodeName host) {
   return Read<Start>(layout::kStarts + host);
 }
 
-Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next) {
+Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next,
+                                     std::vector<Item> writes) {
   Item guard{layout::kStarts + host, {}};
   if (current) guard.value = layout::ToValue(*current);
-  std::vector<Item> writes{{guard.key, layout::ToValue(next)}};
+  writes.push_back({guard.key, layout::ToValue(next)});
   NEAP_CO_LET(const auto swapped, co_await consensus_.Swap(std::move(guard), std::move(writes)));
   if (swapped.applied) co_return {};
   co_return Fail(ErrorKind::kUnavailable, "{} was started twice at once", host);

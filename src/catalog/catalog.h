@@ -91,8 +91,9 @@ class Catalog {
   Task<Result<>> RaiseFormat(Format format);
 
   Task<Result<std::optional<Start>>> LatestStart(NodeName host);
-  // Fails unless this very call replaced `current`.
-  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next);
+  // Fails unless this very call replaced `current`, and with that made the other `writes`.
+  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next,
+                              std::vector<io::Consensus::Item> writes = {});
 
   // The ids that the cluster has, or had under earlier credentials.
   Task<Result<>> NoteId(ClusterId id);

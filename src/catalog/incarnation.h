@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "catalog/catalog.h"
+#include "catalog/tenures.h"
 
 namespace neap::catalog {
 
@@ -16,12 +17,15 @@ class Incarnation {
   Incarnation(io::Runtime& runtime, Catalog& catalog, NodeName host)
       : runtime_(runtime), catalog_(catalog), host_(std::move(host)) {}
 
-  // Makes this start the latest, if `previous` still is. Call it until it succeeds.
-  Task<Result<>> Begin(std::optional<Start> previous, Address peer);
+  // Makes this start the latest, if `previous` still is. Call it until it succeeds. `own` is
+  // given its number, and is noted after `earlier`.
+  Task<Result<>> Begin(std::optional<Start> previous, Tenure own, Tenures earlier);
   // Notes it again, if the catalog has lost it.
   Task<Result<>> PutBack();
   // Notes that this start has stopped serving, by taking its address out of the note.
   Task<Result<>> End();
+  // It has said that it has stopped, or has found a later start.
+  [[nodiscard]] bool over() const { return over_; }
   // The start before was at another address, so nothing shows that it has stopped.
   [[nodiscard]] bool moved() const { return moved_; }
 
@@ -34,6 +38,7 @@ class Incarnation {
   Task<Error> Superseded() { return superseded_.Get(); }
 
  private:
+  Task<Result<>> Note(std::optional<Start> previous, Start own);
   Promise<bool> NextRead();
   Task<> ReadWhileWanted();
   Task<bool> Read();
@@ -42,7 +47,9 @@ class Incarnation {
   Catalog& catalog_;
   const NodeName host_;
   std::optional<Start> own_;
+  Tenures tenures_;
   bool moved_ = false;
+  bool over_ = false;
   std::optional<Promise<bool>> next_read_;
   Promise<Error> superseded_;
   Scope scope_;

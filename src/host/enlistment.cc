@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <set>
+
 #include "base/rare.h"
 #include "host/api.h"
 #include "io/patience.h"
@@ -14,15 +17,12 @@ constexpr Duration kFirstPause = 100ms;
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kWarningGap = 10s;
 
-class Doorbell final : public io::Stream::Receiver {
- public:
-  void OnData(std::string_view /*bytes*/) override { heard.NotifyAll(); }
-  void OnClosed(const Error& /*why*/) override { heard.NotifyAll(); }
-
-  Signal heard;
-};
-
 }  // namespace
+
+bool MayLeadAlone(const catalog::Database& record, const NodeName& host) {
+  return !record.dropped && record.config.primary == host &&
+         (record.wanted.size() == 1 || record.config.in_sync.size() == 1);
+}
 
 Enlistment::Enlistment(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
                        catalog::Directory& directory, catalog::Node self,
@@ -36,64 +36,71 @@ Enlistment::Enlistment(io::Runtime& runtime, io::Network& network, catalog::Cata
       incarnation_(runtime, catalog, self_.name),
       dialer_(runtime, network) {}
 
-Task<Result<>> Enlistment::Begin(CouldLead could_lead, Address stopped_at) {
-  Uptime warn_at{};
+Task<Result<>> Enlistment::Begin(catalog::Successor self, Holdings holdings) {
   for (io::Patience patience(runtime_, kFirstPause, kLongestPause);; co_await patience.Pause()) {
     const Result<std::optional<catalog::Start>> last = co_await catalog_.LatestStart(self_.name);
     if (!last) continue;
     const Address before = last->has_value() ? (*last)->peer : self_.peer;
-    const Sign sign =
-        before.empty() || before == self_.peer ? Sign::kGone : co_await LookFor(before);
     // Without this, two that are both restarted would take turns.
-    if (sign == Sign::kServing) {
+    if (!before.empty() && before != self_.peer && co_await ServesAt(before)) {
       Rare<"host: it was already running elsewhere">();
       co_return Fail(ErrorKind::kInvalid, "{} is already running, at {}. Stop that one first",
                      self_.name, before);
     }
-    if (sign == Sign::kNone && before != stopped_at) {
-      const Result<> safe = co_await CheckHasNoOnlyCopy(could_lead);
-      if (!safe && !co_await Refuses(before)) {
-        if (runtime_.Now() < warn_at) continue;
-        warn_at = runtime_.Now() + kWarningGap;
-        spdlog::warn(
-            "{0} last ran at {1}, which does not answer, and {2}. Waiting, lest both take writes. "
-            "If that process has stopped for good, start this one with --stopped-at {1}",
-            self_.name, before, safe.error().message);
+    auto earlier = co_await catalog::ReadTenures(catalog_.consensus(), self_.name, *last);
+    if (!earlier) continue;
+    if (earlier->empty()) earlier->push_back({{.peer = self_.peer}, {}, holdings.labelled});
+    // Other replicas stop an earlier start from serving, by granting it no lease.
+    bool contested = false;
+    if (const catalog::Tenures rivals = self.Rivals(*earlier); !rivals.empty()) {
+      const auto alone = co_await ListOnlyReplicas(holdings);
+      if (!alone) continue;
+      const auto ours = std::ranges::find_if(*alone, holdings.could_lead, &catalog::Database::id);
+      if (ours != alone->end()) {
+        Warn(*ours, self.WordFor(rivals.back()));
         continue;
       }
+      contested = !alone->empty();
     }
-    if (co_await incarnation_.Begin(*last, self_.peer)) co_return {};
+    if (co_await incarnation_.Begin(*last, self.own, self.Bequest(*earlier, contested))) {
+      co_return {};
+    }
   }
 }
 
 // The address may be another spelling of this process's own, which has yet to list the catalog.
-Task<Enlistment::Sign> Enlistment::LookFor(Address address) {
+Task<bool> Enlistment::ServesAt(Address address) {
   const Result<HostReport> report =
       co_await dialer_.Call(address, DescribeHost{}, replication::kSilence);
-  if (report) co_return report->name == self_.name && report->listed ? Sign::kServing : Sign::kGone;
-  co_return report.error().kind == ErrorKind::kInvalid ? Sign::kGone : Sign::kNone;  // A worker.
+  co_return report && report->name == self_.name && report->listed;
 }
 
-Task<bool> Enlistment::Refuses(Address address) {
-  Doorbell bell;
-  const std::unique_ptr<io::Stream> stream = network_.Dial(address, io::Audience::kMembers);
-  stream->Start(bell);
-  co_await io::WaitAtMost(runtime_, replication::kSilence, bell.heard);
-  co_return stream->refused();
-}
-
-// Other replicas stop an earlier start from serving, by granting it no lease. An only replica needs
-// none, and serves on while the catalog is out of reach, so nothing can stop it from here.
-Task<Result<>> Enlistment::CheckHasNoOnlyCopy(const CouldLead& could_lead) {
-  NEAP_CO_LET(const auto held, co_await catalog_.ListHeldBy(self_.name));
-  for (const catalog::Database& record : held) {
-    const bool alone = record.wanted.size() == 1 && record.config.primary == self_.name &&
-                       record.config.in_sync.size() == 1 && !record.dropped;
-    if (!alone || !co_await could_lead(record.id)) continue;
-    Rare<"host: a copy of an only replica waited for the original">();
-    co_return Fail(ErrorKind::kUnavailable, "it has the only replica of '{}'", record.name);
+// A record that the catalog lacks may yet be put back.
+Task<Result<std::vector<catalog::Database>>> Enlistment::ListOnlyReplicas(
+    const Holdings& holdings) {
+  std::vector<catalog::Database> stored = co_await holdings.records();
+  NEAP_CO_LET(std::vector<catalog::Database> records, co_await catalog_.ListHeldBy(self_.name));
+  std::set<DbId> listed;
+  for (const catalog::Database& record : records) listed.insert(record.id);
+  for (catalog::Database& record : stored) {
+    if (listed.contains(record.id) || !MayLeadAlone(record, self_.name)) continue;
+    const Result<catalog::Database> known = co_await catalog_.Get(record.id);
+    if (!known && known.error().kind != ErrorKind::kNotFound) co_return Failure(known.error());
+    if (!known) records.push_back(std::move(record));
   }
-  co_return {};
+  std::erase_if(records, [this](const auto& record) { return !MayLeadAlone(record, self_.name); });
+  co_return records;
+}
+
+void Enlistment::Warn(const catalog::Database& record, std::string_view word) {
+  Rare<"host: a copy of an only replica waited for the original">();
+  if (runtime_.Now() < warn_at_) return;
+  warn_at_ = runtime_.Now() + kWarningGap;
+  spdlog::warn(
+      "{} may still be running on another copy of this data folder, and it has the only replica of "
+      "'{}'. Waiting, lest both take writes. If that process has stopped for good, start this one "
+      "with --stopped-at {}",
+      self_.name, record.name, word);
 }
 
 Task<> Enlistment::Register() {

@@ -9,18 +9,26 @@
 
 namespace neap::host {
 
+// Whether the host may lead it with no backup, as far as it has heard: one that is cut off misses a
+// change to `wanted`.
+[[nodiscard]] bool MayLeadAlone(const catalog::Database& record, const NodeName& host);
+
 // Each step waits for the catalog for as long as that takes. Call them in order.
 class Enlistment {
  public:
   Enlistment(io::Runtime& runtime, io::Network& network, catalog::Catalog& catalog,
              catalog::Directory& directory, catalog::Node self, catalog::ClusterId cluster);
 
-  // Whether the host's folders have a replica of the database that could lead it.
-  using CouldLead = std::function<Task<bool>(DbId)>;
+  // What the host's folders have.
+  struct Holdings {
+    std::vector<catalog::Seat> labelled;  // For when the catalog has been lost.
+    std::function<Task<std::vector<catalog::Database>>()> records;
+    std::function<bool(DbId)> could_lead;  // Once `records` has returned.
+  };
 
-  // Supersedes the host's last start. Fails if that one is still serving at another address. If it
-  // may be, and has a database's only replica, this waits, unless it was at `stopped_at`.
-  Task<Result<>> Begin(CouldLead could_lead, Address stopped_at);
+  // Supersedes the host's last start. Fails if that one is still serving at another address. It
+  // waits while an earlier start may still run, with an only replica that this one could lead.
+  Task<Result<>> Begin(catalog::Successor self, Holdings holdings);
   // Publishes the host's addresses, so call it once they are listened on.
   Task<> Register();
   // Returns when a later start has superseded this one.
@@ -29,11 +37,9 @@ class Enlistment {
   [[nodiscard]] catalog::Incarnation& incarnation() { return incarnation_; }
 
  private:
-  enum class Sign : std::uint8_t { kServing, kGone, kNone };
-
-  Task<Sign> LookFor(Address address);
-  Task<bool> Refuses(Address address);
-  Task<Result<>> CheckHasNoOnlyCopy(const CouldLead& could_lead);
+  Task<bool> ServesAt(Address address);
+  Task<Result<std::vector<catalog::Database>>> ListOnlyReplicas(const Holdings& holdings);
+  void Warn(const catalog::Database& record, std::string_view word);
   Task<> GuardAddress();
   Task<> OutlastCatalog();
 
@@ -45,6 +51,7 @@ class Enlistment {
   const catalog::ClusterId cluster_;
   catalog::Incarnation incarnation_;
   rpc::Dialer dialer_;
+  Uptime warn_at_{};
 };
 
 }  // namespace neap::host

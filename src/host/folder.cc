@@ -88,10 +88,11 @@ Task<Result<>> Folder::Open(std::optional<Duration> limit) {
   }
   NEAP_CO_TRY(CheckHost(found));
   proven_ = found.cluster.has_value();
-  if (proven_) accepted_.Set(true);
   stored_ = found;
-  id_ = found.folder;
+  id_ = found.folder ? *found.folder : FolderId{runtime_.random().Next()};
+  if (proven_) accepted_.Set(true);
   all_ = found.folders;
+  place_ = found.place;
   runtime_.set_format(std::max(runtime_.format(), found.format));
   co_return {};
 }
@@ -189,9 +190,17 @@ void Folder::Enrol(std::vector<FolderId> all) {
   outdated_.NotifyAll();
 }
 
+void Folder::Settle(std::uint64_t place) {
+  if (std::exchange(place_, place) != place) outdated_.NotifyAll();
+}
+
 Label Folder::Wanted() const {
-  return {std::max(runtime_.format(), format_), proven_ ? std::optional(cluster_) : std::nullopt,
-          host_, id_, all_};
+  return {std::max(runtime_.format(), format_),
+          proven_ ? std::optional(cluster_) : std::nullopt,
+          host_,
+          id_,
+          all_,
+          place_};
 }
 
 // Version 0.1 reads no label, so it is the log that keeps it away from later formats. Another

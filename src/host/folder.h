@@ -39,6 +39,8 @@ class Folder {
   Task<Error> Keep(log::Log& log);
   // The runtime's format rises once Keep has stored this, in the label and in the log.
   void Raise(Format format);
+  // Has Keep store where it lies. Until then the label shows whether it has been copied.
+  void Settle(std::uint64_t place);
   // Has Keep store this list of the host's folders too.
   void Enrol(std::vector<FolderId> all);
 
@@ -46,6 +48,8 @@ class Folder {
   [[nodiscard]] std::optional<FolderId> id() const {
     return stored_ ? stored_->folder : std::nullopt;
   }
+  // The same, though it may have yet to be stored.
+  [[nodiscard]] std::optional<FolderId> chosen_id() const { return id_; }
   // Notified when stored() changes.
   [[nodiscard]] Signal& written() { return written_; }
   // Why the label could not be written, until it has been.
@@ -82,6 +86,7 @@ class Folder {
   Format format_ = Format::kV1;
   std::optional<FolderId> id_;
   std::vector<FolderId> all_;
+  std::uint64_t place_ = 0;
   std::optional<Label> stored_;
   Result<> writing_;
   Signal outdated_;

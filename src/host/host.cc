@@ -129,8 +129,13 @@ Task<> Host::Started() { co_await WhenEither(listening_.Get(), volumes_.held_up(
 
 Task<Result<>> Host::Enlist() {
   co_await volumes_.Accepted();
-  NEAP_CO_TRY(
-      co_await enlistment_.Begin([this](DbId id) { return CouldLead(id); }, options_.stopped_at));
+  const catalog::Successor self{{{.peer = options_.self.peer}, options_.process, volumes_.seats()},
+                                options_.runs,
+                                options_.stopped_at};
+  const Enlistment::Holdings holdings{volumes_.labelled_seats(), [this] { return StoredRecords(); },
+                                      [this](DbId id) { return CouldLead(id); }};
+  NEAP_CO_TRY(co_await enlistment_.Begin(self, holdings));
+  volumes_.Settle();
   co_await roll_call_.Call(listening_);
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
@@ -141,11 +146,17 @@ Task<Result<>> Host::Enlist() {
   co_return Failure(co_await enlistment_.Keep());
 }
 
-Task<bool> Host::CouldLead(DbId id) {
+Task<std::vector<catalog::Database>> Host::StoredRecords() {
   co_await listening_.Get();
+  std::vector<catalog::Database> records;
+  for (const auto& [id, replica] : replicas_.all()) records.push_back(replica->record());
+  co_return records;
+}
+
+bool Host::CouldLead(DbId id) const {
   const replication::Replica* const replica = replicas_.Find(id);
-  co_return replica == nullptr ? !replicas_.all_opened()
-                               : replica->store().standing() != replication::Standing::kUnsound;
+  return replica == nullptr ? !replicas_.all_opened()
+                            : replica->store().standing() != replication::Standing::kUnsound;
 }
 
 Task<Result<>> Host::Serve() {
@@ -322,7 +333,9 @@ Task<> Host::HandOver() {
   co_await tenants_.Drain();
   co_await probation_.Forgive();
   // It may be about to be moved, and its next start must not wait for this one.
-  const auto alone = [](const auto& entry) { return entry.second->record().wanted.size() == 1; };
+  const auto alone = [this](const auto& entry) {
+    return MayLeadAlone(entry.second->record(), options_.self.name);
+  };
   if (std::ranges::any_of(replicas_.all(), alone)) {
     std::ignore =
         co_await io::WithTimeout(runtime_, replication::kSilence, enlistment_.incarnation().End());

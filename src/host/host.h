@@ -36,7 +36,10 @@ struct Options {
   std::size_t cores = 1;
   bool restless = false;           // See redis::Server::Options.
   std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
-  Address stopped_at;              // Its last start was there, and has ended.
+  // These tell whether an earlier start has ended: see catalog::Successor.
+  std::string stopped_at;
+  catalog::Process process;
+  std::function<bool(std::uint64_t token)> runs;
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -73,7 +76,8 @@ class Host {
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
-  Task<bool> CouldLead(DbId id);
+  Task<std::vector<catalog::Database>> StoredRecords();
+  [[nodiscard]] bool CouldLead(DbId id) const;
   Task<> FollowDirectory();
   Task<Error> StopForMendedFolder();
   Task<> Scrub();

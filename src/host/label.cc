@@ -20,6 +20,7 @@ std::string ToText(const Label& label) {
   if (label.cluster) lines += fmt::format("cluster {}\n", ToString(*label.cluster));
   if (label.folder) lines += fmt::format("folder {}\n", ToString(*label.folder));
   for (const FolderId id : label.folders) lines += fmt::format("listed {}\n", ToString(id));
+  if (label.place != 0) lines += fmt::format("place {:016x}\n", label.place);
   return Sealed(lines);
 }
 
@@ -46,6 +47,7 @@ Result<Label> ParseLabel(std::string_view text) {
   Label label{
       .format = static_cast<Format>(format), .host = fields["host"], .folders = std::move(folders)};
   if (const Result<FolderId> id = ParseFolderId(fields["folder"])) label.folder = *id;
+  if (const auto place = files::ParseName<1>(fields["place"])) label.place = place->front();
   if (const auto id = files::ParseName<1>(fields["cluster"])) {
     label.cluster = catalog::ClusterId{id->front()};
   }

@@ -28,6 +28,7 @@ struct Label {
   NodeName host;
   std::optional<FolderId> folder;  // Version 0.2 gave none to a host's only folder.
   std::vector<FolderId> folders;   // All of the host's, once it has had several.
+  std::uint64_t place = 0;         // Where it lay when a start last took over. See catalog::Seat.
 
   bool operator==(const Label&) const = default;
 };

@@ -35,6 +35,7 @@ bool Enrolled(const std::deque<Volume>& volumes, const Volume& volume) {
 Volume::Volume(const DataFolder& given, const Parts& parts, Promise<bool> held_up)
     : disk(given.disk),
       path(given.path),
+      place(given.place),
       folder(parts.runtime, disk, parts.catalog, parts.host, parts.cluster, std::move(held_up)),
       files(parts.runtime, disk, parts.network, parts.files),
       pool(parts.runtime, parts.network, files, parts.workers),
@@ -52,6 +53,24 @@ std::vector<replication::Storage> Volumes::storages() {
   storages.reserve(volumes_.size());
   for (Volume& volume : volumes_) storages.push_back({volume.path, volume.files, volume.engines});
   return storages;
+}
+
+std::vector<catalog::Seat> Volumes::seats() const {
+  std::vector<catalog::Seat> seats;
+  seats.reserve(volumes_.size());
+  for (const Volume& volume : volumes_) {
+    seats.push_back({volume.folder.chosen_id().value_or(catalog::kUnnamedFolder), volume.place});
+  }
+  return seats;
+}
+
+std::vector<catalog::Seat> Volumes::labelled_seats() const {
+  std::vector<catalog::Seat> seats;
+  for (const Volume& volume : volumes_) {
+    const std::optional<Label>& label = volume.folder.stored();
+    if (label && label->folder) seats.push_back({*label->folder, label->place});
+  }
+  return seats;
 }
 
 Task<Result<>> Volumes::Open(Replicas& replicas) {
@@ -159,6 +178,10 @@ Task<> Volumes::Accepted() {
 
 void Volumes::Raise(Format format) {
   for (Volume& volume : volumes_) volume.folder.Raise(format);
+}
+
+void Volumes::Settle() {
+  for (Volume& volume : volumes_) volume.folder.Settle(volume.place);
 }
 
 Task<Error> Volumes::Keep(Replicas& replicas) {

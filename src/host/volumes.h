@@ -17,7 +17,8 @@ namespace neap::host {
 
 struct DataFolder {
   io::Disk& disk;
-  std::string path;  // For people.
+  std::string path;         // For people.
+  std::uint64_t place = 0;  // See catalog::Seat.
 };
 
 struct Volume {
@@ -38,6 +39,7 @@ struct Volume {
 
   io::Disk& disk;
   const std::string path;
+  const std::uint64_t place;
   Folder folder;
   files::FileStore files;
   pool::Client pool;
@@ -62,7 +64,11 @@ class Volumes {
   [[nodiscard]] const Promise<bool>& held_up() const { return held_up_; }
   Task<Error> Keep(replication::Replicas& replicas);
   void Raise(Format format);
+  void Settle();
 
+  // Once they are accepted: where they lie, and where their labels say that they lay.
+  [[nodiscard]] std::vector<catalog::Seat> seats() const;
+  [[nodiscard]] std::vector<catalog::Seat> labelled_seats() const;
   // Those that the labels list, that were not found at the start, and that nobody has given up.
   [[nodiscard]] const std::vector<FolderId>& missing() const { return missing_; }
   [[nodiscard]] const std::vector<FolderId>& given_up() const { return given_up_; }

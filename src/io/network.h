@@ -57,8 +57,6 @@ class Stream {
   // failed, though what came before may be unread. It costs a system call. It may be asked on any
   // loop, wherever the stream is attached.
   [[nodiscard]] virtual bool hung_up() const { return false; }
-  // It was dialled, and the other machine answered that nothing listens there.
-  [[nodiscard]] virtual bool refused() const { return false; }
   // Drops the unsent bytes and the connection, rather than going on with them once destroyed.
   virtual void Abort() {}
 

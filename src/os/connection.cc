@@ -106,7 +106,6 @@ class Connection::Handle final : public io::Stream {
     pollfd asked{.fd = accepted, .events = POLLRDHUP};
     return poll(&asked, 1, 0) > 0;
   }
-  [[nodiscard]] bool refused() const override { return connection.refused_; }
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
   void Detach() override { connection.Leave(); }
   void Attach(io::Annex* annex) override {
@@ -169,7 +168,6 @@ Task<> Connection::Connect(Address address, io::Audience audience) {
   if (!choices) co_return Break(choices.error());
 
   Result<> connected;
-  bool all_refused = true;
   for (const SocketAddress& choice : *choices) {
     Task<Result<>> attempt = TryConnect(choice, audience);
     if (&choice != &choices->back()) {
@@ -178,9 +176,7 @@ Task<> Connection::Connect(Address address, io::Audience audience) {
     connected = co_await attempt;
     if (!connected) watch_.reset();
     if (connected) co_return OnConnected();
-    all_refused = std::exchange(refused_, false) && all_refused;
   }
-  refused_ = all_refused;
   Break(connected.error());
 }
 
@@ -188,7 +184,6 @@ Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audien
   Descriptor socket = OpenSocket(address, audience);
   if (!socket ||
       (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
-    refused_ = errno == ECONNREFUSED;
     co_return Failure(FromErrno(errno));
   }
   Attach(std::move(socket));
@@ -198,7 +193,6 @@ Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audien
   socklen_t size = sizeof(error);
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error == 0) co_return {};
-  refused_ = error == ECONNREFUSED;
   co_return Failure(FromErrno(error));
 }
 

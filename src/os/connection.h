@@ -90,7 +90,6 @@ class Connection final {
   io::Stream::Receiver* receiver_ = nullptr;
 
   State state_ = State::kConnecting;
-  bool refused_ = false;
   bool paused_ = false;
   bool had_to_wait_ = false;
   bool said_farewell_ = false;

@@ -17,6 +17,7 @@
 #include "replication/crowd.h"
 #include "replication/links.h"
 #include "replication/reclaimer.h"
+#include "replication/vigil.h"
 #include "rpc/dialer.h"
 
 namespace neap::replication {
@@ -53,6 +54,7 @@ struct Commons {
   Links links;
   rpc::Dialer dialer;
   Reclaimer reclaimer{services.runtime};
+  Vigil vigil{services.runtime, services.incarnation};
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

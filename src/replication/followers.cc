@@ -60,9 +60,14 @@ LogIndex Followers::Held() const {
 }
 
 bool Followers::Leased(Uptime at) const {
-  return Present() && std::ranges::all_of(followers_, [at](const Follower& follower) {
+  return Present() && !MayBeReplaced() &&
+         std::ranges::all_of(followers_, [at](const Follower& follower) {
            return !follower.required || at < follower.link().lease_until();
          });
+}
+
+bool Followers::MayBeReplaced() const {
+  return std::ranges::none_of(followers_, &Follower::required) && context_.commons.vigil.in_doubt();
 }
 
 void Followers::Renew(Uptime now) {

@@ -39,6 +39,8 @@ class Followers {
   [[nodiscard]] LogIndex Held() const;
   // No other replica can have begun to serve by that time.
   [[nodiscard]] bool Leased(Uptime at) const;
+  // It needs no backup, and another start of its host may have taken over. See vigil.h.
+  [[nodiscard]] bool MayBeReplaced() const;
   // Call it for each read. See Link::Renew.
   void Renew(Uptime now);
   // Waits until Leased(at) may have changed.

@@ -120,7 +120,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   while (store_.history().committed() < awaited) co_await committed_.Wait();
 
   // Committing an entry logged since the request came proves as much as a lease does.
-  if (awaited > before) co_return {};
+  if (awaited > before && !followers_.MayBeReplaced()) co_return {};
   // The lease need only cover this moment, however long its renewal takes to come.
   const Uptime read = context_.runtime.Now();
   for (followers_.Renew(read); !followers_.Leased(read); followers_.Renew(context_.runtime.Now())) {
@@ -155,6 +155,7 @@ Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)>
 Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
   while (!started_) co_await readiness_.Wait();
   co_await Committed(Log(false, {}));  // A deposed primary gets no further.
+  while (followers_.MayBeReplaced()) co_await io::Sleep(context_.runtime, kLeasePause);
   co_return co_await work(engine_);
 }
 

@@ -1,7 +1,8 @@
-"""A copy of a host's folder is started while the original is frozen."""
+"""A copy of a host's folder is started while the original is frozen, or after it has died."""
 
 import base64
 import contextlib
+import re
 import shutil
 import subprocess
 
@@ -18,37 +19,88 @@ def answer(client, *command):
         return client.execute_command(*command)
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.15: a copy at the original's own address passes for a restart",
-                   strict=False)
-def test_a_copy_at_the_same_address_leaves_no_stale_only_replica(start_cluster, tmp_path, port):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
-    original, node = cluster.create("acme"), cluster.node("host-0")
-    original.set("key", "old")
-    cluster.pause("host-0")
-    with contextlib.ExitStack() as undo:
-        def serve(role, *flags):
-            config = cluster.dir / "config" / f"{role}-0.toml"
-            process = undo.enter_context(
-                subprocess.Popen([NEAP, "serve", role, "--config", config, *flags]))
-            undo.callback(process.kill)
-            return process
+class Twins:
+    """The original has a database's only replica, and is frozen. Its address is as if a name, which
+    now leads to the copy's machine."""
 
+    def __init__(self, cluster, undo, folder, port):
+        self.cluster, self.undo, self.log = cluster, undo, folder / "log"
+        self.original, node = cluster.create("acme"), cluster.node("host-0")
+        self.original.set("key", "old")
+        cluster.pause("host-0")
         undo.callback(cluster.resume, "host-0")
-        shutil.copytree(node["dir"], tmp_path / "copy")
+        shutil.copytree(node["dir"], folder / "copy")
 
-        # As if its address were a name, which now leads to the copy's machine.
         peer, key = node["peer"].replace("127.0.0.1", "127.0.0.2"), b"neap/start/host-0"
         start = base64.b64decode(stored.etcd(cluster, "range", key=key)["kvs"][0]["value"])
         stored.etcd(cluster, "put", key=key,
                     value=start.replace(node["peer"].encode(), peer.encode()))
-        cluster.kill("etcd-0")  # So the original hears of no new address.
-        etcd = serve("etcd")
-        serve("host", "--dir", tmp_path / "copy", "--peer", peer, "--client", f"127.0.0.1:{port}",
-              "--http", f"127.0.0.1:{port + 1}")
-        copy = redis.Redis(port=port, username="acme", password=PASSWORD, socket_timeout=10)
-        wait_until(lambda: answer(copy, "SET", "key", "new"))
+        self.flags = ["--dir", folder / "copy", "--peer", peer, "--client", f"127.0.0.1:{port}",
+                      "--http", f"127.0.0.1:{port + 1}"]
+        self.copy = redis.Redis(port=port, username="acme", password=PASSWORD, socket_timeout=10)
 
+    def serve(self, role, *flags):
+        config = self.cluster.dir / "config" / f"{role}-0.toml"
+        log = self.undo.enter_context(self.log.open("a"))
+        process = self.undo.enter_context(subprocess.Popen(
+            [NEAP, "serve", role, "--config", config, *flags], stdout=log, stderr=log))
+        self.undo.callback(process.kill)
+        return process
+
+    def start_the_copy(self, *flags):
+        """Returns it once it has taken a write, or else with the word that it waits for."""
+        self.log.write_text("")
+        process = self.serve("host", *self.flags, *flags)
+        wait_until(lambda: self.word() or answer(self.copy, "SET", "key", "new"))
+        return process, self.word()
+
+    def word(self):
+        return re.findall(r"--stopped-at ([\d.:]+/\d+)\D", self.log.read_text())[:1]
+
+    def read_from_the_original_after_the_copy_has_started(self):
+        """Returns what the original answers, and what the copy does."""
+        self.cluster.kill("etcd-0")  # So the original hears of no new address.
+        etcd = self.serve("etcd")
+        self.start_the_copy()
         etcd.kill()
-        cluster.resume("host-0")
-        assert answer(original, "GET", "key") != b"old"
+        self.cluster.resume("host-0")
+        return answer(self.original, "GET", "key"), answer(self.copy, "GET", "key")
+
+
+@pytest.fixture
+def twins(start_cluster, tmp_path, port):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
+    with contextlib.ExitStack() as undo:
+        yield Twins(cluster, undo, tmp_path, port)
+
+
+@pytest.mark.release_only
+def test_a_copy_at_the_same_address_leaves_no_stale_only_replica(twins):
+    assert twins.read_from_the_original_after_the_copy_has_started() == (b"old", None)
+
+
+@pytest.mark.release_only
+def test_a_copy_goes_on_once_the_kernel_shows_that_the_original_has_died(twins):
+    _, word = twins.start_the_copy()
+    assert word
+    twins.cluster.kill("host-0")
+    wait_until(lambda: answer(twins.copy, "GET", "key") == b"old")
+
+
+@pytest.mark.release_only
+def test_a_frozen_original_gives_way_to_a_copy_that_was_told_it_had_stopped(twins):
+    waiting, word = twins.start_the_copy()
+    waiting.kill()
+    waiting.wait()
+    assert not twins.start_the_copy("--stopped-at", *word)[1]
+    twins.cluster.resume("host-0")
+    assert answer(twins.original, "GET", "key") != b"old"
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 1.15: a clone of a whole machine passes for its reboot",
+                   strict=False)
+def test_a_clone_of_the_whole_machine_leaves_no_stale_only_replica(twins):
+    # Like a clone, the copy then finds nothing to show that it is not the original.
+    stored.etcd(twins.cluster, "deleterange", key=b"neap/tenures/host-0")
+    assert twins.read_from_the_original_after_the_copy_has_started() != (b"old", b"new")

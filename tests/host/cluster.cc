@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "catalog/password.h"
 #include "pool/worker.h"
 #include "redis/client.h"
@@ -52,6 +53,7 @@ Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
                            .passwords = {catalog::HashPassword("secret", 1, world_.random())}};
   for (std::size_t host = 0; host < hosts; ++host) {
     machines_.push_back(&world_.AddMachine(fmt::format("host-{}", host)));
+    sites_.push_back(machine(host).name());
     if (host < 3) record.wanted.push_back(machine(host).name());
     Start(host);
   }
@@ -86,7 +88,7 @@ void Cluster::Start(std::size_t host, Options options, const std::vector<std::si
   std::vector<DataFolder> folders;
   folders.reserve(disks.size());
   for (const std::size_t disk : disks)
-    folders.push_back({on.disk(disk), fmt::format("disk-{}", disk)});
+    folders.push_back({on.disk(disk), fmt::format("disk-{}", disk), Checksum(sites_[host], disk)});
   hosts_[host] =
       &on.Start<Host>(on.runtime(), folders, on.network(), on.consensus(), std::move(options));
   exits_[host].clear();

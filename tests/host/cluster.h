@@ -40,6 +40,8 @@ class Cluster {
   // other disks.
   void Start(std::size_t host, Options options, const std::vector<std::size_t>& disks = {0});
   [[nodiscard]] Options OptionsOf(std::size_t host);
+  // The machine's folders then can't be told from the other's, as if all of it had been cloned.
+  void MakeCloneOf(std::size_t host, std::size_t original) { sites_[host] = sites_[original]; }
   // Why the machine's host stopped by itself. Empty if it has not, since it was last started.
   [[nodiscard]] const std::string& exit(std::size_t host) const { return exits_[host]; }
   pool::Worker& StartWorker(std::uint64_t rate = 0);
@@ -70,6 +72,7 @@ class Cluster {
   std::vector<sim::Machine*> machines_;
   std::vector<Host*> hosts_;
   std::vector<std::string> exits_;
+  std::vector<std::string> sites_;
   sim::Machine* worker_;
   sim::Machine* client_;
   catalog::Catalog catalog_;

@@ -7,6 +7,9 @@
 namespace neap::host {
 namespace {
 
+using testing::AnyOf;
+using testing::Each;
+using testing::Not;
 using testing::StartsWith;
 
 constexpr std::size_t kTwin = 3;
@@ -30,6 +33,20 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
   }
   auto LastStart() {
     return world.consensus().List(catalog::layout::kStarts + copy.self.name).items.at(0).value;
+  }
+  // As if it were a name, which now leads to the copy's machine. Returns the word for the original.
+  std::string GiveTheCopyItsAddress() {
+    const std::string key = catalog::layout::kStarts + copy.self.name;
+    catalog::Start start = catalog::layout::FromValue<catalog::Start>(key, *LastStart()).value();
+    start.peer = copy.self.peer;
+    world.consensus().Swap({key, LastStart()}, {{key, catalog::layout::ToValue(start)}});
+    return fmt::format("{}/{}", start.peer, start.number);
+  }
+  void ExpectTheCopyToWait(std::size_t disk = 0) {
+    cluster.Start(kTwin, copy, {disk});
+    world.RunFor(1min);
+    EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-"));
+    EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
   }
 
   Cluster cluster{4, GetParam()};
@@ -69,10 +86,99 @@ TEST_P(TwinLease, OneOfAnOnlyReplicaWaitsUntilTheOriginalIsKnownToHaveStopped) {
   EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-TRYAGAIN"));
   EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
 
+  cluster.machine(0).consensus().conditions().reachable = true;
+  world.Run(cluster.host(0).HandOver());
   cluster.machine(0).Kill();
   world.Heal();
   world.RunFor(10s);
   EXPECT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
+}
+
+TEST_P(TwinLease, AFirewallThatRefusesCallsIsNoProof) {
+  KeepOneReplica();
+  CutOffAndCopy();
+  for (const std::size_t from : {std::size_t{0}, kTwin}) cluster.machine(from).network().HealAll();
+  cluster.machine(0).network().conditions().refusing = true;
+  ExpectTheCopyToWait();
+}
+
+TEST_P(TwinLease, NorIsTheOriginalsOwnAddress) {
+  KeepOneReplica();
+  CutOffAndCopy();
+  const std::string word = GiveTheCopyItsAddress();
+  copy.stopped_at = copy.self.peer;  // As left in a file after an earlier move.
+  ExpectTheCopyToWait();
+
+  cluster.machine(0).LosePower();
+  cluster.machine(kTwin).Kill();
+  copy.stopped_at = word;
+  cluster.Start(kTwin, copy);
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.Do(kTwin, {"GET", "key"}), "old");
+}
+
+TEST_P(TwinLease, NorIsAStartOnAnEmptyFolderInBetween) {
+  KeepOneReplica();
+  const auto image = cluster.machine(0).disk().TakeImage();
+  CutOffAndCopy();
+  cluster.Start(kTwin, copy, {1});
+  world.RunFor(10s);
+  cluster.machine(kTwin).Kill();
+  cluster.machine(kTwin).disk(1).Restore(image);
+  ExpectTheCopyToWait(1);
+}
+
+TEST_P(TwinLease, NorIsACatalogThatHasForgottenTheOriginal) {
+  KeepOneReplica();
+  CutOffAndCopy();
+  const std::string key = catalog::layout::kStarts + copy.self.name;
+  world.consensus().Swap({key, LastStart()}, {{key, {}}});
+  ExpectTheCopyToWait();
+}
+
+TEST_P(TwinLease, NorAreReplicasThatTheOriginalHasYetToHearOf) {
+  KeepOneReplica();
+  CutOffAndCopy();
+  cluster.CutOff(0);
+  cluster.Change([](catalog::Database& record) { record.wanted.emplace_back("host-1"); });
+  ExpectTheCopyToWait();
+}
+
+TEST_P(TwinLease, AHostThatStartsOnItsOwnFolderAgainNeedsNobodysWord) {
+  KeepOneReplica();
+  for (const std::size_t disk : {0, 1, 0}) {  // The second is a bare mount point.
+    cluster.machine(0).LosePower();
+    cluster.Start(0, cluster.OptionsOf(0), {disk});
+    world.RunFor(5s);
+  }
+  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
+}
+
+TEST_P(TwinLease, AnOriginalThatWakesAsksWhetherACloneOfItsMachineTookOver) {
+  KeepOneReplica();
+  cluster.machine(0).runtime().Pause();
+  cluster.machine(kTwin).disk().Restore(cluster.machine(0).disk().TakeImage());
+  cluster.MakeCloneOf(kTwin, 0);
+  cluster.machine(0).consensus().conditions().watch_lag = {3s, 6s};
+  cluster.Start(kTwin, copy);
+  world.RunFor(2s);
+  ASSERT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
+
+  std::vector<Task<std::string>> requests;
+  requests.push_back(cluster.Send(0, {"GET", "key"}));
+  requests.push_back(cluster.Send(0, {"SET", "other", "lost"}));
+  cluster.machine(0).runtime().Resume();
+  EXPECT_THAT(world.Run(WhenAll(std::move(requests))), Each(Not(AnyOf("old", "OK"))));
+}
+
+TEST_P(TwinLease, OneThatWakesToFindTheCatalogDownServesOn) {
+  KeepOneReplica();
+  cluster.machine(0).runtime().Pause();
+  cluster.machine(0).consensus().conditions().reachable = false;
+  world.RunFor(10s);
+  cluster.machine(0).runtime().Resume();
+  EXPECT_EQ(cluster.Do(0, {"SET", "key", "new"}), "OK");
+  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "new");
 }
 
 TEST_P(TwinLease, OrUntilAnOperatorSaysSo) {

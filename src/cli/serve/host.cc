@@ -12,6 +12,7 @@
 #include "os/disk.h"
 #include "os/files.h"
 #include "os/limits.h"
+#include "os/presence.h"
 #include "os/thread_pool.h"
 
 namespace neap::cli {
@@ -96,19 +97,22 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
     }
     if (ready) answering.push_back(path);
     auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path); });
+    const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
       disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message));
     }
     NEAP_LET(disks.owned.emplace_back(), std::move(disk));
-    disks.folders.push_back({*disks.owned.back(), std::filesystem::absolute(path)});
+    disks.folders.push_back({*disks.owned.back(), std::filesystem::absolute(path), place});
   }
   return disks;
 }
 
 class HostService final : public Service {
  public:
-  HostService(os::Environment& environment, Disks disks, host::Options options)
-      : disks_(std::move(disks)),
+  HostService(os::Environment& environment, os::Presence presence, Disks disks,
+              host::Options options)
+      : presence_(std::move(presence)),
+        disks_(std::move(disks)),
         host_(environment.runtime(), disks_.folders, environment.network(), environment.consensus(),
               std::move(options)) {}
 
@@ -140,6 +144,7 @@ class HostService final : public Service {
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
   }
 
+  os::Presence presence_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
@@ -155,8 +160,12 @@ Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const No
   for (const std::string& folder : config.given_up_folders) {
     NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));
   }
+  os::Presence presence(environment.runtime().random().Next());
+  options.process = {presence.kernel(), presence.token()};
+  options.runs = os::Presence::MayLive;
   NEAP_LET(Disks disks, OpenDisks(environment.runtime(), config));
-  return std::make_unique<HostService>(environment, std::move(disks), std::move(options));
+  return std::make_unique<HostService>(environment, std::move(presence), std::move(disks),
+                                       std::move(options));
 }
 
 }  // namespace neap::cli

@@ -23,6 +23,12 @@ Result<Address> ParseAddress(std::string_view text) {
   return Address(text);
 }
 
+// An address, and perhaps the number of one start there.
+Result<std::string> ParseStart(std::string_view text) {
+  NEAP_TRY(ParseAddress(text.substr(0, text.find('/'))));
+  return std::string(text);
+}
+
 Result<NodeName> ParseName(std::string_view text) {
   NEAP_TRY(catalog::CheckName("node", text));
   return NodeName(text);
@@ -189,8 +195,8 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
     AddList(command, "--give-up-folder", config.given_up_folders,
             "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
         ->type_name("ID");
-    AddParsed(command, "--stopped-at", config.stopped_at, ParseAddress,
-              "Its former peer address, where it has stopped for good")
+    AddParsed(command, "--stopped-at", config.stopped_at, ParseStart,
+              "An earlier start that has stopped for good, as the host's log names it")
         ->type_name("ADDRESS");
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
     command.add_option("--cores", config.cores, "The most to serve tenants on (default: all)")

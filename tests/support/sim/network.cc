@@ -33,7 +33,6 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] bool broken() const { return broken_; }
   [[nodiscard]] bool hung_up() const;
-  [[nodiscard]] bool refused() const { return refused_; }
 
   void Detach();
   void Attach(const Annex* annex) { annex_ = annex; }
@@ -76,7 +75,6 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   bool closed_ = false;
   bool broken_ = false;
   bool ended_ = false;  // The owner has been told that nothing more will arrive.
-  bool refused_ = false;
   bool expecting_ = false;
   bool blocked_ = false;  // A write had to wait.
   std::vector<Bytes> before_joining_;
@@ -104,7 +102,6 @@ class Network::Stream final : public io::Stream {
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
   [[nodiscard]] bool broken() const override { return socket_->broken(); }
   [[nodiscard]] bool hung_up() const override { return socket_->hung_up(); }
-  [[nodiscard]] bool refused() const override { return socket_->refused(); }
 
  private:
   const Runtime& runtime_;
@@ -127,7 +124,6 @@ void Network::Socket::Connect(const Address& address, io::Audience audience, Dur
     return end.conditions_.refusing && audience == io::Audience::kMembers;
   };
   if (port.accept.expired() || refuses(home_) || refuses(*port.machine)) {
-    refused_ = true;
     return Break(Lag(), "Connection refused");
   }
   if (port.audience != audience) return Break(Lag(), "the handshake failed");

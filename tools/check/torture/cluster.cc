@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "catalog/layout.h"
 #include "catalog/password.h"
 #include "catalog/registration.h"
@@ -127,7 +128,8 @@ Task<> Cluster::RunHost(Node& node) {
   co_await io::Yield(machine.runtime());  // A paused machine starts nothing.
   std::vector<host::DataFolder> folders;
   for (sim::Disk* disk : node.disks())
-    folders.push_back({*disk, fmt::format("disk-{}", folders.size())});
+    folders.push_back(
+        {*disk, fmt::format("disk-{}", folders.size()), Checksum(machine.name(), folders.size())});
   if (node.folders > 1) machine.Spawn(TendFolders(node));
   if (node.excused_until == Instant::max()) machine.Spawn(EndExcuse(node));
   node.host =
@@ -138,7 +140,8 @@ Task<> Cluster::RunHost(Node& node) {
                                                .piece_bytes = setup_.piece_bytes,
                                                .cores = setup_.cores,
                                                .restless = true,
-                                               .given_up = node.given_up});
+                                               .given_up = node.given_up,
+                                               .stopped_at = copy_runs ? "" : kCopyPeer});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
   // A folder that it could not read before may name one that it did not know of.
   if (node.folders > 1 && !node.disk_lost) GiveUpLostFolders(node);

@@ -81,6 +81,7 @@ class Cluster {
   void Terminate(Node& node);
 
   bool clock_has_stepped = false;
+  static constexpr const char* kCopyPeer = "copy:7402";
   bool copy_runs = false;  // Or the host that it is a copy of has yet to restart.
   int catalog_losses = 0;
   bool catalog_lost = false;      // And not yet wholly rebuilt.

@@ -60,7 +60,7 @@ void Nemesis::StartCopy(Node& host) {
   host.RollBack();
   cluster_.copy_runs = true;
   copy_.record = host.record;
-  copy_.record.peer = copy_.machine.name() + ":7402";
+  copy_.record.peer = Cluster::kCopyPeer;
   copy_.record.client = copy_.machine.name() + ":7400";
   copy_.machine.disk().Restore(host.machine.disk().TakeImage());
 
