@@ -70,6 +70,19 @@ Task<Result<bool>> IsStrangers(io::Runtime& runtime, io::Disk& disk, const Found
 
 }  // namespace
 
+// A run file's name is unique to what it holds. The other files at the top hold nothing of value.
+std::optional<std::size_t> SignatureBytes(std::string_view path) {
+  constexpr std::size_t kHeaderAndSaltBytes = 40;
+  if (path.ends_with(files::kPartSuffix)) path.remove_suffix(files::kPartSuffix.size());
+  if (path == kLabelPath || path == kSpareLabelPath) return kHeadBytes;
+  const std::size_t slash = path.find('/');
+  if (slash == std::string_view::npos) return std::nullopt;
+  const Found file{path.substr(0, slash), std::string(path.substr(slash + 1))};
+  if (OnlyAHostMakes(file) || (file.folder == "rewrites" && files::ParseName<1>(file.name)))
+    return 0;
+  return RecogniserFor(file) != nullptr ? std::optional(kHeaderAndSaltBytes) : std::nullopt;
+}
+
 Task<Result<>> CheckVacant(io::Runtime& runtime, io::Disk& disk) {
   std::vector<Found> found;
   for (const char* folder : kFolders) {

@@ -10,4 +10,8 @@ namespace neap::host {
 // there that no host can have written. One with a host's log or files passes, whatever is damaged.
 Task<Result<>> CheckVacant(io::Runtime& runtime, io::Disk& disk);
 
+// For the path of a file that a host could make: how many of its first bytes tell it from another
+// folder's. See os::Signing.
+[[nodiscard]] std::optional<std::size_t> SignatureBytes(std::string_view path);
+
 }  // namespace neap::host

@@ -11,7 +11,6 @@
 
 #include "base/pages.h"
 #include "os/files.h"
-#include "os/held_folder.h"
 
 namespace neap::os {
 namespace {
@@ -43,13 +42,13 @@ struct Threads {
 };
 
 // Work on the disk's threads may outlast the disk.
-using Root = std::shared_ptr<const HeldFolder>;
+using Root = std::shared_ptr<Custody>;
 
 class File final : public io::File, public std::enable_shared_from_this<File> {
  public:
-  File(Threads threads, Descriptor descriptor, Root root, std::string name)
+  File(Threads threads, Custody::Opened opened, Root root, std::string name)
       : threads_(threads),
-        descriptor_(std::move(descriptor)),
+        opened_(std::move(opened)),
         root_(std::move(root)),
         name_(std::move(name)) {}
 
@@ -110,7 +109,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   Task<bool> Displaced() override {
     return threads_.read.Await([self = shared_from_this()] {
-      return !self->root_->Names(self->name_, self->descriptor_).value_or(true);
+      return !self->root_->folder().Names(self->name_, self->descriptor_).value_or(true);
     });
   }
 
@@ -163,6 +162,14 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   [[nodiscard]] Result<> WriteNow(std::uint64_t offset, std::string_view bytes,
                                   io::Lane lane) const {
+    NEAP_TRY(root_->CheckMayWrite(name_, opened_));
+    NEAP_TRY(WriteUnchecked(offset, bytes, lane));
+    if (offset == 0) root_->NoteHead(opened_, bytes);
+    return {};
+  }
+
+  [[nodiscard]] Result<> WriteUnchecked(std::uint64_t offset, std::string_view bytes,
+                                        io::Lane lane) const {
     if (lane != io::Lane::kCold || offset % kPageBytes != 0 || bytes.size() % kPageBytes != 0) {
       return WriteAt(descriptor_, offset, bytes, path_);
     }
@@ -190,10 +197,11 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   const Threads threads_;
-  Descriptor descriptor_;
+  Custody::Opened opened_;
+  Descriptor& descriptor_ = opened_.descriptor;
   const Root root_;
   const std::string name_;
-  const std::string path_ = root_->Full(name_);
+  const std::string path_ = root_->folder().Full(name_);
 };
 
 struct Locked {
@@ -201,22 +209,28 @@ struct Locked {
   Root root;
 };
 
-Result<Locked> Lock(const fs::path& folder) {
+Result<Locked> Lock(const fs::path& folder, const Signing& signing) {
   NEAP_TRY(CreatePrivateFolder(folder));
   NEAP_LET(Descriptor lock, LockFolder(folder));
   NEAP_LET(HeldFolder root, HeldFolder::Like(lock, fs::absolute(folder)));
-  return Locked{std::move(lock), std::make_shared<HeldFolder>(std::move(root))};
+  auto custody = std::make_shared<Custody>(std::move(root), signing);
+  NEAP_TRY(custody->CheckNoNote());
+  return Locked{std::move(lock), std::move(custody)};
 }
 
 // Returns the folder to go on in, if that is a new one.
-Result<std::optional<Locked>> Relocate(const HeldFolder& root) {
+Result<std::optional<Locked>> Relocate(const Custody& custody) {
+  if (const Result<> unmixed = custody.CheckUnmixed(); !unmixed) {
+    return Fail(ErrorKind::kNotFound, "{}", unmixed.error().message);
+  }
+  const HeldFolder& root = custody.folder();
   NEAP_LET(const bool in_place, root.InPlace());
   if (in_place) return std::nullopt;
   std::error_code error;
   const bool vacant =
       fs::is_empty(root.path(), error) || error == std::errc::no_such_file_or_directory;
   if (root.Removed() && vacant) {
-    Result<Locked> remade = Lock(root.path());
+    Result<Locked> remade = Lock(root.path(), custody.signing());
     if (!remade) return Fail(ErrorKind::kSystem, "{}", remade.error().message);
     return *std::move(remade);
   }
@@ -260,11 +274,12 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> CreateFolder(std::string path) override {
-    return threads_.names.Await([root = locked_.root, path] { return root->Create(path); });
+    return threads_.names.Await(
+        [root = locked_.root, path] { return root->folder().Create(path); });
   }
 
   Task<Result<>> SyncFolder(std::string path) override {
-    return threads_.names.Await([root = locked_.root, path] { return root->Sync(path); });
+    return threads_.names.Await([root = locked_.root, path] { return root->folder().Sync(path); });
   }
 
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
@@ -272,12 +287,13 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<io::DiskSpace>> Space() override {
-    return threads_.names.Await([root = locked_.root->path().native()]() -> Result<io::DiskSpace> {
-      struct statvfs status{};
-      if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
-      return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
-                           status.f_favail, status.f_files};
-    });
+    return threads_.names.Await(
+        [root = locked_.root->folder().path().native()]() -> Result<io::DiskSpace> {
+          struct statvfs status{};
+          if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
+          return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
+                               status.f_favail, status.f_files};
+        });
   }
 
   [[nodiscard]] Oldest OldestCalls() const override {
@@ -299,7 +315,7 @@ class Disk final : public io::Disk {
   Task<Result<std::shared_ptr<io::File>>> OpenFile(ThreadPool& pool, std::string path, int flags) {
     return pool.Await([threads = threads_, root = locked_.root, path = std::move(path),
                        flags]() -> Result<std::shared_ptr<io::File>> {
-      NEAP_LET(Descriptor file, root->Open(path, flags));
+      NEAP_LET(Custody::Opened file, root->Open(path, flags));
       return std::make_shared<File>(threads, std::move(file), root, path);
     });
   }
@@ -310,8 +326,9 @@ class Disk final : public io::Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder) {
-  NEAP_LET(Locked locked, Lock(folder));
+Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder,
+                                           const Signing& signing) {
+  NEAP_LET(Locked locked, Lock(folder, signing));
   return std::make_unique<Disk>(runtime, std::move(locked));
 }
 

@@ -8,8 +8,6 @@
 #include <cstdio>
 #include <memory>
 
-#include "os/files.h"
-
 namespace neap::os {
 namespace {
 
@@ -42,9 +40,9 @@ Result<Descriptor> HeldFolder::Open(const std::string& name, int flags) const {
   return Descriptor(number);
 }
 
-Result<std::string> HeldFolder::Read(const std::string& name) const {
-  NEAP_LET(const Descriptor file, Open(name, O_RDONLY));
-  return ReadAll(file, Full(name));
+bool HeldFolder::Has(const std::string& name) const {
+  struct stat status{};
+  return fstatat(folder_.get(), name.c_str(), &status, 0) == 0;
 }
 
 Result<> HeldFolder::Rename(const std::string& from, const std::string& to) const {

@@ -24,7 +24,8 @@ class HeldFolder {
   [[nodiscard]] std::string Full(std::string_view name) const;
 
   [[nodiscard]] Result<Descriptor> Open(const std::string& name, int flags) const;
-  [[nodiscard]] Result<std::string> Read(const std::string& name) const;
+  // False too if that can't be told.
+  [[nodiscard]] bool Has(const std::string& name) const;
   [[nodiscard]] Result<> Rename(const std::string& from, const std::string& to) const;
   [[nodiscard]] Result<> Remove(const std::string& name) const;
   // These three take the name of a folder below, or none for this one.

@@ -1,7 +1,12 @@
 """Folders that are moved or misnamed, and folders that are in use for something else."""
 
+import contextlib
+import os
 import shutil
 from pathlib import Path
+
+import pytest
+import redis
 
 from harness import neap, refusal
 from tools.local_cluster import is_running, wait_until
@@ -38,6 +43,40 @@ def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster,
     cluster.up()
     assert cluster.redis("acme").get("key") == b"value"
     assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+
+
+@pytest.mark.parametrize("in_place", [True, False])
+def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluster, in_place):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
+    cluster.create("acme").set("key", "value")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    late = shutil.move(folder, folder.with_name("late"))
+    cluster.up()
+    busy = cluster.create("busy")
+
+    cluster.pause("host-0")
+    files = {folder / path.relative_to(late): content for path, content in contents(late).items()
+             if path.parent.name in ("log", "checkpoints", "files")}
+    for path, content in files.items():
+        if not in_place:
+            path.unlink(missing_ok=True)
+        path.write_bytes(content)
+    cluster.resume("host-0")
+    with contextlib.suppress(redis.RedisError):
+        for _ in range(100):
+            busy.set("key", os.urandom(4096))
+    assert {path: contents(folder).get(path) for path in files} == files
+    wait_until(lambda: not is_running(cluster.node("host-0")["pid"]))
+
+    # Nor does a start that comes before the copying has ended touch them.
+    assert "files were copied into" in refusal("serve", "host", "--config",
+                                               cluster.dir / "config/host-0.toml")
+    assert files.items() <= contents(folder).items()
+    shutil.rmtree(folder)
+    shutil.copytree(late, folder)
+    cluster.run("up", "--dir", cluster.dir, "--detach", check=False)  # `busy` has gone for good.
+    assert cluster.redis("acme").get("key") == b"value"
 
 
 def test_two_folders_joined_by_a_comma_are_refused(tmp_path, port):

@@ -1,5 +1,6 @@
 #include "os/disk.h"
 
+#include <fstream>
 #include <thread>
 
 #include "os/files.h"
@@ -26,6 +27,120 @@ struct DiskTest : OsTest {
   Runtime runtime;
   std::unique_ptr<io::Disk> disk = Must(OpenDisk(runtime, folder() / "a" / "node"));
 };
+
+// The disk of a host, which has a span and a segment. Another program then copies files in.
+struct CustodyTest : DiskTest {
+  CustodyTest() {
+    disk.reset();
+    disk = Must(Reopen());
+    Do(disk->List(""));
+    Put("span-1", "");
+    segment = Put("segment-1", kOwn);
+  }
+  Result<std::unique_ptr<io::Disk>> Reopen() {
+    return OpenDisk(runtime, node, [](std::string_view name) -> std::optional<std::size_t> {
+      if (name.starts_with("span")) return 0;
+      return name.starts_with("segment") ? std::optional(16) : std::nullopt;
+    });
+  }
+  void CopyIn(const std::string& name, std::string_view text) {
+    std::ofstream(node / name) << text;
+  }
+  template <class T>
+  void ExpectRefused(Task<Result<T>> change, const std::string& name, std::string_view text) {
+    CopyIn(name, text);
+    EXPECT_THAT(runtime.Run(std::move(change)), FailsWith(ErrorKind::kSystem, name));
+    EXPECT_EQ(Must(ReadFile(node / name)), text);
+    EXPECT_THAT(runtime.Run(disk->Remove("span-1")), FailsWith(ErrorKind::kSystem, name));
+    EXPECT_THAT(runtime.Run(disk->CheckInPlace()), FailsWith(ErrorKind::kNotFound, name));
+    disk.reset();
+    EXPECT_THAT(Reopen(), FailsWith(ErrorKind::kSystem, "files were copied into"));
+    std::filesystem::remove(node / "files-were-copied-in");
+    EXPECT_TRUE(Reopen());
+  }
+  // The disk's calls begin when they are made.
+  template <class Call>
+  static std::invoke_result_t<Call> Later(Call call) {
+    co_return co_await call();
+  }
+
+  static constexpr const char* kOwn = "neap.log11111111 and its records";
+  static constexpr const char* kOther = "neap.log22222222 and its records";
+  const std::filesystem::path node = folder() / "a/node";
+  std::shared_ptr<io::File> segment;
+};
+
+TEST_F(CustodyTest, NoFileIsCreatedOverAStranger) {
+  ExpectRefused(Later([&] { return disk->Create("segment-2"); }), "segment-2", kOther);
+}
+
+TEST_F(CustodyTest, NoneIsRenamedOverOne) {
+  Put("segment-1.part", kOwn);
+  ExpectRefused(Later([&] { return disk->Rename("segment-1.part", "segment-1"); }), "segment-1",
+                kOther);
+}
+
+TEST_F(CustodyTest, AStrangerIsNotRemoved) {
+  ExpectRefused(Later([&] { return disk->Remove("segment-1"); }), "segment-1", kOther);
+}
+
+TEST_F(CustodyTest, NorWrittenToThroughAFileThatWasOpen) {
+  ExpectRefused(Later([&] { return segment->WriteAndSync(20, Bytes("more"), Lane::kCommit); }),
+                "segment-1", kOther);
+}
+
+TEST_F(CustodyTest, NorWhileItHasYetToBeFilled) {
+  ExpectRefused(Later([&] { return segment->Write(20, Bytes("more"), Lane::kBulk); }), "segment-1",
+                "");
+}
+
+TEST_F(CustodyTest, AListingFindsOne) {
+  ExpectRefused(Later([&] { return disk->List(""); }), "span-2", "");
+}
+
+TEST_F(CustodyTest, SoDoesOpeningAFileThatWasThereAtTheStart) {
+  disk.reset();
+  disk = Must(Reopen());
+  Do(disk->Open("segment-1"));
+  ExpectRefused(Later([&] { return disk->Edit("segment-1"); }), "segment-1", kOther);
+}
+
+TEST_F(CustodyTest, DamageAndNotesAndACopyOfItsOwnAreNoStrangers) {
+  CopyIn("notes.txt", "mine");
+  std::filesystem::remove(node / "span-1");
+  CopyIn("span-1", "");
+  for (const char* text : {kOwn, "neap.log11111311 and its records", "################"}) {
+    CopyIn("segment-1", text);
+    Do(segment->WriteAndSync(20, Bytes("more"), Lane::kCommit));
+    Do(disk->Open("segment-1"));
+    Do(disk->List(""));
+  }
+  Do(disk->Rename("span-1", "span-2"));
+  Do(disk->Remove("segment-1"));
+  Do(disk->CheckInPlace());
+}
+
+TEST_F(CustodyTest, NorAreItsOwnCallsWhenTheyOverlap) {
+  const auto done = [](auto call) -> Task<bool> { co_return (co_await call).has_value(); };
+  const auto replace = [&](std::string text) -> Task<Result<>> {
+    NEAP_CO_LET(const auto file, co_await disk->Create("segment-1.part"));
+    NEAP_CO_TRY(co_await file->Write(0, Bytes(std::move(text)), Lane::kBulk));
+    co_return co_await disk->Rename("segment-1.part", "segment-1");
+  };
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Task<bool>> calls;
+    calls.push_back(done(replace(round % 2 == 0 ? kOther : kOwn)));
+    for (int i = 0; i < 4; ++i) {
+      calls.push_back(done(disk->Create("span-2")));
+      calls.push_back(done(disk->Remove("span-2")));
+      calls.push_back(done(disk->Rename("span-2", "span-3")));
+      calls.push_back(done(disk->Open("segment-1")));
+      calls.push_back(done(disk->List("")));
+    }
+    runtime.Run(WhenAll(std::move(calls)));
+  }
+  Do(disk->CheckInPlace());
+}
 
 TEST_F(DiskTest, ReadsWhatWasWritten) {
   Do(Put("f", "hello")->Write(5, Bytes(" world"), Lane::kBulk));

@@ -8,6 +8,7 @@
 #include "cli/serve/service.h"
 #include "host/absent_disk.h"
 #include "host/figures.h"
+#include "host/vacancy.h"
 #include "os/credentials.h"
 #include "os/disk.h"
 #include "os/files.h"
@@ -96,7 +97,7 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
       return Fail(ErrorKind::kInvalid, "the data folder {} is named twice", path.native());
     }
     if (ready) answering.push_back(path);
-    auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path); });
+    auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path, host::SignatureBytes); });
     const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
       disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message));
