@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/lost_folders.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "catalog/overruling.h"
@@ -99,8 +100,10 @@ class Rebuild {
     // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
     if (partial_) NEAP_CO_TRY(co_await SetReserved({kEveryName}, true));
     NEAP_CO_TRY(co_await PutBackDirectory());
+    NEAP_CO_LET(displaced_, co_await FindDisplacedHosts(cluster_, survey_));
     NEAP_CO_TRY(
         co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
+    NEAP_CO_TRY(co_await NoteLatecomers());
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckThawed(); }));
@@ -200,6 +203,7 @@ class Rebuild {
     Database record = lost.view->record;
     record.version += catalog::kLeap;
     EndOverride(record);
+    NoteLostFolders(record, *lost.view, displaced_, TimeOf(survey_));
     if (lost.kind != kWhole) Overrule(record, TimeOf(survey_));
     if (lost.kind == kDropped) {
       record.dropped = true;
@@ -215,6 +219,25 @@ class Rebuild {
       rebuilt_.frozen.push_back({record.name, kNameTaken, Remedy::kDrop});
     }
     co_return {};
+  }
+
+  // A host that started during the rebuild may have looked for its records before they were back.
+  Task<Result<>> NoteLatecomers() {
+    NEAP_CO_LET(Displaced late, co_await FindDisplacedHosts(cluster_, survey_));
+    std::erase_if(late, [this](const auto& host) { return displaced_.contains(host.first); });
+    co_return co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) -> Task<Result<>> {
+      const DatabaseView& lost = *lost_[i].view;
+      if (std::ranges::none_of(late, [&](auto& host) { return Holds(lost.record, host.first); }))
+        co_return {};
+      const Result<Database> noted =
+          co_await cluster_.Update(lost.record.id, [&](Database& record) {
+            NoteLostFolders(record, lost, late, TimeOf(survey_));
+            return Result<>();
+          });
+      // Its name may have been taken.
+      if (!noted && noted.error().kind != ErrorKind::kNotFound) co_return Failure(noted.error());
+      co_return {};
+    });
   }
 
   // Giving up names does not show that the silent hosts have nothing.
@@ -284,6 +307,7 @@ class Rebuild {
   std::vector<NodeName> unheard_;
   bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
   std::vector<Lost> lost_;
+  Displaced displaced_;
   std::vector<std::string> losses_;
   Rebuilt rebuilt_;
 };

@@ -28,6 +28,8 @@ struct Folders {
   std::vector<FolderId> used;
   // The records have been told that these were wiped.
   std::vector<FolderId> given_up;
+  // The host came to this catalog with nothing. So it has lost any older replica that it lacks.
+  bool came_empty = false;
 
   bool operator==(const Folders&) const = default;
 };

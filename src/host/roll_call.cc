@@ -39,7 +39,7 @@ Folders RollCall::Wanted() const {
   for (const Volume& volume : volumes_.all()) {
     if (const std::optional<FolderId> id = volume.folder.id()) used.push_back(*id);
   }
-  return {Sorted(std::move(used)), Sorted(volumes_.given_up())};
+  return {Sorted(std::move(used)), Sorted(volumes_.given_up()), noted_.came_empty};
 }
 
 // A new folder may have yet to store the rise.
@@ -59,6 +59,7 @@ Task<> RollCall::Call(Promise<bool> opened) {
 Task<Result<>> RollCall::TryToCall(Promise<bool> opened) {
   NEAP_CO_LET(std::optional<Folders> known,
               co_await catalog::ReadFolders(context_.catalog.consensus(), context_.self));
+  noted_.came_empty = known && known->came_empty;
   noted_ = Wanted();
   const auto identified = [](const Volume& volume) { return volume.folder.id().has_value(); };
   if (known == noted_ && std::ranges::all_of(volumes_.all(), identified)) co_return {};
@@ -96,9 +97,11 @@ Task<Result<>> RollCall::Note(std::optional<Folders> known, bool starting) {
   Folders next = Wanted();
   Folders before = known.value_or(Folders{});
   const auto has_record = [](const auto& entry) { return entry.second->record().version > 0; };
-  if (!known && starting && directory_.Knows(context_.self) &&
-      std::ranges::none_of(replicas_.all(), has_record)) {
-    before.used = {catalog::kUnnamedFolder};
+  const bool empty = starting && std::ranges::none_of(replicas_.all(), has_record);
+  next.came_empty = known ? known->came_empty : empty;
+  if (!known && starting && directory_.Knows(context_.self)) {
+    NEAP_CO_LET(const bool stale, co_await HasRunElsewhere(next.used));
+    if (empty || stale) before.used = {catalog::kUnnamedFolder};
   }
   const Ids left = Without(Without(before.used, next.used), next.given_up);
   if (known != next && !co_await context_.incarnation.Confirm()) {
@@ -117,6 +120,13 @@ Task<Result<>> RollCall::Note(std::optional<Folders> known, bool starting) {
   }
   noted_ = std::move(next);
   co_return {};
+}
+
+Task<Result<bool>> RollCall::HasRunElsewhere(Ids used) {
+  NEAP_CO_LET(const auto held, co_await context_.catalog.ListHeldBy(context_.self));
+  co_return std::ranges::any_of(held, [&](const Database& record) {
+    return purge::AnySuperseded(record, context_.self, used);
+  });
 }
 
 // Every record, since a host that was removed is a holder of none.

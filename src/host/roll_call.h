@@ -35,6 +35,8 @@ class RollCall {
   Task<Result<>> TryToCall(Promise<bool> opened);
   Task<> AwaitIds();
   Task<Result<>> Note(std::optional<catalog::Folders> known, bool starting);
+  // Whether a record shows that it has taken part from another folder since it was on these.
+  Task<Result<bool>> HasRunElsewhere(Ids used);
   Task<Result<>> TellRecords(const catalog::Folders& known, const Ids& left);
   void Amend(catalog::Database& record, const Ids& left, const Ids& strangers) const;
 

@@ -42,6 +42,11 @@ bool Superseded(const Database& record, const FormerFolder& folder) {
   return entry != nullptr && entry->purged_at_most;
 }
 
+bool AnySuperseded(const Database& record, const NodeName& host,
+                   std::span<const FolderId> folders) {
+  return std::ranges::any_of(folders, [&](FolderId id) { return Superseded(record, {host, id}); });
+}
+
 void NoteLeft(Database& record, const NodeName& host, std::span<const FolderId> left, Instant now) {
   const Holder* holder = Find(record.holders, host);
   if (holder == nullptr) holder = Find(record.removed, host);

@@ -32,6 +32,9 @@ struct FormerFolder {
 [[nodiscard]] const catalog::Holder* EntryOf(const catalog::Database& record,
                                              const FormerFolder& folder);
 [[nodiscard]] bool Superseded(const catalog::Database& record, const FormerFolder& folder);
+// Whether any of these folders of the host's is.
+[[nodiscard]] bool AnySuperseded(const catalog::Database& record, const NodeName& host,
+                                 std::span<const catalog::FolderId> folders);
 
 // `host` has started without these. They are listed if they may have some of the database.
 void NoteLeft(catalog::Database& record, const NodeName& host,

@@ -1,6 +1,7 @@
 // Hosts that start on another folder than the one they had, which is whole and may come back.
 #include <gmock/gmock.h>
 
+#include "admin/recovery.h"
 #include "admin/survivor.h"
 #include "purge/former_folders.h"
 #include "tests/admin/rig.h"
@@ -39,6 +40,12 @@ class FormerFolderTest : public testing::Test {
   }
   std::set<FormerFolder> NamedByAPurge() {
     return rig.Must(PurgeDatabase(rig.admin(), "acme", true)).elsewhere.former_folders;
+  }
+  Task<Result<Rebuilt>> Rebuild() {
+    const std::map<NodeName, catalog::Node> seeds = rig.admin().nodes();
+    rig.Reconnect();
+    for (const auto& [name, node] : seeds) rig.admin().Learn(node);
+    return RebuildCatalog(rig.admin(), false);
   }
   // As version 0.2 left it, and the catalog.
   void TakeIdFrom(std::size_t host) {
@@ -84,6 +91,70 @@ TEST_F(FormerFolderTest, IsNamedToWhoeverWouldAcceptLoss) {
                 HasSubstr(host + " no longer finds its data folder " + ToString(id)));
   }
 }
+
+TEST_F(FormerFolderTest, IsNamedThoughItWentWhileTheCatalogWasLost) {
+  rig.machine(1).LosePower();
+  world.RunFor(10s);
+  world.consensus().Wipe();
+  for (const std::size_t host : {1, 4}) StartOn(host, kBare);  // The second never had the database.
+  world.RunFor(5s);
+  rig.Must(Rebuild());
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(FormerFolder{"host-1", catalog::kUnnamedFolder}));
+
+  const FormerFolder stand_in = FolderOf(1);
+  rig.Fill(0, Rig::kKeys, "later");
+  Refill(1, kOwn);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(stand_in));
+  EXPECT_THAT(rig.machine(1).disk(kOwn).Search("kept-"), IsEmpty());
+}
+
+TEST_F(FormerFolderTest, IsNotNamedIfItIsBackBeforeTheRebuild) {
+  world.consensus().Wipe();
+  for (const std::size_t disk : {kBare, kOwn}) {
+    StartOn(1, disk);
+    world.RunFor(5s);
+  }
+  rig.Must(Rebuild());
+  ASSERT_TRUE(rig.Settle());
+  EXPECT_THAT(NamedByAPurge(), IsEmpty());
+}
+
+class FormerFolderAndARebuild : public FormerFolderTest,
+                                public testing::WithParamInterface<Duration> {
+ protected:
+  // The host starts so long after the rebuild does, or if that is negative, before.
+  void RebuildAndStartOn(std::size_t disk) {
+    rig.machine(1).LosePower();
+    world.RunFor(10s);
+    world.consensus().Wipe();
+    if (GetParam() < 0s) StartOn(1, disk);
+    world.RunFor(5s);
+    const Promise<Result<Rebuilt>> rebuilt;
+    rig.desk().Spawn(Fulfil(Rebuild(), rebuilt));
+    if (GetParam() >= 0s) {
+      world.RunFor(GetParam());
+      StartOn(1, disk);
+    }
+    rig.Must(rebuilt.Get());
+    ASSERT_TRUE(rig.Settle());
+  }
+  const FormerFolder unnamed{"host-1", catalog::kUnnamedFolder};
+};
+
+TEST_P(FormerFolderAndARebuild, IsNamedIfAnEmptyOneTookItsPlace) {
+  RebuildAndStartOn(kBare);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(unnamed));
+}
+
+TEST_P(FormerFolderAndARebuild, IsNamedIfAnEarlierOneDid) {
+  Refill(1, kBare);
+  RebuildAndStartOn(kOwn);
+  EXPECT_THAT(NamedByAPurge(), ElementsAre(unnamed));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, FormerFolderAndARebuild,
+                         testing::Values(-5s, 0s, 500ms, 1s, 2s, 4s, 30s));
 
 TEST_F(FormerFolderTest, IsNamedByADrop) {
   const FormerFolder former = FolderOf(1);
