@@ -12,6 +12,37 @@ namespace {
 
 using catalog::Database;
 
+constexpr std::size_t kNotesAtOnce = 32;
+
+// If it has changed in any other way, a host may have joined it, or found its disk gone back.
+bool AtMostRaised(const Database& seen, Database record) {
+  if (record.version < seen.version || record.holders.size() != seen.holders.size()) return false;
+  for (std::size_t i = 0; i < seen.holders.size(); ++i) {
+    Instant& figure = record.holders[i].purged_through;
+    figure = std::min(figure, seen.holders[i].purged_through);
+  }
+  return record.holders == seen.holders && record.config == seen.config;
+}
+
+// Fails only if the catalog does not answer.
+Task<Result<>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
+  const purge::Account account = view.Account();
+  const Instant reached = account.Through();
+  const auto noted = [reached](const auto& holder) { return holder.purged_through >= reached; };
+  // An empty database is always purged through now, by clocks that may be wrong.
+  if (!view.in_catalog || account.Behind(reached + 1us).empty() ||
+      std::ranges::all_of(view.record.holders, noted)) {
+    co_return {};
+  }
+  const auto raise = [&](Database& record) -> Result<> {
+    if (AtMostRaised(view.record, record)) purge::NoteReached(record, reached);
+    return {};
+  };
+  NEAP_CO_TRY(co_await io::WithTimeout(cluster.runtime(), kQuickCall,
+                                       cluster.catalog().Update(view.record.id, raise)));
+  co_return {};
+}
+
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
   for (const catalog::Holder& holder : view.record.holders) {
@@ -115,17 +146,13 @@ Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {
 }
 
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
-  const purge::Account account = view.Account();
-  const Instant reached = account.Through();
-  // An empty database is always purged through now, by clocks that may be wrong.
-  if (!view.in_catalog || account.Behind(reached + 1us).empty()) co_return;
-  const auto raise = [&](Database& record) -> Result<> {
-    if (record.version != view.record.version) return NotYet("it may have other holders by now");
-    purge::NoteReached(record, reached);
-    return {};
-  };
-  (void)co_await io::WithTimeout(cluster.runtime(), kQuickCall,
-                                 cluster.catalog().Update(view.record.id, raise));
+  (void)co_await RaiseFigures(cluster, view);
+}
+
+Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey) {
+  if (!survey.catalog) co_return;
+  (void)co_await ForEach(survey.databases.size(), kNotesAtOnce,
+                         [&](std::size_t i) { return RaiseFigures(cluster, survey.databases[i]); });
 }
 
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {

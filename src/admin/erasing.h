@@ -17,6 +17,8 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 // Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
 // told still stands when a holder can no longer be asked.
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
+// The same for each database. It gives up once the catalog fails to answer.
+Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 
 // The database's time, by its hosts' clocks and this machine's.
 Task<Result<Instant>> TimeOf(Cluster& cluster, const catalog::Database& record);

@@ -123,6 +123,7 @@ Json BriefJson(const DatabaseView& view) {
 Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& options) {
   const admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  if (options.json) co_await admin::RecordPurgedThrough(cluster, survey);  // The table omits it.
   Json json = Json::array();
   Table table({"NAME", "STATE", "PRIMARY", "IN SYNC", "BYTES", "INTERVAL"});
   for (const DatabaseView& view : survey.databases) {
@@ -192,8 +193,9 @@ Json DatabaseJson(const DatabaseView& view) {
 
 Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record,
                            std::string sentence) {
-  co_return Outcome{DatabaseJson(co_await admin::View(cluster, std::move(record))),
-                    sentence + "\n"};
+  const DatabaseView view = co_await admin::View(cluster, std::move(record));
+  co_await admin::RecordPurgedThrough(cluster, view);
+  co_return Outcome{DatabaseJson(view), sentence + "\n"};
 }
 
 void AddDbViewCommands(CLI::App& db) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/erasing.h"
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
 #include "insight/doctor.h"
@@ -26,6 +27,7 @@ struct WhyOptions : OperatingOptions {
 
 Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
   NEAP_CO_LET(const admin::Survey survey, co_await admin::SurveyAround(cluster, options.name));
+  co_await admin::RecordPurgedThrough(cluster, survey);
   co_return WhyOf(survey.databases.front(), survey);
 }
 

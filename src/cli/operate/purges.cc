@@ -2,6 +2,7 @@
 // purged.
 #include <fmt/format.h>
 
+#include "admin/erasing.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "cli/commands.h"
@@ -102,6 +103,7 @@ std::string AsText(const std::vector<Row>& rows) {
 Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& options) {
   const admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  co_await admin::RecordPurgedThrough(cluster, survey);
   NEAP_CO_LET(const purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
   const admin::Strays strays(survey);
   std::vector<Row> rows;

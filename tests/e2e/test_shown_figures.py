@@ -1,0 +1,45 @@
+"""A `purged_through` that a report has shown still stands when a host can no longer be asked."""
+
+import json
+import time
+
+import pytest
+
+from tools.local_cluster import wait_until
+
+
+def shown(cluster, *report):
+    answer = json.loads(cluster.run(*report, "--json", check=False).stdout)
+    return (answer[0] if isinstance(answer, list) else answer)["purged_through"]
+
+
+def request_a_purge(start_cluster):
+    """It can't be carried out until the worker is resumed."""
+    cluster = start_cluster("--hosts", 3, "--workers", 1)
+    cluster.create("acme").set("key", "value")
+    cluster.run("db", "purge", "acme", "--wait")
+    cluster.pause("worker-0")
+    requested = time.time()
+    cluster.run("db", "purge", "acme")
+    return cluster, requested
+
+
+def check_the_figure_outlasts_a_host(cluster, requested, report):
+    cluster.resume("worker-0")
+    figure = wait_until(lambda: (now := shown(cluster, *report)) >= requested and now)
+    cluster.kill("host-1")
+    assert shown(cluster, *report) >= figure
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("report", ["purges", "db list", "why acme"])
+def test_a_figure_that_was_shown_is_not_taken_back(start_cluster, report):
+    check_the_figure_outlasts_a_host(*request_a_purge(start_cluster), report.split())
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 4.10: no figure can be noted while etcd is down", strict=False)
+def test_nor_is_one_that_was_shown_while_etcd_was_down(start_cluster):
+    cluster, requested = request_a_purge(start_cluster)
+    cluster.kill("etcd")
+    check_the_figure_outlasts_a_host(cluster, requested, ["purges"])
