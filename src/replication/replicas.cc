@@ -235,6 +235,17 @@ void Replicas::OnListed() {
   for (const DbId id : unlisted_) scope_.Spawn(Trace(id));
 }
 
+// Nothing can be corrected in a catalog that has been wound back, nor for a folder that is stuck.
+bool Replicas::Accounted() const {
+  const auto accounted = [this](const auto& entry) {
+    const Replica& replica = *entry.second;
+    const bool told =
+        replica.confirmed() ? !replica.correcting() : unrecorded_.contains(entry.first);
+    return told || replica.context().stalled();
+  };
+  return listed_ && (!commons_.wound_back.empty() || std::ranges::all_of(replicas_, accounted));
+}
+
 // Being left out of the catalog is no reason to erase anything, because the catalog may have been
 // lost. Only the database's own record can say that this host is no longer a member.
 Task<> Replicas::Trace(DbId id) {
@@ -244,6 +255,7 @@ Task<> Replicas::Trace(DbId id) {
     if (replica->store().member() || !replica->confirmed()) {
       const Result<catalog::Database> record = co_await context_.catalog.Get(id);
       if (record) replica->Confirm(*record);
+      if (!record && record.error().kind == ErrorKind::kNotFound) unrecorded_.insert(id);
       // Files with no log are what a crash leaves of an erasure. No manifest can name them again,
       // and the tombstone that would have them removed may have been lost with the catalog.
       if (!record && record.error().kind == ErrorKind::kNotFound &&
@@ -258,6 +270,7 @@ Task<> Replicas::Trace(DbId id) {
         by_name_.erase(named);
       }
       unseen_.erase(id);
+      unrecorded_.erase(id);
       replicas_.erase(id);
     } else {
       co_await patience.Pause();

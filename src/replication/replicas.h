@@ -54,6 +54,8 @@ class Replicas {
   [[nodiscard]] const std::set<DbId>& unseen() const { return unseen_; }
   // Whether it has read its part of the catalog.
   [[nodiscard]] bool listed() const { return listed_; }
+  // Whether, besides, no record is waiting to be corrected for what the disks have.
+  [[nodiscard]] bool Accounted() const;
   [[nodiscard]] const Sessions& sessions() const { return sessions_; }
   // The first folder's, which will do for whatever concerns the whole host.
   [[nodiscard]] Context& context() { return shelves_.front().context(); }
@@ -119,6 +121,7 @@ class Replicas {
   bool listed_ = false;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::set<DbId> unseen_;
+  std::set<DbId> unrecorded_;  // The catalog has been found to lack them altogether.
   Promise<Error> failure_;
   io::Timer relief_;
   Scope scope_;

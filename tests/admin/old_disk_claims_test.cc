@@ -68,6 +68,17 @@ TEST_P(OldDiskClaims, AndOnceItsHostIsAwayAgain) {
   ExpectNoFalseClaimFor(1min);
 }
 
+TEST_P(OldDiskClaims, AndFromTheMomentThatItsHostIsReady) {
+  rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
+  StartOnTheOldDisk();
+  disk.conditions().name_error_chance = disk.conditions().write_error_chance = 1;
+  disk.conditions().failing_paths = "files/";
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).Accounted(); }));
+  rig.machine(2).Kill();
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  ExpectNoFalseClaimFor(15s);
+}
+
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
   const Instant claimed = Claimed();
   rig.machine(2).LosePower();

@@ -125,7 +125,8 @@ class HostService final : public Service {
 
   [[nodiscard]] bool ready() override {
     const replication::Context& context = host_.replicas().context();
-    return host_.replicas().listed() && context.directory.Find(context.self) != nullptr &&
+    accounted_ = accounted_ || host_.replicas().Accounted();
+    return accounted_ && context.directory.Find(context.self) != nullptr &&
            !context.condition.leaving;
   }
 
@@ -150,6 +151,7 @@ class HostService final : public Service {
   host::Host host_;
   Uptime next_probe_{};
   bool catalog_reachable_ = false;
+  bool accounted_ = false;
 };
 
 }  // namespace
