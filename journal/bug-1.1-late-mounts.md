@@ -15,6 +15,20 @@ and refilled as before. A label with another id, as after `cp -a` into the folde
 
 **Cost.** Two `stat` calls a second for each folder. Renaming a running host's folder now stops it.
 
-**What remains.** Files that are copied *into* a running host's folder can be overwritten in the second before it notices.
+**Files that are copied into the folder** were still overwritten until their label came, and again by the restart that followed it. `os::Custody` now knows each
+name that the host found or made, and the first bytes of labels, segments and checkpoints. It checks before every change. At the first stranger it
+refuses all changes, and leaves a note that keeps the next start out. Tests: `CustodyTest`, and `test_files_that_are_copied_in_before_their_label_are_left_whole`.
+
+| way to tell a stranger | why not |
+| --- | --- |
+| its inode | `cp` writes into the file that is there. And an exact copy of the host's own files, which does no harm, would stop it |
+| its time or size | a segment's size is fixed, the host's own writes move its time, and a stray write is damage, to be mended |
+| **its name, and a head that starts as the host's does and then differs** | chosen. Salts and checksums differ in eight bytes; damage changes a few, or the first word too |
+
+It costs one cached read of 40 bytes for each commit, an open for each segment each second, and about 150 bytes of memory for each file. A log file or a label that is
+cut to nothing under a running host now needs an operator. The simulated disks have no such check.
+
+**What can't be fixed.** No call writes to a file, or removes it, only if it is unchanged, and locks bind only those who ask for them. So a file can arrive
+between the check and the change. Nor can a host that starts in the middle of a copy know that what it finds is not its own.
 
 **A wrong guess.** Treating every folder that was not the latest as no witness would have made this case need `accept-loss`. See 1.3.

@@ -25,5 +25,9 @@ a disk is replaced, purges name it until an operator gives it up. No new format:
 **A wrong guess.** The labels' roll call took any folder with an id for one of the host's own. Once every folder had one, a stand-in could keep the whole
 host from starting. It now asks whether a label lists the folder.
 
-**What remains.** Format 1 has nowhere to list a folder, so it is listed once the upgrade is finished. A folder that is lost while the catalog
-is lost too is not named, though purges after a rebuild no longer say "every copy".
+**While the catalog is lost** a host finds neither its old ids nor any record to list them in, so nothing was named. It now notes that it came with nothing.
+A rebuild lists an unnamed folder in each record that has such a host as a holder, and likewise for a host that is on a folder which some record shows as
+superseded (`admin/lost_folders.h`). That costs a rebuild two reads for each host. Listing every holder that lacks the database would have named a folder for each host
+that had properly erased one.
+
+**What remains.** Format 1 has nowhere to list a folder, so it is listed once the upgrade is finished. The id of a folder that went with the catalog is unknown until it returns.

@@ -6,8 +6,12 @@
 
 **Fix.** It takes the later of the two. That is safe now that a disk which has gone back lowers its own figure (4.1).
 
-**Test.** `ABackupThatOnlyDiesOrRestartsTakesNoClaimBack`.
+`purges`, `db list --json`, `why` and the JSON of other `db` commands also printed figures that they did not note, and a host that is away counts with the noted one. They
+now note them first. A note is no longer given up because someone else has raised a figure meanwhile.
 
-**Cost.** None.
+**Tests.** `ABackupThatOnlyDiesOrRestartsTakesNoClaimBack`, and `tests/e2e/test_shown_figures.py`.
 
-**What remains.** `db list` and `purges` note nothing, so a figure that only they have shown may be ahead of what is shown while a host is away.
+**Cost.** A report makes one swap for each database whose figure has risen since it was last noted, 32 at a time. Not measured on a large fleet.
+
+**What remains.** Nothing can be noted while etcd is down, and the dashboard, which asks all the time, notes nothing. The earlier figure is still true. Showing only what has been noted
+would end this, but would hide for a whole outage of etcd that purging goes on. An empty database is purged through now, which no clock may vouch for in the catalog.

@@ -215,15 +215,20 @@ Result<> Custody::Remove(const std::string& name) {
 Result<std::vector<io::FolderEntry>> Custody::List(const std::string& name) {
   Result<std::vector<io::FolderEntry>> entries = folder_.List(name);
   if (!entries && entries.error().kind != ErrorKind::kNotFound) return entries;
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   const bool first = listed_.insert(name).second;
   if (!entries) return entries;
+  std::vector<std::string> signed_files;
   for (const io::FolderEntry& entry : *entries) {
     const std::string path = std::filesystem::path(name) / entry.name;
     if (!SignatureBytes(path)) continue;
     if (first) own_.try_emplace(path);
     if (!changing_.contains(path)) NEAP_TRY(CheckKnown(lock, path));
+    if (!first && SignatureOf(lock, path)) signed_files.push_back(path);
   }
+  lock.unlock();
+  for (const std::string& path : signed_files) std::ignore = Open(path, O_RDONLY);
+  NEAP_TRY(CheckUnmixed());
   return entries;
 }
 

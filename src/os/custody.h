@@ -52,7 +52,7 @@ class Custody {
   [[nodiscard]] Result<std::string> Read(const std::string& name);
   [[nodiscard]] Result<> Rename(const std::string& from, const std::string& to);
   [[nodiscard]] Result<> Remove(const std::string& name);
-  // What it first finds in a folder is the user's own.
+  // What it first finds in a folder is the user's own. Later it looks for strangers there.
   [[nodiscard]] Result<std::vector<io::FolderEntry>> List(const std::string& name);
 
   // Call the first before each write, and the second after one at the start of the file.

@@ -62,6 +62,8 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
         if not in_place:
             path.unlink(missing_ok=True)
         path.write_bytes(content)
+    # The span is empty, so under the name of the host's own it is the very same file.
+    files = {path: content for path, content in files.items() if content}
     cluster.resume("host-0")
     with contextlib.suppress(redis.RedisError):
         for _ in range(100):

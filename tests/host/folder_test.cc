@@ -90,7 +90,9 @@ TEST_F(FolderTest, SwappedFoldersWithoutLabelsAreToldByTheirRecords) {
   ExpectAllKeys();
   const std::optional<FolderId> id = LabelOf(1).folder;
   EXPECT_NE(id, std::nullopt);
-  EXPECT_EQ(LabelOf(1), (Label{kNewestFormat, catalog::ClusterId{}, "host-1", id}));
+  const std::uint64_t place = LabelOf(1).place;
+  EXPECT_NE(place, 0);
+  EXPECT_EQ(LabelOf(1), (Label{kNewestFormat, catalog::ClusterId{}, "host-1", id, {}, place}));
 }
 
 TEST_F(FolderTest, AnotherClustersFolderIsRefusedEvenIfTheCatalogIsLost) {

@@ -98,6 +98,10 @@ TEST_F(CustodyTest, AListingFindsOne) {
   ExpectRefused(Later([&] { return disk->List(""); }), "span-2", "");
 }
 
+TEST_F(CustodyTest, EvenUnderAKnownName) {
+  ExpectRefused(Later([&] { return disk->List(""); }), "segment-1", kOther);
+}
+
 TEST_F(CustodyTest, SoDoesOpeningAFileThatWasThereAtTheStart) {
   disk.reset();
   disk = Must(Reopen());
