@@ -50,6 +50,7 @@ Task<Result<>> Enlistment::Begin(catalog::Successor self, Holdings holdings) {
     auto earlier = co_await catalog::ReadTenures(catalog_.consensus(), self_.name, *last);
     if (!earlier) continue;
     if (earlier->empty()) earlier->push_back({{.peer = self_.peer}, {}, holdings.labelled});
+    ClearIfVacated(earlier->back());
     // Other replicas stop an earlier start from serving, by granting it no lease.
     bool contested = false;
     if (const catalog::Tenures rivals = self.Rivals(*earlier); !rivals.empty()) {
@@ -73,6 +74,14 @@ Task<bool> Enlistment::ServesAt(Address address) {
   const Result<HostReport> report =
       co_await dialer_.Call(address, DescribeHost{}, replication::kSilence);
   co_return report && report->name == self_.name && report->listed;
+}
+
+// Version 0.2 left only its address to go by. One that can be listened on is this machine's, and
+// free.
+void Enlistment::ClearIfVacated(catalog::Tenure& last) {
+  Address& peer = last.start.peer;
+  if (!last.seats.empty() || peer.empty() || peer == self_.peer) return;
+  if (network_.Listen(peer, io::Audience::kMembers, [](auto /*caller*/) {})) peer.clear();
 }
 
 // A record that the catalog lacks may yet be put back.

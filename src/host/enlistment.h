@@ -38,6 +38,7 @@ class Enlistment {
 
  private:
   Task<bool> ServesAt(Address address);
+  void ClearIfVacated(catalog::Tenure& last);
   Task<Result<std::vector<catalog::Database>>> ListOnlyReplicas(const Holdings& holdings);
   void Warn(const catalog::Database& record, std::string_view word);
   Task<> GuardAddress();
