@@ -6,6 +6,7 @@
 
 #include "audit/checker.h"
 #include "audit/workload.h"
+#include "torture/bystanders.h"
 #include "torture/inquest.h"
 #include "torture/invariants.h"
 #include "torture/lifetimes.h"
@@ -80,6 +81,7 @@ class Trial {
     operator_.Start();
     rivals_.Start();
     lifetimes_.Start();
+    bystanders_.Start();
     for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
     for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
     while (world_.elapsed() < setup_.storm) {
@@ -96,6 +98,7 @@ class Trial {
     NEAP_TRY(Watch(1s));
     workload_.Stop();
     lifetimes_.Stop();
+    bystanders_.Stop();
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
         !cluster_.catalog_lost &&
@@ -104,7 +107,8 @@ class Trial {
     tasks.push_back(TidyUp());
     tasks.push_back(workload_.ReadBack(unaided ? kServeWithin : kSettleWithin));
     NEAP_TRY(Await(AllSucceed(std::move(tasks))));
-    return Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); });
+    NEAP_TRY(Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); }));
+    return Await(bystanders_.TidyUp());
   }
 
   Task<Result<>> TidyUp() {
@@ -169,6 +173,7 @@ class Trial {
       NEAP_TRY(upgrader_.Check());
       NEAP_TRY(watchers_.verdict());
       NEAP_TRY(lifetimes_.verdict());
+      NEAP_TRY(bystanders_.verdict());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
     return {};
@@ -186,6 +191,7 @@ class Trial {
   audit::Workload workload_;
   Markers markers_;
   Lifetimes lifetimes_{cluster_};
+  Bystanders bystanders_{cluster_};
   Operator operator_;
   Rivals rivals_{cluster_, markers_};
   Upgrader upgrader_;
