@@ -51,6 +51,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       sleepers_(sleepers),
       meter_(meter),
       now_(context.journal.Now()),
+      lag_(context.journal.Lag()),
       start_(context.journal.last()) {
   meter_.Begin();
 }
@@ -245,6 +246,7 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
   std::optional<std::string> next = query.range.start;
   Mark mark = start_;
   Instant now = now_;
+  Duration lag = lag_;
   while (next && query.range.EndsAfter(*next) && listing.size < query.limit) {
     const std::size_t limit = std::min(query.limit - listing.size, kPageKeys);
     NEAP_CO_LET(View view, co_await Look(family, {*std::move(next), query.range.end}, limit));
@@ -269,6 +271,7 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
     if (!changes.any()) continue;
     mark = context_.journal.last();
     now = context_.journal.Now();
+    lag = context_.journal.Lag();
     NEAP_CO_TRY(co_await changes.Absorb(next));
   }
   changes.unlink();
@@ -279,6 +282,7 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
     Rare<"engine: a listing caught up with writes">();
     start_ = mark;
     now_ = now;
+    lag_ = lag;
     observed_index_ = std::max(observed_index_, mark.index);
     first_to_expire_ = Expiry::max();
     const auto alive = [this](const std::optional<Expiry>& expiry) { return Alive(expiry); };

@@ -30,7 +30,7 @@ class Attempt final : public Transaction {
           Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter);
 
   [[nodiscard]] Instant now() const override { return now_; }
-  [[nodiscard]] Duration Lag() const override { return context_.journal.Lag(); }
+  [[nodiscard]] Duration Lag() const override { return lag_; }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family) != Retention{};
   }
@@ -142,6 +142,7 @@ class Attempt final : public Transaction {
   Meter& meter_;
   Meter::Loan held_value_{meter_};
   Instant now_;
+  Duration lag_;  // Of `now_`. The database's time may have made it up since.
   Mark start_;
   std::optional<Uptime> giving_way_since_;
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.

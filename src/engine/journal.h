@@ -21,7 +21,7 @@ class Journal {
  public:
   // The database's time. It never decreases, and is never before that of any entry in the log.
   [[nodiscard]] virtual Instant Now() = 0;
-  // How far Now() may be behind the truth. Zero unless the replicas' clocks disagree.
+  // How far the last Now() may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() { return {}; }
   // The last entry's time and place. Nothing may be seen to expire later than logged_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;

@@ -36,7 +36,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   // One hiccup lengthens no lease.
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
   answered_ = pong.answered;
-  clock_ = {pong.clock.earliest, pong.clock.latest + (now - pong.sent)};
+  clock_ = {pong.clock.earliest, pong.clock.latest + AtMost(now - pong.sent)};
   last_pong_ = now;
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
   // late.

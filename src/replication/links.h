@@ -50,9 +50,10 @@ class Link {
   // When the last Pong came, and when it left by the peer's own count.
   [[nodiscard]] Uptime last_pong() const { return last_pong_; }
   [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
-  // What the peer's clock reads. That is known only to within the time that a heartbeat took.
+  // What the peer's clock reads. That is known only to within the time that a heartbeat took, and
+  // what this host's own count may have drifted since. After a pause, that is much.
   [[nodiscard]] Reading Clock(Uptime now) const {
-    return {clock_.earliest + (now - last_pong_), clock_.latest + (now - last_pong_)};
+    return {clock_.earliest + AtLeast(now - last_pong_), clock_.latest + AtMost(now - last_pong_)};
   }
 
   // For each request that needs a lease. One is short, and lapses between the heartbeats of a link

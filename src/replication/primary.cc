@@ -135,7 +135,7 @@ bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const
   const auto clock = [this]() -> std::optional<Instant> {
     const Reading time = followers_.PeekTime();
     const Instant now = std::max(time_, time.earliest);
-    return time.latest - now < kClockTolerance ? std::optional(now) : std::nullopt;
+    return LagOf(now, time.latest) == Duration::zero() ? std::optional(now) : std::nullopt;
   };
   const std::optional<LogIndex> observed = engine_.Glance(depth, clock, body);
   return observed && *observed <= committed();
@@ -160,13 +160,10 @@ Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&
 }
 
 Instant Primary::Now() {
-  time_ = std::max(time_, followers_.Time().earliest);
+  const Reading time = followers_.Time();
+  time_ = std::max(time_, time.earliest);
+  lag_ = LagOf(time_, time.latest);
   return time_;
-}
-
-Duration Primary::Lag() {
-  const Duration lag = followers_.Time().latest - Now();
-  return lag < kClockTolerance ? Duration::zero() : lag;
 }
 
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }

@@ -59,7 +59,7 @@ class Primary final : engine::Journal, Membership::Leader {
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
-  [[nodiscard]] Duration Lag() override;
+  [[nodiscard]] Duration Lag() override { return lag_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
  private:
@@ -100,6 +100,7 @@ class Primary final : engine::Journal, Membership::Leader {
   std::uint64_t epoch_;
   LogIndex first_index_;
   Instant time_;
+  Duration lag_{};
   bool started_ = false;
   bool paused_ = false;
   bool loop_crowded_ = false;        // Other tenants were active on this host at the last request.

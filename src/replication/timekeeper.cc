@@ -9,6 +9,11 @@
 namespace neap::replication {
 namespace {
 
+// A life may start this long before the slowest right clock, and end this long ahead of the fastest.
+// Without it, a primary could never go by its own clock. Expiries are whole milliseconds.
+constexpr Duration kLeeway = 49ms;
+static_assert(kClockTolerance + 2 * kLeeway + 1ms < 200ms, "docs/promises.md");
+
 // The highest two of the clocks' readings, at one of their ends.
 std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Reading::* end) {
   std::pair highest(Instant::min(), Instant::min());
@@ -20,6 +25,10 @@ std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Rea
 }
 
 }  // namespace
+
+Duration LagOf(Instant now, Instant latest) {
+  return std::max(latest - kLeeway - now, Duration::zero());
+}
 
 Reading Timekeeper::Hear(Uptime now, const Reading& own, std::span<const Reading> peers) {
   const Duration elapsed = now - std::exchange(reckoned_, now);
@@ -47,13 +56,12 @@ bool Timekeeper::Ahead(const Reading& clock) const {
   return latest_ && clock.earliest - kClockSlack > *latest_;
 }
 
-// The earliest is this host's time if a second clock agrees, and otherwise the latest that two
-// clocks have passed.
+// The earliest is this host's time if a second clock is within the leeway of it. Otherwise it stays
+// that close to the latest that two clocks have passed.
 Reading Timekeeper::Compare(const Reading& own, std::span<const Reading> peers) const {
   const auto [first, second] = Highest(peers, &Reading::earliest);
   const auto [first_late, second_late] = Highest(peers, &Reading::latest);
-  const bool seconded = own.earliest <= first + kClockTolerance;
-  const Instant agreed = seconded ? std::max(second, own.earliest) : first;
+  const Instant agreed = std::clamp(own.earliest, second, first + kLeeway);
   if (peers.size() > 1) return {agreed, std::clamp(own.latest, second_late, first_late)};
 
   const bool own_wrong = Behind(own) || Ahead(own);

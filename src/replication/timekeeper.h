@@ -13,6 +13,9 @@
 
 namespace neap::replication {
 
+// How long after `now` a life must start, if the true time may be as late as `latest`.
+[[nodiscard]] Duration LagOf(Instant now, Instant latest);
+
 class Timekeeper {
  public:
   // `passed` is a time that is known to have passed.

@@ -1,4 +1,4 @@
-// One wall clock is wrong, and the third replica is away.
+// Keys expire on time, though clocks disagree.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -98,6 +98,72 @@ TEST(Clocks, WhileNothingDecidesAKeyThatMayBeLongGoneIsNotServed) {
   EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "1");
   cluster.world().RunFor(2s);
   EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "0");
+}
+
+// Right clocks keep within 49 ms of the truth. Host 0 leads.
+class ALife : public ::testing::Test {
+ protected:
+  static constexpr Duration kLife = 30s;
+
+  void SetErrors(Duration primary, Duration backups) {
+    for (const std::size_t host : {0, 1, 2}) {
+      cluster_.machine(host).runtime().SetClockError(host == 0 ? primary : backups);
+    }
+    world_.RunFor(3s);
+  }
+  void Begin() {
+    ends_ = world_.elapsed() + kLife;
+    ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v", "PX", std::to_string(kLife / 1ms)}), "OK");
+  }
+  Duration Early() {
+    const Duration left = std::stoll(cluster_.Do(0, {"PTTL", "k"})) * 1ms;
+    return ends_ - world_.elapsed() - left;
+  }
+
+  Cluster cluster_;
+  sim::World& world_ = cluster_.world();
+  Duration ends_{};
+};
+
+TEST_F(ALife, IsNotCutShortByAPrimaryThatIsALittleSlowAndThenALittleFast) {
+  cluster_.machine(2).Kill();
+  SetErrors(-140ms, -49ms);
+  Begin();
+  SetErrors(140ms, 49ms);
+  EXPECT_LT(Early() / 1ms, 200);
+}
+
+TEST_F(ALife, IsNotCutShortByBeginningWhileHeartbeatsAreSlow) {
+  for (const std::size_t host : {1, 2}) {
+    cluster_.machine(host).network().conditions().latency = {80ms, 80ms};
+  }
+  SetErrors(49ms, -49ms);
+  Begin();
+  for (const std::size_t host : {1, 2}) cluster_.machine(host).network().conditions() = {};
+  SetErrors(140ms, 49ms);
+  EXPECT_LT(Early() / 1ms, 200);
+}
+
+// It wakes with links that seem up, and with its peers' clocks as they were before.
+TEST_F(ALife, IsNotCutShortByAPausedPrimaryWhoseTimeSinceBootRunsFast) {
+  cluster_.machine(0).runtime().SetDrift(0.09);
+  Begin();
+  world_.consensus().SetDown(true);
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
+  world_.RunFor(15s);
+  cluster_.machine(0).runtime().Resume();
+  world_.RunFor(100ms);
+  for (const std::size_t host : {1, 2}) cluster_.machine(host).runtime().Resume();
+  world_.RunFor(100ms);
+  EXPECT_LT(Early() / 1ms, 200);
+}
+
+TEST_F(ALife, IsNoLongerThanWasSetWhileClocksAgree) {
+  for (int i = 0; i < 30; ++i) {
+    world_.RunFor(11s + 10ms);
+    Begin();
+    ASSERT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), kLife / 1ms);
+  }
 }
 
 }  // namespace

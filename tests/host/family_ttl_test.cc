@@ -116,6 +116,21 @@ TEST_F(FamilyTtl, AClockThatIsBehindShortensNoLife) {
   EXPECT_EQ(Do({"EXISTS", "plain", "timed"}), "0");
 }
 
+// Its time is fixed when it begins, so the lag must be too.
+TEST_F(FamilyTtl, AWriteThatWaitsForTheDiskWhileAThirdClockReturnsGetsItsWholeLife) {
+  ASSERT_EQ(Do({"SET", "cold", "1"}), "OK");
+  world_.RunFor(Cluster::kPurgeBound);
+  Retain({.default_ttl = 20s});
+  RestartWithALag(25s);
+  sim::Disk& disk = cluster_.machine(0).disk();
+  disk.conditions().cache_hit_chance = 0;
+  disk.Stall(2s);
+  cluster_.Start(2);
+  ASSERT_EQ(Do({"INCR", "cold"}), "2");
+  world_.RunFor(17s);
+  EXPECT_EQ(Do({"GET", "cold"}), "2");
+}
+
 TEST_F(FamilyTtl, AWriteIsRefusedIfItsLifeMightEndFarTooLate) {
   Retain({.default_ttl = 20s});
   RestartWithALag(5min);
