@@ -21,6 +21,9 @@ constexpr std::size_t kFetchesAtOnce = 16;
 constexpr Duration kLongestSpare = 30s;
 // What is left after a round of fetches that took less is not worth hurrying for.
 constexpr Duration kShortRound = 10s;
+// Between attempts to put a file together from damaged copies, which read all of them.
+constexpr Duration kRemainsRest = 2s;
+constexpr int kRestPerReading = 10;
 
 }  // namespace
 
@@ -160,6 +163,10 @@ std::vector<Address> Holdings::Keepers() const {
   return keepers;
 }
 
+bool Holdings::Committed(FileId id) const {
+  return std::ranges::count(engine::Files(history_.manifest()), id, &FileInfo::id) > 0;
+}
+
 void Holdings::StartMending() {
   if (missing_files() > 0 && mending_.empty()) mending_.Spawn(Mend());
 }
@@ -229,6 +236,9 @@ Task<Result<>> Holdings::AwaitRelease(FileId id) {
 Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
   Result<files::FileRef> fetched =
       co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}, errand);
+  if (!fetched && fetched.error().kind == ErrorKind::kUnavailable && absent(info.id)) {
+    NEAP_CO_TRY(co_await FetchRemains(info, errand));
+  }
   if (!fetched && damaged_.contains(info.id)) {
     NEAP_CO_TRY(co_await table::Mend(context_.runtime, context_.files, record_.id, info, Keepers(),
                                      files::Mending::kWhole, std::move(errand)));
@@ -245,6 +255,38 @@ Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
     Adopt(needed_.at(info.id), std::move(file));
     fetched_();
   }
+  co_return {};
+}
+
+// For a file that is damaged on every in-sync replica. This one takes all that they have of it, or
+// it could never be admitted, and the next failure would stop the database. An edit that has not
+// committed is better dropped than given such a file.
+Task<Result<>> Holdings::FetchRemains(FileInfo info, files::ErrandRef errand) {
+  const Uptime began = context_.runtime.Now();
+  if (context_.runtime.format() < Format::kV3 || began < needed_.at(info.id).remains_after)
+    co_return {};
+  needed_.at(info.id).remains_after = began + kRemainsRest;
+  std::vector<Address> peers;
+  for (const NodeName& host : std::vector(record_.config.in_sync)) {
+    if (host == context_.self) continue;
+    // The wait for a silent one would be long, and would hold up ordinary fetches.
+    NEAP_CO_TRY(co_await context_.links.Call(host, Poll{record_}, kPollLimit));
+    const catalog::Node* const node = context_.directory.Find(host);
+    if (node == nullptr) co_return {};
+    peers.push_back(node->peer);
+  }
+  if (!Committed(info.id)) co_return {};
+  NEAP_CO_LET(files::FileRef file,
+              co_await table::Mend(context_.runtime, context_.files, record_.id, info,
+                                   std::move(peers), files::Mending::kBest, std::move(errand)));
+  if (!absent(info.id)) co_return {};
+  const Uptime now = context_.runtime.Now();
+  needed_.at(info.id).remains_after = now + kRemainsRest + (kRestPerReading * (now - began));
+  if (!file) co_return {};
+  Rare<"replication: a replica took what was left of a file">();
+  Adopt(needed_.at(info.id), std::move(file));
+  if (!context_.files.Find(record_.id, info.id)) damaged_.insert(info.id);
+  fetched_();
   co_return {};
 }
 

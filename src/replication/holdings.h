@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replication/context.h"
+#include "replication/history.h"
 
 namespace neap::replication {
 
@@ -18,9 +19,11 @@ namespace neap::replication {
 class Holdings {
  public:
   // Keeps the references. `fetched` is called whenever an absent or a spare file has arrived.
-  Holdings(Context& context, const catalog::Database& record, std::function<void()> fetched)
+  Holdings(Context& context, const catalog::Database& record, const History& history,
+           std::function<void()> fetched)
       : context_(context),
         record_(record),
+        history_(history),
         fetched_(std::move(fetched)),
         expiry_(context.runtime) {}
 
@@ -68,6 +71,7 @@ class Holdings {
     FileInfo info;
     files::FileRef file;
     std::unique_ptr<table::Cache::Charge> charge;
+    Uptime remains_after{};
   };
   struct Spares {
     Uptime until;
@@ -77,6 +81,7 @@ class Holdings {
   // The other members, the primary first.
   [[nodiscard]] std::vector<Address> Peers() const;
   void Adopt(Needed& needed, files::FileRef file);
+  [[nodiscard]] bool Committed(FileId id) const;
   void StartMending();
   Task<> Mend();
   [[nodiscard]] bool Awaited() const;
@@ -84,10 +89,12 @@ class Holdings {
   Task<Result<>> FetchAll(std::vector<FileId> ids, files::ErrandRef errand);
   Task<Result<>> AwaitRelease(FileId id);
   Task<Result<>> Fetch(FileInfo info, files::ErrandRef errand);
+  Task<Result<>> FetchRemains(FileInfo info, files::ErrandRef errand);
   void ExpireSpares();
 
   Context& context_;
   const catalog::Database& record_;
+  const History& history_;
   std::function<void()> fetched_;
 
   std::map<FileId, Needed> needed_;

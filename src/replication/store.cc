@@ -25,7 +25,7 @@ Store::Store(Context& context, DbId id, std::function<void()> progressed)
     : context_(context),
       progressed_(std::move(progressed)),
       record_{.id = id},
-      holdings_(context, record_, [this] { progressed_(); }) {}
+      holdings_(context, record_, history_, [this] { progressed_(); }) {}
 
 Result<> Store::Replay(const Bytes& bytes) {
   Decoder decoder(bytes);
