@@ -32,7 +32,6 @@ std::map<NodeName, std::set<NodeName>> PeersToTry(const Survey& survey) {
 }  // namespace
 
 Task<> CheckReach(Cluster& cluster, Survey& survey) {
-  if (cluster.runtime().format() == Format::kV1) co_return;
   const auto peers = PeersToTry(survey);
   (void)co_await ForEach(survey.hosts.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
     HostView& host = survey.hosts[i];

@@ -55,6 +55,9 @@ struct Survey {
   catalog::Marks marks;
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
+
+  // In format 1, the oldest write that each primary has in no file. Its report has no room for it.
+  std::map<std::pair<DbId, NodeName>, Instant> unflushed;
 };
 
 // These connect by themselves. The first leaves out the databases.

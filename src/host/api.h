@@ -166,7 +166,31 @@ struct Reach {
   std::vector<NodeName> silent_peers;
 };
 
-// Since format 2. The host tries the catalog and these peers now.
+// What HostReport and ReplicaReport have no room for in format 1.
+struct Troubles {
+  struct Unflushed {
+    DbId id{};
+    Instant since{};
+  };
+
+  std::string disk_trouble;
+  std::string log_trouble;
+  std::uint64_t free_inodes = 0;
+  std::uint64_t total_inodes = 0;
+  std::uint64_t unreachable_databases = 0;
+  std::vector<FolderReport> folders;
+  std::vector<std::string> missing_folders;
+  bool has_unread_folder = false;
+  std::vector<Unflushed> unflushed;  // In the databases that it leads.
+};
+
+// Since version 0.3, and only in format 1. Earlier releases refuse it.
+struct DescribeTroubles {
+  static constexpr rpc::Type kType = 73;
+  using Reply = Troubles;
+};
+
+// Version 0.1 refuses it. The host tries the catalog and these peers now.
 struct CheckReach {
   static constexpr rpc::Type kType = 67;
   static constexpr Duration kLimit = 2s;

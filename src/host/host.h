@@ -72,6 +72,7 @@ class Host {
   Task<Result<replication::Seed>> CopySource(catalog::Database record);
   void ServePeers();
   [[nodiscard]] LoadReport ReportLoad();
+  [[nodiscard]] Troubles ReportTroubles();
   [[nodiscard]] ClusterReport RecallCluster() const;
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
