@@ -26,8 +26,9 @@ struct ReplicaUsage {
   // a new replica by itself. Only this shows that hosts which the controller can't hear are gone.
   bool stayed_up = false;
   Instant purged_through{};
-  bool lacks_room = false;  // It should go elsewhere: its files don't fit, or its folder failed.
-  bool unsound = false;     // It is new, or has lost something, so it is no source for a copy.
+  // It should go elsewhere: its files don't fit, its folder failed, or its primary can't reach it.
+  bool lacks_room = false;
+  bool unsound = false;  // It is new, or has lost something, so it is no source for a copy.
 };
 
 struct Usage {

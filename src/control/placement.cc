@@ -217,6 +217,20 @@ HostList PlaceLedBy(const FleetMap& map, DbId id, HostIndex primary) {
   return hosts;
 }
 
+std::optional<HostList> PlaceOffFullHost(const FleetMap& map, DbId id) {
+  const FleetMap::Database& database = map.databases().at(id);
+  for (const HostIndex from : database.wanted) {
+    const auto in_sync = [&](HostIndex host) {
+      return std::ranges::count(database.in_sync, host) > 0;
+    };
+    const bool held_there = database.pinned && from == database.wanted.front() && in_sync(from);
+    if (!map.hosts()[from].nearly_full || held_there) continue;
+    if (!std::ranges::all_of(Without(database.wanted, from), in_sync)) continue;
+    if (auto next = MoveReplica(map, id, from)) return next;
+  }
+  return std::nullopt;
+}
+
 std::optional<HostList> PlaceBetter(const FleetMap& map, DbId id) {
   const FleetMap::Database& database = map.databases().at(id);
   const Search search(map, {}, static_cast<double>(database.bytes), kMostPeers);

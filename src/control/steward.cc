@@ -232,8 +232,8 @@ Task<bool> Steward::Balance() {
     examined_ = next->first;
     const FleetMap::Database& database = next->second;
     looks += database.wanted.size() * map_.hosts().size();
-    if (!database.settled || CountUp(map_, database.wanted) < database.wanted.size()) continue;
-    if (auto wanted = PlaceBetter(map_, examined_)) {
+    if (CountUp(map_, database.wanted) < database.wanted.size()) continue;
+    if (auto wanted = (database.settled ? PlaceBetter : PlaceOffFullHost)(map_, examined_)) {
       unexamined_ = databases.size() + 1;
       if (!co_await Start(examined_, std::move(*wanted), kSlots))
         looks += kLooksPerTurn / kMostDeferred;

@@ -41,6 +41,7 @@ class Agenda {
   [[nodiscard]] std::size_t tallest_pile() const { return piles_.empty() ? 0 : *piles_.rbegin(); }
   // Why the last merge or split failed. Empty if it did not.
   [[nodiscard]] const std::string& merge_failure() const { return merge_failure_; }
+  [[nodiscard]] const std::string& rewrite_failure() const { return rewrite_failure_; }
   // When the slice is next to be rewritten.
   [[nodiscard]] Instant NextRewrite(const LiveSlice& slice) const;
   // Fills in the jobs that are running, and `why_waiting`.

@@ -134,6 +134,10 @@ void Engine::OnSettings() {
 
 void Engine::OnShortOfSpace() { parts_->dead_space.OnChange(); }
 
+bool Engine::failing() const {
+  return !parts_->flusher.failure().empty() || !parts_->agenda.rewrite_failure().empty();
+}
+
 Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Meter& meter = *intent.meter;
   for (;;) {

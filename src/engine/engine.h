@@ -69,6 +69,8 @@ class Engine {
   void OnSettings();
   // A backup's disk has filled up.
   void OnShortOfSpace();
+  // Whether its last flush or its last rewrite failed.
+  [[nodiscard]] bool failing() const;
 
   // Runs `body`, again if it has to, and logs its writes. Returns the entry that must commit before
   // the result is told; zero if there is none. It does not suspend after logging, and after a

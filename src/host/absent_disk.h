@@ -1,6 +1,8 @@
 // host/absent_disk.h: stands in for a data folder that could not be opened. Every call fails.
 #pragma once
 
+#include <functional>
+
 #include "io/disk.h"
 
 namespace neap::host {
@@ -9,7 +11,9 @@ class AbsentDisk final : public io::Disk {
  public:
   using Opened = std::shared_ptr<io::File>;
 
-  explicit AbsentDisk(std::string why) : why_(std::move(why)) {}
+  // `appeared` says, without waiting, whether the folder could be opened now.
+  AbsentDisk(std::string why, std::function<bool()> appeared)
+      : why_(std::move(why)), appeared_(std::move(appeared)) {}
 
   Task<Result<Opened>> Create(std::string) override { return Refuse<Opened>(); }
   Task<Result<Opened>> Open(std::string) override { return Refuse<Opened>(); }
@@ -25,7 +29,9 @@ class AbsentDisk final : public io::Disk {
     return Refuse<std::vector<io::FolderEntry>>();
   }
   Task<Result<io::DiskSpace>> Space() override { return Refuse<io::DiskSpace>(); }
-  Task<Result<>> CheckInPlace() override { return Refuse<void>(); }
+  Task<Result<>> CheckInPlace() override {
+    co_return Fail(appeared_() ? ErrorKind::kNotFound : ErrorKind::kSystem, "{}", why_);
+  }
   [[nodiscard]] Oldest OldestCalls() const override { return {}; }
 
  private:
@@ -35,6 +41,7 @@ class AbsentDisk final : public io::Disk {
   }
 
   std::string why_;
+  std::function<bool()> appeared_;
 };
 
 }  // namespace neap::host

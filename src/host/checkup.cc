@@ -7,6 +7,8 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "log/log_format.h"
+#include "replication/timing.h"
 
 namespace neap::host {
 namespace {
@@ -18,6 +20,8 @@ constexpr Duration kHopelessFailure = 20s;
 // To count as sound again it must work for as long as it failed, up to this.
 constexpr Duration kLongestProof = 10s;
 
+// A disk that fails one call in five passes most single probes, and can finish no rewrite.
+constexpr int kProbesAtOnce = 8;
 // One that was given up costs a restart of the whole host to take back.
 constexpr int kProbesToReturn = 5;
 
@@ -35,27 +39,67 @@ Task<> Checkup::Run() {
   }
 }
 
-// A replica that takes no part is evicted at once, unless too few others are left. It takes the
-// catalog's word for that, since a host that restarted without the catalog would serve nothing.
-static Task<bool> AnyDatabaseWaits(replication::Replicas& replicas, replication::Context& folder) {
-  const auto waits = [&](const catalog::Database& record) {
-    return !record.dropped && std::ranges::count(record.config.in_sync, folder.self) > 0;
-  };
-  for (const auto& [id, replica] : replicas.In(folder)) {
-    if (!waits(replica->record())) continue;
-    const Result<catalog::Database> record = co_await folder.catalog.Get(id);
-    co_return record&& waits(*record) && folder.commons.wound_back.empty();
+// A replica that takes no part is evicted at once, unless too few others are left. One that has
+// been evicted is needed again if those that were left have no primary with a second copy.
+static Task<bool> Waits(replication::Context& folder, catalog::Database record) {
+  const std::vector<NodeName>& in_sync = record.config.in_sync;
+  if (!catalog::IsMember(record, folder.self)) co_return false;
+  if (std::ranges::count(in_sync, folder.self) > 0) co_return true;
+  if (in_sync.size() > 2) co_return false;
+  for (const NodeName& host : in_sync) {
+    const Result<replication::Vote> vote =
+        co_await folder.links.Call(host, replication::Poll{record}, replication::kPollLimit);
+    if (!vote || vote->standing != replication::Standing::kCurrent) continue;
+    co_return !vote->led || in_sync.size() == 1;
   }
   co_return false;
 }
 
-Task<> Checkup::AwaitMended() {
+// It takes the catalog's word, since a host that restarted without the catalog would serve nothing.
+static Task<bool> AnyDatabaseWaits(replication::Replicas& replicas, replication::Context& folder) {
+  for (const DbId id : replicas.ids()) {
+    const replication::Replica* const replica = replicas.Find(id);
+    if (replica == nullptr || &replica->context() != &folder) continue;
+    if (!co_await Waits(folder, replica->record())) continue;
+    const Result<catalog::Database> record = co_await folder.catalog.Get(id);
+    if (!record || !folder.commons.wound_back.empty()) co_return false;
+    if (co_await Waits(folder, *record)) co_return true;
+  }
+  co_return false;
+}
+
+Task<> Checkup::AwaitMended(bool stranger) {
   for (int passed = 0; passed < kProbesToReturn;) {
     co_await io::Sleep(context_.runtime, kPause);
     const bool works = co_await AnyDatabaseWaits(replicas_, context_) &&
-                       (co_await folder_.Check()).value_or(false) && co_await Probe();
+                       co_await WouldOpen(stranger, passed + 1 == kProbesToReturn);
     passed = works ? passed + 1 : 0;
   }
+}
+
+// A start that failed in the same way would only be followed by another. So this does all that one
+// does to the disk. A folder that has newly taken this one's place can be tried only by starting.
+Task<bool> Checkup::WouldOpen(bool stranger, bool thorough) {
+  if (const Result<> in_place = co_await disk_.CheckInPlace(); !in_place) {
+    co_return in_place.error().kind == ErrorKind::kNotFound;
+  }
+  if (stranger || !(co_await folder_.Check()).value_or(false)) co_return false;
+  for (const char* folder : {kFilesFolder, log::kLogFolder, log::kCheckpointFolder}) {
+    if (!co_await disk_.CreateFolder(folder) || !co_await Probe(folder)) co_return false;
+  }
+  co_return !thorough || (co_await disk_.List(kFilesFolder) && co_await ReadAll(log::kLogFolder) &&
+                          co_await ReadAll(log::kCheckpointFolder));
+}
+
+Task<Result<>> Checkup::ReadAll(std::string folder) {
+  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk_.List(folder));
+  for (const io::FolderEntry& entry : entries) {
+    NEAP_CO_LET(const auto file, co_await disk_.Open(folder + "/" + entry.name));
+    for (std::uint64_t offset = 0; offset < entry.size_bytes; offset += kMiB) {
+      NEAP_CO_TRY(co_await file->Read(offset, kMiB, io::Lane::kBulk));
+    }
+  }
+  co_return {};
 }
 
 Task<Result<>> Checkup::Examine() {
@@ -67,7 +111,8 @@ Task<Result<>> Checkup::Examine() {
   NEAP_CO_TRY(context_.log.freeing());
   NEAP_CO_TRY(folder_.writing());
   if (!Suspicious() && !failing_since_ && !probe_failed_) co_return {};
-  const Result<> probed = co_await Probe();
+  Result<> probed;
+  for (int i = 0; i < kProbesAtOnce && probed; ++i) probed = co_await Probe(kFilesFolder);
   probe_failed_ = !probed;
   vanished_ = !probed && probed.error().kind == ErrorKind::kNotFound;
   co_return probed;
@@ -79,9 +124,9 @@ bool Checkup::Suspicious() {
 }
 
 // All that happens to a file in its life.
-Task<Result<>> Checkup::Probe() {
-  const std::string draft = fmt::format("{}/probe-0{}", kFilesFolder, files::kPartSuffix);
-  const std::string path = fmt::format("{}/probe-1{}", kFilesFolder, files::kPartSuffix);
+Task<Result<>> Checkup::Probe(std::string folder) {
+  const std::string draft = fmt::format("{}/probe-0{}", folder, files::kPartSuffix);
+  const std::string path = fmt::format("{}/probe-1{}", folder, files::kPartSuffix);
   NEAP_CO_LET(auto file, co_await disk_.Create(draft));
   NEAP_CO_TRY(
       co_await file->WriteAndSync(0, Bytes(std::string(kProbeBytes, '\0')), io::Lane::kCold));
@@ -89,7 +134,7 @@ Task<Result<>> Checkup::Probe() {
   NEAP_CO_LET(file, co_await disk_.Open(path));
   NEAP_CO_TRY(co_await file->Read(0, kProbeBytes, io::Lane::kDevice));
   NEAP_CO_TRY(co_await disk_.Remove(path));
-  co_return co_await disk_.SyncFolder(kFilesFolder);
+  co_return co_await disk_.SyncFolder(folder);
 }
 
 void Checkup::Judge(const Result<>& examined) {

@@ -24,8 +24,9 @@ class Checkup {
   // Once the replicas are open. It returns if the folder is given up.
   Task<> Run();
   // For a folder that was given up: returns once it has worked again for a while, during all of
-  // which some database could not do without its replica there.
-  Task<> AwaitMended();
+  // which some database could not do without its replica there. A `stranger` works, but is not the
+  // folder that the host had, so only another in its place will do.
+  Task<> AwaitMended(bool stranger);
 
   // The latest error, while the disk counts as failing. Otherwise empty.
   [[nodiscard]] std::string trouble() const { return context_.condition.failing ? error_ : ""; }
@@ -36,7 +37,9 @@ class Checkup {
  private:
   Task<Result<>> Examine();
   [[nodiscard]] bool Suspicious();
-  Task<Result<>> Probe();
+  Task<Result<>> Probe(std::string folder);
+  Task<bool> WouldOpen(bool stranger, bool thorough);
+  Task<Result<>> ReadAll(std::string folder);
   void Judge(const Result<>& examined);
 
   Task<Result<>> Refurnish();

@@ -215,7 +215,8 @@ Task<Result<>> Folder::Write(Label label, log::Log& log) {
 }
 
 Task<Error> Folder::Keep(log::Log& log) {
-  for (bool due = false;;) {
+  // The last process may have been killed between renaming a label and syncing that.
+  for (bool due = !co_await disk_.SyncFolder("");;) {
     const Result<bool> labelled = co_await Check();
     if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();
     due = due || stored_ != Wanted() || co_await CopiesDiffer();

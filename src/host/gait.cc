@@ -21,6 +21,8 @@ constexpr Duration kAskPause = 50ms;
 constexpr Duration kDoubtfulAskPause = 15ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kWantedFor = 3s;
+// What a peer said outlasts a link that is dropped and dialled anew.
+constexpr Duration kWordLasts = 3s;
 constexpr std::size_t kMostPeers = 4;
 
 // Less is within what a busy machine does by itself, and not worth a copy.
@@ -142,15 +144,19 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     const std::uint64_t carried_before = link->carried_bytes();
     const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag;
     co_await io::Sleep(runtime, doubtful ? kDoubtfulAskPause : kAskPause);
-    if (link->channel() == nullptr) {
-      peer.said.reset();
-      continue;
-    }
+    if (runtime.Now() - peer.heard > kWordLasts) peer.said.reset();
+    if (link->channel() == nullptr) continue;
     const Uptime asked = runtime.Now();
     const AskDrag ask{TenantsActive(), Strained()};
     const Result<AskDrag::Reply> reply = co_await link->channel()->Call(ask, kAskLimit);
-    peer.said = reply ? std::optional(*reply) : std::nullopt;
-    if (!reply || link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
+    if (!reply) {
+      // The worst trips are those that get their link dropped.
+      if (runtime.Now() - asked >= kLeastStall) NoteTrip(peer, runtime.Now() - asked);
+      continue;
+    }
+    peer.said = *reply;
+    peer.heard = runtime.Now();
+    if (link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
     const Duration queued = TimeToCarry(link->carried_bytes() - carried_before);
     NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
   }

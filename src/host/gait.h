@@ -47,7 +47,8 @@ class Gait {
  private:
   struct Peer {
     Gauge round_trip;
-    std::optional<AskDrag::Reply> said;  // Absent if it did not answer.
+    std::optional<AskDrag::Reply> said;  // Absent if it has not answered lately.
+    Uptime heard{};
     Scope asking;
   };
   struct Disk {

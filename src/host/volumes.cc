@@ -93,6 +93,7 @@ Task<Result<>> Volumes::Open(Replicas& replicas) {
   for (Context& context : replicas.contexts()) {
     if (missing_.empty() || Enrolled(volumes_, of(context))) continue;
     Rare<"host: a data folder was missing">();
+    of(context).stranger = !context.failure;
     replicas.GiveUp(context,
                     {ErrorKind::kSystem, "it is not the folder that this host had before"});
   }

@@ -44,6 +44,7 @@ struct Volume {
   files::FileStore files;
   pool::Client pool;
   engine::Shared engines;
+  bool stranger = false;  // It stands where one of the host's folders is missing.
 };
 
 class Volumes {

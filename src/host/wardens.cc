@@ -49,15 +49,14 @@ Task<> Wardens::MakeRoomToStart() {
 
 void Wardens::Start() {
   for (Warden& warden : wardens_) {
-    if (warden.context.failure) continue;
-    warden.room.Start();
+    if (!warden.context.failure) warden.room.Start();
     scope_.Spawn(Watch(warden));
   }
 }
 
 Task<> Wardens::Watch(Warden& warden) {
   co_await warden.checkup.Run();
-  co_await warden.checkup.AwaitMended();
+  co_await warden.checkup.AwaitMended(volumes_.of(warden.context).stranger);
   mended_.Set(warden.context.path);
 }
 
@@ -98,8 +97,15 @@ Result<> Wardens::CheckWorthKeeping(const Warden& warden) const {
 }
 
 Result<> Wardens::CheckWorthKeeping() const {
-  const auto sound = [this](const Warden& warden) { return CheckWorthKeeping(warden).has_value(); };
-  return std::ranges::any_of(wardens_, sound) ? Result<>() : CheckWorthKeeping(wardens_.front());
+  Result<> worth;
+  for (const Warden& warden : wardens_) {
+    const Result<> own = CheckWorthKeeping(warden);
+    // In format 1 only one folder is in use, and nothing but this says that it has failed.
+    if (own && (warden.context.takes_replicas || warden.context.runtime.format() > Format::kV1))
+      return {};
+    if (worth) worth = own;
+  }
+  return worth;
 }
 
 FolderReport Wardens::Describe(const Warden& warden) const {

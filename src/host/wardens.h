@@ -23,9 +23,8 @@ class Wardens {
   Task<> MakeRoomToStart();
   // Once they are open.
   void Start();
-  // Returns the path of a folder that failed while in use, once it works again and a database
-  // waits for it. Only a new start can tell what its log has. One that failed at this start would
-  // most likely do so again.
+  // Returns the path of a folder that was given up, once it works again and a database waits for
+  // it. Only a new start can tell what its log has.
   Task<std::string> AwaitMended() { return mended_.Get(); }
 
   // Whether the host should be given no more replicas.

@@ -121,6 +121,7 @@ Task<> Replica::Campaign() {
         co_await io::WaitAtMost(runtime, defers ? kDeference : patience.Next(), changed_);
     }
   }
+  shunned_since_.reset();
   primary_fell_silent_.reset();
   primary_hung_up_ = false;
 }
@@ -159,6 +160,7 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
   Votes votes = co_await Canvass(skip ? asked.primary : "");
   if (!Orphaned() || Named()) co_return false;
   const bool led = Led(asked, votes);
+  shunned_since_ = led ? std::optional(shunned_since_.value_or(runtime.Now())) : std::nullopt;
   if (record().config != asked || led) unled_since = runtime.Now();
   if (record().config != asked) co_return false;
 

@@ -93,6 +93,13 @@ bool Membership::Wanted(const NodeName& host) const {
   return std::ranges::count(store_.record().wanted, host) > 0;
 }
 
+// For long enough to be given back a database that it prefers to lead. One with a full disk may
+// have just had to give it up.
+bool Membership::Settled(const Follower& follower) const {
+  const bool fuller = follower.condition().disk_low && !context_.condition.disk_low;
+  return context_.runtime.Now() - follower.since() >= (fuller ? kLongestProbation : kHeirSettled);
+}
+
 bool Membership::Blocked() const {
   const auto staying = std::ranges::count_if(followers_, [this](const Follower& follower) {
     return InSync(follower.name()) && !follower.failing();
@@ -120,13 +127,12 @@ bool Membership::Admissible(const Follower& follower) const {
 
 // Whether nothing will need doing until something changes.
 bool Membership::Steady() const {
-  // Nothing tells of a file that is found damaged.
-  if (LastCopy(store_.record())) return false;
+  // Nothing tells of a file that is found damaged, or of a flush that fails.
+  if (LastCopy(store_.record()) || context_.condition.disk_low) return false;
   return std::ranges::all_of(followers_, [this](const Follower& follower) {
     if (!follower.sound()) return !InSync(follower.name()) && (follower.failing() || !Blocked());
     const bool preferred = follower.name() == store_.record().wanted.front();
-    return InSync(follower.name()) &&
-           (!preferred || context_.runtime.Now() - follower.since() >= kHeirSettled);
+    return InSync(follower.name()) && (!preferred || Settled(follower));
   });
 }
 
@@ -165,16 +171,16 @@ std::optional<NodeName> Membership::Heir() const {
   const Condition& own = context_.condition;
   const bool must_go =
       own.leaving || own.failing || own.slow || store_.stripped() || !Wanted(context_.self);
+  const bool cramped = leader_.Cramped();
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
       const Condition& theirs = follower->condition();
-      const bool settled =
-          !theirs.unproven &&
-          (own.unproven || context_.runtime.Now() - follower->since() >= kHeirSettled);
-      if (!theirs.leaving && (must_go || settled)) return host;
+      const bool better =
+          cramped ? !theirs.disk_low : !theirs.unproven && (own.unproven || Settled(*follower));
+      if (!theirs.leaving && (must_go || better)) return host;
     }
-    if (!must_go && !own.unproven) break;
+    if (!must_go && !own.unproven && !cramped) break;
   }
   return std::nullopt;
 }

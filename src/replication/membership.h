@@ -24,6 +24,8 @@ class Membership {
     // False while jobs in the pool are worth waiting for. A handover would throw them away.
     virtual bool FinishJobs() = 0;
     virtual void Resume() = 0;
+    // Its disk is full, and it can't flush or rewrite. So nothing is purged from any replica.
+    [[nodiscard]] virtual bool Cramped() const = 0;
 
    protected:
     ~Leader() = default;
@@ -48,6 +50,7 @@ class Membership {
 
   [[nodiscard]] bool InSync(const NodeName& host) const;
   [[nodiscard]] bool Wanted(const NodeName& host) const;
+  [[nodiscard]] bool Settled(const Follower& follower) const;
   [[nodiscard]] bool Blocked() const;
   [[nodiscard]] bool Urgent() const;
   [[nodiscard]] bool Admissible(const Follower& follower) const;

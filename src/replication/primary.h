@@ -81,6 +81,9 @@ class Primary final : engine::Journal, Membership::Leader {
   bool FinishJobs() override;
   Task<bool> Pause() override;
   void Resume() override;
+  [[nodiscard]] bool Cramped() const override {
+    return context_.condition.disk_low && engine_.failing();
+  }
 
   Task<> Start(const Uptime& lease_over);
   // Returns whether there were any parts.

@@ -29,6 +29,10 @@ class Replica final : Session::Watcher {
   [[nodiscard]] const Backup* backup() const { return backup_ ? &*backup_ : nullptr; }
   // Why it neither serves nor backs a primary. Empty if it does.
   [[nodiscard]] std::string Obstacle() const;
+  // For how long its database has had a primary that does not reach it.
+  [[nodiscard]] Duration shunned_for() const {
+    return shunned_since_ ? context_.runtime.Now() - *shunned_since_ : Duration::zero();
+  }
   [[nodiscard]] bool confirmed() const { return state_ != State::kUnconfirmed; }
   // It has no primary, and is asking the other members about that.
   [[nodiscard]] bool campaigning() const { return Orphaned() && !context_.stalled(); }
@@ -142,6 +146,7 @@ class Replica final : Session::Watcher {
   std::uint64_t granted_epoch_ = 0;
   std::optional<Uptime> primary_fell_silent_;
   bool primary_hung_up_ = false;
+  std::optional<Uptime> shunned_since_;
   Uptime expected_until_{};  // The winner of the latest epoch has until then to attach.
 
   Signal changed_;

@@ -9,8 +9,8 @@
 namespace neap::replication {
 namespace {
 
-// A life may start this long before the slowest right clock, and end this long ahead of the fastest.
-// Without it, a primary could never go by its own clock. Expiries are whole milliseconds.
+// A life may start this long before the slowest right clock, and end this long ahead of the
+// fastest. Without it, a primary could never go by its own clock. Expiries are whole milliseconds.
 constexpr Duration kLeeway = 49ms;
 static_assert(kClockTolerance + 2 * kLeeway + 1ms < 200ms, "docs/promises.md");
 

@@ -1,6 +1,7 @@
 // Host 0 has two data folders, and something befalls one of them.
 #include <gmock/gmock.h>
 
+#include "catalog/layout.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -110,6 +111,17 @@ TEST_F(Folders, EachHasItsOwnReplicasAndLogInWhicheverOrderTheyAreNamed) {
   }
 }
 
+TEST_F(Folders, ALabelWhoseNameTheLastProcessDidNotSyncIsMadeDurable) {
+  cluster.machine(0).Kill();
+  sim::Disk::Image image = disk(1).TakeImage();
+  Bytes spare(std::move(image.files.extract(kSpareLabelPath).mapped()));
+  disk(1).Restore(image);
+  const auto file = world.Run(disk(1).Create(kSpareLabelPath)).value();
+  ASSERT_TRUE(world.Run(file->WriteAndSync(0, std::move(spare), io::Lane::kCommit)));
+  Restart({0, 1});
+  EXPECT_TRUE(disk(1).TakeImage().files.contains(kSpareLabelPath));
+}
+
 TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   Break(disk(1));
   EXPECT_LT(WriteFor("beta", 5s), 1s);
@@ -174,6 +186,58 @@ TEST_F(Folders, OneThatWorksAgainAfterAnErrorIsTakenBackOnceADatabaseWaitsForIt)
   EXPECT_THAT(cluster.exit(0), HasSubstr("disk-1 works again"));
   Restart({0, 1});
   ExpectNothingLost();
+}
+
+TEST_F(Folders, SoIsOneThatFailedAtTheStart) {
+  cluster.machine(2).Kill();
+  WriteFor("beta", 3s);
+  Break(disk(1));
+  Restart({0, 1});
+  ASSERT_EQ(cluster.exit(0), "");
+  disk(1).conditions() = {};
+  world.RunFor(10s);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("disk-1 works again"));
+  Restart({0, 1});
+  ExpectNothingLost();
+}
+
+TEST_F(Folders, AndOneThatIsMountedLate) {
+  cluster.machine(2).Kill();
+  WriteFor("beta", 3s);
+  Restart({0, 2});
+  world.RunFor(1min);
+  ASSERT_EQ(cluster.exit(0), "");
+  EXPECT_THAT(disk(2).Paths(), IsEmpty());
+  disk(2).conditions().covered = true;
+  world.RunFor(10s);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("disk-2 works again"));
+  Restart({0, 1});
+  ExpectNothingLost();
+}
+
+TEST_F(Folders, AndOneWhoseReplicaWasEvictedButIsTheOnlySecondCopy) {
+  Break(disk(1));
+  WriteFor("beta", 5s);
+  disk(1).conditions() = {};
+  cluster.machine(2).Kill();
+  world.RunFor(15s);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("disk-1 works again"));
+  Restart({0, 1});
+  ExpectNothingLost();
+}
+
+TEST_F(Folders, ButNotWhileTheNextStartWouldFailToo) {
+  cluster.machine(2).Kill();
+  WriteFor("beta", 3s);
+  for (const auto chance :
+       {&sim::Disk::Conditions::read_error_chance, &sim::Disk::Conditions::sync_error_chance}) {
+    disk(1).conditions() = {.failing_paths = "log"};
+    disk(1).conditions().*chance = 1;
+    Restart({0, 1});
+    world.RunFor(3min);
+    ASSERT_EQ(cluster.exit(0), "");
+    EXPECT_NE(cluster.Report(0).folders.at(1).failure, "");
+  }
 }
 
 TEST_F(Folders, ButNotAtTheCostOfARestartWhileNoneDoes) {
@@ -354,6 +418,30 @@ TEST(AddingAFolder, SurvivesAPowerLossAtEveryStep) {
       EXPECT_TRUE(folder.in_use && folder.failure.empty()) << step << folder.failure;
     }
   }
+}
+
+TEST(FoldersInFormat1, AHostWhoseOneFolderInUseFailsIsReplaced) {
+  Cluster cluster(4);
+  cluster.Fill(1, kKeys, "value");
+  sim::Machine& machine = cluster.machine(2);
+  const auto restart = [&] {
+    machine.runtime().set_format(Format::kV1);
+    cluster.Start(2, cluster.OptionsOf(2), {0, 1});
+    cluster.world().RunFor(30s);
+  };
+  machine.Kill();
+  machine.disk().Restore({});
+  const std::string key = catalog::layout::kFormat;
+  ASSERT_TRUE(cluster.world().Run(cluster.worker().consensus().Swap(
+      {key, cluster.world().consensus().Get(key)}, {{key, std::nullopt}})));
+  restart();
+  ASSERT_THAT(cluster.InSync(), Contains("host-2"));
+  machine.Kill();
+  machine.disk().conditions().read_error_chance = machine.disk().conditions().name_error_chance = 1;
+  restart();
+  ASSERT_EQ(cluster.exit(2), "");
+  ASSERT_EQ(cluster.Report(2).format, Format::kV1);
+  EXPECT_THAT(cluster.InSync(), ElementsAre("host-0", "host-1", "host-3"));
 }
 
 }  // namespace

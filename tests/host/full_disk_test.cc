@@ -139,6 +139,20 @@ TEST_F(FullDisk, ABulkLoadMakesNoHostExit) {
   EXPECT_EQ(cluster_.InSync().size(), 3);
 }
 
+// Another program takes every byte that comes free, the ballast's too.
+TEST(AFullDisk, ThatLeavesAPrimaryNoRoomKeepsNothingOnTheOtherHosts) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "value");
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value"}), "OK");
+  cluster.world().RunFor(Cluster::kPurgeBound);
+  ASSERT_EQ(cluster.Do(0, {"DEL", "k"}), "1");
+  cluster.machine(0).disk().conditions().capacity_bytes = 1;
+  cluster.world().RunFor(Cluster::kPurgeBound + 5s);
+  for (const std::size_t host : {1, 2}) {
+    EXPECT_THAT(cluster.machine(host).disk().Search("a-doomed-value"), testing::IsEmpty());
+  }
+}
+
 class SpareHosts : public FullDisk {
  protected:
   SpareHosts() : FullDisk(5) { Restart(3, kDiskBytes / 8); }

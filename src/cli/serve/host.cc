@@ -45,17 +45,30 @@ struct Disks {
   std::vector<host::DataFolder> folders;
 };
 
-// Each on a thread of its own, which is left behind if its disk hangs.
+// On a thread of its own, which is left behind if the disk hangs.
+std::future<Result<>> Prepare(const std::filesystem::path& path) {
+  std::packaged_task<Result<>()> prepare([path] {
+    os::BeginThread("prepare");
+    return os::PrepareDataFolder(path);
+  });
+  std::future<Result<>> prepared = prepare.get_future();
+  std::thread(std::move(prepare)).detach();
+  return prepared;
+}
+
+// Each call answers for the attempt that the one before it began.
+std::function<bool()> WhetherItOpens(os::Runtime& runtime, std::filesystem::path path) {
+  return [&runtime, path = std::move(path), attempt = std::shared_future<Result<>>()]() mutable {
+    if (attempt.valid() && attempt.wait_for(0s) != std::future_status::ready) return false;
+    const bool opens = attempt.valid() && attempt.get() && os::OpenDisk(runtime, path);
+    attempt = Prepare(path);
+    return opens;
+  };
+}
+
 std::vector<Result<>> PrepareAll(const std::vector<std::filesystem::path>& paths) {
   std::vector<std::future<Result<>>> pending;
-  for (const std::filesystem::path& path : paths) {
-    std::packaged_task<Result<>()> prepare([path] {
-      os::BeginThread("prepare");
-      return os::PrepareDataFolder(path);
-    });
-    pending.push_back(prepare.get_future());
-    std::thread(std::move(prepare)).detach();
-  }
+  std::ranges::transform(paths, std::back_inserter(pending), Prepare);
   const auto limit = std::chrono::steady_clock::now() + kPrepareLimit;
   std::vector<Result<>> outcomes;
   for (std::future<Result<>>& one : pending) {
@@ -100,7 +113,8 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
     auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path, host::SignatureBytes); });
     const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
-      disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message));
+      disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message),
+                                                WhetherItOpens(runtime, path));
     }
     NEAP_LET(disks.owned.emplace_back(), std::move(disk));
     disks.folders.push_back({*disks.owned.back(), std::filesystem::absolute(path), place});

@@ -1,0 +1,11 @@
+# 8.45: a primary that failed only some of the time never gave way
+
+**How it showed.** In simulated sieges, rewrites were late on every replica. One primary's disk failed 30% of its reads. Another's links fell silent every few seconds. In directed tests, 6 of 20 and 5 of 20 such hosts had not given way after a minute.
+
+**Cause.** One probe a second judged a disk, and it mostly passed. A round trip that got its link dropped was not counted, and the peer's last word was forgotten with it.
+
+**Fix.** A disk under suspicion must pass eight probes in a row. A trip that fails counts for as long as it took, and a peer's word lasts 3 s. The first now gives way within 15 s, and the second within 27 s.
+
+**Tests.** `ALastingFault.ThatFailsSomeOfAPrimarysReadsHasItGiveWay`, and `ThatKeepsSilencingAPrimarysLinksHasItStepAside`.
+
+**Cost.** Up to 16 small syncs a second on a disk that has just had an error.
