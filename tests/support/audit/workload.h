@@ -45,6 +45,11 @@ class Workload {
   Workload(io::Runtime& runtime, io::Network& network, Options options);
 
   void Start();
+  // For the next Start.
+  void SetPace(Duration think, std::size_t chasers) {
+    options_.think = think;
+    options_.chasers = chasers;
+  }
   // Operations in flight stay unknown.
   void Stop() { clients_.Cancel(); }
   // Reads every key, so that a lost write shows. Fails if that takes longer than `limit`.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/checksum.h"
 #include "catalog/layout.h"
@@ -17,10 +18,17 @@ constexpr Duration kRestartGap = 500ms;
 constexpr Duration kWorkerDrain = 2s;
 constexpr Duration kTendingGap = 2s;
 
-bool HasSoundLabel(const sim::Disk& disk, const std::string& id) {
-  if (std::ranges::count(disk.Paths(), host::kLabelPath) == 0) return false;
-  const Result<host::Label> label = host::ParseLabel(disk.Contents(host::kLabelPath));
-  return label && label->folder && ToString(*label->folder) == id;
+bool IsFolder(const sim::Disk& disk, host::FolderId id) {
+  return std::ranges::any_of(std::array{host::kLabelPath, host::kSpareLabelPath}, [&](auto path) {
+    if (std::ranges::count(disk.Paths(), path) == 0) return false;
+    const Result<host::Label> label = host::ParseLabel(disk.Contents(path));
+    return label && label->folder == id;
+  });
+}
+
+bool MayBeTended(const Node& node) {
+  return node.tended && node.folders > 1 && node.lost_disk == nullptr &&
+         (node.unmounted == nullptr || node.mounted_late);
 }
 
 }  // namespace
@@ -29,6 +37,18 @@ std::vector<sim::Disk*> Node::disks() const {
   std::vector<sim::Disk*> all(folders);
   for (std::size_t i = 0; i < folders; ++i) all[i] = &machine.disk(i);
   return all;
+}
+
+Images Node::TakeImages() const {
+  Images images;
+  for (const sim::Disk* disk : disks()) images.push_back(disk->TakeImage());
+  return images;
+}
+
+void Node::Restore(const Images& images) const {
+  for (std::size_t i = 0; i < folders; ++i) {
+    machine.disk(i).Restore(images.empty() ? sim::Disk::Image() : images.at(i));
+  }
 }
 
 std::vector<std::string> Node::Search(std::string_view bytes) const {
@@ -119,6 +139,15 @@ Result<catalog::Database> Cluster::Record(DbId id) const {
 void Cluster::Start(Node& node) {
   node.enabled = true;
   if (node.machine.running() || node.destroyed) return;
+  if (const auto image = std::exchange(node.mounted_late, std::nullopt)) {
+    node.unmounted->conditions().covered = false;
+    std::exchange(node.unmounted, nullptr)->Restore(*image);
+  }
+  // A host refuses a folder that was given up and has come back, and says to empty it.
+  for (sim::Disk* disk : node.disks()) {
+    const auto is_it = [&](host::FolderId id) { return IsFolder(*disk, id); };
+    if (node.tended && std::ranges::any_of(node.given_up, is_it)) disk->Restore({});
+  }
   node.machine.runtime().set_format(setup_.first_format);
   node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
 }
@@ -143,8 +172,9 @@ Task<> Cluster::RunHost(Node& node) {
                                                .given_up = node.given_up,
                                                .stopped_at = copy_runs ? "" : kCopyPeer});
   spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
+  ++node.exits;
   // A folder that it could not read before may name one that it did not know of.
-  if (node.folders > 1 && !node.disk_lost) GiveUpLostFolders(node);
+  if (MayBeTended(node)) GiveUpLostFolders(node);
   Exit(node);
 }
 
@@ -154,19 +184,24 @@ Task<> Cluster::TendFolders(Node& node) {
   const auto failed = [](const replication::Context& folder) { return folder.failure.has_value(); };
   do {
     co_await io::Sleep(node.machine.runtime(), kTendingGap);
-  } while (node.disk_lost || std::ranges::none_of(node.host->replicas().contexts(), failed));
+  } while (!MayBeTended(node) || std::ranges::none_of(node.host->replicas().contexts(), failed));
   GiveUpLostFolders(node);
   spdlog::warn("OPERATOR restarts it for its folders");
   Exit(node);
 }
 
 void Cluster::GiveUpLostFolders(Node& node) {
+  if (node.unmounted != nullptr) return;
   const std::vector<std::string> missing = node.host->Report().missing_folders;
-  for (const std::string& id : missing) {
-    const auto has = [&](sim::Disk* disk) { return HasSoundLabel(*disk, id); };
-    if (std::ranges::none_of(node.disks(), has))
-      node.given_up.push_back(host::ParseFolderId(id).value());
+  for (const std::string& name : missing) {
+    const host::FolderId id = host::ParseFolderId(name).value();
+    const auto has = [&](sim::Disk* disk) { return IsFolder(*disk, id); };
+    if (std::ranges::none_of(node.disks(), has)) node.given_up.push_back(id);
   }
+}
+
+void Cluster::SetTended(bool tended) {
+  for (Node* host : hosts_) host->tended = tended;
 }
 
 Task<> Cluster::EndExcuse(Node& node) {

@@ -17,6 +17,8 @@ struct Tenant : audit::Tenant {
   DbId id{};
 };
 
+using Images = std::vector<sim::Disk::Image>;  // One for each of a host's disks.
+
 struct Node {
   [[nodiscard]] const NodeName& name() const { return record.name; }
   // Null unless it is a running host that has a replica of the database.
@@ -27,6 +29,9 @@ struct Node {
   void RollBack() { excused_until = Instant::max(); }
 
   [[nodiscard]] std::vector<sim::Disk*> disks() const;
+  [[nodiscard]] Images TakeImages() const;
+  // While no process runs. With none, every disk is empty.
+  void Restore(const Images& images) const;
   // The files, on any of its disks, that hold these bytes.
   [[nodiscard]] std::vector<std::string> Search(std::string_view bytes) const;
 
@@ -38,18 +43,22 @@ struct Node {
   catalog::Registration* registration = nullptr;  // Of `worker`.
   bool enabled = false;                           // If its process exits, it is started again.
   std::size_t folders = 1;
-  bool disk_lost = false;  // Its second, which still has its data.
+  bool tended = false;                           // An operator sees to its folders.
+  sim::Disk* lost_disk = nullptr;                // One of two, which still has its data.
+  sim::Disk* unmounted = nullptr;                // Likewise, but the host sees an empty folder.
+  std::optional<sim::Disk::Image> mounted_late;  // What its next start will find there.
   std::vector<host::FolderId> given_up;
+  int exits = 0;  // Of its own accord.
   bool destroyed = false;
-  bool stripped = false;  // A fault that lasts removed files under its running process.
-  bool garbling = false;  // A worker's patches may copy the wrong bytes.
-  bool crawling = false;  // A worker reads a few bytes a second.
-  bool removed = false;   // An operator has set about removing it, at some time.
+  sim::Disk* stripped = nullptr;  // A fault that lasts removed files under its running process.
+  bool garbling = false;          // A worker's patches may copy the wrong bytes.
+  bool crawling = false;          // A worker reads a few bytes a second.
+  bool removed = false;           // An operator has set about removing it, at some time.
   // Claims that are asked for before this need not allow for a disk that went back. It is max()
   // until the host has started on that disk, and has told the catalog.
   Instant excused_until{};
-  // What it no longer finds: a disk that was taken away whole.
-  std::optional<sim::Disk::Image> former_folder;
+  // What it no longer finds: disks that were taken away whole.
+  Images former_folders;
 };
 
 class Cluster {
@@ -79,6 +88,8 @@ class Cluster {
   void Stop(Node& node, bool power_lost);
   // As SIGTERM does.
   void Terminate(Node& node);
+  // Whether an operator restarts hosts that do without a folder, and gives up lost folders.
+  void SetTended(bool tended);
 
   bool clock_has_stepped = false;
   static constexpr const char* kCopyPeer = "copy:7402";

@@ -16,7 +16,7 @@ constexpr std::array kMachineTopics = {"down", "network", "catalog", "clock",   
 Culprits::Culprits(Cluster& cluster) {
   for (const Node* host : cluster.hosts()) {
     AddProcess(*host);
-    AddDisk(*host);
+    for (sim::Disk* disk : host->disks()) AddDisk(*host, *disk);
     AddNetwork(cluster, *host);
   }
   for (const Node* worker : cluster.workers()) {
@@ -42,8 +42,7 @@ void Culprits::AddProcess(const Node& node) {
 }
 
 // A host exits if it can't trust its log, and may not get as far as answering.
-void Culprits::AddDisk(const Node& host) {
-  sim::Disk& disk = host.machine.disk();
+void Culprits::AddDisk(const Node& host, sim::Disk& disk) {
   const sim::Disk::Conditions& now = disk.conditions();
   const sim::Disk::Conditions sound;
   if (const double chance =
@@ -52,7 +51,6 @@ void Culprits::AddDisk(const Node& host) {
       chance > 0) {
     Add(host.name(), {"disk errors", "fsync", "log", "deaths", "down"}, chance == 1);
   }
-  if (host.disk_lost) Add(host.name(), {"folder", "disk errors", "fsync", "log", "down"}, true);
   if (disk.stalled()) Add(host.name(), {"fsync", "down"}, true);
   if (now.sync_latency.spike_chance > 0) Add(host.name(), {"fsync"}, false);
   if (now.capacity_bytes < sound.capacity_bytes) {
@@ -61,12 +59,12 @@ void Culprits::AddDisk(const Node& host) {
   const bool no_inodes = now.inodes < sound.inodes;
   if (no_inodes) Add(host.name(), {"inodes", "fsync", "log", "deaths", "down"}, true);
   // It puts back files that have vanished, if its disk lets it.
-  if (host.stripped && (no_inodes || disk.stalled()))
+  if (host.stripped == &disk && (no_inodes || disk.stalled()))
     Add(host.name(), {"disk errors", "log"}, true);
-  // A host does without one of two folders whose disk has failed it, and is then restarted.
-  if (host.folders > 1 &&
-      (host.stripped || disk.stalled() || faults_.contains({"log", host.name()})))
-    Add(host.name(), {"folder", "down"}, false);
+  // A host does without one of two folders whose disk has failed it.
+  const bool gone = host.stripped == &disk || host.unmounted == &disk;
+  if (host.folders > 1 && (gone || disk.stalled() || faults_.contains({"log", host.name()})))
+    faults_.emplace("folder", host.name());
 }
 
 void Culprits::AddNetwork(Cluster& cluster, const Node& node) {

@@ -24,7 +24,7 @@ class Culprits {
 
  private:
   void AddProcess(const Node& node);
-  void AddDisk(const Node& host);
+  void AddDisk(const Node& host, sim::Disk& disk);
   void AddNetwork(Cluster& cluster, const Node& node);
   void AddCatalog(Cluster& cluster);
   void AddMoves(Cluster& cluster);

@@ -7,7 +7,6 @@
 #include "base/rare.h"
 #include "insight/doctor.h"
 #include "insight/why.h"
-#include "redis/client.h"
 #include "torture/culprits.h"
 
 namespace neap::torture {
@@ -16,8 +15,7 @@ namespace {
 using insight::Finding;
 using Findings = std::vector<Finding>;
 
-constexpr Duration kProbeGap = 1s;
-constexpr Duration kProbeLimit = 5s;
+constexpr Duration kPromptly = 1s;
 // A symptom counts once it has gone this far past what is promised.
 constexpr Duration kGrace = 3s;
 constexpr Duration kNoWritesFor = 10s;
@@ -50,28 +48,11 @@ struct Inquest::Reports {
 };
 
 Inquest::Inquest(Cluster& cluster, const Markers& markers)
-    : cluster_(cluster), markers_(markers), runtime_(cluster.outside().runtime()) {
-  for (const Tenant& tenant : cluster.tenants()) {
-    last_write_[tenant.id] = runtime_.Now();
-    for (const Address& host : cluster.ClientAddresses()) probes_.Spawn(Probe(tenant, host));
-  }
-}
+    : cluster_(cluster), markers_(markers), runtime_(cluster.outside().runtime()) {}
 
 Duration Inquest::incubation() const {
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   return interval + schedule::Allowance(interval) + 2 * kGrace;
-}
-
-// The family is the markers', which nothing else reads.
-Task<> Inquest::Probe(Tenant tenant, Address host) {
-  for (std::uint64_t count = 0;; co_await io::Sleep(runtime_, kProbeGap)) {
-    redis::Client client(runtime_, cluster_.outside().network(), host);
-    if (!co_await client.LogIn(tenant.name, tenant.password, kProbeLimit)) continue;
-    (void)co_await client.Call({"SELECT", std::to_string(tenant.families)}, kProbeLimit);
-    const auto reply =
-        co_await client.Call({"SET", fmt::format("{}-{}", host, ++count), "up"}, kProbeLimit);
-    if (reply && reply->kind != redis::Reply::Kind::kError) last_write_[tenant.id] = runtime_.Now();
-  }
 }
 
 // It may have come back since the last probe, and then the reports were right. A write that has to
@@ -83,18 +64,16 @@ Task<Result<>> Inquest::UnlessItServes(Tenant tenant, Result<> verdict) {
   };
   const auto before = members();
   const Uptime asked = runtime_.Now();
-  Scope writes;
-  for (const Address& host : cluster_.ClientAddresses()) writes.Spawn(Probe(tenant, host));
-  while (last_write_.at(tenant.id) < asked && runtime_.Now() < asked + kProbeGap)
-    co_await io::Sleep(runtime_, 1ms);
-  if (last_write_.at(tenant.id) >= asked && members() == before) co_return {};
+  const Probes again(cluster_, Probes::Kind::kWrite);
+  const auto wrote = [&] { return std::max(writes_.Last(tenant), again.Last(tenant)) > asked; };
+  while (!wrote() && runtime_.Now() < asked + kPromptly) co_await io::Sleep(runtime_, 1ms);
+  if (wrote() && members() == before) co_return {};
   co_return verdict;
 }
 
 Inquest::Symptoms Inquest::Examine(const Tenant& tenant) const {
   Symptoms symptoms;
-  if (runtime_.Now() - last_write_.at(tenant.id) > kNoWritesFor)
-    symptoms.insert(Symptom::kNoWrites);
+  if (runtime_.Now() - writes_.Last(tenant) > kNoWritesFor) symptoms.insert(Symptom::kNoWrites);
 
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   const Instant now = cluster_.world().WallTime();
@@ -123,8 +102,7 @@ Task<Inquest::Reports> Inquest::Ask(admin::Cluster& session) {
   co_return reports;
 }
 
-Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& reports,
-                        bool needs_cause) const {
+Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& reports) const {
   const Telling& telling = kTellings.at(static_cast<std::size_t>(symptom));
   const auto silent = [&](std::string_view command, std::string_view about, const Findings& said) {
     return Fail(ErrorKind::kDamaged, "a database {}, and {} does not say {}\n{}{}", telling.symptom,
@@ -139,7 +117,7 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
              (symptom == Symptom::kNoPurge && finding.topic == "catching_up" &&
               (finding.names.empty() || std::ranges::count(finding.names, tenant.name) > 0));
     };
-    if (!needs_cause || !culprits.evident() || std::ranges::any_of(said, names)) return {};
+    if (!culprits.evident() || std::ranges::any_of(said, names)) return {};
     return silent(command, "why", said);
   };
 
@@ -167,7 +145,7 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
   return {};
 }
 
-Task<Result<>> Inquest::Hold(bool data_was_lost) {
+Task<Result<>> Inquest::Hold() {
   spdlog::info("OPERATOR status, doctor and why");
   std::map<DbId, Symptoms> before;
   for (const Tenant& tenant : cluster_.tenants()) before[tenant.id] = Examine(tenant);
@@ -190,7 +168,7 @@ Task<Result<>> Inquest::Hold(bool data_was_lost) {
   for (const Tenant& tenant : cluster_.tenants()) {
     for (const Symptom symptom : Examine(tenant)) {
       if (!before[tenant.id].contains(symptom)) continue;
-      Result<> verdict = Judge(tenant, symptom, reports, !data_was_lost);
+      Result<> verdict = Judge(tenant, symptom, reports);
       if (verdict) continue;
       if (symptom != Symptom::kNoWrites) co_return verdict;
       doubts.push_back(UnlessItServes(tenant, std::move(verdict)));

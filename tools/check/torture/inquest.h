@@ -12,6 +12,7 @@
 #include "admin/cluster.h"
 #include "insight/finding.h"
 #include "torture/markers.h"
+#include "torture/probes.h"
 
 namespace neap::torture {
 
@@ -22,26 +23,22 @@ class Inquest {
 
   // How long a fault must have lasted for every symptom to show.
   [[nodiscard]] Duration incubation() const;
-  // A database that has lost data may wait for an operator with no machine at fault.
-  Task<Result<>> Hold(bool data_was_lost);
+  Task<Result<>> Hold();
 
  private:
   enum class Symptom : std::uint8_t { kNoWrites, kNoFlushes, kNoPurge };
   using Symptoms = std::set<Symptom>;
   struct Reports;
 
-  Task<> Probe(Tenant tenant, Address host);
   Task<Result<>> UnlessItServes(Tenant tenant, Result<> verdict);
   [[nodiscard]] Symptoms Examine(const Tenant& tenant) const;
   Task<Reports> Ask(admin::Cluster& session);
-  [[nodiscard]] Result<> Judge(const Tenant& tenant, Symptom symptom, const Reports& reports,
-                               bool needs_cause) const;
+  [[nodiscard]] Result<> Judge(const Tenant& tenant, Symptom symptom, const Reports& reports) const;
 
   Cluster& cluster_;
   const Markers& markers_;
   io::Runtime& runtime_;
-  std::map<DbId, Uptime> last_write_;
-  Scope probes_;
+  Probes writes_{cluster_, Probes::Kind::kWrite};
 };
 
 }  // namespace neap::torture

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/rare.h"
 #include "purge/holders.h"
@@ -117,8 +118,12 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
 }
 
 Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
-                              std::string_view promise) {
-  std::vector<std::string> paths = host.Search(marker.bytes);
+                              std::string_view promise, const Disks& disks) {
+  std::vector<std::string> paths;
+  for (const sim::Disk* disk : host.disks()) {
+    if (disks && !disks(host, *disk)) continue;
+    std::ranges::move(disk->Search(marker.bytes), std::back_inserter(paths));
+  }
   if (!from_copies_too) {
     const std::string own =
         fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
@@ -135,8 +140,8 @@ Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from
 
 Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
                                     const catalog::Database& record, std::string_view claim) const {
-  if (!host.former_folder || record.version == 0 || cluster_.setup().first_format == Format::kV1 ||
-      cluster_.catalog_losses > 0) {
+  if (host.former_folders.empty() || record.version == 0 ||
+      cluster_.setup().first_format == Format::kV1 || cluster_.catalog_losses > 0) {
     return {};
   }
   // The command may have read the record before the host noted anything.
@@ -145,7 +150,8 @@ Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
       (latest && purge::LeftBehindBy(*latest, host.name())))
     return {};
   const std::string own = fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
-  for (const auto& [path, bytes] : host.former_folder->files) {
+  for (const auto& [path, bytes] :
+       host.former_folders | std::views::transform(&sim::Disk::Image::files) | std::views::join) {
     if (path.starts_with("files/") && !path.starts_with(own)) continue;
     if (bytes.find(marker.bytes) == std::string::npos) continue;
     return Fail(ErrorKind::kDamaged,
@@ -192,16 +198,20 @@ Result<> Markers::CheckHostsClaims() {
   return {};
 }
 
-Result<> Markers::CheckGone(Instant time) {
-  const auto due = [&](const Deleted& marker) { return marker.when < time; };
+Result<> Markers::CheckGoneFrom(const Disks& disks, Instant from, Instant time) const {
   for (const Deleted& marker : deleted_) {
-    if (!due(marker)) continue;
+    if (marker.when < from || marker.when >= time) continue;
     for (const Node* host : cluster_.hosts()) {
-      NEAP_TRY(
-          CheckAbsent(marker, *host, marker.when < first_copy_, "a purge deadline was missed"));
+      NEAP_TRY(CheckAbsent(marker, *host, marker.when < first_copy_, "a purge deadline was missed",
+                           disks));
     }
   }
-  purged_ += std::erase_if(deleted_, due);
+  return {};
+}
+
+Result<> Markers::CheckGone(Instant time) {
+  NEAP_TRY(CheckGoneFrom({}, {}, time));
+  purged_ += std::erase_if(deleted_, [&](const Deleted& marker) { return marker.when < time; });
   return {};
 }
 

@@ -2,6 +2,7 @@
 // looked for on every disk.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ class Markers {
   [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.
   [[nodiscard]] Result<> CheckGone(Instant time);
+  // Likewise for some disks, and for what was deleted from `from` on. It forgets no marker.
+  using Disks = std::function<bool(const Node&, const sim::Disk&)>;
+  [[nodiscard]] Result<> CheckGoneFrom(const Disks& disks, Instant from, Instant time) const;
   [[nodiscard]] std::size_t purged() const { return purged_; }
 
  private:
@@ -48,7 +52,7 @@ class Markers {
                                            const catalog::Database& record,
                                            std::string_view claim) const;
   static Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
-                              std::string_view promise);
+                              std::string_view promise, const Disks& disks = {});
 
   Cluster& cluster_;
   io::Runtime& runtime_;

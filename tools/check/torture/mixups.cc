@@ -11,7 +11,10 @@ namespace neap::torture {
 // A folder that has no label and no replica is rightly taken by whichever host is given it.
 bool Nemesis::Labelled(const Node& host) const {
   const auto in_label = [](const Flip& flip) { return flip.path == host::kLabelPath; };
-  return host.machine.disk().TakeImage().files.contains(host::kLabelPath) &&
+  const auto has_one = [](const sim::Disk::Image& image) {
+    return image.files.contains(host::kLabelPath);
+  };
+  return host.unmounted == nullptr && std::ranges::all_of(host.TakeImages(), has_one) &&
          (victim_ != &host || std::ranges::none_of(flips_, in_label));
 }
 
@@ -23,15 +26,17 @@ void Nemesis::SwapFolders(Node& host) {
     return !Labelled(*node) || (node != &host && !random_.Chance(share));
   });
   if (mixed.size() < 2) return;
+  std::map<const Node*, sim::Disk*> disks;
+  for (const Node* node : mixed) disks[node] = &AnyDisk(*node);
   const auto rotate = [&](std::size_t by) {
     std::vector<std::pair<sim::Disk::Image, Instant>> folders;
     for (Node* node : mixed) {
       cluster_.Stop(*node, true);
-      folders.emplace_back(node->machine.disk().TakeImage(), node->excused_until);
+      folders.emplace_back(disks[node]->TakeImage(), node->excused_until);
     }
     for (std::size_t i = 0; i < mixed.size(); ++i) {
       const auto& [image, excused_until] = folders[(i + by) % mixed.size()];
-      mixed[i]->machine.disk().Restore(image);
+      disks[mixed[i]]->Restore(image);
       mixed[i]->excused_until = excused_until;
     }
   };
@@ -46,12 +51,15 @@ void Nemesis::SwapFolders(Node& host) {
 
 // As if version 0.1 had written it.
 void Nemesis::RemoveLabel(Node& host) {
+  // One of several is then as good as lost, until an operator comes.
+  if (host.folders > 1 && !MayDamage(host)) return;
   Crash(host, true);
   spdlog::warn("FAULT {} has no label", host.name());
-  sim::Disk::Image image = host.machine.disk().TakeImage();
+  sim::Disk& disk = AnyDisk(host);
+  sim::Disk::Image image = disk.TakeImage();
   image.files.erase(host::kLabelPath);
   image.files.erase(host::kSpareLabelPath);
-  host.machine.disk().Restore(image);
+  disk.Restore(image);
 }
 
 // What the copy acknowledges is lost with it, so the host is left with an old disk.
@@ -62,7 +70,9 @@ void Nemesis::StartCopy(Node& host) {
   copy_.record = host.record;
   copy_.record.peer = Cluster::kCopyPeer;
   copy_.record.client = copy_.machine.name() + ":7400";
-  copy_.machine.disk().Restore(host.machine.disk().TakeImage());
+  copy_.folders = host.folders;
+  copy_.given_up = host.given_up;
+  copy_.Restore(host.TakeImages());
 
   const bool frozen = random_.Chance(0.6);
   if (frozen) host.machine.runtime().Pause();
@@ -88,18 +98,31 @@ void Nemesis::StartCopy(Node& host) {
   Kill(host);
 }
 
-// The host starts on a bare mount point. The next time, the two change places again.
+// The host starts on bare mount points. The next time, the two sets change places again.
 void Nemesis::MisplaceFolder(Node& host) {
-  if (host.folders > 1 || host.destroyed || !Labelled(host) || !MayDamage(host)) return;
+  if (host.destroyed || !Labelled(host) || !MayDamage(host)) return;
   Crash(host, true);
   images_.erase(host.name());
   flips_.clear();
-  sim::Disk& disk = host.machine.disk();
-  const std::optional<sim::Disk::Image> other = std::exchange(host.former_folder, disk.TakeImage());
+  const Images others = std::exchange(host.former_folders, host.TakeImages());
   spdlog::warn("FAULT {} {}", host.name(),
-               other ? "has its former folder back" : "finds an empty folder");
-  if (other) host.RollBack();
-  disk.Restore(other.value_or(sim::Disk::Image()));
+               others.empty() ? "finds empty folders" : "has its former folders back");
+  if (!others.empty()) host.RollBack();
+  host.Restore(others);
+}
+
+// It starts before one of its two disks is mounted.
+void Nemesis::Unmount(Node& host) {
+  if (host.folders < 2 || host.destroyed || !Labelled(host) || !MayDamage(host)) return;
+  Restart(host, true);
+  sim::Disk& disk = AnyDisk(host);
+  host.unmounted = &disk;
+  Inflict(host.name() + " has a disk that is not mounted",
+          [&host, &disk, image = disk.TakeImage()] {
+            host.mounted_late = image;
+            disk.conditions().covered = true;
+          });
+  disk.Restore({});
 }
 
 void Nemesis::ReuseAddress(Node& host) {

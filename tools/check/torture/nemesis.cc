@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "files/common.h"
 #include "torture/invariants.h"
 
 namespace neap::torture {
@@ -13,26 +12,6 @@ namespace {
 
 // Either way, so that one clock runs nearly the 10% slower than another that leases allow for.
 constexpr double kMostDrift = 0.045;
-
-// A host takes a moment to notice that they are gone.
-bool HasItsFiles(const Node& host) {
-  if (host.host == nullptr) return true;
-  replication::Replicas& replicas = host.host->replicas();
-  if (!replicas.all_opened() || replicas.context().failure) return false;
-  const std::vector<std::string> paths = host.machine.disk().Paths();
-  const auto has = [&](const std::string& prefix) {
-    const auto found = std::ranges::lower_bound(paths, prefix);
-    return found != paths.end() && found->starts_with(prefix);
-  };
-  return has("log/") &&
-         std::ranges::all_of(replicas.In(replicas.context()), [&](const auto& entry) {
-           return std::ranges::all_of(
-               entry.second->store().NeededFiles(), [&](const FileInfo& file) {
-                 return has("files/" + files::NameOf<2>({static_cast<std::uint64_t>(entry.first),
-                                                         static_cast<std::uint64_t>(file.id)}));
-               });
-         });
-}
 
 void Stutter(sim::Runtime& runtime, Duration stop, const std::shared_ptr<bool>& cured) {
   if (*cured) return;
@@ -68,7 +47,7 @@ Nemesis::Nemesis(Cluster& cluster)
     if (random_.Chance(0.1)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::SwapFolders, &Nemesis::RemoveLabel, &Nemesis::StartCopy,
-                            &Nemesis::ReuseAddress, &Nemesis::MisplaceFolder}) {
+                            &Nemesis::ReuseAddress, &Nemesis::MisplaceFolder, &Nemesis::Unmount}) {
     if (random_.Chance(cluster.setup().fault_share / 2)) repertoire_.push_back(fault);
   }
   if (cluster.setup().cores > 1 && random_.Chance(cluster.setup().fault_share)) {
@@ -78,7 +57,7 @@ Nemesis::Nemesis(Cluster& cluster)
   for (Node* host : cluster.hosts()) {
     host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);
     host->machine.runtime().SetClockError(random_.Between(-kClockError, kClockError));
-    host->machine.disk().conditions().sync_latency.most = sync;
+    for (sim::Disk* disk : host->disks()) disk->conditions().sync_latency.most = sync;
   }
 }
 
@@ -90,7 +69,37 @@ void Nemesis::Strike() {
   std::invoke(repertoire_[random_.Below(repertoire_.size())], this, host);
 }
 
+Plight Nemesis::Afflict() {
+  using enum Plight::Harm;
+  constexpr std::array<std::pair<Fault, Plight::Harm>, 26> kFaults = {
+      {{&Nemesis::Kill, kAway},           {&Nemesis::CutPower, kAway},
+       {&Nemesis::StopGracefully, kAway}, {&Nemesis::Pause, kAway},
+       {&Nemesis::Isolate, kAway},        {&Nemesis::CutFromHosts, kAway},
+       {&Nemesis::CutOneWay, kAway},      {&Nemesis::FeignDeath, kAway},
+       {&Nemesis::Limp, kSlow},           {&Nemesis::Limp, kSlow},
+       {&Nemesis::Delay, kSlow},          {&Nemesis::StallDisk, kDisk},
+       {&Nemesis::StallDisk, kDisk},      {&Nemesis::FailDisk, kDisk},
+       {&Nemesis::FailDisk, kDisk},       {&Nemesis::FailDisk, kDisk},
+       {&Nemesis::LoseDisk, kDisk},       {&Nemesis::Unmount, kDisk},
+       {&Nemesis::EmptyFolder, kDisk},    {&Nemesis::FillDisk, kFull},
+       {&Nemesis::UseUpInodes, kFull},    {&Nemesis::StepClock, kNone},
+       {&Nemesis::StopConsensus, kNone},  {&Nemesis::CutFromConsensus, kNone},
+       {&Nemesis::UpsetConsensus, kNone}, {&Nemesis::HarmSpareWorker, kNone}}};
+  alone_ = true;
+  // Some do not apply to every host.
+  for (const std::uint64_t before = faults_;;) {
+    Node& host = Target();
+    if (host.destroyed) continue;
+    const auto [fault, harm] = kFaults[random_.Below(kFaults.size())];
+    AwaitMoment(host);
+    std::invoke(fault, this, host);
+    if (faults_ > before) return {harm, &host, harm == kDisk || harm == kFull ? chosen_ : nullptr};
+  }
+}
+
 Duration Nemesis::Relent() {
+  persistent_.reset();
+  alone_ = false;
   for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
   return std::max(stalls_end_ - world_.elapsed(), 0us);
 }
@@ -107,7 +116,7 @@ Node& Nemesis::Target() {
 // Most moments are idle. The ones that matter are between two steps on a disk, or just after a
 // configuration has changed.
 void Nemesis::AwaitMoment(Node& host) {
-  const sim::Disk& disk = host.machine.disk();
+  const sim::Disk& disk = AnyDisk(host);
   const auto changes = disk.changes() + 1 + random_.Below(8);
   const auto revision = world_.consensus().revision();
   const std::array<std::function<bool()>, 3> moments = {
@@ -136,6 +145,14 @@ void Nemesis::Crash(Node& node, bool power_lost) {
   cluster_.Stop(node, power_lost);
   Inflict(node.name() + (power_lost ? " loses power" : " is killed"),
           [this, &node] { cluster_.Start(node); });
+}
+
+// For it to find what has changed. It is back at once, even if that fault lasts.
+void Nemesis::Restart(Node& host, bool power_lost) {
+  if (!alone_) return Crash(host, power_lost);
+  cluster_.Stop(host, power_lost);
+  spdlog::warn("FAULT {} restarts", host.name());
+  world_.timeline().After(random_.Between(0s, 2s), [this, &host] { cluster_.Start(host); });
 }
 
 void Nemesis::Kill(Node& host) { Crash(host, false); }
@@ -170,7 +187,7 @@ void Nemesis::Limp(Node& host) {
   sim::Machine& machine = host.machine;
   const Duration drag = random_.Between(60ms, 300ms);
   if (const std::uint64_t part = random_.Below(3); part == 0) {
-    sim::Latency& sync = machine.disk().conditions().sync_latency;
+    sim::Latency& sync = AnyDisk(host).conditions().sync_latency;
     sync.spike_chance = 1;
     sync.spike = 2 * drag;
     Inflict(host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
@@ -178,7 +195,7 @@ void Nemesis::Limp(Node& host) {
     sim::Network::Conditions& conditions = machine.network().conditions();
     conditions.latency = {drag / 2, drag / 2};
     Inflict(host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
-  } else if (!persistent_) {  // An inquest could not tell it from a pause.
+  } else if (!persistent_ || alone_) {  // An inquest could not tell it from a pause.
     const auto cured = std::make_shared<bool>();
     Stutter(machine.runtime(), drag, cured);
     Inflict(host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
@@ -226,6 +243,11 @@ void Nemesis::HarmWorker(Node&) {
       [&] { return worker.worker != nullptr && worker.worker->stats().running > 0; }, 2s);
   world_.RunFor(random_.Between(0ms, 2ms));
   std::invoke(kHarms[random_.Below(kHarms.size())], this, worker);
+}
+
+void Nemesis::HarmSpareWorker(Node& host) {
+  if (cluster_.workers().size() < 2) return;
+  random_.Chance(0.2) ? GarblePatches(host) : HarmWorker(host);
 }
 
 void Nemesis::CutOneWay(Node& host) {
@@ -325,173 +347,18 @@ void Nemesis::LoseCatalog(Node&) {
   Inflict("etcd is emptied", [] {});
 }
 
-void Nemesis::StallDisk(Node& host) {
-  const Duration stall = persistent_ ? 10min : random_.Between(10ms, random_.Chance(0.5) ? 1s : 8s);
-  host.machine.disk().Stall(stall);
-  stalls_end_ = std::max(stalls_end_, world_.elapsed() + stall);
-  Inflict(fmt::format("{} has its disk stall {:.3f} s", host.name(), ToSeconds(stall)),
-          [&host] { host.machine.disk().Stall(0s); });
-}
-
-void Nemesis::FailDisk(Node& host) {
-  using Conditions = sim::Disk::Conditions;
-  constexpr std::array<std::pair<std::string_view, double Conditions::*>, 5> kFailures = {
-      {{"reads", &Conditions::read_error_chance},
-       {"writes", &Conditions::write_error_chance},
-       {"syncs", &Conditions::sync_error_chance},
-       {"calls on names", &Conditions::name_error_chance},
-       {"changes that took effect", &Conditions::late_error_chance}}};
-  constexpr std::array kChances = {0.02, 0.3, 1.0};
-  constexpr std::array<const char*, 6> kPaths = {"", "", "files", "files", "log", "checkpoints"};
-  const auto [what, member] = kFailures[random_.Below(kFailures.size())];
-  Conditions& conditions = host.machine.disk().conditions();
-  double& chance = conditions.*member;
-  chance = kChances[random_.Below(kChances.size())];
-  conditions.failing_paths = kPaths[random_.Below(kPaths.size())];
-  Inflict(fmt::format("{} has {}% of {} fail under /{}", host.name(), 100 * chance, what,
-                      conditions.failing_paths),
-          [&chance] { chance = 0; });
-}
-
-// As when a storage network is slow to return after a power loss.
-void Nemesis::FailEveryDisk(Node& host) {
-  if (random_.Chance(0.5)) CutAllPower(host);
-  const auto fail_reads = [this](double chance) {
-    for (Node* node : cluster_.hosts()) {
-      node->machine.disk().conditions().read_error_chance = chance;
-      node->machine.disk().conditions().failing_paths.clear();
-    }
-  };
-  fail_reads(1);
-  Inflict("every host has reads fail", [fail_reads] { fail_reads(0); });
-}
-
-// The second of two fails outright, or sticks.
-void Nemesis::LoseDisk(Node& host) {
-  if (host.folders < 2 || std::exchange(host.disk_lost, true)) return;
-  sim::Disk& disk = host.machine.disk(1);
-  if (random_.Chance(0.3)) {
-    const Duration stall = persistent_ ? 10min : random_.Between(1s, 8s);
-    disk.Stall(stall);
-    stalls_end_ = std::max(stalls_end_, world_.elapsed() + stall);
-  } else {
-    disk.conditions() = {.read_error_chance = 1,
-                         .write_error_chance = 1,
-                         .sync_error_chance = 1,
-                         .name_error_chance = 1};
-  }
-  Inflict(
-      host.name() + " loses its second disk",
-      [&host, &disk] {
-        disk.conditions() = {};
-        disk.Stall(0s);
-        host.disk_lost = false;
-      },
-      2s);
-  if (random_.Chance(0.3)) Crash(host, random_.Chance(0.5));
-}
-
-void Nemesis::FillDisk(Node& host) {
-  std::uint64_t& capacity = host.machine.disk().conditions().capacity_bytes;
-  capacity = host.machine.disk().UsedBytes() + random_.Below(20 * kKiB);
-  Inflict(host.name() + " has its disk fill",
-          [&capacity] { capacity = sim::Disk::Conditions().capacity_bytes; });
-}
-
-void Nemesis::UseUpInodes(Node& host) {
-  std::uint64_t& inodes = host.machine.disk().conditions().inodes;
-  inodes = host.machine.disk().Paths().size() + random_.Below(4);
-  Inflict(host.name() + " runs out of inodes",
-          [&inodes] { inodes = sim::Disk::Conditions().inodes; });
-}
-
-bool Nemesis::VictimRecovered() const {
-  if (victim_ == nullptr) return true;
-  const sim::Disk::Image image = victim_->machine.disk().TakeImage();
-  const auto remains = [&](const Flip& flip) {
-    const auto file = image.files.find(flip.path);
-    return file != image.files.end() && flip.offset < file->second.size() &&
-           file->second[flip.offset] == flip.byte;
-  };
-  return std::ranges::none_of(flips_, remains) && HasItsFiles(*victim_) &&
-         CheckSettled(cluster_).has_value();
-}
-
-bool Nemesis::MayDamage(Node& host) {
-  if (cluster_.catalog_lost || cluster_.setup().cluster.replicas == 1) return false;
-  if (victim_ == &host) return true;
-  if (!VictimRecovered()) return false;
-  flips_.clear();
-  if (victim_ != nullptr) images_.erase(victim_->name());
-  victim_ = &host;
-  return true;
-}
-
-void Nemesis::DestroyHost(Node& host) {
-  const auto left = std::ranges::count(cluster_.hosts(), false, &Node::destroyed);
-  if (host.destroyed || left <= cluster_.setup().cluster.replicas || !MayDamage(host)) return;
-  cluster_.Stop(host, true);
-  for (sim::Disk* disk : host.disks()) disk->Restore({});
-  host.former_folder.reset();
-  host.destroyed = true;
-  Inflict(host.name() + " is destroyed", [] {});
-}
-
-void Nemesis::EmptyDisk(Node& host) {
-  if (!MayDamage(host)) return;
-  Crash(host, true);
-  spdlog::warn("FAULT {} has an empty disk", host.name());
-  host.machine.disk().Restore({});
-}
-
-void Nemesis::EmptyFolder(Node& host) {
-  if (host.host == nullptr || !MayDamage(host)) return;
-  constexpr std::array<const char*, 4> kPrefixes = {"", "", "log", "files"};
-  const char* const prefix = kPrefixes[random_.Below(kPrefixes.size())];
-  host.machine.disk().RemoveAll(prefix);
-  host.stripped = persistent_;
-  Inflict(fmt::format("{} has /{} removed as it runs", host.name(), prefix), [] {});
-}
-
-// The first time takes the image, and a later time restores it.
-void Nemesis::RollBackDisk(Node& host) {
-  if (images_.try_emplace(host.name(), host.machine.disk().TakeImage()).second) {
-    spdlog::warn("FAULT {} has its disk copied", host.name());
-    world_.RunFor(random_.Between(0ms, 1s));
-    if (random_.Chance(0.5)) return;
-  }
-  if (host.destroyed || !MayDamage(host)) return;
-  Crash(host, true);
-  spdlog::warn("FAULT {} has its disk rolled back", host.name());
-  host.RollBack();
-  host.machine.disk().Restore(images_.extract(host.name()).mapped());
-}
-
-void Nemesis::FlipBit(Node& host) {
-  sim::Disk& disk = host.machine.disk();
-  const std::vector<std::string> paths = disk.Paths();
-  if (paths.empty()) return;
-  const std::string& path = paths[random_.Below(paths.size())];
-  if (disk.Contents(path).empty() || !MayDamage(host)) return;
-  const std::size_t offset = random_.Below(disk.Contents(path).size());
-  disk.FlipBit(path, offset, random_.Below(8));
-  flips_.push_back({path, offset, disk.Contents(path)[offset]});
-  Inflict(fmt::format("{} has a bit flip at {} of {}", host.name(), offset, path), [] {});
-  // Damage to the log shows only at the next start.
-  if (random_.Chance(0.5)) Crash(host, random_.Chance(0.5));
-}
-
 void Nemesis::StepClock(Node& host) {
   if (wrong_clock_ != nullptr || cluster_.setup().cluster.replicas == 1) return;
   wrong_clock_ = random_.Chance(0.2) ? &AnyWorker() : &host;
-  constexpr std::array<Duration, 6> kSteps = {900ms, 900ms, 2s, 1min, 24h * 365, 24h * 365};
+  constexpr std::array<Duration, 7> kSteps = {140ms, 900ms, 900ms, 2s, 1min, 24h * 365, 24h * 365};
   const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.5) ? 1 : -1);
   cluster_.clock_has_stepped = true;
   wrong_clock_->machine.runtime().SetClockError(step);
   Inflict(fmt::format("{} has its clock step {} s", wrong_clock_->name(), ToSeconds(step)),
           [this] { std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s); });
   // Then no third clock decides.
-  if (Node& other = cluster_.AnyHost(); &other != &host && random_.Chance(0.5)) Kill(other);
+  if (Node& other = cluster_.AnyHost(); !alone_ && &other != &host && random_.Chance(0.5))
+    Kill(other);
 }
 
 }  // namespace neap::torture

@@ -15,14 +15,31 @@
 
 namespace neap::torture {
 
+// One fault that lasts.
+struct Plight {
+  enum Harm : std::uint8_t {
+    kNone,  // To any replica.
+    kSlow,
+    kDisk,  // It fails or sticks.
+    kFull,
+    kAway
+  };
+
+  Harm harm = kNone;
+  Node* host = nullptr;
+  const sim::Disk* disk = nullptr;
+};
+
 class Nemesis {
  public:
   explicit Nemesis(Cluster& cluster);
 
   // Runs the world up to a telling moment, and inflicts one fault.
   void Strike();
-  // From now on faults last until Relent.
-  void Persist() { persistent_ = true; }
+  // From now on faults last until Relent, which is at most that far off.
+  void Persist(Duration limit) { persistent_ = limit; }
+  // After Persist, inflicts a fault that one machine, or etcd, can have all by itself.
+  Plight Afflict();
   // Undoes all that can be undone, and returns how long a stall may yet hold a disk operation.
   [[nodiscard]] Duration Relent();
 
@@ -33,6 +50,7 @@ class Nemesis {
  private:
   using Fault = void (Nemesis::*)(Node&);
   struct Flip {
+    const sim::Disk* disk = nullptr;
     std::string path;
     std::size_t offset = 0;
     char byte = 0;
@@ -47,6 +65,7 @@ class Nemesis {
   void Limp(Node& host);
   void StickDesk(Node& host);
   void HarmWorker(Node& host);
+  void HarmSpareWorker(Node& host);
   void GarblePatches(Node& host);
   void Crawl(Node& worker);
   void OverloadPool(Node& host);
@@ -63,6 +82,7 @@ class Nemesis {
   void UpsetConsensus(Node& host);
   void LoseCatalog(Node& host);
 
+  // In disks.cc.
   void StallDisk(Node& host);
   void FailDisk(Node& host);
   void FailEveryDisk(Node& host);
@@ -74,6 +94,9 @@ class Nemesis {
   void DestroyHost(Node& host);
   void RollBackDisk(Node& host);
   void FlipBit(Node& host);
+  void Stall(sim::Disk& disk, Duration unless_persistent);
+  [[nodiscard]] bool MayDamage(Node& host);
+  [[nodiscard]] bool VictimRecovered() const;
 
   void StepClock(Node& host);
 
@@ -82,30 +105,36 @@ class Nemesis {
   void RemoveLabel(Node& host);
   void StartCopy(Node& host);
   void MisplaceFolder(Node& host);
+  void Unmount(Node& host);
   void ReuseAddress(Node& host);
   [[nodiscard]] bool Labelled(const Node& host) const;
 
   Node& Target();
   Node& AnyWorker() { return *cluster_.workers()[random_.Below(cluster_.workers().size())]; }
+  sim::Disk& AnyDisk(const Node& host) {
+    chosen_ = &host.machine.disk(random_.Below(host.folders));
+    return *chosen_;
+  }
   void AwaitMoment(Node& host);
   // Logs the fault, and calls `undo` when it has lasted long enough.
   void Inflict(const std::string& what, std::function<void()> undo, Duration at_least = {});
   void Crash(Node& node, bool power_lost);
-  [[nodiscard]] bool MayDamage(Node& host);
-  [[nodiscard]] bool VictimRecovered() const;
+  void Restart(Node& host, bool power_lost);
 
   Cluster& cluster_;
   sim::World& world_;
   Random& random_;
   std::vector<Fault> repertoire_;
   std::uint64_t faults_ = 0;
-  bool persistent_ = false;
+  std::optional<Duration> persistent_;
+  bool alone_ = false;           // No fault brings another with it.
+  sim::Disk* chosen_ = nullptr;  // By AnyDisk, last.
   std::map<std::uint64_t, std::function<void()>> undos_;
 
   bool established_ = false;  // Every database has reached all of its replicas.
   Node* victim_ = nullptr;
   std::vector<Flip> flips_;
-  std::map<NodeName, sim::Disk::Image> images_;
+  std::map<NodeName, Images> images_;
   Node* wrong_clock_ = nullptr;
   Duration stalls_end_{};
   Node copy_{world_.AddMachine("copy")};

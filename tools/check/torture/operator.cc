@@ -239,6 +239,7 @@ Task<Result<>> Operator::Salvage(const Tenant& tenant) {
 }
 
 Task<Result<>> Operator::PausePool(const Tenant&) {
+  pausing_ = true;
   NEAP_CO_TRY(co_await SetPoolPaused(true));
   co_await io::Sleep(machine_.runtime(), random_.Between(0s, 10s));
   co_return co_await SetPoolPaused(false);
@@ -305,8 +306,19 @@ Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, U
   co_return {};
 }
 
+void Operator::BackUpSlowly() {
+  auto& folder = machine_.Start<sim::Disk>(machine_.runtime());
+  folder.conditions().latency = folder.conditions().sync_latency = {0s, random_.Between(1s, 10s)};
+  const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
+  scope_.Spawn([](Operator& self, std::string name, io::Disk& to) -> Task<> {
+    const auto back_up = [&](Session& session) { return admin::BackUp(session, name, to); };
+    for (;; co_await io::Sleep(self.machine_.runtime(), kRepeatGap)) {
+      (void)co_await self.desk_.Run("db backup " + name, back_up);
+    }
+  }(*this, tenant.name, folder));
+}
+
 Task<Result<>> Operator::TidyUp() {
-  scope_.Cancel();
   for (int tries = 1; cluster_.catalog_lost; ++tries) {
     co_await io::Sleep(machine_.runtime(), 1s);
     const Result<> rebuilt = co_await RebuildCatalog();
@@ -315,6 +327,7 @@ Task<Result<>> Operator::TidyUp() {
   // A change that was cut off may still be on its way to the catalog.
   co_await io::Sleep(machine_.runtime(), cluster_.setup().chore_share > 0 ? 10s : 0s);
   NEAP_CO_TRY(co_await SetPoolPaused(false));
+  pausing_ = false;
   for (const Node* host : cluster_.hosts()) {
     NEAP_CO_TRY(
         co_await desk_.Run("host undrain " + host->name(), [&](Session& session) -> Task<Result<>> {
@@ -340,14 +353,17 @@ Task<Result<>> Operator::TidyUp() {
   co_return {};
 }
 
-void Operator::AcceptLossIfStuck(const Node& victim) {
+void Operator::AcceptLossIfStuck(Node& victim) {
   for (const catalog::Database& record : cluster_.Records()) {
     std::vector<NodeName> others = record.config.in_sync;
     if (record.dropped || record.accept_loss_on || std::erase(others, victim.name()) == 0 ||
-        others.size() != 1 || StandingOf(victim, record.id) != Standing::kUnsound ||
+        others.size() != 1 ||
         StandingOf(cluster_.Host(others[0]), record.id) != Standing::kRestarted) {
       continue;
     }
+    // Until an emptied folder is given up, its replicas count as away.
+    if (victim.Find(record.id) == nullptr) victim.tended = true;
+    if (StandingOf(victim, record.id) != Standing::kUnsound) continue;
     spdlog::info("OPERATOR db accept-loss {} --on {}", record.name, others[0]);
     catalog::Database next = record;
     next.accept_loss_on = others[0];

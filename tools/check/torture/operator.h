@@ -17,13 +17,17 @@ class Operator {
   Operator(Cluster& cluster, audit::Workload& workload, Markers& markers);
 
   void Start();
-  // Stops giving commands, and undoes or finishes what they and the faults left: a lost catalog,
-  // drained and destroyed hosts, a paused pool, half-made copies.
+  void Stop() { scope_.Cancel(); }
+  // Backs a database up to a folder that crawls, again and again until Stop.
+  void BackUpSlowly();
+  // After Stop. Undoes or finishes what the commands and the faults left: a lost catalog, drained
+  // and destroyed hosts, a paused pool, half-made copies.
   Task<Result<>> TidyUp();
   // Overrides for any database that waits because one of its two in-sync replicas was the victim's.
   // The other has every write, so nothing is lost.
-  void AcceptLossIfStuck(const Node& victim);
+  void AcceptLossIfStuck(Node& victim);
   Task<Result<>> SetPoolPaused(bool paused);
+  [[nodiscard]] bool may_have_paused_pool() const { return pausing_; }
 
   // The first wrong thing that a command did or said.
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
@@ -60,6 +64,7 @@ class Operator {
   Desk desk_{cluster_};
   std::vector<Chore> repertoire_;
   int copies_ = 0;
+  bool pausing_ = false;          // And it has not been resumed since the commands stopped.
   std::set<std::string> kept_;    // Copies that were finished, and not dropped.
   std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;

@@ -182,7 +182,6 @@ Result<> Rivals::Check() const {
 }
 
 Task<> Rivals::TidyUp() {
-  scope_.Cancel();
   if (std::ranges::none_of(cluster_.hosts(), &Node::removed)) co_return;
   for (const Duration wait : {Duration::zero(), kLateSwap}) {
     co_await io::Sleep(runtime_, wait);

@@ -12,7 +12,8 @@ class Rivals {
   Rivals(Cluster& cluster, Markers& markers);
 
   void Start();
-  // Stops, and brings back the hosts that were removed.
+  void Stop() { scope_.Cancel(); }
+  // After Stop. Brings back the hosts that were removed.
   Task<> TidyUp();
 
   // What must hold at every moment, and the first wrong thing that a command did or said.

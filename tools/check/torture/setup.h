@@ -30,6 +30,7 @@ struct Setup {
   Format first_format = kNewestFormat;
   std::optional<Duration> upgrade_after;
   double two_folder_share = 0;  // Of the hosts.
+  bool tended = false;          // In the storm, an operator restarts hosts for their folders.
   std::size_t memory_bytes = 0;
   std::size_t cache_bytes = 0;
   std::size_t piece_bytes = 0;  // Small ones have its files paced and cut as large ones are.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "audit/checker.h"
 #include "audit/workload.h"
@@ -14,6 +16,7 @@
 #include "torture/nemesis.h"
 #include "torture/operator.h"
 #include "torture/rivals.h"
+#include "torture/siege.h"
 #include "torture/tracer.h"
 #include "torture/upgrader.h"
 #include "torture/watchers.h"
@@ -28,7 +31,11 @@ constexpr Duration kServeWithin = 20s;
 constexpr Duration kSettleWithin = 60s;
 // Of the interval, to work off the rewrites that are overdue.
 constexpr double kCatchUpShare = 0.6;
-constexpr double kInquestShare = 0.5;
+constexpr double kInquestShare = 0.4;
+constexpr Duration kInquestLimit = 10min;
+constexpr double kSlowBackupShare = 0.05;  // Of the sieges.
+constexpr std::size_t kRequestsInSiege = 1000;
+constexpr std::size_t kChasersInSiege = 4;
 
 audit::Workload::Options LoadOn(const Cluster& cluster) {
   const Setup& setup = cluster.setup();
@@ -58,9 +65,7 @@ class Trial {
   Result<Totals> Run() {
     spdlog::info("{}", setup_.Describe());
     Result<> lived = Storm().and_then([&] { return Recover(); }).and_then([&] { return Rest(); });
-    // Hosts report less in format 1.
-    if (lived && cluster_.format >= Format::kV2 && world_.random().Chance(kInquestShare))
-      lived = Relapse();
+    if (lived) lived = Relapse();
     if (!lived) TraceReplicas(cluster_);
     // A wrong answer matters more than whatever else went wrong.
     NEAP_TRY(audit::Check(workload_.history()));
@@ -77,12 +82,13 @@ class Trial {
 
  private:
   Result<> Storm() {
+    cluster_.SetTended(setup_.tended);
     workload_.Start();
     operator_.Start();
     rivals_.Start();
     lifetimes_.Start();
     bystanders_.Start();
-    for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
+    PlantMarkers();
     for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
     while (world_.elapsed() < setup_.storm) {
       NEAP_TRY(Watch(world_.random().Between(0s, 2 * setup_.fault_gap)));
@@ -95,20 +101,43 @@ class Trial {
   Result<> Recover() {
     spdlog::info("the faults have stopped");
     calm_ = true;
+    cluster_.SetTended(false);
     NEAP_TRY(Watch(1s));
     workload_.Stop();
     lifetimes_.Stop();
     bystanders_.Stop();
+    operator_.Stop();
+    rivals_.Stop();
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
         !cluster_.catalog_lost &&
         (setup_.cluster.replicas >= 3 || std::ranges::none_of(cluster_.hosts(), &Node::destroyed));
+    if (unaided) NEAP_TRY(Serves());
+    cluster_.SetTended(true);
     std::vector<Task<Result<>>> tasks;
-    tasks.push_back(TidyUp());
-    tasks.push_back(workload_.ReadBack(unaided ? kServeWithin : kSettleWithin));
+    if (!std::exchange(tidied_, true)) tasks.push_back(TidyUp());
+    if (!unaided) tasks.push_back(workload_.ReadBack(kSettleWithin));
     NEAP_TRY(Await(AllSucceed(std::move(tasks))));
     NEAP_TRY(Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); }));
     return Await(bystanders_.TidyUp());
+  }
+
+  // A quota or a paused pool may rightly refuse writes.
+  Result<> Serves() {
+    const Duration deadline = world_.elapsed() + kServeWithin;
+    NEAP_TRY(Await(workload_.ReadBack(kServeWithin)));
+    const Probes writes(cluster_, Probes::Kind::kWrite);
+    return Eventually(std::max(deadline - world_.elapsed(), kCheckGap), [&]() -> Result<> {
+      for (const Tenant& tenant : cluster_.tenants()) {
+        NEAP_LET(const catalog::Database record, cluster_.Record(tenant.id));
+        if (writes.Last(tenant) > writes.began() || record.settings.max_bytes > 0 ||
+            operator_.may_have_paused_pool())
+          continue;
+        return Fail(ErrorKind::kUnavailable, "a database takes no writes with no operator\n{}",
+                    tenant.name);
+      }
+      return {};
+    });
   }
 
   Task<Result<>> TidyUp() {
@@ -136,19 +165,64 @@ class Trial {
     return Await(workload_.ReadBack(kServeWithin));
   }
 
-  // One or two last faults, which stay until operators have asked what is wrong.
   Result<> Relapse() {
+    const bool inquest = world_.random().Chance(kInquestShare);
+    if (!inquest && setup_.cluster.replicas < 3) return {};
     NEAP_TRY(Await(operator_.SetPoolPaused(false)));
+    if (!inquest) PlantMarkers();
     NEAP_TRY(Watch(setup_.cluster.defaults.interval));
     calm_ = false;
+    cluster_.SetTended(false);
+    return inquest ? HoldInquest() : LaySiege().and_then([&] { return Recover(); });
+  }
+
+  // One or two last faults, which stay until operators have asked what is wrong.
+  Result<> HoldInquest() {
     Inquest inquest(cluster_, markers_);
-    for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
+    PlantMarkers();
     NEAP_TRY(Watch(1s));
-    nemesis_.Persist();
+    nemesis_.Persist(kInquestLimit);
     for (std::uint64_t faults = 1 + world_.random().Below(2); faults > 0; --faults)
       nemesis_.Strike();
     NEAP_TRY(Watch(inquest.incubation()));
-    return Await(inquest.Hold(nemesis_.victim() != nullptr));
+    return Await(inquest.Hold());
+  }
+
+  // One fault that stays, while tenants write, or only read, or send nothing.
+  Result<> LaySiege() {
+    Random& random = world_.random();
+    constexpr std::array<std::optional<Probes::Kind>, 4> kLoads = {
+        std::nullopt, Probes::Kind::kRead, Probes::Kind::kWrite, Probes::Kind::kWrite};
+    const std::optional<Probes::Kind> load = kLoads[random.Below(kLoads.size())];
+    spdlog::info("a siege begins, with {}", !load                         ? "no load"
+                                            : load == Probes::Kind::kRead ? "reads"
+                                                                          : "writes");
+    if (load == Probes::Kind::kWrite) {
+      workload_.SetPace(2 * Siege::kLength * setup_.clients / kRequestsInSiege, kChasersInSiege);
+      workload_.Start();
+      lifetimes_.Start();
+    } else {
+      markers_.Stop();
+    }
+    NEAP_TRY(Watch(random.Between(0s, 3s)));
+    nemesis_.Persist(Siege::kLength + Siege::kLongestOutage);
+    Plight plight;
+    if (random.Chance(kSlowBackupShare)) {
+      operator_.BackUpSlowly();
+    } else {
+      plight = nemesis_.Afflict();
+    }
+    siege_.emplace(cluster_, markers_, plight, load);
+    NEAP_TRY(Watch(Siege::kLength));
+    NEAP_TRY(siege_->Close());
+    NEAP_TRY(Eventually(Siege::kLongestOutage, [this] { return siege_->CheckWrites(); }));
+    siege_.reset();
+    markers_.Stop();
+    return Watch(nemesis_.Relent());
+  }
+
+  void PlantMarkers() {
+    for (const Tenant& tenant : cluster_.tenants()) markers_.Start(tenant);
   }
 
   Result<> Await(Task<Result<>> task) {
@@ -174,6 +248,7 @@ class Trial {
       NEAP_TRY(watchers_.verdict());
       NEAP_TRY(lifetimes_.verdict());
       NEAP_TRY(bystanders_.verdict());
+      if (siege_) NEAP_TRY(siege_->Check());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
     return {};
@@ -198,7 +273,9 @@ class Trial {
   Watchers watchers_{cluster_};
   Agreement agreement_;
   bool calm_ = false;
+  bool tidied_ = false;  // After the storm. Later faults leave nothing for an operator to undo.
   Nemesis nemesis_;
+  std::optional<Siege> siege_;
 };
 
 }  // namespace

@@ -1,0 +1,136 @@
+#include "torture/siege.h"
+
+#include <algorithm>
+
+#include "base/rare.h"
+
+namespace neap::torture {
+namespace {
+
+// A copy whose disk fails now and then may be evicted and admitted again and again.
+constexpr Duration kWholeWithin = 35s;
+
+}  // namespace
+
+Siege::Siege(Cluster& cluster, Markers& markers, Plight plight, std::optional<Probes::Kind> load)
+    : cluster_(cluster), markers_(markers), plight_(plight) {
+  if (load) reads_.emplace(cluster, Probes::Kind::kRead);
+  if (load == Probes::Kind::kWrite) writes_.emplace(cluster, Probes::Kind::kWrite);
+}
+
+// A cut that goes one way has two ends, and neither is more at fault.
+bool Siege::CutOff(const Node& host) const {
+  if (host.destroyed) return true;
+  if (plight_.harm != Plight::kAway) return false;
+  const sim::Network& own = host.machine.network();
+  const sim::Network& struck = plight_.host->machine.network();
+  return &host == plight_.host || own.cut_from(struck) != struck.cut_from(own);
+}
+
+bool Siege::Sound(const Node& host, const sim::Disk& disk) const {
+  return !CutOff(host) && &disk != plight_.disk;
+}
+
+bool Siege::HasSpareHost() const {
+  const auto sound = [this](const Node* host) { return host != plight_.host && !CutOff(*host); };
+  return std::ranges::count_if(cluster_.hosts(), sound) >= cluster_.setup().cluster.replicas;
+}
+
+// A host that says that its disk has failed is not waited for, but one that exits for it is. In
+// format 1, none can say that only its primary can't reach it.
+bool Siege::OwesCopies() const {
+  if (plight_.harm == Plight::kNone) return true;
+  const auto ends = std::ranges::count_if(
+      cluster_.hosts(), [this](const Node* host) { return !host->destroyed && CutOff(*host); });
+  if (ends > 1 && cluster_.format == Format::kV1) return false;
+  const bool waited_for = plight_.harm == Plight::kAway || plight_.harm == Plight::kSlow ||
+                          plight_.host->exits > exits_;
+  return HasSpareHost() && (!waited_for || cluster_.setup().cluster.replace_after < kLength / 2);
+}
+
+Result<> Siege::CheckCopies(const catalog::Database& record) const {
+  const auto works = [&](const NodeName& name) {
+    const Node& host = cluster_.Host(name);
+    const replication::Replica* const replica = host.Find(record.id);
+    return replica != nullptr && !host.machine.runtime().paused() &&
+           !host.machine.disk(replica->context().folder).stalled() && replica->Obstacle().empty() &&
+           replica->store().sound() && replica->store().holdings().missing_files() == 0;
+  };
+  if (std::ranges::count_if(record.config.in_sync, works) >= cluster_.setup().cluster.replicas) {
+    return {};
+  }
+  return Fail(ErrorKind::kUnavailable, "a lasting fault left a database short of a copy\n{}",
+              record.name);
+}
+
+Result<> Siege::CheckServed(const Probes& probes, std::string_view what, Uptime since) const {
+  for (const Tenant& tenant : cluster_.tenants()) {
+    for (const Node* host : cluster_.hosts()) {
+      const auto sound = [&](const sim::Disk* disk) { return Sound(*host, *disk); };
+      if (probes.Last(tenant, *host) > since || std::ranges::none_of(host->disks(), sound))
+        continue;
+      return Fail(ErrorKind::kUnavailable, "a lasting fault stopped {}\nto {} through {}", what,
+                  tenant.name, host->name());
+    }
+  }
+  return {};
+}
+
+Result<> Siege::Check() {
+  const Uptime now = runtime_.Now();
+  if (reads_) NEAP_TRY(CheckServed(*reads_, "reads", now - kLongestOutage));
+  if (writes_ && plight_.harm != Plight::kFull) {
+    NEAP_TRY(CheckServed(*writes_, "writes", now - kLongestOutage));
+  }
+  for (const catalog::Database& record : cluster_.Records()) {
+    if (CheckCopies(record)) last_whole_[record.id] = now;
+    const std::uint64_t epoch = record.config.epoch;
+    if (std::exchange(epochs_.try_emplace(record.id, epoch).first->second, epoch) != epoch &&
+        now - began_ <= kLongestOutage) {
+      outage_ = now - began_;
+    }
+  }
+  return CheckPurges();
+}
+
+// The time until the last failover is an outage, after which docs/promises.md allows for a
+// catch-up.
+Result<> Siege::CheckPurges() {
+  const Duration interval = cluster_.setup().cluster.defaults.interval;
+  const Duration since_return = runtime_.Now() - began_ - outage_;
+  Duration lateness = schedule::Allowance(interval);
+  if (const Duration longer = lateness + std::min(Scale(outage_, 1.5), Scale(interval, 0.55));
+      outage_ > 0s && since_return < interval + longer) {
+    if (since_return < longer) return {};
+    lateness = longer;
+  }
+  const Instant due = std::max(purged_through_, cluster_.world().WallTime() - interval - lateness);
+  const auto keeps_up = [this](const Node& host, const sim::Disk& disk) {
+    return Sound(host, disk) && (plight_.harm != Plight::kSlow || &host != plight_.host);
+  };
+  return markers_.CheckGoneFrom(keeps_up, std::exchange(purged_through_, due), due);
+}
+
+Result<> Siege::Close() {
+  for (const catalog::Database& record : cluster_.Records()) {
+    if (record.dropped || !OwesCopies()) continue;
+    if (last_whole_[record.id] < runtime_.Now() - kWholeWithin) NEAP_TRY(CheckCopies(record));
+  }
+  Rare<"torture: a lasting fault was weathered">();
+  writes_.emplace(cluster_, Probes::Kind::kWrite);
+  return {};
+}
+
+// A database refuses to grow while a copy of it lies on a full disk.
+Result<> Siege::CheckWrites() const {
+  const auto pinned_there = [this](const catalog::Database& record) {
+    return record.pinned && record.wanted.front() == plight_.host->name();
+  };
+  if (plight_.harm == Plight::kFull &&
+      (!HasSpareHost() || std::ranges::any_of(cluster_.Records(), pinned_there))) {
+    return {};
+  }
+  return CheckServed(*writes_, "writes", writes_->began());
+}
+
+}  // namespace neap::torture
