@@ -56,12 +56,13 @@ bool Timekeeper::Ahead(const Reading& clock) const {
   return latest_ && clock.earliest - kClockSlack > *latest_;
 }
 
-// The earliest is this host's time if a second clock is within the leeway of it. Otherwise it stays
-// that close to the latest that two clocks have passed.
+// The earliest is this host's time if a second clock agrees, but no more than the leeway past that.
+// Otherwise it is the latest that two clocks have passed.
 Reading Timekeeper::Compare(const Reading& own, std::span<const Reading> peers) const {
   const auto [first, second] = Highest(peers, &Reading::earliest);
   const auto [first_late, second_late] = Highest(peers, &Reading::latest);
-  const Instant agreed = std::clamp(own.earliest, second, first + kLeeway);
+  const bool seconded = own.earliest <= first + kClockTolerance;
+  const Instant agreed = seconded ? std::clamp(own.earliest, second, first + kLeeway) : first;
   if (peers.size() > 1) return {agreed, std::clamp(own.latest, second_late, first_late)};
 
   const bool own_wrong = Behind(own) || Ahead(own);
