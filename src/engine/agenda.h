@@ -41,6 +41,8 @@ class Agenda {
   [[nodiscard]] std::size_t tallest_pile() const { return piles_.empty() ? 0 : *piles_.rbegin(); }
   // Why the last merge or split failed. Empty if it did not.
   [[nodiscard]] const std::string& merge_failure() const { return merge_failure_; }
+  // It has yet to store how it will catch up.
+  [[nodiscard]] bool resuming() const { return resuming_ > 0; }
   [[nodiscard]] const std::string& rewrite_failure() const { return rewrite_failure_; }
   // When the slice is next to be rewritten.
   [[nodiscard]] Instant NextRewrite(const LiveSlice& slice) const;

@@ -327,6 +327,11 @@ EngineReport Engine::Report() const {
   const auto hidden = std::ranges::find(report.families, kHiddenFamilyName, &FamilyReport::name);
   if (hidden != report.families.end()) std::rotate(hidden, hidden + 1, report.families.end());
   report.dead_bytes = parts_->dead_space.dead_bytes();
+  // Until its plan is stored, what an outage kept waiting looks as if the pool had.
+  if (parts_->agenda.resuming()) {
+    report.held_up = std::min(report.held_up, now - context.in_service);
+    report.catch_up_until = std::max(report.catch_up_until.value_or(now), now);
+  }
   parts_->agenda.Describe(report);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
   if (const std::optional<NodeName> full = parts_->quota.FullDisk()) {
