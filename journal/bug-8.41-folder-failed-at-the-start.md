@@ -7,7 +7,7 @@
 **Fix.** Any folder that is given up is watched while a database waits for it. That includes one whose replica was evicted, if those in sync have no second copy. The host starts again once
 it can write in each of the folder's parts and read all of its log, or once another folder has been mounted in its place.
 
-**Tests.** `Folders.SoIsOneThatFailedAtTheStart` and the three after it. `Folders.ALabelWhoseNameTheLastProcessDidNotSyncIsMadeDurable` is for a flaw that the same trials showed.
+**Tests.** `Folders.SoIsOneThatFailedAtTheStart` and the three after it. `Folders.ALabel*` are for a label whose writing was cut off, which the same trials showed.
 
 **Cost.** That restart closes the connections of the host's other tenants. Until then the host asks a peer once a second about each replica in the folder that has not been replaced.
 

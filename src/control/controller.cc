@@ -80,6 +80,7 @@ Task<> Controller::HoldOffice() {
     co_await directory_.changed().Wait();
   }
   steward_.reset();
+  successor_ = directory_.controller();
 }
 
 std::size_t Controller::CountUnreachable() const {
@@ -99,9 +100,12 @@ Task<> Controller::StandBy() {
     if (directory_.controller() != holder || co_await Answers(holder)) co_return;
   }
   // A host that is itself cut off must not take the office from one that is not.
-  if (!co_await WellConnected()) co_return;
+  const std::optional<NodeName> witness = co_await FindWitness();
+  if (!witness) co_return;
   if (!holder.empty()) Rare<"control: controller replaced">();
-  (void)co_await catalog_.ReplaceController(holder, self_);
+  // Two hosts that miss only each other would take turns, and neither would last for a repair.
+  const bool rivals = !holder.empty() && holder == successor_;
+  (void)co_await catalog_.ReplaceController(holder, rivals ? *witness : self_);
 }
 
 // The line runs in order of name, starting after the controller's.
@@ -120,17 +124,23 @@ Task<bool> Controller::Answers(NodeName host) {
   co_return (co_await dialer_.Call(rpc::Peer{node->peer, host}, Ping{}, kPingLimit)).has_value();
 }
 
-// Whether half or more of a small sample of hosts, this one included, can be reached.
-Task<bool> Controller::WellConnected() {
+// If half or more of a small sample of hosts can be reached, this one included, returns one of
+// those: another, if there is any.
+Task<std::optional<NodeName>> Controller::FindWitness() {
   std::vector<NodeName> others = HostsOtherThan(directory_, self_);
+  std::vector<NodeName> asked;
   std::vector<Task<bool>> pings;
   while (!others.empty() && pings.size() < kWitnesses) {
     std::swap(others[runtime_.random().Below(others.size())], others.back());
-    pings.push_back(Answers(others.back()));
+    pings.push_back(Answers(asked.emplace_back(others.back())));
     others.pop_back();
   }
   const std::vector<bool> answers = co_await WhenAll(std::move(pings));
-  co_return 2 * (std::count(answers.begin(), answers.end(), true) + 1) >= std::ssize(answers) + 1;
+  if (2 * (std::count(answers.begin(), answers.end(), true) + 1) < std::ssize(answers) + 1) {
+    co_return std::nullopt;
+  }
+  const auto answered = std::ranges::find(answers, true);
+  co_return answered == answers.end() ? self_ : asked[answered - answers.begin()];
 }
 
 }  // namespace neap::control

@@ -42,12 +42,13 @@ class Controller {
   Task<> StandBy();
   [[nodiscard]] std::size_t PlaceInLine() const;
   Task<bool> Answers(NodeName host);
-  Task<bool> WellConnected();
+  Task<std::optional<NodeName>> FindWitness();
 
   io::Runtime& runtime_;
   catalog::Catalog& catalog_;
   catalog::Directory& directory_;
   NodeName self_;
+  NodeName successor_;  // Who last took the office from it.
   rpc::Dialer dialer_;
   Lookout lookout_{runtime_, dialer_, directory_, self_};
   std::optional<Steward> steward_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "files/common.h"
 #include "host/vacancy.h"
 #include "io/patience.h"
 
@@ -214,9 +215,17 @@ Task<Result<>> Folder::Write(Label label, log::Log& log) {
   co_return co_await WriteLabel(disk_, label, kSpareLabelPath);
 }
 
+// The last process may have been killed as it wrote a label, or before it synced the new name.
+Task<Result<>> Folder::FinishLastWrite() {
+  for (const char* path : {kLabelPath, kSpareLabelPath}) {
+    NEAP_CO_TRY(
+        co_await files::RemoveIfThere(disk_, fmt::format("{}{}", path, files::kPartSuffix)));
+  }
+  co_return co_await disk_.SyncFolder("");
+}
+
 Task<Error> Folder::Keep(log::Log& log) {
-  // The last process may have been killed between renaming a label and syncing that.
-  for (bool due = !co_await disk_.SyncFolder("");;) {
+  for (bool due = !co_await FinishLastWrite();;) {
     const Result<bool> labelled = co_await Check();
     if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();
     due = due || stored_ != Wanted() || co_await CopiesDiffer();

@@ -67,6 +67,7 @@ class Folder {
   [[nodiscard]] Result<> CheckHost(const Label& label) const;
   Task<Result<>> CheckWasOurs(catalog::ClusterId cluster);
   Task<bool> CopiesDiffer();
+  Task<Result<>> FinishLastWrite();
   [[nodiscard]] Label Wanted() const;
   Task<Result<>> Write(Label label, log::Log& log);
   Task<Result<>> AskWhoseTheyAre(const std::vector<catalog::Database>& records);

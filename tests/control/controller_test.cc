@@ -166,6 +166,15 @@ TEST_F(ControllerTest, AHostCutOffFromTheOthersNeitherTakesOfficeNorEvictsThem) 
   EXPECT_EQ(world.consensus().revision(), revision);
 }
 
+TEST_F(ControllerTest, TwoHostsThatMissOnlyEachOtherDoNotTakeTurnsInOfficeForEver) {
+  AddDatabases(1, {"h2", "h3", "h4"});
+  AddHosts(6);
+  sim::World::Cut(*hosts[0], *hosts[1]);
+  hosts[4]->LosePower();
+  RunWithReplicasFollowing(12min);
+  EXPECT_EQ(WantedOn("h4"), 0);
+}
+
 TEST_F(ControllerTest, ADrainGoesAFewAtATimeAndOutlivesItsController) {
   AddDatabases(60, {"h2", "h1", "h0"});
   AddHosts(3);

@@ -122,6 +122,13 @@ TEST_F(Folders, ALabelWhoseNameTheLastProcessDidNotSyncIsMadeDurable) {
   EXPECT_TRUE(disk(1).TakeImage().files.contains(kSpareLabelPath));
 }
 
+TEST_F(Folders, ALabelThatTheLastProcessLeftHalfWrittenIsRemoved) {
+  cluster.machine(0).Kill();
+  ASSERT_TRUE(world.Run(disk(1).Create("label.part")));
+  Restart({0, 1});
+  EXPECT_THAT(disk(1).Paths(), Not(Contains("label.part")));
+}
+
 TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   Break(disk(1));
   EXPECT_LT(WriteFor("beta", 5s), 1s);
