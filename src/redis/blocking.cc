@@ -17,8 +17,6 @@ namespace {
 constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 // Between tries, while the database has no primary.
 constexpr Duration kPause = 100ms;
-// A wait ends at once while some transaction holds writers off, and that one needs the loop to end.
-constexpr Duration kLeastWait = 1ms;
 
 // What a wait keeps for each key, beside its name: on the client's host, and on the primary.
 constexpr std::size_t kKeptForKeyBytes = 160;

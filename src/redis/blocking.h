@@ -21,6 +21,9 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = tru
 // The step that waits on the primary.
 Task<Result<>> AwaitChange(Call& call);
 
+// A wait ends at once while some transaction holds writers off, and that one needs the loop to end.
+inline constexpr Duration kLeastWait = 1ms;
+
 struct Aside {
   Bytes reply;
   Footer footer;

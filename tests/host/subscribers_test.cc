@@ -41,6 +41,28 @@ class Subscribers : public ::testing::Test {
   std::list<Tenant> clients_;
 };
 
+// A transaction that is run again holds writers off, and meanwhile every wait ends at once.
+TEST_F(Subscribers, TheirHostDoesNotSpinWhileWritersAreHeldOff) {
+  ASSERT_EQ(Connect(0).Do({"SUBSCRIBE", "news"}), "[subscribe news 1]");
+  int runs = 0;
+  const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_TRY(co_await transaction.Get(0, "k"));
+    co_await io::Sleep(cluster_.machine(0).runtime(), ++runs == 1 ? 100ms : 3s);
+    transaction.Put(0, {.key = "k", .value = "late"});
+    co_return {};
+  };
+  Scope slow;
+  slow.Spawn([](auto serve) -> Task<> {
+    (void)co_await serve;
+  }(cluster_.replica(0).primary()->Serve({.writes = true}, body)));
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "v"}), "OK");
+  const std::uint64_t most_events = world_.timeline().events_run() + 100'000;
+  (void)world_.RunUntil(
+      [&] { return slow.empty() || world_.timeline().events_run() > most_events; });
+  EXPECT_EQ(runs, 2);
+  EXPECT_TRUE(slow.empty());
+}
+
 TEST_F(Subscribers, OneWhoseHostWasFrozenMissesNothingOrIsClosed) {
   for (const Duration frozen : {25s, 35s, 70s}) {
     SCOPED_TRACE(ToSeconds(frozen));

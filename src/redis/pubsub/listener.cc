@@ -239,6 +239,8 @@ Task<> Listener::Rest() {
 }
 
 Task<> Listener::Watch(Blocked seen) {
+  if (std::exchange(watched_, seen.digests) == seen.digests)
+    co_await io::Sleep(runtime_, kLeastWait);
   if (!co_await AwaitChange(*tenant_, seen)) co_await io::Sleep(runtime_, kPause);
   wake_.NotifyAll();
 }

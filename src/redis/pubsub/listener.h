@@ -84,6 +84,7 @@ class Listener {
   Uptime renewed_{};                      // Each topic's registration was sent since then.
   Uptime caught_up_{};                    // Each message from before then has been fetched.
   std::optional<Blocked> seen_;           // By the last fetch, if that was all there was.
+  decltype(Blocked::digests) watched_;    // By the last wait. If they stand, it was fruitless.
   bool fetch_failed_ = false;
 
   Signal wake_;
