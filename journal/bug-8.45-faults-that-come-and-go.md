@@ -4,8 +4,11 @@
 
 **Cause.** One probe a second judged a disk, and it mostly passed. A round trip that got its link dropped was not counted, and the peer's last word was forgotten with it.
 
-**Fix.** A disk under suspicion must pass eight probes in a row. A trip that fails counts for as long as it took, and a peer's word lasts 3 s. The first now gives way within 15 s, and the second within 27 s.
+**Fix.** A disk under suspicion must pass eight probes in a row. A trip that fails counts for as long as it took, a peer's word lasts 3 s, and two stalls of half a second on
+each of two links within 15 s are a drag. The first host now gives way within 15 s. The second takes 6.5 s at the median, and 17 s at worst in 300 seeds.
 
 **Tests.** `ALastingFault.ThatFailsSomeOfAPrimarysReadsHasItGiveWay`, and `ThatKeepsSilencingAPrimarysLinksHasItStepAside`.
 
 **Cost.** Up to 16 small syncs a second on a disk that has just had an error.
+
+**Wrong guess.** Counting the failed trips was not enough. A long stall is one sample, and the gauge looks for most of 3 s, so some hosts still stayed for a minute.

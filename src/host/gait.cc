@@ -39,6 +39,10 @@ constexpr Duration kTrialWork = 10ms;
 constexpr int kTurnsWaited = 2;
 // TCP waits 200 ms to send again. No loop is held up for this long without its gauge seeing it.
 constexpr Duration kLeastStall = kMostPause;
+// Stalls this long are too few to fill a gauge, and yet each holds up every write and drops links.
+// They count once two peers have each met two within this time.
+constexpr Duration kLongStall = 500ms;
+constexpr Duration kLongStallsWithin = 15s;
 // A disk or a link that carries this much is not slow, however long its queue.
 constexpr double kFairBytesPerSecond = 20 * kMiB;
 
@@ -171,6 +175,9 @@ void Gait::NoteTrip(Peer& peer, Duration trip) {
     if (&other == &peer || !other.said) continue;
     elsewhere = std::max(elsewhere, excess(other, other.round_trip.worst()));
   }
+  if (LossDrag(excess(peer, trip)) >= kLongStall) {
+    peer.stalled_before = std::exchange(peer.stalled_last, context_.runtime.Now());
+  }
   peer.round_trip.Add(context_.runtime.Now(), trip, !slow_);
   stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow_);
 }
@@ -213,6 +220,11 @@ Gait::Drag Gait::OwnDrag() const {
   if (links.size() < 2) return drag;
   const auto [excess, usual] = std::ranges::min(links);
   drag.network = std::max(excess, LossDrag(stalls_.Excess(now).value_or(0us)));
+  const auto keeps_stalling = [now](const auto& peer) {
+    return peer.second.stalled_before && now - *peer.second.stalled_before < kLongStallsWithin;
+  };
+  if (std::ranges::count_if(peers_, keeps_stalling) >= 2)
+    drag.network = std::max(drag.network, kLongStall);
   drag.usual += usual;
   return drag;
 }

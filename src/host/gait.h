@@ -49,6 +49,8 @@ class Gait {
     Gauge round_trip;
     std::optional<AskDrag::Reply> said;  // Absent if it has not answered lately.
     Uptime heard{};
+    std::optional<Uptime> stalled_last;  // For long.
+    std::optional<Uptime> stalled_before;
     Scope asking;
   };
   struct Disk {

@@ -177,7 +177,9 @@ PoolHealth AssessPool(const admin::Survey& survey) {
     pool.running += stats.running;
     pool.slots_in_use += stats.slots_in_use.value_or(stats.running);
     pool.queued += stats.queued;
-    if (stats.job_bytes_per_s) speeds.push_back(*stats.job_bytes_per_s);
+    if (stats.job_bytes_per_s || stats.rate_bytes_per_s > 0) {  // Format 1 tells only the cap.
+      speeds.push_back(stats.job_bytes_per_s.value_or(static_cast<double>(stats.rate_bytes_per_s)));
+    }
     if (!stats.capacity_bytes_per_s) continue;
     measured_capacity += *stats.capacity_bytes_per_s;
     measured_slots += stats.slots;

@@ -3,6 +3,7 @@
 
 #include "insight/doctor.h"
 #include "tests/admin/rig.h"
+#include "tests/insight/fleet.h"
 
 namespace neap::insight {
 namespace {
@@ -40,6 +41,12 @@ TEST_F(FirstFormat, DoctorTellsOfADatabaseThatDoesNotFlush) {
     rig_.machine(host).disk().conditions() = {.write_error_chance = 1, .failing_paths = "files"};
   }
   ExpectBlamed("unflushed", "acme");
+}
+
+TEST(FirstFormatPool, IsNoFasterThanItsCap) {
+  admin::Survey survey = WellFleet(3, 1, 1);
+  survey.workers[0].stats->rate_bytes_per_s = kKiB;
+  EXPECT_EQ(AssessPool(survey).job_speed, kKiB);
 }
 
 TEST_F(FirstFormat, DoctorTellsInodesFromSpace) {

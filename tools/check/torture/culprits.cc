@@ -101,8 +101,9 @@ void Culprits::AddMoves(Cluster& cluster) {
 
 // `why` tells of that within its finding of lateness.
 bool Culprits::SlowPoolNamedBy(const insight::Finding& finding) const {
-  return crawling_ && (finding.topic == "pool" ||
-                       finding.what.find("too little to keep deadlines") != std::string::npos);
+  return crawling_ &&
+         (finding.topic == "pool" || finding.what.find("and takes a worker") != std::string::npos ||
+          finding.what.find("too little to keep deadlines") != std::string::npos);
 }
 
 bool Culprits::NamedBy(const insight::Finding& finding) const {

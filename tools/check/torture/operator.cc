@@ -362,7 +362,11 @@ void Operator::AcceptLossIfStuck(Node& victim) {
       continue;
     }
     // Until an emptied folder is given up, its replicas count as away.
-    if (victim.Find(record.id) == nullptr) victim.tended = true;
+    const auto emptied = [](sim::Disk* disk) {
+      return std::ranges::count(disk->Paths(), host::kLabelPath) == 0;
+    };
+    if (victim.Find(record.id) == nullptr || std::ranges::any_of(victim.disks(), emptied))
+      victim.tended = true;
     if (StandingOf(victim, record.id) != Standing::kUnsound) continue;
     spdlog::info("OPERATOR db accept-loss {} --on {}", record.name, others[0]);
     catalog::Database next = record;

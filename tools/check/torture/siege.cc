@@ -96,6 +96,8 @@ Result<> Siege::Check() {
 // The time until the last failover is an outage, after which docs/promises.md allows for a
 // catch-up.
 Result<> Siege::CheckPurges() {
+  // No host steps aside in format 1, so a slow primary's jobs take as long as they take.
+  if (plight_.harm == Plight::kSlow && cluster_.format == Format::kV1) return {};
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   const Duration since_return = runtime_.Now() - began_ - outage_;
   Duration lateness = schedule::Allowance(interval);
