@@ -126,6 +126,8 @@ void Office::Serve(rpc::Handlers& handlers) {
 }
 
 Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request) {
+  // A command asks after the databases that it has changed, until their hosts have heard.
+  if (!request.ids.empty()) context_.catalog.consensus().CheckWatches();
   if (request.ids.empty()) request.ids = replicas_.ids();
   std::vector<ReplicaReport> reports;
   for (const DbId id : request.ids) {

@@ -62,6 +62,10 @@ class Consensus {
   virtual Task<Error> Watch(std::string prefix, Revision after,
                             std::function<void(const Item&)> changed) = 0;
 
+  // Someone may be waiting for a watch to report. One whose server has frozen then moves within
+  // about a second, which it otherwise does only after a long silence. It is cheap to call often.
+  virtual void CheckWatches() {}
+
   // Whether this process refuses every Swap for now. See kRebuiltKey.
   [[nodiscard]] virtual bool frozen() const { return false; }
 

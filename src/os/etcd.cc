@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <set>
 
 namespace neap::os {
@@ -19,6 +20,11 @@ constexpr std::size_t kMaxSenders = 4;
 constexpr Duration kQueueLimit = 5s;
 // Large, because etcd 3.4 walks the whole rest of the range for each page.
 constexpr int kPageItems = 20'000;
+
+// Compaction leaves no trace of a revision that only deleted. If that is the latest, and etcd
+// before 3.4.32 or 3.5.14 crashes just then, it restarts at an earlier one (its issue 17780). That
+// looks like a restored snapshot, and freezes the catalog. So every revision puts some key.
+constexpr const char* kAnchorKey = "neap/anchor";
 
 std::string Encode(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
@@ -110,8 +116,12 @@ Task<Result<Etcd::Listing>> Etcd::List(std::string prefix) {
 }
 
 Task<Result<Etcd::Swapped>> Etcd::Swap(Item guard, std::vector<Item> changes) {
-  Operation operation{.width = std::max<std::size_t>(changes.size(), 1),
-                      .size_bytes = SizeOf(guard)};
+  Operation operation{
+      .width = std::max<std::size_t>(changes.size(), 1),
+      .size_bytes = SizeOf(guard),
+      .only_deletes = !changes.empty() && std::ranges::none_of(changes, [](const Item& change) {
+        return change.value.has_value();
+      })};
   Json success = Json::array();
   std::set<std::string> keys;
   for (const Item& change : changes) {
@@ -122,7 +132,8 @@ Task<Result<Etcd::Swapped>> Etcd::Swap(Item guard, std::vector<Item> changes) {
     success.push_back(Change(change));
     operation.size_bytes += SizeOf(change);
   }
-  if (operation.width >= kMaxOperations || operation.size_bytes > kMaxBatchBytes) {
+  if (operation.width + (operation.only_deletes ? 1 : 0) >= kMaxOperations ||
+      operation.size_bytes > kMaxBatchBytes) {
     co_return Fail(ErrorKind::kInvalid, "a change to {} is too large for etcd", guard.key);
   }
   keys.insert(guard.key);
@@ -177,10 +188,13 @@ Task<> Etcd::SendWhileWaiting(Queue& queue) {
     if (batch.empty()) break;
     Json request;
     for (Operation& operation : batch) request["success"].push_back(std::move(operation.request));
+    if (std::ranges::any_of(batch, &Operation::only_deletes))
+      request["success"].push_back(Change({kAnchorKey, ""}));
+    const std::size_t operations = request["success"].size();
 
     Result<Json> reply = co_await (queue.writes ? gateway_.Write("/v3/kv/txn", std::move(request))
                                                 : gateway_.Read("/v3/kv/txn", std::move(request)));
-    if (reply && Field(*reply, "responses").size() != batch.size()) {
+    if (reply && Field(*reply, "responses").size() != operations) {
       reply = Fail(ErrorKind::kUnknown, "etcd's reply does not match the request");
     }
     for (std::size_t i = 0; i < batch.size(); ++i) {
@@ -199,6 +213,7 @@ std::vector<Etcd::Operation> Etcd::TakeBatch(Queue& queue) {
   std::set<std::string> touched;
   std::size_t width = 0;
   std::size_t size_bytes = 0;
+  bool anchored = false;
   const Uptime now = runtime_.Now();
   for (; !queue.waiting.empty() && put_off.size() < kMaxOperations; queue.waiting.pop_front()) {
     Operation& next = queue.waiting.front();
@@ -212,7 +227,9 @@ std::vector<Etcd::Operation> Etcd::TakeBatch(Queue& queue) {
     }
     width = std::max(width, next.width);
     size_bytes += next.size_bytes;
-    const bool fits = batch.size() + width < kMaxOperations && size_bytes <= kMaxBatchBytes;
+    anchored |= next.only_deletes;
+    const bool fits =
+        batch.size() + (anchored ? 1 : 0) + width < kMaxOperations && size_bytes <= kMaxBatchBytes;
     if (!fits && !batch.empty()) break;
     touched.insert(next.keys.begin(), next.keys.end());
     batch.push_back(std::move(next));

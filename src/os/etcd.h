@@ -30,6 +30,7 @@ class Etcd final : public io::Consensus {
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override;
 
+  void CheckWatches() override { gateway_.CheckStreams(); }
   Task<std::vector<Member>> Members() override;
   [[nodiscard]] bool frozen() const override { return gateway_.frozen(); }
 
@@ -54,6 +55,7 @@ class Etcd final : public io::Consensus {
     std::vector<std::string> keys;  // That no other operation in the transaction may touch.
     std::size_t width = 0;          // Of its own longest list of operations.
     std::size_t size_bytes = 0;
+    bool only_deletes = false;
     Uptime queued{};
     Promise<Result<Json>> reply;
   };

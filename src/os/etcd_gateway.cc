@@ -119,6 +119,12 @@ Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence
   Result<Line> line = co_await Acquire(runtime_.Now() + kCallLimit);
   if (!line) co_return line.error();
   Send(*line, path, request);
+  co_return co_await WhenEither(ReadStream(*line, silence, receive),
+                                OnceCheckFails(line->endpoint));
+}
+
+Task<Error> EtcdGateway::ReadStream(Line& line, Duration silence,
+                                    const std::function<Result<>(const Json&)>& receive) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(boost::none);
   std::string& body = parser.get().body();
@@ -126,7 +132,8 @@ Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence
   Result<> flowing;
   while (flowing && !parser.is_done() && body.size() < kMaxReplyBytes) {
     const std::size_t searched = body.size();
-    flowing = co_await io::WithTimeout(runtime_, silence, line->socket->ReadSome(parser));
+    flowing = co_await io::WithTimeout(runtime_, silence, line.socket->ReadSome(parser));
+    if (flowing) last_heard_[line.endpoint] = runtime_.Now();
     for (auto end = body.find('\n', searched); end != std::string::npos; end = body.find('\n')) {
       const Result<Json> message = co_await Parse(body.substr(0, end));
       body.erase(0, end + 1);
@@ -137,9 +144,24 @@ Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence
       if (const Result<> taken = receive(message->at("result")); !taken) co_return taken.error();
     }
   }
-  Abandon(line->endpoint);
+  Abandon(line.endpoint);
   co_return Error{ErrorKind::kUnavailable,
                   flowing ? "etcd ended the stream" : flowing.error().message};
+}
+
+// Only on demand: if every node kept asking, a slow etcd would have them all dial it anew.
+Task<Error> EtcdGateway::OnceCheckFails(std::size_t endpoint) {
+  const Json request = {{"key", absl::Base64Escape(io::kRebuiltKey)}};
+  for (Line line;;) {
+    co_await check_streams_.Wait();
+    if (endpoints_.size() == 1 || runtime_.Now() - last_heard_[endpoint] < kProbeLimit) continue;
+    if (!line.socket || line.socket->closed()) line = Open(endpoint);
+    const Result<Json> reply =
+        co_await WhenEither(Exchange(line, "/v3/kv/range", request), OnceFrozen(endpoint));
+    if (reply) continue;
+    Abandon(endpoint);
+    co_return Error{ErrorKind::kUnavailable, reply.error().message};
+  }
 }
 
 EtcdGateway::Line EtcdGateway::Open(std::size_t endpoint) {
@@ -265,6 +287,7 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   if (const Result<> read = co_await line.socket->Read(parser); !read) {
     co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
   }
+  last_heard_[line.endpoint] = runtime_.Now();
   if (const Guard* const guard = std::exchange(line.guard, nullptr)) {
     if (const auto ends = guard->certificate_ends()) certificates_end_[line.endpoint] = *ends;
   }

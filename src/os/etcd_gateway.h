@@ -57,6 +57,9 @@ class EtcdGateway {
   Task<Error> Stream(std::string path, Json request, Duration silence,
                      std::function<Result<>(const Json&)> receive);
 
+  // Ends each stream whose member has been quiet for a second, and now proves to be frozen.
+  void CheckStreams() { check_streams_.NotifyAll(); }
+
   // How often etcd was found to have been replaced. See io::kRebuiltKey for what Write does then.
   [[nodiscard]] std::size_t replacements() const { return replacements_; }
   [[nodiscard]] bool frozen() const { return !replaced_.empty(); }
@@ -69,6 +72,9 @@ class EtcdGateway {
   };
 
   Line Open(std::size_t endpoint);
+  Task<Error> ReadStream(Line& line, Duration silence,
+                         const std::function<Result<>(const Json&)>& receive);
+  Task<Error> OnceCheckFails(std::size_t endpoint);
   Task<Result<Line>> Acquire(Uptime deadline);
   Task<Result<Line>> AwaitLine(std::size_t endpoint, Uptime until);
   Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
@@ -89,6 +95,8 @@ class EtcdGateway {
   std::vector<Line> idle_;
   std::map<std::size_t, std::shared_ptr<Result<>>> dials_;  // One to a member at most.
   Signal lines_changed_;
+  Signal check_streams_;
+  std::map<std::size_t, Uptime> last_heard_;  // By endpoint.
   std::map<std::size_t, Instant> certificates_end_;
 
   std::string cluster_;

@@ -41,32 +41,33 @@ struct EtcdTest : OsTest {
     std::string all;
     for (const Member& each : members) all += fmt::format(",{0}=http://{0}", each.peer);
     const fs::path credentials = CredentialsOf("ours");
-    member.process = Must(Spawn({FindProgram("etcd").value(),
-                                 "--name",
-                                 member.peer,
-                                 "--data-dir",
-                                 folder() / member.peer,
-                                 "--listen-client-urls",
-                                 "https://" + member.client,
-                                 "--advertise-client-urls",
-                                 "https://" + member.client,
-                                 "--listen-peer-urls",
-                                 "http://" + member.peer,
-                                 "--initial-advertise-peer-urls",
-                                 "http://" + member.peer,
-                                 "--initial-cluster",
-                                 all.substr(1),
-                                 "--initial-cluster-token",
-                                 token,
-                                 "--cert-file",
-                                 credentials / kCertificateFile,
-                                 "--key-file",
-                                 credentials / kKeyFile,
-                                 "--trusted-ca-file",
-                                 credentials / kAuthorityFile,
-                                 "--client-cert-auth",
-                                 "--election-timeout=500"},
-                                folder() / "log"));
+    std::vector<std::string> command({FindProgram("etcd").value(),
+                                      "--name",
+                                      member.peer,
+                                      "--data-dir",
+                                      folder() / member.peer,
+                                      "--listen-client-urls",
+                                      "https://" + member.client,
+                                      "--advertise-client-urls",
+                                      "https://" + member.client,
+                                      "--listen-peer-urls",
+                                      "http://" + member.peer,
+                                      "--initial-advertise-peer-urls",
+                                      "http://" + member.peer,
+                                      "--initial-cluster",
+                                      all.substr(1),
+                                      "--initial-cluster-token",
+                                      token,
+                                      "--cert-file",
+                                      credentials / kCertificateFile,
+                                      "--key-file",
+                                      credentials / kKeyFile,
+                                      "--trusted-ca-file",
+                                      credentials / kAuthorityFile,
+                                      "--client-cert-auth",
+                                      "--election-timeout=500"});
+    command.insert(command.end(), flags.begin(), flags.end());
+    member.process = Must(Spawn(command, folder() / "log"));
   }
 
   static void Kill(const Member& member) {
@@ -99,6 +100,7 @@ struct EtcdTest : OsTest {
     });
   }
 
+  std::vector<std::string> flags;
   std::vector<Member> members;
   std::unique_ptr<Environment> environment;
   std::vector<std::string> watched;
@@ -199,6 +201,59 @@ TEST_F(EtcdTest, ADeleteAtTheCompactedRevisionIsNotMissedInSilence) {
   watching.Spawn(Watch("", 2));
   RunUntil(runtime(), [&] { return watch_ended || !watched.empty(); });
   EXPECT_TRUE(watch_ended || watched.front() == "a=gone") << watched.front();
+}
+
+// With these flags a compaction commits each key that it erases, and not yet that it has finished.
+TEST_F(EtcdTest, ACrashWhileADeleteIsCompactedTakesBackNoRevision) {
+  flags = {"--experimental-compaction-batch-limit=1", "--backend-batch-interval=1h"};
+  StartCluster(1);
+  Do(Add("a", "1"));
+  Do(etcd().Swap({"a", "1"}, {{"a", {}}}));
+  const auto revision = Do(etcd().List("a")).revision;
+  EtcdGateway gateway(runtime(), environment->network(), {{members[0].client}});
+  Do(gateway.Write("/v3/kv/compaction", {{"revision", revision}}));
+  std::this_thread::sleep_for(1s);
+  Kill(members[0]);
+  Start(members[0]);
+  AwaitQuorum();
+  EXPECT_EQ(Do(etcd().List("a")).revision, revision);
+  EXPECT_FALSE(etcd().frozen());
+}
+
+TEST_F(EtcdTest, DeletesAreBatchedWithinEtcdsLimits) {
+  StartCluster(1);
+  Do(ForEach(600, 600, [&](std::size_t i) -> Task<Result<>> {
+    const Item absent{std::to_string(i), std::nullopt};
+    NEAP_CO_TRY(co_await etcd().Swap(absent, std::vector(1, absent)));
+    co_return {};
+  }));
+}
+
+TEST_F(EtcdTest, AWatchThatIsCheckedLeavesAFrozenMember) {
+  StartCluster(3);
+  std::list<Etcd> clients;
+  std::size_t heard = 0;
+  Scope watching;
+  // A client picks its member at random, so there are many.
+  while (clients.size() < 12) {
+    Etcd& client =
+        clients.emplace_back(runtime(), environment->network(),
+                             std::vector<Endpoint>{{members[0].client}, {members[1].client}});
+    watching.Spawn([](Etcd& client, std::size_t& heard) -> Task<> {
+      co_await client.Watch("k", 1, [&](const Item&) { ++heard; });
+    }(client, heard));
+  }
+  Settle("k1");
+  RunUntil(runtime(), [&] { return heard == clients.size(); });
+  members[0].process.Send(SIGSTOP);
+  const Uptime frozen = runtime().Now();
+  Settle("k2");
+  RunUntil(runtime(), [&] {
+    for (Etcd& client : clients) client.CheckWatches();
+    return heard == 2 * clients.size();
+  });
+  // By itself a watch moves after three intervals.
+  EXPECT_LT(runtime().Now() - frozen, 3 * kWatchProgressInterval - 1s);
 }
 
 TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
