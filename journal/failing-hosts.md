@@ -50,14 +50,14 @@ A thread that only sleeps is let in at once on a crowded core. So while a loop i
 and compare. The simulation can now give a loop long turns, and tests both a host that is only busy and one that is faulty too.
 
 **Lost packets** were first judged link by link, like delay. With a fifth of them lost, p99 was still 1,039 ms after 5 s, and with one in twenty nothing was noticed.
-Each link stalls only now and then, so stalls are now pooled over a host's links. A fifth is then handled in time in two runs of three. One in twenty is not:
-the host stayed in one run, and in two it stepped aside late, came back and left again. The kernel's count of retransmissions would be a surer sign, and has not been tried.
+Each link stalls only now and then, so stalls are now pooled over a host's links. A fifth is then handled in time in two runs of three. One in twenty was not:
+the host stayed in one run, and in two it stepped aside late, came back and left again. The kernel's count of retransmissions [settled that](bug-7.13-light-loss.md).
 
 The directed test of loss passed for its own seed and failed for 6% of others, which showed when unrelated changes shifted the draws. It has since failed for none of 1,600.
 
 **The cap** is a list in etcd with places for a tenth of the hosts. Asking peers alone would let nearly half of a fleet step aside. It adds no new need, since leaving an in-sync set takes etcd anyway.
 
-The aim of twice the usual p99 within 5 s is met for a slow disk, delay and a host that is stopped most of the time. It is missed for light loss, and in two runs of three on a crowded core.
+The aim of twice the usual p99 within 5 s is met for a slow disk, delay and a host that is stopped most of the time. It is missed in two runs of three on a crowded core.
 [Scaling](../docs/scaling.md#slow-hosts) has the figures. They are from one machine, and none was taken on separate ones.
 
 ## Why the simulation missed these

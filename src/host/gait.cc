@@ -17,7 +17,8 @@ constexpr Duration kLeastPause = 50ms;
 constexpr Duration kMostPause = 150ms;
 constexpr Duration kIdlePause = 1s;
 constexpr Duration kAskPause = 50ms;
-// After a slow answer. At the usual pace, a link that loses one packet in five often seems sound.
+// After a slow answer, or losses. At the usual pace, a link that loses one packet in five often
+// seems sound.
 constexpr Duration kDoubtfulAskPause = 15ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kWantedFor = 3s;
@@ -43,6 +44,11 @@ constexpr Duration kLeastStall = kMostPause;
 // They count once two peers have each met two within this time.
 constexpr Duration kLongStall = 500ms;
 constexpr Duration kLongStallsWithin = 15s;
+// With light loss, few of the round trips that are timed stall, though many writes do. So while the
+// kernel counts steady losses on several links, one stall counts as this drag: for this long, or
+// until the host has recovered.
+constexpr Duration kResendDrag = 200ms;
+constexpr Duration kStallMemory = 15s;
 // A disk or a link that carries this much is not slow, however long its queue.
 constexpr double kFairBytesPerSecond = 20 * kMiB;
 
@@ -67,8 +73,9 @@ void Gait::Start(rpc::Handlers& handlers) {
     const Uptime until = context_.runtime.Now() + kWantedFor;
     if (ask.busy || ask.strained) wanted_until_ = until;
     if (ask.strained) trial_until_ = until;
-    co_return AskDrag::Reply{std::max(total_.worst(), LossDrag(stalls_.worst())), Lateness(),
-                             lateness_.worst()};
+    const Duration resending = SeveralLinksLose(&LossGauge::some) ? kResendDrag : 0us;
+    co_return AskDrag::Reply{std::max({total_.worst(), LossDrag(stalls_.worst()), resending}),
+                             Lateness(), lateness_.worst()};
   });
   scope_.Spawn(Run());
 }
@@ -146,7 +153,8 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
   while (Measuring()) {
     const std::shared_ptr<replication::Link> link = context_.links.To(name);
     const std::uint64_t carried_before = link->carried_bytes();
-    const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag;
+    const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag ||
+                          SeveralLinksLose(&LossGauge::some);
     co_await io::Sleep(runtime, doubtful ? kDoubtfulAskPause : kAskPause);
     if (runtime.Now() - peer.heard > kWordLasts) peer.said.reset();
     if (link->channel() == nullptr) continue;
@@ -162,6 +170,7 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     peer.heard = runtime.Now();
     if (link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
     const Duration queued = TimeToCarry(link->carried_bytes() - carried_before);
+    if (link->channel() != nullptr) peer.losses.Add(runtime.Now(), link->channel()->packets());
     NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
   }
 }
@@ -178,6 +187,7 @@ void Gait::NoteTrip(Peer& peer, Duration trip) {
   if (LossDrag(excess(peer, trip)) >= kLongStall) {
     peer.stalled_before = std::exchange(peer.stalled_last, context_.runtime.Now());
   }
+  if (LossDrag(excess(peer, trip)) >= kLeastDrag) stalled_last_ = context_.runtime.Now();
   peer.round_trip.Add(context_.runtime.Now(), trip, !slow_);
   stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow_);
 }
@@ -189,6 +199,12 @@ Duration Gait::LossDrag(Duration stall) const {
     if (peer.said) theirs = std::max(theirs, peer.said->worst_lateness);
   }
   return stall < kLeastStall ? 0us : Beyond(stall, kTurnsWaited * (lateness_.worst() + theirs));
+}
+
+bool Gait::SeveralLinksLose(bool (LossGauge::*how)() const) const {
+  return std::ranges::count_if(peers_, [how](const auto& peer) {
+           return peer.second.said && (peer.second.losses.*how)();
+         }) >= 2;
 }
 
 Duration Gait::Lateness() const {
@@ -225,6 +241,8 @@ Gait::Drag Gait::OwnDrag() const {
   };
   if (std::ranges::count_if(peers_, keeps_stalling) >= 2)
     drag.network = std::max(drag.network, kLongStall);
+  if (stalled_last_ && SeveralLinksLose(slow_ ? &LossGauge::some : &LossGauge::steady))
+    drag.network = std::max(drag.network, kResendDrag);
   drag.usual += usual;
   return drag;
 }
@@ -238,6 +256,7 @@ bool Gait::MostPeersAreUnder(Duration drag) const {
 
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
+  if (!slow_ && stalled_last_ && now - *stalled_last_ > kStallMemory) stalled_last_.reset();
   const Drag drag = OwnDrag();
   total_.Add(now, drag.total(), false);
   const bool dragging = drag.total() >= std::max(kLeastDrag, drag.usual);

@@ -51,6 +51,7 @@ class Gait {
     Uptime heard{};
     std::optional<Uptime> stalled_last;  // For long.
     std::optional<Uptime> stalled_before;
+    LossGauge losses;
     Scope asking;
   };
   struct Disk {
@@ -76,6 +77,7 @@ class Gait {
   [[nodiscard]] bool Strained() const;
   [[nodiscard]] Duration DragOf(const Disk& disk) const;
   [[nodiscard]] Duration LossDrag(Duration stall) const;
+  [[nodiscard]] bool SeveralLinksLose(bool (LossGauge::*how)() const) const;
   [[nodiscard]] Drag OwnDrag() const;
   [[nodiscard]] bool MostPeersAreUnder(Duration drag) const;
 
@@ -99,6 +101,7 @@ class Gait {
   Gauge stalls_;    // Of whichever link, if another has had one too.
   Gauge total_;
   std::map<NodeName, Peer> peers_;
+  std::optional<Uptime> stalled_last_;  // Any one link.
   Uptime wanted_until_{};
   Uptime trial_until_{};
 

@@ -14,6 +14,9 @@ constexpr Duration kStale = 20s;
 // The usual falls at once, and takes about this long to rise.
 constexpr Duration kHabit = 10min;
 
+constexpr Duration kLossWindow = 5s;
+constexpr Duration kLongestHiccup = 1s;
+
 }  // namespace
 
 void Gauge::Add(Uptime now, Duration sample, bool learn) {
@@ -48,6 +51,31 @@ std::optional<Duration> Gauge::Excess(Uptime now) const {
   const std::optional<Duration> level = Level(now);
   if (!level || !usual_) return std::nullopt;
   return std::max(*level - *usual_, Duration::zero());
+}
+
+void LossGauge::Add(Uptime now, io::Stream::Packets packets) {
+  // It has been dialled anew.
+  if (!readings_.empty() && packets.sent < readings_.back().packets.sent) readings_.clear();
+  readings_.push_back({now, packets});
+  while (now - readings_.front().taken > kLossWindow) readings_.pop_front();
+}
+
+bool LossGauge::LostOneIn(std::int64_t packets) const {
+  if (readings_.empty()) return false;
+  const io::Stream::Packets& oldest = readings_.front().packets;
+  const io::Stream::Packets& newest = readings_.back().packets;
+  const std::int64_t lost = newest.lost - oldest.lost;
+  return lost > 0 && lost * packets >= newest.sent - oldest.sent;
+}
+
+bool LossGauge::steady() const {
+  if (!LostOneIn(100)) return false;
+  const auto reaching = [this](std::int64_t lost) {
+    return std::ranges::find_if(readings_, [lost](auto& one) { return one.packets.lost >= lost; })
+        ->taken;
+  };
+  return reaching(readings_.back().packets.lost) - reaching(readings_.front().packets.lost + 1) >=
+         kLongestHiccup;
 }
 
 }  // namespace neap::host

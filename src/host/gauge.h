@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "io/network.h"
 
 namespace neap::host {
 
@@ -32,6 +33,27 @@ class Gauge {
 
   std::deque<Spell> spells_;
   std::optional<Duration> usual_;
+};
+
+// The packets that a connection has lost in the last few seconds, by the kernel's count.
+class LossGauge {
+ public:
+  void Add(Uptime now, io::Stream::Packets packets);
+
+  // One in three hundred or more.
+  [[nodiscard]] bool some() const { return LostOneIn(300); }
+  // One in a hundred or more, and not all in one hiccup.
+  [[nodiscard]] bool steady() const;
+
+ private:
+  struct Reading {
+    Uptime taken;
+    io::Stream::Packets packets;
+  };
+
+  [[nodiscard]] bool LostOneIn(std::int64_t packets) const;
+
+  std::deque<Reading> readings_;
 };
 
 }  // namespace neap::host

@@ -39,6 +39,12 @@ class Stream {
     ~Receiver() = default;
   };
 
+  // Of those with data that this end has sent.
+  struct Packets {
+    std::int64_t sent = 0;
+    std::int64_t lost = 0;  // It falls when one that was sent again turns out to have arrived.
+  };
+
   virtual ~Stream() = default;
 
   // Nothing is received until this is called.
@@ -51,6 +57,8 @@ class Stream {
   [[nodiscard]] virtual std::size_t unsent_bytes() const = 0;
   // Those, and the ones that the kernel has yet to deliver. It costs a system call.
   [[nodiscard]] virtual std::size_t untaken_bytes() const { return unsent_bytes(); }
+  // It costs a system call.
+  [[nodiscard]] virtual Packets packets() const { return {}; }
   // The connection has failed, so whatever is written is dropped.
   [[nodiscard]] virtual bool broken() const { return false; }
   // For a stream that was accepted: the other side has stopped sending, or the connection has

@@ -1,8 +1,8 @@
 #include "os/connection.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 
@@ -100,6 +100,12 @@ class Connection::Handle final : public io::Stream {
     int queued = 0;
     ioctl(connection.socket_.get(), SIOCOUTQ, &queued);
     return connection.unsent_bytes_ + queued;
+  }
+  [[nodiscard]] Packets packets() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(connection.socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return {info.tcpi_data_segs_out, std::int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups};
   }
   [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
   [[nodiscard]] bool hung_up() const override {

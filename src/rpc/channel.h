@@ -98,6 +98,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] std::uint64_t sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] std::uint64_t received_bytes() const { return received_bytes_; }
+  [[nodiscard]] io::Stream::Packets packets() const {
+    return closed() ? io::Stream::Packets{} : stream_->packets();
+  }
 
  private:
   friend class Handlers;

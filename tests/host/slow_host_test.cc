@@ -12,6 +12,8 @@ using testing::Not;
 
 class SlowHostTest : public testing::Test {
  protected:
+  explicit SlowHostTest(std::uint64_t seed = 1) : cluster(4, seed) {}
+
   // The slowest of the writes that it sends, one after another.
   Duration WriteFor(Duration duration, std::size_t via = 1) {
     Duration slowest{};
@@ -65,8 +67,12 @@ class SlowHostTest : public testing::Test {
     EXPECT_THAT(cluster.Report(host).slowness, HasSubstr(cause));
   }
 
+  void LoseFewPackets(std::size_t host) {
+    cluster.machine(host).network().conditions().loss_chance = 0.05;
+  }
+
   bool any_stepped_aside = false;
-  Cluster cluster{4};
+  Cluster cluster;
   sim::World& world = cluster.world();
 };
 
@@ -103,6 +109,35 @@ TEST_P(OneSlowHostTest, ByLoss) {
 TEST_P(OneSlowHostTest, ByItsProcessor) {
   SlowProcessor(host);
   ExpectItStepsAside(host, "processor", usual);
+}
+
+class LightLossTest : public SlowHostTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  LightLossTest() : SlowHostTest(GetParam()) {}
+
+  const Duration usual = WriteFor(10s);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LightLossTest, testing::Range<std::uint64_t>(1, 5));
+
+TEST_P(LightLossTest, ItStepsAsideAndStaysThere) {
+  const std::size_t host = GetParam() % 2 * 2;
+  LoseFewPackets(host);
+  WriteFor(10s);  // It takes 3 to 7 s, since these links carry few packets.
+  EXPECT_LT(WriteFor(30s), 2 * usual);
+  EXPECT_THAT(cluster.Report(host).slowness, HasSubstr("network"));
+}
+
+TEST_P(LightLossTest, NobodyIsEvictedIfAllHaveIt) {
+  for (std::size_t host = 0; host < 4; ++host) LoseFewPackets(host);
+  WriteFor(30s);
+  EXPECT_FALSE(any_stepped_aside);
+}
+
+TEST_P(LightLossTest, NorForOneBurstOfLoss) {
+  cluster.machine(2).network().conditions().loss_chance = 1;
+  world.timeline().After(500ms, [this] { cluster.machine(2).network().conditions() = {}; });
+  WriteFor(10s);
+  EXPECT_FALSE(any_stepped_aside);
 }
 
 TEST_F(SlowHostTest, APrimaryStepsAsideThoughALongJobIsRunning) {

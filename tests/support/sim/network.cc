@@ -19,6 +19,9 @@ class Listener final : public io::Listener {
   std::shared_ptr<io::Network::Accept> accept_;
 };
 
+// A later packet usually shows the gap. Without one, TCP waits 200 ms.
+constexpr Latency kResending{1ms, 10ms, 0.3, 400ms};
+
 }  // namespace
 
 // One end of a connection, with the bytes that are on their way to it.
@@ -33,6 +36,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] bool broken() const { return broken_; }
   [[nodiscard]] bool hung_up() const;
+  [[nodiscard]] io::Stream::Packets packets() const { return packets_; }
 
   void Detach();
   void Attach(const Annex* annex) { annex_ = annex; }
@@ -71,6 +75,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   const Network* sender_ = nullptr;
   const Annex* annex_ = nullptr;
   io::Stream::Receiver* receiver_ = nullptr;
+  io::Stream::Packets packets_;
   bool paused_ = false;
   bool closed_ = false;
   bool broken_ = false;
@@ -102,6 +107,7 @@ class Network::Stream final : public io::Stream {
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
   [[nodiscard]] bool broken() const override { return socket_->broken(); }
   [[nodiscard]] bool hung_up() const override { return socket_->hung_up(); }
+  [[nodiscard]] Packets packets() const override { return socket_->packets(); }
 
  private:
   const Runtime& runtime_;
@@ -193,7 +199,13 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
     return;
   }
   if (peer_->broken_) return;
-  const Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
+  Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
+  ++packets_.sent;
+  if (const double chance = home_.conditions_.loss_chance;
+      chance > 0 && timeline().random().Chance(chance)) {
+    ++packets_.lost;
+    on_the_wire += kResending.Draw(timeline().random());
+  }
   peer_->Enqueue({timeline().now() + Lag() + on_the_wire, std::move(bytes), std::move(why_closed)});
 }
 

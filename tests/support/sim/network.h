@@ -34,6 +34,7 @@ class Network final : public io::Network {
     Latency latency{50us, 250us};
     double split_chance = 0.05;  // That bytes which came together are received in two pieces.
     bool refusing = false;       // New connections with nodes, either way, as a firewall may.
+    double loss_chance = 0;      // That what it sends is lost, and holds up its connection.
   };
 
   // Bytes in flight beyond this count as unsent.
