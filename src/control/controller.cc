@@ -55,6 +55,9 @@ void Controller::Attend(rpc::Handlers& handlers) {
   handlers.On<IsSilent>([this](rpc::Channel&, IsSilent asked) -> Task<Result<bool>> {
     co_return lookout_.Silent(asked.node);
   });
+  handlers.On<WhereIs>([this](rpc::Channel&, WhereIs asked) -> Task<Result<WhereIs::Reply>> {
+    co_return steward_ ? steward_->HostsOf(asked.name) : WhereIs::Reply{};
+  });
   handlers.On<Tip>([this](rpc::Channel&, Tip tip) -> Task<Result<rpc::Done>> {
     if (steward_) steward_->OnTip(tip.host);
     co_return rpc::Done{};

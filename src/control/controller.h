@@ -29,7 +29,8 @@ class Controller {
       rpc::Handlers& handlers, std::function<Usage()> usage,
       std::function<Result<>()> fit = [] { return Result<>(); });
 
-  // Answers for its lookout, and takes others' tips. It must outlive the handlers' channels.
+  // Answers for its lookout and its steward, and takes others' tips. It must outlive the handlers'
+  // channels.
   void Attend(rpc::Handlers& handlers);
 
   // The databases that no host can speak for, since none of their in-sync replicas answers. Zero

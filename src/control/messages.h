@@ -1,8 +1,9 @@
-// control/messages.h: what the controller asks of hosts.
+// control/messages.h: what the controller asks of hosts, and they of it.
 #pragma once
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -44,6 +45,13 @@ struct Usage {
 struct GetUsage {
   static constexpr rpc::Type kType = 81;
   using Reply = Usage;
+};
+
+// To the controller, from a host that can't reach the catalog. The answer is only a hint.
+struct WhereIs {
+  static constexpr rpc::Type kType = 89;
+  using Reply = std::vector<NodeName>;  // The hosts of the database that has the name, if any.
+  std::string name;
 };
 
 }  // namespace neap::control

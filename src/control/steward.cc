@@ -65,7 +65,19 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
     map_.Erase(id);
   } else {
     map_.Set(*record);
+    if (!record->dropped) {
+      ids_[record->name] = id;
+    } else if (const auto named = ids_.find(record->name);
+               named != ids_.end() && named->second == id) {
+      ids_.erase(named);
+    }
   }
+}
+
+std::vector<NodeName> Steward::HostsOf(const std::string& name) const {
+  const auto named = ids_.find(name);
+  if (named == ids_.end() || !map_.databases().contains(named->second)) return {};
+  return map_.Names(map_.databases().at(named->second).in_sync);
 }
 
 Task<> Steward::FollowNodes() {
@@ -262,9 +274,19 @@ Steward::Need Steward::NeedOf(DbId id, HostIndex host) const {
   const bool blocked =
       CountUp(map_, database.wanted) < std::min<std::size_t>(2, database.wanted.size());
   if (blocked && away >= kUnblockAfter) return Need::kUnblock;
-  const bool lost = away >= directory_.settings().replace_after;
+  const bool lost = away >= directory_.settings().replace_after ||
+                    (away >= kUnblockAfter && HoldsUpADrain(database));
   const FleetMap::Host& known = map_.hosts()[host];
   return lost || !known.open || known.misfits.contains(id) ? Need::kReplace : Need::kNone;
+}
+
+// A replica that is no longer wanted stays until every wanted one is in sync, so that a move never
+// costs a copy. A host that is away would keep it there.
+bool Steward::HoldsUpADrain(const FleetMap::Database& database) const {
+  return std::ranges::any_of(database.in_sync, [&](HostIndex host) {
+    return !map_.hosts()[host].open && map_.hosts()[host].up &&
+           std::ranges::count(database.wanted, host) == 0;
+  });
 }
 
 void Steward::FreeSlots() {

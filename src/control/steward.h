@@ -27,6 +27,8 @@ class Steward {
   void OnTip(const NodeName& host);
 
   [[nodiscard]] const FleetMap& map() const { return map_; }
+  // The in-sync hosts of the database that has the name, as the catalog last showed them.
+  [[nodiscard]] std::vector<NodeName> HostsOf(const std::string& name) const;
 
  private:
   // It takes one of its target's slots until it has settled and its bytes' time is up.
@@ -53,6 +55,7 @@ class Steward {
 
   [[nodiscard]] std::optional<Duration> AwayFor(HostIndex host) const;
   [[nodiscard]] Need NeedOf(DbId id, HostIndex host) const;
+  [[nodiscard]] bool HoldsUpADrain(const FleetMap::Database& database) const;
   void FreeSlots();
   // False if the hosts involved have too much to do already, or the catalog refused.
   Task<bool> Start(DbId id, HostList wanted, std::size_t slots);
@@ -65,6 +68,7 @@ class Steward {
   FleetMap map_;
   Registrar registrar_{runtime_, catalog_, directory_, map_};
   bool listed_ = false;
+  std::map<std::string, DbId> ids_;
   std::map<NodeName, Uptime> away_since_;
   std::map<DbId, Move> moves_;
 

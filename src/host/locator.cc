@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "control/messages.h"
 #include "host/api.h"
 #include "replication/timing.h"
 
@@ -88,7 +89,13 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
     const Promise<Result<catalog::Database>> answer;
     scope_.Spawn(Fulfil(AskCatalog(name), answer));
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
-    Result<catalog::Database> record = co_await io::WithTimeout(runtime, limit, answer.Get());
+    const Uptime until = runtime.Now() + limit;
+    Result<catalog::Database> record =
+        co_await io::WithTimeout(runtime, kLookupLimit, answer.Get());
+    if (!record && record.error().kind != ErrorKind::kNotFound && !CatalogGivenUp()) {
+      if (const auto found = co_await AskController(name)) co_return Remember(*found);
+      record = co_await io::WithTimeout(runtime, until - runtime.Now(), answer.Get());
+    }
     if (record) co_return Remember(*record, true);
     absent = record.error().kind == ErrorKind::kNotFound;
     if (!absent) look_after_ = runtime.Now() + kCatalogRest;
@@ -104,6 +111,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
 
   Answers answers;
   if (known) answers = co_await AskHosts(catalog::Members(*known), name, Any);
+  if (!answers.newest && CatalogGivenUp()) answers.newest = co_await AskController(name);
   if (!answers.newest) answers = co_await AskAllHosts(name, Any);
   if (answers.newest) co_return Remember(*answers.newest);
   co_return NobodyKnows();
@@ -179,12 +187,25 @@ Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::strin
   co_return answers;
 }
 
+// It follows every record, and keeps what it knew when the catalog went away. Unlike a search, this
+// dials only one host and those that it names.
+Task<std::optional<catalog::Database>> Locator::AskController(std::string name) {
+  if (context_.runtime.format() < Format::kV3 || SearchPatience() == 0s) co_return std::nullopt;
+  Semaphore::Permit turn = co_await searches_.Acquire();
+  Result<std::vector<NodeName>> hosts =
+      co_await context_.Call(context_.directory.controller(), control::WhereIs{name}, kLookupPause);
+  turn.reset();
+  if (!hosts || hosts->empty()) co_return std::nullopt;
+  co_return (co_await AskHosts(std::move(*hosts), std::move(name), Any)).newest;
+}
+
 Task<Locator::Answers> Locator::AskAllHosts(std::string name, Wanted wanted) {
   if (!CatalogGivenUp()) co_return Answers{};
   std::vector<NodeName> hosts;
   for (const auto& [host, node] : context_.directory.nodes()) {
     if (node.role == catalog::Role::kHost) hosts.push_back(host);
   }
+  if (!hosts.empty()) Rare<"host: every host was asked for a name">();
   co_return co_await AskHosts(std::move(hosts), std::move(name), std::move(wanted));
 }
 

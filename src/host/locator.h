@@ -69,6 +69,7 @@ class Locator {
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] bool CatalogGivenUp() const;
   Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
+  Task<std::optional<catalog::Database>> AskController(std::string name);
   Task<Answers> AskAllHosts(std::string name, Wanted wanted);
 
   replication::Replicas& replicas_;

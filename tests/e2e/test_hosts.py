@@ -3,6 +3,8 @@
 import contextlib
 import shutil
 
+import pytest
+
 from harness import refusal
 from tenants import fill, finish, holds, in_background, live_writes
 from tools.local_cluster import wait_until
@@ -143,3 +145,16 @@ def test_added_hosts_take_their_share_of_bytes_in_their_zones(start_cluster):
     assert all(len({zones[host] for host in one["replicas"]}) == 3
                for one in cluster.json("db", "list"))
     assert cluster.json("db", "show", "large-0")["primary"] == "host-1"
+
+
+@pytest.mark.release_only
+def test_a_drain_ends_though_a_moving_database_lists_a_dead_host(start_cluster):
+    cluster = start_cluster("--hosts", 6)
+    for name in ("a", "b"):
+        cluster.create(name).set("key", "value")
+    cluster.run("host", "drain", "host-4")
+    cluster.kill("host-0")
+    cluster.run("host", "undrain", "host-4")
+    cluster.kill("host-5")
+    cluster.run("host", "remove", "host-5", "--yes", "--timeout", "20s")
+    cluster.run("host", "drain", "host-3", "--timeout", "20s")

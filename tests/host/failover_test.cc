@@ -1,5 +1,6 @@
 // Hosts die, freeze, are cut off and come back with the wrong disks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/rare.h"
@@ -379,11 +380,19 @@ class LargeFleet : public Failover {
     return refusals;
   }
 
-  std::atomic<std::uint64_t>& searches_ =
-      RarePaths()["host: a database was found without the catalog"];
+  // One that answers says where the database is. The spares do not.
+  void MakeController(const NodeName& host) {
+    catalog::Catalog catalog(cluster_.worker().runtime(), cluster_.worker().consensus());
+    const NodeName controller = cluster_.replicas(3).context().directory.controller();
+    ASSERT_TRUE(world_.Run(catalog.ReplaceController(controller, host)));
+    world_.RunFor(100ms);
+  }
+
+  std::atomic<std::uint64_t>& searches_ = RarePaths()["host: every host was asked for a name"];
 };
 
 TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
+  MakeController("spare-0");
   cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
   const std::uint64_t before = searches_;
   EXPECT_EQ(Refusals(), 0);
@@ -394,6 +403,7 @@ TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
   cluster_.machine(3).consensus().conditions().latency = {1100ms, 1200ms};
   const std::uint64_t before = searches_;
   for (int login = 0; login < 10; ++login) {
+    MakeController("spare-0");
     EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
     world_.RunFor(1s);
   }
@@ -417,9 +427,22 @@ TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
   }
 }
 
-TEST_F(LargeFleet, HostsAreAskedOnceTheCatalogHasStayedDown) {
+TEST_F(LargeFleet, AFirstLoginDoesNotWaitForACatalogThatIsDown) {
+  MakeController("host-1");
   world_.consensus().SetDown(true);
-  EXPECT_THAT(Refusals(), AllOf(::testing::Gt(0), ::testing::Lt(15)));
+  const std::uint64_t before = searches_;
+  const Duration began = world_.elapsed();
+  EXPECT_EQ(Refusals(), 0);
+  EXPECT_LT(world_.elapsed() - began, 1500ms);
+  EXPECT_EQ(searches_, before);
+}
+
+TEST_F(LargeFleet, HostsAreAskedOnceTheCatalogHasStayedDown) {
+  MakeController("spare-0");
+  world_.consensus().SetDown(true);
+  const int refusals = Refusals();
+  EXPECT_LT(refusals, 15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0) << "bug 8.21", "bug 8.21");
 }
 
 TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {
