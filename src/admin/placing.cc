@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/sight.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "control/placement.h"
@@ -141,6 +142,15 @@ Task<Result<>> CheckNoneFrozen(Cluster& cluster, const std::vector<NodeName>& ho
   co_return {};
 }
 
+std::string WhyItStays(const DatabaseView& view, const NodeName& host) {
+  if (std::string outstanding = Outstanding(view); !outstanding.empty()) return outstanding;
+  const std::vector<NodeName>& wanted = view.record.wanted;
+  const auto away = std::ranges::find_first_of(wanted, view.away);
+  if (away == wanted.end() || std::ranges::count(wanted, host) > 0)
+    return "waiting for a host with time and room for it";
+  return fmt::format("{} is away, so it waits for that or for another host with room", *away);
+}
+
 Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host, Wiped wiped) {
   NEAP_CO_LET(std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
   const auto member = [&](const Database& database) { return IsMember(database, host); };
@@ -149,12 +159,23 @@ Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host, Wiped wiped)
     const auto on_its_way = std::ranges::max_element(held, {}, [&](const Database& database) {
       return std::pair(member(database), std::ranges::count(database.wanted, host) == 0);
     });
-    const std::string outstanding = Outstanding(co_await View(cluster, *on_its_way));
-    co_return NotYet(
-        "replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
-        outstanding.empty() ? "waiting for a host with time and room for it" : outstanding);
+    co_return NotYet("replicas left on {}: {}; {}: {}", host, left, on_its_way->name,
+                     WhyItStays(co_await View(cluster, *on_its_way), host));
   }
   co_return co_await CheckEmpty(cluster, host, std::move(held), wiped);
+}
+
+Task<Result<>> Empty(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped) {
+  for (const NodeName& host : hosts) NEAP_CO_TRY(cluster.FindHost(host));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckNoneFrozen(cluster, hosts, wiped); }));
+  const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), hosts);
+  for (const NodeName& host : hosts) {
+    NEAP_CO_TRY(
+        co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
+  }
+  for (const NodeName& host : hosts)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckDrained(cluster, host, wiped); }));
+  co_return {};
 }
 
 // The controller does this too, but one of format 1 may not.
@@ -223,22 +244,17 @@ Task<Result<>> Drain(Cluster& cluster, NodeName host) {
   return DrainAll(cluster, {std::move(host)});
 }
 
-Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped) {
-  for (const NodeName& host : hosts) NEAP_CO_TRY(cluster.FindHost(host));
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckNoneFrozen(cluster, hosts, wiped); }));
-  const auto check = std::bind_front(CheckRoomWithout, std::ref(cluster), hosts);
-  for (const NodeName& host : hosts) {
-    NEAP_CO_TRY(
-        co_await cluster.Persevere([&] { return cluster.catalog().BeginDrain(host, check); }));
-  }
-  for (const NodeName& host : hosts)
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckDrained(cluster, host, wiped); }));
-  co_return {};
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts) {
+  NEAP_CO_TRY(co_await Empty(cluster, hosts, Wiped::kNo));
+  co_return co_await ForEach(hosts.size(), kUpdatesAtOnce,
+                             [&](std::size_t i) { return AwaitNodeStored(cluster, hosts[i]); });
 }
 
 Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
   NEAP_CO_TRY(cluster.FindHost(host));
-  co_return co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); });
+  NEAP_CO_TRY(
+      co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); }));
+  co_return co_await AwaitNodeStored(cluster, host);
 }
 
 Result<std::vector<NodeName>> HostsInZone(Cluster& cluster, std::string_view zone) {
@@ -292,13 +308,14 @@ Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
       host->draining = true;
       NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Register(*host); }));
     }
-    NEAP_CO_TRY(co_await DrainAll(cluster, {name}, wiped));
+    NEAP_CO_TRY(co_await Empty(cluster, {name}, wiped));
   }
   NEAP_CO_TRY(co_await cluster.Persevere(
       [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));
-  if (wiped == Wiped::kNo) co_return {};
-  co_return co_await cluster.Persevere([&] { return NoteWiped(cluster, name); });
+  if (wiped != Wiped::kNo)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteWiped(cluster, name); }));
+  co_return co_await AwaitNodeStored(cluster, name);
 }
 
 }  // namespace neap::admin

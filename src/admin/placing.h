@@ -20,7 +20,7 @@ enum class Wiped : bool { kNo, kYes };
 // the catalog lacks.
 Task<Result<>> Drain(Cluster& cluster, NodeName host);
 // The same for several. All are closed first, so that no replica moves twice.
-Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped = Wiped::kNo);
+Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts);
 Task<Result<>> Undrain(Cluster& cluster, NodeName host);
 
 // Fails with kNotFound if there are none.

@@ -62,9 +62,10 @@ class Rebuild {
 
   // Changes nothing.
   Task<Result<>> Plan() {
-    recalled_ = co_await RecallDirectory(cluster_);
+    recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
     survey_ = co_await SurveyFleet(cluster_);
     NEAP_CO_TRY(survey_.catalog);
+    for (catalog::Node& node : recalled_.nodes) PlanRemoval(node);
     NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
       return CheckNotOlderThan(cluster_, survey_.hosts[i]);
     }));
@@ -115,6 +116,27 @@ class Rebuild {
     const DatabaseView* view;
     Verdict::Kind kind;
   };
+
+  // The catalog may list a node that was removed, if an earlier rebuild missed that or the node has
+  // rejoined. One that has replicas by now is only drained.
+  void PlanRemoval(catalog::Node& node) {
+    const catalog::Node* const listed = cluster_.directory().Find(node.name);
+    if (!node.removed || listed == nullptr || listed->version >= node.version) return;
+    const bool rejoined = recalled_.unaware.contains(node.name) ||
+                          std::ranges::any_of(survey_.workers, [&](const WorkerView& worker) {
+                            return worker.node.name == node.name && worker.stats;
+                          });
+    const bool needed = std::ranges::any_of(survey_.databases, [&](const DatabaseView& view) {
+      return IsMember(view.record, node.name);
+    });
+    if (rejoined || needed) {
+      node.removed = false;
+      node.draining = !rejoined;
+      ++node.version;
+    } else {
+      std::erase_if(survey_.hosts, [&](auto& host) { return host.node.name == node.name; });
+    }
+  }
 
   // The one with the best claim gets the name, if that can be told.
   void PlanName(const Strays& strays, std::span<const DatabaseView> namesakes) {
@@ -169,34 +191,25 @@ class Rebuild {
   Task<Result<>> PutBackDirectory() {
     catalog::Catalog& catalog = cluster_.catalog();
     const catalog::Directory& directory = cluster_.directory();
-    std::vector<catalog::Node>& nodes = recalled_.nodes;
-    for (const catalog::Node& node : nodes) {
-      const catalog::Node* const known = directory.Find(node.name);
-      if (survey_.marks.rebuilt || !partial_ || known == nullptr || known->draining ||
-          !node.draining || node.role != catalog::Role::kHost) {
-        continue;
-      }
-      NEAP_CO_TRY(
-          co_await cluster_.Persevere([&] { return catalog.SetDraining(node.name, true); }));
-    }
-    std::erase_if(nodes, [&](const auto& node) { return directory.Knows(node.name); });
-    rebuilt_.nodes = nodes.size();
-    NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
-      return cluster_.Persevere([&, i] { return catalog.Register(nodes[i]); });
-    }));
-    for (const NodeName& name : recalled_.removed) {
-      if (directory.Knows(name)) continue;
-      NEAP_CO_TRY(co_await cluster_.Persevere([&] { return catalog.Unregister(name); }));
-    }
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return catalog.RaiseFormat(recalled_.format); }));
-    NEAP_CO_TRY(co_await cluster_.Persevere([&] {
-      return catalog.UpdateSettings([&](catalog::ClusterSettings& settings) -> Result<> {
-        if (settings == catalog::ClusterSettings{} || settings.version < recalled_.settings.version)
-          settings = recalled_.settings;
-        return {};
-      });
+    std::vector<catalog::Node> nodes;
+    for (const catalog::Node& node : recalled_.nodes) {
+      const bool known = directory.Knows(node.name);
+      if (!known && !node.removed) ++rebuilt_.nodes;
+      if (!known || node.version > 0) nodes.push_back(node);
+      // It has registered again, and no version shows that it had missed its drain.
+      const catalog::Node* const listed = directory.Find(node.name);
+      if (!survey_.marks.rebuilt && partial_ && listed != nullptr && listed->version == 0 &&
+          !listed->draining && node.version == 0 && node.draining && !node.removed &&
+          node.role == catalog::Role::kHost) {
+        NEAP_CO_TRY(
+            co_await cluster_.Persevere([&] { return catalog.SetDraining(node.name, true); }));
+      }
+    }
+    NEAP_CO_TRY(co_await ForEach(nodes.size(), kAtOnce, [&](std::size_t i) {
+      return cluster_.Persevere([&, i] { return catalog.PutBack(nodes[i]); });
     }));
-    co_return {};
+    co_return co_await cluster_.Persevere([&] { return catalog.PutBack(recalled_.settings); });
   }
 
   Task<Result<>> PutBack(Lost lost) {

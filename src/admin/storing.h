@@ -13,10 +13,18 @@ namespace neap::admin {
 [[nodiscard]] Result<> CheckStored(const DatabaseView& view, std::uint64_t version);
 Task<Result<>> AwaitStored(Cluster& cluster, catalog::Database record);
 
+// Waits a few seconds for a host to store the node's drain, or its removal or the end of either.
+// Before format 3 that can't be told, and it returns at once.
+Task<Result<>> AwaitNodeStored(Cluster& cluster, NodeName name);
+
+// Fails while a rebuild has yet to hear from some host, whose settings a change would overrule.
+Task<Result<>> CheckAllHeard(catalog::Catalog& catalog);
+
 using SettingsWrite = std::function<Task<Result<catalog::ClusterSettings>>()>;
 
-// Changes the cluster-wide settings by `write`, and gives the hosts a moment to store them. Refuses
-// if they may have been lost with the catalog: the hosts would take the change for all of them.
+// Changes the cluster-wide settings by `write`, and waits a few seconds for a host to store them.
+// Refuses if they may have been lost with the catalog: the hosts would take the change for all of
+// them.
 Task<Result<catalog::ClusterSettings>> StoreSettings(Cluster& cluster, SettingsWrite write);
 
 }  // namespace neap::admin

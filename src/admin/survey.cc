@@ -99,6 +99,23 @@ catalog::ClusterSettings Newest(const std::vector<catalog::ClusterSettings>& cop
   return newest;
 }
 
+// What the hosts say of one node. They can differ on one version only if it is zero, as before
+// format 3. Then a drain goes by their votes, and one that may have rejoined is kept.
+struct Recollection {
+  void Add(const catalog::Node& node, const NodeName& teller) {
+    if (node.name == teller) own_version = node.version;
+    const auto rank = [](const catalog::Node& of) { return std::pair(of.version, !of.removed); };
+    if (latest && rank(node) < rank(*latest)) return;
+    if (latest && rank(node) > rank(*latest)) drained = 0;
+    latest = node;
+    drained += node.draining ? 1 : -1;
+  }
+
+  std::optional<catalog::Node> latest;
+  int drained = 0;  // Those that say so, less those that do not.
+  std::optional<std::uint64_t> own_version;
+};
+
 Task<Result<>> ReadCatalog(Cluster& cluster, Survey& survey, Views& views) {
   NEAP_CO_LET(survey.marks, co_await cluster.catalog().ReadMarks());
   NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
@@ -119,38 +136,35 @@ void File(Survey& survey, DatabaseView view) {
 
 }  // namespace
 
-Task<Recalled> RecallDirectory(Cluster& cluster) {
+Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask) {
   Recalled recalled;
-  std::map<NodeName, catalog::Node> nodes;
-  std::map<NodeName, int> drained;  // Those that say so, less those that do not.
-  std::set<NodeName> removed;
+  std::map<NodeName, Recollection> nodes;
   std::vector<catalog::ClusterSettings> copies;
-  // A few hosts are enough, unless they have lost their copies and know only of each other.
+  // More are needed if they have lost their copies, and know only of each other.
   std::vector<NodeName> unasked = cluster.Names(Role::kHost);
-  const auto all_recalled = [&, known = unasked] {
-    return std::ranges::all_of(known, [&](const NodeName& name) {
-      return nodes.contains(name) || removed.contains(name);
-    });
+  const auto enough = [&, known = unasked] {
+    return ask == Ask::kAFew &&
+           std::ranges::all_of(known, [&](const NodeName& name) { return nodes.contains(name); });
   };
-  for (std::ptrdiff_t many = kHostsAtOnce; !unasked.empty() && !all_recalled(); many *= 2) {
+  for (std::ptrdiff_t many = kHostsAtOnce; !unasked.empty() && !enough(); many *= 2) {
     const auto first = unasked.end() - std::min(many, std::ssize(unasked));
     const std::vector<NodeName> hosts(first, unasked.end());
     unasked.erase(first, unasked.end());
-    const auto reports = co_await cluster.CallAll(hosts, host::DescribeCluster{});
-    for (std::size_t i = 0; i < hosts.size(); ++i) {
-      if (!reports[i]) continue;
+    (void)co_await ForEach(hosts.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+      const Result<host::ClusterReport> report =
+          co_await cluster.Call(hosts[i], host::DescribeCluster{});
+      if (!report) co_return {};
       recalled.answered = true;
-      recalled.format = std::max(recalled.format, reports[i]->format);
-      for (const catalog::Node& node : reports[i]->nodes) {
-        nodes[node.name] = node;
-        drained[node.name] += node.draining ? 1 : -1;
+      recalled.format = std::max(recalled.format, report->format);
+      for (const catalog::Node& node : report->nodes) {
+        nodes[node.name].Add(node, hosts[i]);
         // A host tells of itself before it has registered.
-        if (node.name != hosts[i] && !cluster.directory().Knows(node.name))
+        if (node.name != hosts[i] && !node.removed && !cluster.directory().Knows(node.name))
           recalled.forgotten.insert(node.name);
       }
-      removed.insert(reports[i]->removed.begin(), reports[i]->removed.end());
-      copies.push_back(reports[i]->settings);
-    }
+      copies.push_back(report->settings);
+      co_return {};
+    });
   }
   recalled.settings = cluster.directory().settings();
   if (catalog::ClusterSettings newest = Newest(copies);
@@ -158,16 +172,12 @@ Task<Recalled> RecallDirectory(Cluster& cluster) {
       newest.version > recalled.settings.version) {
     recalled.settings = std::move(newest);
   }
-  for (auto& [name, node] : nodes) {
-    node.draining = drained[name] >= 0;
-    cluster.Learn(node);
-    recalled.nodes.push_back(node);
-  }
-  // Where hosts disagree it may have rejoined, and is kept.
-  for (const NodeName& name : removed) {
-    if (nodes.contains(name)) continue;
-    cluster.Forget(name);
-    recalled.removed.push_back(name);
+  for (auto& [name, recollection] : nodes) {
+    catalog::Node& node = recalled.nodes.emplace_back(std::move(*recollection.latest));
+    node.draining = recollection.drained >= 0;
+    node.removed ? cluster.Forget(name) : cluster.Learn(node);
+    if (node.removed && recollection.own_version.value_or(node.version) < node.version)
+      recalled.unaware.insert(name);
   }
   co_return recalled;
 }

@@ -78,10 +78,14 @@ Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 struct Recalled : host::ClusterReport {
   bool answered = false;         // By any host.
   std::set<NodeName> forgotten;  // As in a survey.
+  std::set<NodeName> unaware;    // Hosts that answer, and do not know that they were removed.
 };
 
+// A few hosts know every node, but may all have missed the same change.
+enum class Ask : std::uint8_t { kAFew, kAll };
+
 // The directory as the hosts remember it. The cluster learns of its nodes.
-Task<Recalled> RecallDirectory(Cluster& cluster);
+Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask = Ask::kAFew);
 
 // Whether the catalog lacks a node that the hosts remember, and so was lost.
 Task<Result<bool>> ShowsLoss(Cluster& cluster, const Recalled& recalled);

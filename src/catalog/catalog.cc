@@ -37,6 +37,14 @@ Item NewEdition(io::Runtime& runtime) {
   return {layout::kEdition, layout::ToValue(runtime.random().Next())};
 }
 
+bool Listed(const std::optional<Node>& stored) { return stored && !stored->removed; }
+
+// For an operator's change. It counts even if the node is so already, since a host that no rebuild
+// has heard from may recall otherwise.
+void RaiseVersion(Node& node, std::uint64_t least) {
+  if (least > 0) node.version = std::max(node.version + 1, least);
+}
+
 void AddMissingHolders(Database& database) {
   // All that a new member will ever be sent is as clean as the least clean of the old ones.
   Instant least = Instant::max();
@@ -212,26 +220,61 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
 Task<Result<>> Catalog::Register(Node node) {
   NEAP_CO_TRY(CheckName("node", node.name));
   if (runtime_.format() > Format::kV1) NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
-  co_return co_await Edit<std::optional<Node>>(layout::NodeKey(node.name),
-                                               [&](auto& stored) -> Result<> {
-                                                 if (stored && node.role == Role::kHost)
-                                                   node.draining = stored->draining;
-                                                 stored = node;
-                                                 return {};
-                                               });
+  co_return co_await Edit<std::optional<Node>>(
+      layout::NodeKey(node.name), [&](auto& stored) -> Result<> {
+        Node next = node;
+        if (stored && stored->version >= node.version) {
+          next.version = stored->version + (stored->removed ? 1 : 0);
+          if (node.role == Role::kHost) next.draining = stored->draining && !stored->removed;
+        }
+        stored = std::move(next);
+        return {};
+      });
+}
+
+Task<Result<>> Catalog::PutBack(Node node) {
+  const std::string key = layout::NodeKey(node.name);
+  co_return co_await Edit<std::optional<Node>>(key, [&](auto& stored) -> Result<> {
+    if (!Listed(stored)) {
+      if (!stored || stored->version < node.version) stored = node;
+    } else if (stored->version < node.version) {
+      stored->version = node.version;
+      stored->removed = node.removed;
+      if (stored->role == Role::kHost) stored->draining = node.draining;
+    }
+    return {};
+  });
+}
+
+Task<Result<>> Catalog::PutBack(ClusterSettings settings) {
+  co_return co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
+    if (stored == ClusterSettings{} || stored.version < settings.version) stored = settings;
+    return {};
+  });
+}
+
+// Zero before format 3. A rebuild's mark is in microseconds, so no count of changes reaches it.
+Task<Result<std::uint64_t>> Catalog::LeastVersion() {
+  if (runtime_.format() < Format::kV3) co_return 0;
+  NEAP_CO_LET(const auto mark, co_await consensus_.Get(io::kRebuiltKey));
+  co_return std::max<std::int64_t>(1, TimeIn(mark.value_or("")).time_since_epoch().count());
 }
 
 Task<Result<>> Catalog::SetDraining(NodeName name, bool draining) {
+  NEAP_CO_LET(const std::uint64_t least, co_await LeastVersion());
   co_return co_await Edit<std::optional<Node>>(layout::NodeKey(name),
                                                [&](auto& stored) -> Result<> {
-                                                 if (!stored) return NoSuchNode(name);
+                                                 if (!Listed(stored)) return NoSuchNode(name);
                                                  stored->draining = draining;
+                                                 if (stored->role == Role::kHost)
+                                                   RaiseVersion(*stored, least);
                                                  return {};
                                                });
 }
 
 // The edition guards it, so it applies only to the very list that was checked, however late it is.
 Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
+  NEAP_CO_LET(const std::uint64_t least, co_await LeastVersion());
   while (true) {
     Item edition{layout::kEdition, {}};
     NEAP_CO_LET(edition.value, co_await consensus_.Get(edition.key));
@@ -239,12 +282,13 @@ Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
     std::vector<Node> hosts;
     for (const auto& [key, value] : listing.items) {
       NEAP_CO_LET(auto node, layout::FromValue<std::optional<Node>>(key, value.value_or("")));
-      if (node && node->role == Role::kHost) hosts.push_back(std::move(*node));
+      if (Listed(node) && node->role == Role::kHost) hosts.push_back(std::move(*node));
     }
     const auto host = std::ranges::find(hosts, name, &Node::name);
     if (host == hosts.end()) co_return NoSuchNode(name);
     NEAP_CO_TRY(co_await check(hosts));
-    if (std::exchange(host->draining, true)) co_return {};
+    if (std::exchange(host->draining, true) && host->version >= least) co_return {};
+    RaiseVersion(*host, least);
     std::vector<Item> writes{{layout::NodeKey(name), layout::ToValue(std::optional(*host))},
                              NewEdition(runtime_)};
     NEAP_CO_LET(const auto swapped,
@@ -254,13 +298,22 @@ Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
 }
 
 Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {
-  return Edit<std::optional<Node>>(layout::NodeKey(name), [=](auto& stored) -> Result<> {
-    if (only_if_drained && stored && stored->role == Role::kHost && !stored->draining) {
-      return Fail(ErrorKind::kInvalid, "{} was undrained meanwhile, so it was not removed", name);
-    }
-    stored.reset();
-    return {};
-  });
+  NEAP_CO_LET(const std::uint64_t least, co_await LeastVersion());
+  co_return co_await Edit<std::optional<Node>>(
+      layout::NodeKey(name), [&](auto& stored) -> Result<> {
+        if (only_if_drained && Listed(stored) && stored->role == Role::kHost && !stored->draining) {
+          return Fail(ErrorKind::kInvalid, "{} was undrained meanwhile, so it was not removed",
+                      name);
+        }
+        if (runtime_.format() < Format::kV3) {
+          stored.reset();
+          return {};
+        }
+        if (!stored) stored = Node{.name = name};
+        stored->removed = true;
+        RaiseVersion(*stored, least);
+        return {};
+      });
 }
 
 Task<Result<>> Catalog::RaiseFormat(Format format) {
@@ -297,11 +350,13 @@ Task<Result<bool>> Catalog::HasHadId(ClusterId id) {
 }
 
 Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> change) {
+  NEAP_CO_LET(const std::uint64_t least, co_await LeastVersion());
   ClusterSettings settings;
   NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
     const ClusterSettings before = stored;
     NEAP_TRY(change(stored));
-    if (stored != before && runtime_.format() >= Format::kV2) ++stored.version;
+    if (stored != before && runtime_.format() >= Format::kV2)
+      stored.version = std::max(stored.version + 1, least);
     settings = stored;
     return {};
   }));

@@ -76,9 +76,13 @@ class Catalog {
   // The same for every database.
   Task<> FollowAll(Changed changed, std::function<void()> listed);
 
-  // Adds the node or renews its addresses. Whether it is draining stays as it was. It first raises
-  // the cluster's format to this process's, which is how a new catalog gets one.
+  // Adds the node or renews its addresses. Whether it is draining stays as it was, unless `node`
+  // has a later version. It first raises the cluster's format to this process's, which is how a new
+  // catalog gets one.
   Task<Result<>> Register(Node node);
+  // For a rebuild: stores what hosts recall, unless the catalog has that version or a later one.
+  Task<Result<>> PutBack(Node node);
+  Task<Result<>> PutBack(ClusterSettings settings);
   Task<Result<>> SetDraining(NodeName name, bool draining);
   // Marks a host as draining, unless `check` fails. That is shown every host, as they all still are
   // when the mark is made. It may be run more than once.
@@ -133,6 +137,8 @@ class Catalog {
   // A missing key reads as the default, and is written even if that is left as it is.
   template <class Record>
   Task<Result<>> Edit(std::string key, Change<Record> change);
+  // The least version that a change gets now. It is past any that a rebuild may have missed.
+  Task<Result<std::uint64_t>> LeastVersion();
   // For keys that have nothing to say but that they exist.
   Task<Result<std::set<std::string>>> ListFlags(std::string prefix);
   Task<Result<>> SetFlag(std::string key, bool set);

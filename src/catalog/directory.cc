@@ -50,12 +50,6 @@ const Node* Directory::Find(const NodeName& name) const {
   return found == nodes_.end() ? nullptr : &found->second;
 }
 
-std::vector<NodeName> Directory::RemovedNodes() const {
-  std::vector<NodeName> names(removed_.begin(), removed_.end());
-  std::erase_if(names, [this](const NodeName& name) { return nodes_.contains(name); });
-  return names;
-}
-
 const std::vector<Address>& Directory::workers() const {
   if (!workers_) {
     workers_.emplace();
@@ -91,7 +85,7 @@ Result<> Directory::Store(const std::string& key, const std::string& value) {
   } else if (key.starts_with(layout::kNodes)) {
     NEAP_LET(const auto node, layout::FromValue<std::optional<Node>>(key, value));
     const NodeName name = key.substr(std::string_view(layout::kNodes).size());
-    if (node) {
+    if (node && !node->removed) {
       nodes_[name] = *node;
     } else {
       nodes_.erase(name);

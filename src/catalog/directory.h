@@ -56,7 +56,6 @@ class Directory {
   [[nodiscard]] bool Removed(const NodeName& name) const {
     return Knows(name) && !nodes_.contains(name);
   }
-  [[nodiscard]] std::vector<NodeName> RemovedNodes() const;
   // The peer addresses of the workers, but for those that have stopped.
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }

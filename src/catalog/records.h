@@ -130,6 +130,9 @@ void EndOverride(Database& database);
 enum class Role : std::uint8_t { kHost, kWorker };
 
 struct Node {
+  static constexpr std::size_t kFieldsInV1 = 7;
+  static constexpr std::size_t kFieldsInV2 = 7;
+
   NodeName name;
   Role role = Role::kHost;
   std::string zone;
@@ -137,6 +140,10 @@ struct Node {
   Address client;  // For tenants. Empty on a worker.
   Address http;
   bool draining = false;
+
+  // Rises when it is drained, undrained or removed, or rejoins, so copies can be ordered.
+  std::uint64_t version = 0;
+  bool removed = false;  // A Directory lists no such node.
 
   bool operator==(const Node&) const = default;
 };

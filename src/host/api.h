@@ -85,10 +85,10 @@ struct ClusterReport {
   static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr std::size_t kFieldsInV2 = 3;
 
-  std::vector<catalog::Node> nodes;
+  std::vector<catalog::Node> nodes;  // From format 3, also those that were removed.
   catalog::ClusterSettings settings;
   Format format = Format::kV1;
-  std::vector<NodeName> removed;
+  bool unsaved = false;  // Its disk has yet to store an operator's change.
 };
 
 struct DescribeCluster {

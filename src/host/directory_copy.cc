@@ -15,6 +15,9 @@ namespace layout = catalog::layout;
 using Item = io::Consensus::Item;
 
 constexpr const char* kPath = "directory";
+// Before a key, for a later version than the catalog's. A rebuild that did not hear from this host
+// put the earlier one back, and the next rebuild needs this one.
+constexpr const char* kOverruled = "overruled/";
 constexpr Duration kSavePause = 5s;
 // A disk that has stalled must not keep the host from learning of its peers, or telling of them.
 constexpr Duration kDiskLimit = 1s;
@@ -34,12 +37,26 @@ Task<Result<std::vector<Item>>> Read(io::Disk& disk) {
   co_return Decode<std::vector<Item>>(sealed.items);
 }
 
+std::optional<catalog::Node> NodeIn(std::string_view value) {
+  return layout::FromValue<std::optional<catalog::Node>>("", value).value_or(std::nullopt);
+}
+
+catalog::ClusterSettings SettingsIn(std::string_view value) {
+  return layout::FromValue<catalog::ClusterSettings>("", value).value_or(
+      catalog::ClusterSettings{});
+}
+
+std::uint64_t VersionOf(const std::string& key, std::string_view value) {
+  if (value.empty()) return 0;
+  if (key == layout::kSettings) return SettingsIn(value).version;
+  return key.starts_with(layout::kNodes) ? NodeIn(value).value_or(catalog::Node{}).version : 0;
+}
+
 std::set<NodeName> Draining(const std::map<std::string, std::string>& values) {
   std::set<NodeName> names;
   for (const auto& [key, value] : values) {
     if (!key.starts_with(layout::kNodes)) continue;
-    const auto node =
-        layout::FromValue<std::optional<catalog::Node>>(key, value).value_or(std::nullopt);
+    const std::optional<catalog::Node> node = NodeIn(value);
     if (node && node->role == catalog::Role::kHost && node->draining) names.insert(node->name);
   }
   return names;
@@ -75,15 +92,56 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
   }
   if (listing.items.size() > listed.size()) drains_ = Draining(values_);
   // All at once, lest a part of it be saved under its edition.
-  values_.clear();
-  for (const Item& item : listing.items) OnChanged(item);
+  std::map<std::string, std::string> before = std::exchange(values_, {});
+  for (const auto& [key, value] : before) {
+    if (key.starts_with(kOverruled)) values_[key] = value;
+  }
+  for (const Item& item : listing.items) {
+    if (item.value) KeepIfOverruled(item.key, before[item.key], *item.value);
+    OnChanged(item);
+  }
   co_return listing;
+}
+
+void DirectoryCopy::KeepIfOverruled(const std::string& key, const std::string& before,
+                                    const std::string& after) {
+  if (before.empty() || before == after || runtime_.format() < Format::kV3) return;
+  const auto kept = values_.extract(kOverruled + key);
+  const std::string& latest = kept ? kept.mapped() : before;
+  if (VersionOf(key, latest) > VersionOf(key, after)) values_[kOverruled + key] = latest;
+}
+
+std::string DirectoryCopy::Latest(const std::string& key) const {
+  auto found = values_.find(kOverruled + key);
+  if (found == values_.end()) found = values_.find(key);
+  return found == values_.end() ? "" : found->second;
+}
+
+std::optional<catalog::Node> DirectoryCopy::Recall(const NodeName& node) const {
+  return NodeIn(Latest(layout::NodeKey(node)));
+}
+
+ClusterReport DirectoryCopy::Recall() const {
+  ClusterReport report{.settings = SettingsIn(Latest(layout::kSettings)),
+                       .format = runtime_.format()};
+  const bool full = report.format >= Format::kV3;
+  report.unsaved = full && saved_orders_ < orders_;
+  for (const auto& [key, value] : values_) {
+    if (!key.starts_with(layout::kNodes)) continue;
+    const NodeName name = key.substr(std::string_view(layout::kNodes).size());
+    catalog::Node node = Recall(name).value_or(catalog::Node{.name = name, .removed = true});
+    node.draining |= node.version == 0 && drains_.contains(name);
+    if (full || !node.removed) report.nodes.push_back(std::move(node));
+  }
+  return report;
 }
 
 void DirectoryCopy::OnChanged(const Item& item) {
   if (item.key == layout::kController || !item.value || values_[item.key] == item.value) return;
+  const std::string before = std::exchange(values_[item.key], *item.value);
+  KeepIfOverruled(item.key, before, *item.value);
   // A node that is new registers again by itself, and thousands may be starting.
-  const bool known = !std::exchange(values_[item.key], *item.value).empty();
+  const bool known = !before.empty() || VersionOf(item.key, *item.value) > 0;
   if (item.key == layout::kSettings || (known && item.key.starts_with(layout::kNodes))) ++orders_;
   unsaved_ = true;
   changed_.NotifyAll();

@@ -2,14 +2,16 @@
 //
 // Every host needs every node's address. If each listed them as it started, a fleet's restart would
 // cost etcd the square of its size. So a host lists them only if the directory's edition has
-// changed.
+// changed. It is also what a lost catalog's directory is rebuilt from.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "base/ids.h"
+#include "host/api.h"
 #include "io/consensus.h"
 #include "io/disk.h"
 #include "io/runtime.h"
@@ -25,9 +27,9 @@ class DirectoryCopy {
   Task<Result<io::Consensus::Listing>> List();
   void OnChanged(const io::Consensus::Item& item);
 
-  // Whether the node was draining when the catalog was last found lost. It may have registered
-  // again since, knowing nothing of that.
-  [[nodiscard]] bool WasDraining(const NodeName& node) const { return drains_.contains(node); }
+  // The latest versions that it has seen, even where the catalog has since shown earlier ones.
+  [[nodiscard]] ClusterReport Recall() const;
+  [[nodiscard]] std::optional<catalog::Node> Recall(const NodeName& node) const;
 
   // Stores it at once after an operator's change, and a moment after any other. It never returns.
   Task<> Keep();
@@ -36,12 +38,15 @@ class DirectoryCopy {
 
  private:
   Task<> Load();
+  void KeepIfOverruled(const std::string& key, const std::string& before, const std::string& after);
+  [[nodiscard]] std::string Latest(const std::string& key) const;
 
   io::Runtime& runtime_;
   io::Disk& disk_;
   io::Consensus& consensus_;
   bool loaded_ = false;
   std::map<std::string, std::string> values_;
+  // Draining when the catalog was last found lost, by an entry that has no version to show it.
   std::set<NodeName> drains_;
   bool unsaved_ = false;
   std::uint64_t orders_ = 0;  // The changes that only an operator could make again.

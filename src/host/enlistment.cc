@@ -112,13 +112,13 @@ void Enlistment::Warn(const catalog::Database& record, std::string_view word) {
       self_.name, record.name, word);
 }
 
-Task<> Enlistment::Register() {
+Task<> Enlistment::Register(std::optional<catalog::Node> recalled) {
   io::Patience patience(runtime_, kFirstPause, kLongestPause);
-  // A catalog that was lost takes its word for this. Any other goes by its own.
-  co_await directory_.WaitReady();
   catalog::Node node = self_;
-  if (const catalog::Node* const known = directory_.Find(node.name))
-    node.draining = known->draining;
+  if (recalled) {
+    node.draining = recalled->draining && !recalled->removed;
+    node.version = recalled->version + (recalled->removed ? 1 : 0);
+  }
   while (!co_await catalog_.Register(node)) co_await patience.Pause();
 }
 

@@ -30,7 +30,8 @@ class Enlistment {
   // waits while an earlier start may still run, with an only replica that this one could lead.
   Task<Result<>> Begin(catalog::Successor self, Holdings holdings);
   // Publishes the host's addresses, so call it once they are listened on.
-  Task<> Register();
+  // A catalog that was lost goes by `recalled`, the host's own copy of its entry.
+  Task<> Register(std::optional<catalog::Node> recalled);
   // Returns when a later start has superseded this one.
   Task<Error> Keep();
 

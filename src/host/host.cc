@@ -81,8 +81,9 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
       volumes_(folders,
                {runtime, network, catalog_, cache_,
-                [this]() -> const auto& { return directory_.workers(); }, options_.self.name,
-                options_.cluster, FileOptions(options_, folders.size()),
+                [this]() -> const auto& { return directory_.workers(); }  // namespace neap::host
+                ,
+                options_.self.name, options_.cluster, FileOptions(options_, folders.size()),
                 MemoryLimits(options_, folders.size())},
                options_.given_up),
       rewrites_(runtime, volumes_.all().front().files.errands().disk(), {}),
@@ -140,7 +141,8 @@ Task<Result<>> Host::Enlist() {
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
   co_await listening_.Get();
-  co_await enlistment_.Register();
+  co_await directory_.WaitReady();
+  co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
   co_return Failure(co_await enlistment_.Keep());
@@ -207,6 +209,7 @@ void Host::ServePeers() {
   });
   handlers_.On<DescribeCluster>(
       [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
+        catalog_.consensus().CheckWatches();
         co_await directory_copy_.Saved();
         co_return RecallCluster();
       });
@@ -346,13 +349,10 @@ Task<> Host::HandOver() {
 }
 
 ClusterReport Host::RecallCluster() const {
-  ClusterReport report{.settings = directory_.settings(), .format = runtime_.format()};
-  for (const auto& [name, node] : directory_.nodes()) {
-    report.nodes.emplace_back(node).draining |= directory_copy_.WasDraining(name);
-  }
-  if (report.format >= Format::kV3) report.removed = directory_.RemovedNodes();
+  ClusterReport report = directory_copy_.Recall();
   // The catalog may have been lost between its registering and anyone's hearing of that.
-  if (!directory_.Knows(options_.self.name)) report.nodes.push_back(options_.self);
+  if (std::ranges::count(report.nodes, options_.self.name, &catalog::Node::name) == 0)
+    report.nodes.push_back(options_.self);
   return report;
 }
 

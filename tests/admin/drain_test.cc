@@ -28,6 +28,31 @@ TEST_P(DrainTest, OfManyAtOnceOnlyThosePassThatLeaveEnoughHosts) {
   rig.Must(CreateDatabases(rig.admin(), {.names = {"new"}}, created));
 }
 
+// The database is on hosts 0 to 2. Hosts 3 and 4 are spare.
+TEST_P(DrainTest, ItEndsThoughAnotherHostOfADatabaseIsDead) {
+  Rig rig(GetParam());
+  rig.Fill(0, Rig::kKeys, "kept");
+  const std::size_t dead = GetParam() % 3;
+  const std::size_t drained = (dead + 1 + GetParam() / 3 % 2) % 3;
+  rig.machine(dead).LosePower();
+  rig.Reconnect({.patience = 20s});
+  rig.Must(Drain(rig.admin(), rig.machine(drained).name()));
+  EXPECT_THAT(rig.InSync(),
+              testing::ElementsAre(rig.machine(3 - dead - drained).name(), "host-3", "host-4"));
+  rig.ExpectFilled(3, Rig::kKeys, "kept");
+}
+
+TEST(DrainBesideADeadHost, WithNoHostToSpareItKeepsItsCopyAndNamesTheDeadOne) {
+  Rig rig;
+  rig.Must(Drain(rig.admin(), "host-4"));
+  rig.machine(1).LosePower();
+  rig.Reconnect({.patience = 20s});
+  const Result<> drained = rig.world().Run(Drain(rig.admin(), "host-2"));
+  ASSERT_FALSE(drained);
+  EXPECT_THAT(drained.error().message, testing::HasSubstr("host-1 is away"));
+  EXPECT_THAT(rig.InSync(), testing::ElementsAre("host-0", "host-2", "host-3"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DrainTest, testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace

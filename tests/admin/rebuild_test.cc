@@ -324,6 +324,119 @@ TEST_F(RebuildTest, RemovalsAndDrainsOutlastARestartOfEveryHost) {
   EXPECT_TRUE(Operator().FindHost("host-3")->draining);
 }
 
+// Host 0 misses what the operator does next, and is then the only one that a rebuild hears.
+class MissedOrdersTest : public LostCatalogTest {
+ protected:
+  MissedOrdersTest() {
+    world.RunFor(10s);
+    Kill({0});
+  }
+
+  void RebuildFromHostZero(bool accept_loss = false) {
+    Kill({1, 2, 3, 4});
+    LoseTheCatalog();
+    Start({0});
+    Rebuild(accept_loss);
+  }
+
+  std::string Pause(bool paused) {
+    admin::Cluster& cluster = Operator();
+    return Refusal(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(paused); }));
+  }
+};
+
+TEST_F(MissedOrdersTest, TheNextRebuildPutsThemBackEvenAfterRestarts) {
+  rig.Must(RemoveNode(Operator(), "host-4"));
+  EXPECT_EQ(Pause(true), "");
+  RebuildFromHostZero();
+  ASSERT_FALSE(Operator().directory().Removed("host-4"));
+  EXPECT_THAT(Pause(false), HasSubstr("may have newer settings"));
+  Start({1, 2, 3});
+  Kill({1, 2, 3});
+  Start({1, 2, 3});
+  EXPECT_THAT(Rebuild().unheard, IsEmpty());
+  EXPECT_TRUE(Operator().directory().Removed("host-4"));
+  EXPECT_TRUE(Operator().directory().settings().pool_paused);
+}
+
+TEST_F(MissedOrdersTest, ADrainComesBackThoughTheDrainedHostMissedItToo) {
+  Kill({4});
+  rig.Must(Drain(Operator(), "host-4"));
+  RebuildFromHostZero();
+  Start({1, 2, 3, 4});
+  ASSERT_FALSE(Operator().FindHost("host-4")->draining);
+  Rebuild();
+  EXPECT_TRUE(Operator().FindHost("host-4")->draining);
+}
+
+TEST_F(MissedOrdersTest, WhatIsOrderedAfterTheFirstRebuildStands) {
+  Kill({4});
+  for (const bool paused : {true, false, true}) {
+    rig.Must(paused ? Drain(Operator(), "host-4") : Undrain(Operator(), "host-4"));
+    EXPECT_EQ(Pause(paused), "");
+  }
+  RebuildFromHostZero(/*accept_loss=*/true);
+  rig.Must(Undrain(Operator(), "host-4"));
+  SetReplicas(2);
+  Start({1, 2, 3, 4});
+  Rebuild();
+  EXPECT_FALSE(Operator().FindHost("host-4")->draining);
+  EXPECT_EQ(Operator().directory().settings().replicas, 2);
+}
+
+TEST_F(MissedOrdersTest, ARemovedHostThatWasNeverStoppedStaysRemoved) {
+  rig.Must(RemoveNode(Operator(), "host-4"));
+  world.RunFor(1s);
+  rig.machine(4).runtime().Pause();
+  Kill({1, 2, 3});
+  LoseTheCatalog();
+  Start({0});
+  Rebuild();
+  rig.machine(4).runtime().Resume();
+  Start({1, 2, 3});
+  Rebuild();
+  EXPECT_TRUE(Operator().directory().Removed("host-4"));
+}
+
+TEST_F(MissedOrdersTest, ARemovedHostThatStartsAgainHasRejoined) {
+  Kill({4});
+  rig.Must(RemoveNode(Operator(), "host-4"));
+  RebuildFromHostZero();
+  Start({1, 2, 3, 4});
+  Rebuild();
+  Kill({4});
+  Rebuild();
+  ASSERT_TRUE(Operator().FindHost("host-4"));
+  EXPECT_FALSE(Operator().FindHost("host-4")->draining);
+}
+
+TEST_F(RebuildTest, NoChangeIsCalledDoneUntilAHostHasStoredIt) {
+  admin::Cluster& cluster = Operator();
+  const auto pause = [&] { return cluster.catalog().SetPoolPaused(true); };
+  rig.Must(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(false); }));
+  Kill({0, 1, 2, 3, 4});
+  const auto not_stored = HasSubstr("losing the catalog would undo it");
+  EXPECT_THAT(Refusal(StoreSettings(cluster, pause)), not_stored);
+  EXPECT_THAT(Refusal(Drain(cluster, "host-4")), not_stored);
+  EXPECT_THAT(Refusal(Undrain(cluster, "host-4")), not_stored);
+  EXPECT_THAT(Refusal(RemoveNode(cluster, "host-4")), not_stored);
+  EXPECT_TRUE(cluster.directory().settings().pool_paused);
+
+  Start({2});
+  EXPECT_EQ(Refusal(StoreSettings(cluster, pause)), "");
+  EXPECT_EQ(Refusal(RemoveNode(cluster, "host-4")), "");
+}
+
+TEST_F(RebuildTest, AHostWhoseDiskIsStuckHasStoredNoChange) {
+  admin::Cluster& cluster = Operator();
+  rig.Must(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(false); }));
+  Kill({0, 1, 2, 3});
+  rig.machine(4).disk().Stall(1min);
+  EXPECT_THAT(
+      Refusal(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(true); })),
+      HasSubstr("None has stored it"));
+}
+
 TEST_F(RebuildTest, AHostThatIsOnlyListedCanBeRemoved) {
   Operator().Learn({.name = "host-9", .peer = "nowhere:2"});
   EXPECT_EQ(Refusal(RemoveNode(rig.admin(), "host-9")), "");

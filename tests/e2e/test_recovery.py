@@ -127,7 +127,6 @@ def test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop(cluster):
     assert holds(cluster.redis("acme"), data)
 
 
-@pytest.mark.xfail(reason="bug 7.10: the first rebuild's view of drains is final", strict=False)
 def test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it(start_cluster):
     cluster = start_cluster("--hosts", 4)
     others = ("host-1", "host-2", "host-3")
@@ -143,7 +142,6 @@ def test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it(start_clust
     assert [one["name"] for one in cluster.json("host", "list") if one["draining"]] == ["host-3"]
 
 
-@pytest.mark.xfail(reason="bug 1.20: with every host down, only etcd has a change", strict=False)
 def test_a_setting_that_is_changed_with_every_host_down_outlasts_the_catalog(cluster):
     cluster.kill("host")
     done = cluster.run("cluster", "set", "--replace-after", "2h", check=False)

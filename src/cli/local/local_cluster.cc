@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/storing.h"
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
 #include "cli/local/local_layout.h"
@@ -152,7 +153,8 @@ class Launch {
   Task<Result<>> CheckSettingsNotLost(catalog::Catalog& catalog) {
     const auto has_run = [](const Node& node) { return node.role == kHost && node.pid != 0; };
     NEAP_CO_LET(const bool stored, co_await catalog.HasSettings());
-    if (stored || std::ranges::none_of(cluster_.nodes, has_run)) co_return {};
+    if (stored) co_return co_await admin::CheckAllHeard(catalog);
+    if (std::ranges::none_of(cluster_.nodes, has_run)) co_return {};
     co_return Fail(ErrorKind::kInvalid,
                    "the catalog has lost the cluster's settings, so they can't be changed yet. Run "
                    "this with only --dir, and then `neap catalog rebuild`");

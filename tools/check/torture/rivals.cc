@@ -20,7 +20,8 @@ std::optional<catalog::Node> Registered(Cluster& cluster, const NodeName& host) 
   const std::string key = catalog::layout::NodeKey(host);
   const io::Consensus::Value value = cluster.world().consensus().Get(key);
   if (!value) return std::nullopt;
-  return catalog::layout::FromValue<std::optional<catalog::Node>>(key, *value).value();
+  const auto node = catalog::layout::FromValue<std::optional<catalog::Node>>(key, *value).value();
+  return node && node->removed ? std::nullopt : node;
 }
 
 Task<Result<>> Soon(io::Runtime& runtime, Task<Result<>> task) {
