@@ -84,6 +84,11 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
 }
 
 Task<Result<io::Consensus::Swapped>> Consensus::Swap(Item guard, std::vector<Item> changes) {
+  if (store_.swap_cost_ > 0us) {
+    const Duration now = runtime_.timeline().now();
+    store_.busy_until_ = std::max(store_.busy_until_, now) + store_.swap_cost_;
+    co_await io::Sleep(runtime_, store_.busy_until_ - now);
+  }
   auto swap = [this, guard = std::move(guard), changes = std::move(changes),
                wipes = store_.wipes()] {
     if (store_.wipes() != wipes) return Swapped{false, store_.Get(guard.key)};

@@ -28,6 +28,8 @@ class ConsensusStore {
   // While it is down no machine reaches it.
   void SetDown(bool down) { down_ = down; }
   [[nodiscard]] bool down() const { return down_; }
+  // Swaps then wait their turns, and each takes this long.
+  void SetSwapCost(Duration cost) { swap_cost_ = cost; }
   // Forgets past changes, which ends the watches that are behind.
   void Compact();
   // Forgets everything, even the swaps that are on their way, and ends all watches.
@@ -43,6 +45,8 @@ class ConsensusStore {
   std::deque<std::vector<Item>> history_;  // The changes of the last revisions.
   Signal changed_;
   bool down_ = false;
+  Duration swap_cost_{};
+  Duration busy_until_{};
 };
 
 class Consensus final : public io::Consensus {

@@ -1,0 +1,87 @@
+// Each database needs a change in etcd to get a primary, and etcd makes them one after another.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+class ManyDatabasesTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kDatabases = 100;
+  // As measured: see docs/scaling.md.
+  static constexpr Duration kSwapCost = 400us;
+
+  // Each stands for its share of `databases`, and costs etcd as much as they would.
+  void StandFor(std::size_t databases) {
+    catalog::Catalog catalog(cluster.worker().runtime(), cluster.worker().consensus());
+    catalog::Database record = cluster.Record();
+    for (std::size_t id = 2; id <= kDatabases; ++id) {
+      std::ranges::rotate(record.wanted, record.wanted.begin() + 1);
+      ASSERT_TRUE(world.Run(catalog.Create({.id = DbId{id},
+                                            .name = fmt::format("db-{}", id),
+                                            .settings = record.settings,
+                                            .passwords = record.passwords,
+                                            .wanted = record.wanted})));
+    }
+    world.RunFor(10s);
+    world.consensus().SetSwapCost(kSwapCost * static_cast<int>(databases / kDatabases));
+  }
+
+  Task<Result<>> Write(std::size_t id) {
+    for (int tries = 0; tries < 100; ++tries) {
+      cluster.Use(id == 1 ? "acme" : fmt::format("db-{}", id));
+      std::vector<std::string> command{"SET", "k", "v"};
+      if (co_await cluster.Send(1, std::move(command)) == "OK") co_return {};
+      co_await io::Sleep(cluster.worker().runtime(), 100ms);
+    }
+    co_return Fail(ErrorKind::kUnavailable, "database {} takes no write", id);
+  }
+
+  Duration UntilAllTakeAWrite() {
+    const Duration began = world.elapsed();
+    EXPECT_TRUE(
+        world.Run(ForEach(kDatabases, kDatabases, [this](std::size_t i) { return Write(i + 1); })));
+    return world.elapsed() - began;
+  }
+
+  Duration Freeze(std::size_t databases) {
+    StandFor(databases);
+    UntilAllTakeAWrite();
+    cluster.machine(0).runtime().Pause();
+    return UntilAllTakeAWrite();
+  }
+
+  Duration RestartAll(std::size_t databases) {
+    StandFor(databases);
+    for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+    for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+    return UntilAllTakeAWrite();
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+};
+
+TEST_F(ManyDatabasesTest, AFreezeWith1000ReplicasCostsUnderTwoSeconds) {
+  EXPECT_LE(Freeze(1000), 2s);
+}
+
+TEST_F(ManyDatabasesTest, SoShouldOneWith3000) {
+  const Duration pause = Freeze(3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pause, 2s) << "bug 8.20", "bug 8.20");
+  EXPECT_LE(pause, 1500ms + 3000 * kSwapCost);
+}
+
+TEST_F(ManyDatabasesTest, ARestartOf24000TakesUnderTwentySeconds) {
+  EXPECT_LE(RestartAll(24'000), 20s);
+}
+
+TEST_F(ManyDatabasesTest, SoShouldOneOf240000) {
+  const Duration pause = RestartAll(240'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pause, 20s) << "bug 8.20", "bug 8.20");
+}
+
+}  // namespace
+}  // namespace neap::host
