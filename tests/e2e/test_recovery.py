@@ -4,8 +4,6 @@ import shutil
 import signal
 from pathlib import Path
 
-import pytest
-
 from harness import PASSWORD, neap, refusal
 from resp import Connection, is_error
 from tenants import fill, holds, live_writes, serves
