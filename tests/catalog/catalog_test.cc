@@ -152,7 +152,8 @@ TEST_F(CatalogTest, ARestartedHostIsStillDraining) {
   ASSERT_TRUE(world.Run(catalog.SetDraining("a", true)));
   ASSERT_TRUE(world.Run(catalog.Register({.name = "a", .peer = "new"})));
   world.RunFor(1s);
-  EXPECT_EQ(*directory.Find("a"), (Node{.name = "a", .peer = "new", .draining = true}));
+  EXPECT_EQ(*directory.Find("a"),
+            (Node{.name = "a", .peer = "new", .draining = true, .version = 1}));
 }
 
 TEST_F(CatalogTest, TheDirectoryForgetsRemovedNodesButNotLostOnes) {
