@@ -12,13 +12,15 @@ An eighth of such a family is always newborn, so every slice counted as part of 
 
 A new slice whose keys will all be gone within an interval drifts from birth.
 
+One lasting key among a split's inputs hid that from all of its outputs (8.74). The engine then goes by the expiry of the entries at which they were cut.
+
 ## The test
 
-`DeadSpaceTest.ASeriesWhoseFilesExpireWithinTheIntervalIsNotRewrittenEarly`. The simulator has no births.
+`DeadSpaceTest.ASeriesWhoseFilesExpireWithinTheIntervalIsNotRewrittenEarly` and `NorIsOneBesideAKeyThatLasts`. The simulator has no births.
 
 ## Cost
 
-A bulk load of short-lived keys that are then renewed is spread by the workers' advice, like a wave, and not at once.
+A bulk load of short-lived keys that are then renewed is spread only over [the time after they would have expired](bug-7.12-advised-pool.md).
 
 ## Wrong guesses
 

@@ -30,7 +30,7 @@ Missed slices took turns by phase, which dovetails with the others only if those
 
 | an outage of | 0.5 | 0.65 | 0.8 | 0.95 |
 | --- | --- | --- | --- | --- |
-| under bursts every 1.5 intervals: before, now | 1.98, 1.90 | 2.41, 2.07 | 2.51, 2.04 | 2.38, 1.88 |
+| under bursts every 1.5 intervals: before, now | 1.98, 1.91 | 2.41, 2.05 | 2.51, 1.92 | 2.38, 1.89 |
 | in a new fleet's first interval | 2.44, 1.94 | 2.47, 1.93 | 2.48, 1.92 | 2.45, 1.91 |
 
 A long catch-up now stores how much of the cycle the database was there for: halfway between what its log and its oldest missed trigger say (format 3). Drifting slices leave room for the slices that went then. One that

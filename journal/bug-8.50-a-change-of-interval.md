@@ -13,19 +13,22 @@ lateness of up to 0.17 N. On a settled fleet, 1% more peaked at 2.8. A longer in
 
 ## The fix
 
-Every change of interval draws lots, over four cycles unless it is a cut. What is left of a load spreads at random over the time until its deadline, and over what a cut took off. A catch-up goes on while
-any trigger has passed. A slice goes back only to a trigger that was set under the present phases, since an older one may be the whole fleet's.
+Every change of interval draws lots, over four cycles unless it is a cut. What is left of a load spreads at random over the time until its deadline, and over what a cut took off. A catch-up goes on if
+it was unfinished by the old interval. A slice goes back only to a trigger that was set under the present phases, since an older one may be the whole fleet's.
 
 Of 300 random sequences of one to three outages, pauses and changes, on 500 databases, this many peaked at over:
 
 | | 2.2 | 2.5 | 3 | 5 | 10 |
 | --- | --- | --- | --- | --- | --- |
 | before | 125 | 100 | 54 | 28 | 16 |
-| now | 31 | 15 | 4 | 0 | 0 |
+| now | 31 | 14 | 3 | 0 | 0 |
+
+That first made a fleet late that had only just begun to steer, with ages spread (8.82): by 0.29 after a cut of 1%. Slices with any amount of time left all went early at random, which crowds the start, and a catch-up
+that had nothing left in it went on. A change now stores for how long the phases had stood (format 3), and spreads only loads that began since.
 
 ## The test
 
-`Sequences.AChangeOfIntervalMakesNoHerdOfASettledFleet`, `NorOfOneInItsFirstInterval`, `ALongerIntervalLateInACatchUp...`, and the seeded `EveryRewriteKeepsItsBoundThroughPairsOfEvents`.
+`Sequences.AChangeOfIntervalMakesNoHerdOfASettledFleet`, `NorOfOneInItsFirstInterval`, `NorOfOneThatHasJustBegunToSteer`, `ALongerIntervalLateInACatchUp...`, and the seeded `EveryRewriteKeepsItsBoundThroughPairsOfEvents`.
 
 ## Cost
 

@@ -30,6 +30,27 @@ Result<Change> PlanMerge(const Merged& merged) {
   return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
 }
 
+// When the slices that a rewrite splits off will probably be empty, if they ever will. One lasting
+// key among its inputs hides that, so it then goes by the entries at which they were cut.
+Task<std::optional<Expiry>> LikelyGoneBy(const Rewritten& rewritten) {
+  const std::optional<Expiry> known = GoneBy(rewritten.outputs);
+  if (known || rewritten.outputs.size() < 2) co_return known;
+  std::vector<Expiry> expiries;
+  for (const RunRef& run : std::span(rewritten.outputs).subspan(1)) {
+    expiries.push_back(Expiry::max());
+    if (!run->record().counts.first_expiry || !run->is_open()) continue;
+    const std::unique_ptr<table::Cursor> cursor = run->reader().Scan({}, table::Contents::kKeys);
+    if (cursor->blocked() && !co_await cursor->Load()) continue;
+    if (cursor->ready()) expiries.back() = cursor->entry().expiry.value_or(Expiry::max());
+  }
+  std::ranges::sort(expiries);
+  const Expiry median = expiries[expiries.size() / 2];
+  const Expiry now = ToExpiry(rewritten.state.purged_through);
+  if (median - now > std::chrono::years(1)) co_return std::nullopt;
+  // Such runs can't leave by themselves, and stay until dead space is reclaimed.
+  co_return median + ((median - now) * 2 / 3);
+}
+
 Task<Result<>> Restack(const Context& context, Runs& stack, Instant floor, Runs newer,
                        table::KeyRange bounds) {
   table::RangeSet deleted = co_await JoinDeleted(context.shared.runtime, {}, newer);
@@ -102,6 +123,7 @@ Task<Result<Change>> Installer::Plan(const Finished& result) {
 }
 
 Task<Result<Change>> Installer::PlanRewrite(const Rewritten& rewritten) {
+  const std::optional<Expiry> gone_by = co_await LikelyGoneBy(rewritten);
   if (std::ranges::any_of(rewritten.inputs, &RunFile::left)) {
     co_return Fail(ErrorKind::kUnavailable, "a range delete took the rewrite's inputs");
   }
@@ -120,10 +142,11 @@ Task<Result<Change>> Installer::PlanRewrite(const Rewritten& rewritten) {
     stacks[0].insert(stacks[0].begin(), late.begin(), late.end());
   }
   co_return Change{rewritten.slices.front()->family, rewritten.slices,
-                   NewStacks(rewritten, std::move(stacks))};
+                   NewStacks(rewritten, std::move(stacks), gone_by)};
 }
 
-std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<Runs> runs) {
+std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<Runs> runs,
+                                        std::optional<Expiry> gone_by) {
   std::vector<Stack> stacks{{.state = rewritten.state}};
   if (rewritten.outputs.size() > 1) {
     const FamilyIndex family = rewritten.slices.front()->family;
@@ -133,7 +156,7 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<
     }
     for (const schedule::SliceState& state :
          schedule::SplitOff(rewritten.state, rewritten.outputs.size() - 1, taken,
-                            context_.settings.interval, GoneBy(rewritten.outputs))) {
+                            context_.settings.interval, gone_by)) {
       stacks.push_back({.state = state});
       taken.push_back(state);
     }

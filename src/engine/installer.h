@@ -53,7 +53,8 @@ class Installer {
 
  private:
   Task<Result<Change>> PlanRewrite(const Rewritten& rewritten);
-  std::vector<Stack> NewStacks(const Rewritten& rewritten, std::vector<Runs> runs);
+  std::vector<Stack> NewStacks(const Rewritten& rewritten, std::vector<Runs> runs,
+                               std::optional<Expiry> gone_by);
 
   const Context& context_;
   const Tree& tree_;

@@ -20,6 +20,11 @@ constexpr std::size_t kMostUnflushedBytesPerSlice = 4 * kMiB;
 // interval ago.
 constexpr int kReadiedShare = 4;
 
+// Between looks at a job whose inputs have expired, but still hide older values.
+constexpr Expiry::duration kLapseLook = 250ms;
+// In each interval, by a job that the cap leaves no chance.
+constexpr int kLooksAtTheCap = 100;
+
 // A size limit that no merge reaches.
 constexpr std::uint64_t kUnsplitBytes = std::uint64_t{1} << 60;
 
@@ -39,6 +44,16 @@ Task<Result<std::uint64_t>> LargestSectionBytes(Runs runs) {
     largest = std::max(largest, bytes);
   }
   co_return largest;
+}
+
+// Under the workers' cap a job may take longer than its inputs live. It would be thrown away.
+Task<> AwaitAChance(const Context& context, std::uint64_t bytes, Expiry gone_by) {
+  for (;;) {
+    const Duration life = gone_by - ToExpiry(context.Horizon());
+    if (life <= 0s || JobSizeOf(context).Takes(bytes) <= life) co_return;
+    const Duration look = std::min(life, context.settings.interval / kLooksAtTheCap);
+    co_await io::Sleep(context.shared.runtime, look + kLapseLook);
+  }
 }
 
 pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
@@ -107,9 +122,9 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
     co_return Fail(ErrorKind::kUnavailable, "a slice with very long keys is being split instead");
   }
   job.slices = {Inputs(inputs)};
-  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
+  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
-  done.tab->Keep();
+  if (done.tab) done.tab->Keep();
 
   Counters& counters = context_.shared.counters;
   ++counters.merges;
@@ -160,7 +175,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const schedule::Adviser::Job described{*job.claim.drift, job.InputBytes(), job.claim.interval,
                                          job.claim.due_in};
   const Uptime offered = runtime.Now();
-  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs));
+  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slices.back()));
   const Duration in_pool = runtime.Now() - offered;
   const schedule::Advice advice = Heed(done.load.advice, described);
   std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
@@ -173,7 +188,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   Rewritten result{slices, inputs, done.outputs, state, reservation->moment.index, stacks};
   NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
   NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
-  done.tab->Keep();
+  if (done.tab) done.tab->Keep();
   slowed_by_edits_ = runtime.Now() - began > 2 * in_pool;
 
   Counters& counters = context_.shared.counters;
@@ -182,7 +197,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   (by_writes ? counters.merge_input_bytes : counters.rewrite_input_bytes) += SizeBytes(inputs);
   (by_writes ? counters.merge_output_bytes : counters.rewrite_output_bytes) +=
       SizeBytes(done.outputs);
-  if (cause == schedule::Cause::kPeriodic) Tell(family, *reservation, ask);
+  if (cause == schedule::Cause::kPeriodic) Tell(family, *reservation, ask, done.tab == nullptr);
   co_return {};
 }
 
@@ -227,8 +242,24 @@ schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {
   return {context_.db, share, due - context_.journal.Now(), context_.settings.interval};
 }
 
-Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job, const Runs& inputs) {
-  return WhenEither(AwaitOutputs(std::move(job), inputs), AwaitLoss(inputs));
+Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job, const Runs& inputs, SliceRef last) {
+  Task<Result<Done>> run = WhenEither(AwaitOutputs(std::move(job), inputs), AwaitLoss(inputs));
+  if (GoneBy(inputs).value_or(Expiry::min()) <= ToExpiry(context_.Horizon())) return run;
+  return WhenEither(std::move(run), AwaitLapse(inputs, std::move(last)));
+}
+
+// While a job holds its inputs, neither they nor the runs above them can leave. So a slow pool
+// would get ever larger jobs, of data that nobody needs.
+Task<Result<Jobs::Done>> Jobs::AwaitLapse(Runs inputs, SliceRef last) {
+  const Expiry gone_by = GoneBy(inputs).value_or(Expiry::max());
+  for (;;) {
+    const Expiry now = ToExpiry(context_.Horizon());
+    if (gone_by <= now && !last->gone && last->runs.back() == inputs.back()) break;
+    const Expiry look = std::clamp(gone_by, now + kLapseLook, now + std::chrono::days(1));
+    co_await io::Sleep(context_.shared.runtime, look - now);
+  }
+  Rare<"engine: a job's inputs expired">();
+  co_return Done{};
 }
 
 Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
@@ -239,6 +270,8 @@ Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
 
 Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   const std::optional<Expiry> gone_by = GoneBy(inputs);
+  if (gone_by && job.reason.purpose != pool::Purpose::kErasure)
+    co_await AwaitAChance(context_, SizeBytes(inputs), *gone_by);
   NEAP_CO_LET(const std::uint64_t section_bytes, co_await LargestSectionBytes(std::move(inputs)));
   std::optional<HeavyJobs::Claim> memory;
   if (Shared& shared = context_.shared; section_bytes > HeavyJobs::kLightBytes) {
@@ -277,14 +310,14 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
 }
 
 // One event for each slice, so that a neighbour that joined early shows as waste.
-void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask) {
+void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask, bool lapsed) {
   if (!context_.shared.on_rewrite) return;
   for (const Reservation::Held& before : reservation.held) {
     const Instant deadline = before.state.purged_through + context_.settings.interval;
     if (ask.first > deadline) caught_up_ = context_.journal.Now();
     context_.shared.on_rewrite(context_.db, context_.settings.FamilyName(family),
                                {.slice = before.state.number,
-                                .bytes = SizeBytes(before.runs),
+                                .bytes = lapsed ? 0 : SizeBytes(before.runs),
                                 .purged_through = before.state.purged_through,
                                 .asked = ask.first,
                                 .started = reservation.moment.time,

@@ -44,7 +44,7 @@ class Jobs {
   struct Done {
     Runs outputs;
     schedule::Load load;
-    std::shared_ptr<pool::Ledger::Tab> tab;
+    std::shared_ptr<pool::Ledger::Tab> tab;  // Unless the inputs lapsed.
   };
 
   Task<Result<>> MergeInPool(SliceRef slice, Runs inputs, Ask ask);
@@ -54,9 +54,11 @@ class Jobs {
                                       const schedule::Adviser::Job& job) const;
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;
   // It gives the job up as soon as one of its inputs has left the manifest.
-  Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs);
+  Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs, SliceRef last);
   Task<Result<Done>> AwaitLoss(Runs inputs);
-  void Tell(FamilyIndex family, const Reservation& reservation, Ask ask);
+  // Ends with no outputs once all of the inputs have expired, and the last is its slice's oldest.
+  Task<Result<Done>> AwaitLapse(Runs inputs, SliceRef last);
+  void Tell(FamilyIndex family, const Reservation& reservation, Ask ask, bool lapsed);
   Task<Result<Done>> AwaitOutputs(pool::Job job, Runs inputs);
 
   const Context& context_;

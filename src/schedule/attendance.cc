@@ -8,6 +8,18 @@
 #include "base/codec.h"
 
 namespace neap::schedule {
+namespace {
+
+// Since the phases last moved, other than by a change of interval. Zero if that is long ago.
+Duration SteeredFor(const DatabaseState& stored, const Timeline& time, Instant now) {
+  const CatchUp* change = stored.change();
+  if (change != nullptr && change->attended == 0s) return {};
+  const Duration since = std::max<Duration>(time.In(now) - time.In(stored.resumed), 1us) +
+                         (change != nullptr ? change->attended : Duration{});
+  return since < 2 * time.cycle() ? since : Duration{};
+}
+
+}  // namespace
 
 Basis BasisOf(const Identity& identity, Duration interval, const PoolClock* clock,
               Instant pool_resumed) {
@@ -68,11 +80,14 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
   CatchUps current(stored.current().begin(), stored.current().end());
   const bool moved = absence.cut != 0s || (absence.new_phases && outage > negligible);
   if (moved) next = {now, {}, absence.basis};
-  if (absence.cut != 0s && (absence.witnessed || absence.basis))
+  if (absence.cut != 0s && (absence.witnessed || absence.basis)) {
     next.catch_ups = {BeginChange(time, now, absence.cut)};
+    if (absence.basis) next.catch_ups[0].attended = SteeredFor(stored, time, now);
+  }
 
   const Instant first = earliest(next, &Steering::Steered);
-  if (!current.empty() && first <= (moved ? now : current.back().returned) &&
+  // A longer interval has put its triggers off by as much.
+  if (!current.empty() && first + std::min(absence.cut, Duration{}) <= current.back().returned &&
       Rest(current.back(), time, left) >= 0s) {
     CatchUpOn(current, time, left, now, outage);
   } else if (outage > negligible && (first < now || moved)) {
@@ -83,9 +98,11 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
     return next;
   }
   // Lots go on being drawn, whatever else is caught up meanwhile. A cut's catch-up stands for both.
-  const DatabaseState alone{next.resumed, current};
-  if (next.change() != nullptr && (current.size() > 1 || alone.change() == nullptr))
-    current.insert(current.begin(), *next.change());
+  if (const CatchUp* change = next.change()) {
+    const DatabaseState alone{next.resumed, current};
+    if (current.size() > 1 || alone.change() == nullptr) current.insert(current.begin(), *change);
+    current[0].attended = change->attended;
+  }
   next.catch_ups = std::move(current);
   return next;
 }

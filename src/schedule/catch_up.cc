@@ -17,9 +17,10 @@ constexpr double kWindowPerOutage = 1.5;
 constexpr double kMirror = kLongestWindow / (1 - kLongestWindow);
 // Oldest first, they add this much.
 constexpr double kInOrderRate = 0.9;
-// Drifting slices add this much to those that were not missed. It allows for an outage that was
-// shorter than it seemed.
-constexpr double kBesideTheUnmissed = 0.55;
+// Drifting slices go at up to this rate once those that were not missed have gone, and beside them
+// at no less than this. Most databases take an outage for longer than it was, so both lean late.
+constexpr double kAfterTheUnmissed = 2.15;
+constexpr double kBesideTheUnmissed = 0.2;
 // Further outages put the first end off by at most this many times the time between two starts. So
 // the more often a database restarts, the less that can delay it.
 constexpr int kPutOffPerStart = 5;
@@ -37,8 +38,9 @@ Duration MakeRoom(const CatchUp& catch_up, const Timeline& time, Duration wait) 
   const double window = ToSeconds(catch_up.window);
   const double missed = ToSeconds(time.cycle()) - start;
   const double ahead = missed * ToSeconds(wait) / window;
-  const double in_start = kBesideTheUnmissed * start;
-  if (ahead < in_start) return Scale(1s, ahead / kBesideTheUnmissed);
+  const double in_start =
+      std::max(missed - (kAfterTheUnmissed * (window - start)), kBesideTheUnmissed * start);
+  if (ahead < in_start) return Scale(1s, start * ahead / in_start);
   return Scale(1s, std::lerp(start, window, (ahead - in_start) / (missed - in_start)));
 }
 
@@ -48,7 +50,8 @@ Duration WaitIn(const CatchUp& catch_up, const Timeline& time, Straggler slice, 
   const Duration since = (slice.since_place % time.cycle() + time.cycle()) % time.cycle();
   Duration wait = time.cycle() - since;
   if (mirror) wait = std::min(wait, Scale(since, kMirror));
-  if (slice.adrift && catch_up.attended > 0s) wait = MakeRoom(catch_up, time, wait);
+  if (slice.adrift && catch_up.attended > 0s && !catch_up.in_order)
+    wait = MakeRoom(catch_up, time, wait);
   if (catch_up.in_order) wait = catch_up.window - Scale(slice.since_trigger, 1 / kInOrderRate);
   if (wait >= 0s && wait <= catch_up.window) return wait;
   return Scale(catch_up.window, Random(since.count()).Fraction());

@@ -19,8 +19,8 @@ struct CatchUp {
   Duration window{};  // By the Timeline.
   bool in_order =
       false;  // Oldest first, which takes knowing when the outage began. Otherwise by phase.
-  // After a long outage, how much of the last cycle the database was probably there for. The slices
-  // that went then come round again as the window opens. From format 3.
+  // How much of the last cycle the database steered for, if only a part: before a long outage, or,
+  // for a change of interval, since the phases had last moved otherwise. From format 3.
   Duration attended{};
 
   bool operator==(const CatchUp&) const = default;

@@ -18,6 +18,8 @@ constexpr std::uint64_t kMostCuts = 3;
 
 // A long job shares its worker with the many short ones that its neighbours have become.
 constexpr double kSharing = 3;
+// Longer than any interval, and short enough for a Duration.
+constexpr double kNeverS = 1e12;
 // In intervals. A pool that is slower still was throttled on purpose, and asking early won't help.
 constexpr double kMostHeadStart = 0.4;
 
@@ -35,11 +37,16 @@ bool JobSize::Outgrown(std::uint64_t bytes, std::uint64_t oldest_run_bytes) cons
   return bytes / kMostCuts >= CutBytes() && bytes / 2 >= oldest_run_bytes;
 }
 
+Duration JobSize::Takes(std::uint64_t bytes) const {
+  if (worker_bytes_per_s == 0) return {};
+  const double alone_s = static_cast<double>(bytes) / static_cast<double>(worker_bytes_per_s);
+  return Scale(1s, std::min(kSharing * alone_s, kNeverS));
+}
+
 Duration JobSize::HeadStart(std::uint64_t bytes) const {
   if (CutBytes() == slice_bytes || bytes / 2 < CutBytes()) return {};
-  const double takes_s = static_cast<double>(bytes) / static_cast<double>(worker_bytes_per_s);
-  if (takes_s > kMostHeadStart * ToSeconds(interval)) return {};
-  return std::clamp(Scale(1s, kSharing * takes_s) - Allowance(interval), Duration::zero(),
+  if (Takes(bytes) > Scale(interval, kSharing * kMostHeadStart)) return {};
+  return std::clamp(Takes(bytes) - Allowance(interval), Duration::zero(),
                     Scale(interval, kMostHeadStart));
 }
 

@@ -14,6 +14,8 @@ struct JobSize {
   [[nodiscard]] std::uint64_t CutBytes() const;
   // Whether writes have made a slice too long a job to wait for its next rewrite.
   [[nodiscard]] bool Outgrown(std::uint64_t bytes, std::uint64_t oldest_run_bytes) const;
+  // How long a job may take on a worker that it shares. Zero with no cap.
+  [[nodiscard]] Duration Takes(std::uint64_t bytes) const;
   // How long before its deadline a slice must ask, if it has yet to be cut. Otherwise zero.
   [[nodiscard]] Duration HeadStart(std::uint64_t bytes) const;
 

@@ -37,6 +37,8 @@ constexpr Duration kRounding = 100us;
 constexpr double kTogether = 0.05;
 constexpr std::size_t kFewestInALoad = 4;
 constexpr std::size_t kMostForEachInALoad = 8;
+// A slice whose keys expire is taken to vanish within this many times what they have left.
+constexpr double kLivesToVanish = 1.25;
 
 double Wrap(double turns) { return turns - std::floor(turns); }
 
@@ -75,10 +77,16 @@ std::vector<SliceState> SplitOff(SliceState first, std::size_t count,
     if (slice.number < used.size()) used[slice.number] = true;
     if (now - slice.born < Scale(interval, kTogether)) ++births;
   }
+  const bool load = births >= std::max(kFewestInALoad, used.size() / kMostForEachInALoad);
   if (gone_by && *gone_by < now + interval) {
     // Files that expire whole need no rewrite, however many there are, so steering would be waste.
-    first = {.purged_through = now, .drifts = 1, .born = now};
-  } else if (births >= std::max(kFewestInALoad, used.size() / kMostForEachInALoad)) {
+    // But new keys may keep the slices alive, so a load spreads over the time after that.
+    const Duration after = interval - Scale(std::max(*gone_by - now, Duration{}), kLivesToVanish);
+    first = {.purged_through = now,
+             .credit = load ? std::max(after, Duration{}) : Duration{},
+             .drifts = 1,
+             .born = now};
+  } else if (load) {
     first = {.purged_through = now, .born = now, .loaded = now};
   }
   // The lowest free numbers keep the fan even, however slices have come and gone.
@@ -130,7 +138,11 @@ bool Steering::LeavesItsLoad(const SliceState& slice) const {
 Duration Steering::RoomAfterChange(const SliceState& slice) const {
   const CatchUp* change = database_.change();
   if (change == nullptr || !IsNew(slice, slice.purged_through) || LeavesItsLoad(slice)) return {};
-  const Duration left = time_.In(slice.purged_through) + time_.cycle() - time_.In(change->returned);
+  const Duration age = time_.In(change->returned) - time_.In(slice.purged_through);
+  // An older one was never spread by its phase, so its deadline may be anywhere.
+  if (change->attended > 0s && age > change->attended + Scale(time_.cycle(), 1 - kNewFraction))
+    return {};
+  const Duration left = time_.cycle() - age;
   return std::min(left + CutBy(*change), Scale(time_.cycle(), kNewFraction));
 }
 
@@ -159,7 +171,8 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
   if (slice.drifts != 0)
     return room * std::min(ToSeconds(slice.credit) / ToSeconds(time_.cycle()), 1.0);
   if (LeavesItsLoad(slice)) return kNewFraction;
-  if (const CatchUp* change = database_.change()) {
+  const CatchUp* change = database_.change();
+  if (change != nullptr && (change->window > 0s || !IsNew(slice, slice.purged_through))) {
     const Duration to_phase = end - Gap(slice, end) - time_.In(change->returned);
     if (const auto lot = ByLot(*change, time_, to_phase, SlicePhase(slice))) return *lot;
   }

@@ -132,6 +132,26 @@ TEST_F(DeadSpaceTest, ASeriesWhoseFilesExpireWithinTheIntervalIsNotRewrittenEarl
             0.02 * static_cast<double>(SizeBytes(series.manifest.families[0])));
 }
 
+TEST_F(DeadSpaceTest, NorIsOneBesideAKeyThatLasts) {
+  constexpr Duration kInterval = 200s;
+  Stored& series = rig_.Create({.interval = kInterval, .slice_bytes = 64 * kKiB});
+  for (std::uint64_t second = 0; second < std::uint64_t{3} * 200; ++second) {
+    if (second == std::uint64_t{2} * 200) rig_.rewrites.clear();
+    ASSERT_TRUE(rig_.Write(series, [&](Transaction& transaction) {
+      for (std::uint64_t key = 20 * second; key < 20 * (second + 1); ++key)
+        Putting(kValueBytes, kInterval * 3 / 10)(transaction, Key(key));
+      Putting(10)(transaction, "last");
+    }));
+    rig_.Flush(series);
+    rig_.world.RunFor(1s);
+  }
+  ASSERT_GT(series.manifest.families[0].slices.size(), 10);
+  schedule::Totals totals;
+  for (const schedule::Rewrite& rewrite : rig_.rewrites) totals.Add(rewrite);
+  EXPECT_LT(totals.wasted_bytes,
+            0.02 * static_cast<double>(SizeBytes(series.manifest.families[0])));
+}
+
 TEST_F(DeadSpaceTest, AnExpiredRunStaysWhileItHidesOlderValues) {
   Load();
   rig_.StopPool();

@@ -143,6 +143,25 @@ TEST(Sequences, NorOfOneInItsFirstInterval) {
   }
 }
 
+TEST(Sequences, NorOfOneThatHasJustBegunToSteer) {
+  for (const double factor : {0.9, 0.99, 1.05}) {
+    for (const double at : {0.1, 0.4}) {
+      SCOPED_TRACE(testing::Message() << factor << " at " << at);
+      Scenario scenario = NewFleet(3);
+      Random random(1);
+      for (Family& family : scenario.families) family.age = random.Fraction();
+      // Otherwise one large family's deadline is a herd by itself.
+      for (Family& family : scenario.families) family.bytes = 100 * kGiB;
+      const double shorter = std::min(factor, 1.0);
+      scenario.headroom /= shorter;
+      scenario.events.emplace(at, SetInterval{factor});
+      const Outcome outcome = Simulate(scenario, {});
+      EXPECT_LT(shorter * Peak(scenario, outcome), 2.1);
+      EXPECT_LT(std::ranges::max(outcome.lateness), 0.05 + (1 - shorter));
+    }
+  }
+}
+
 TEST(Sequences, ALongerIntervalLateInACatchUpDoesNotReleaseTheRestAtOnce) {
   Scenario scenario = NewFleet(5);
   scenario.events.emplace(2, PoolPause{0.7});

@@ -154,6 +154,18 @@ TEST(SplitOff, ALoadIsSpreadOverItsFirstIntervalButSteadyGrowthIsLeftAlone) {
   }
 }
 
+TEST(SplitOff, AShortLivedLoadIsSpreadOverTheTimeAfterItsKeysHaveExpired) {
+  Family family = Converged(1);
+  family.Rewrite(0, family.now, Cause::kWrites);
+  std::vector<double> triggers;
+  for (const SliceState& slice :
+       SplitOff(family.slices[0], 1000, family.slices, kN, family.now + N(0.15))) {
+    triggers.push_back(InN(family.steering().Trigger(slice) - family.now - 1us));
+  }
+  EXPECT_GT(std::ranges::min(triggers), 0.15);
+  EXPECT_LT(Peak(triggers, 10), 1.3);
+}
+
 TEST(Phase, OnlyClonesThatCrowdThePoolHaveABand) {
   EXPECT_EQ(BandOf(3, 0.25), 0);
   EXPECT_EQ(BandOf(100, 1e-6), 0);

@@ -1,0 +1,96 @@
+// The pool that `status` advises, for a fleet that is one tenant whose keys soon expire.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "insight/pool.h"
+#include "tests/admin/rig.h"
+
+namespace neap::insight {
+namespace {
+
+using admin::Rig;
+
+constexpr Duration kN = 150s;
+constexpr std::size_t kSeries = 20;
+constexpr std::size_t kPointBytes = 16 * kKiB;
+constexpr std::uint64_t kWrittenBytesPerS = kSeries * kPointBytes;
+
+// Each second adds a point to every series. It is `metrics-steady-0.15` at a 32nd of its size.
+class ShortRetention : public testing::Test {
+ protected:
+  ShortRetention() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      host::Options options = rig_.OptionsOf(host);
+      options.memory_bytes = 4 * kMiB;
+      rig_.machine(host).Kill();
+      rig_.Start(host, options);
+    }
+    EXPECT_TRUE(rig_.Settle());
+    rig_.Change([](catalog::Database& record) {
+      record.settings.interval = kN;
+      record.settings.slice_bytes = 32 * kMiB;
+    });
+  }
+
+  void CapThePool(std::uint64_t bytes_per_s) {
+    rig_.worker().Kill();
+    rig_.StartWorker(bytes_per_s);
+    rig_.Must(rig_.admin().catalog().UpdateSettings([&](catalog::ClusterSettings& settings) {
+      settings.worker_bytes_per_s = bytes_per_s;
+      return Result<>();
+    }));
+  }
+  void TakeTheAdvice() {
+    const admin::Survey survey = world_.Run(admin::SurveyFleet(rig_.admin()));
+    CapThePool(static_cast<std::uint64_t>(AssessPool(survey).load.Steady()));
+  }
+
+  // Returns the worst lateness.
+  Duration Write(int intervals, double retention) {
+    const std::string life_ms = std::to_string(Scale(kN, retention) / 1ms);
+    Duration worst{};
+    for (const Instant end = world_.WallTime() + intervals * kN; world_.WallTime() < end; ++tick_) {
+      const Instant next = world_.WallTime() + 1s;
+      for (std::size_t series = 0; series < kSeries; ++series) {
+        const std::string key = fmt::format("{:03}:{:06}", series, tick_);
+        EXPECT_EQ(rig_.Do(0, {"SET", key, std::string(kPointBytes, 'v'), "PX", life_ms}), "OK");
+      }
+      world_.RunFor(std::max<Duration>(next - world_.WallTime(), 1ms));
+      if (const auto purged = engine::PurgedThrough(rig_.replica(0).store().history().manifest()))
+        worst = std::max(worst, world_.WallTime() - *purged - kN);
+    }
+    return worst;
+  }
+
+  Rig rig_;
+  sim::World& world_ = rig_.world();
+  int tick_ = 0;
+};
+
+TEST_F(ShortRetention, TheAdvisedPoolIsOnTimeAndIsNotKeptBusyWithWhatHasExpired) {
+  Write(2, 0.15);
+  TakeTheAdvice();
+  EXPECT_LT(Write(3, 0.15), schedule::Allowance(kN));
+  const admin::Survey survey = world_.Run(admin::SurveyFleet(rig_.admin()));
+  EXPECT_LT(AssessPool(survey).load.work.thrown_away, 0.05 * kWrittenBytesPerS);
+}
+
+TEST_F(ShortRetention, NoRewriteOutlastsItsInputsHoweverSlowThePoolIs) {
+  rig_.worker().Kill();
+  rig_.StartWorker(kWrittenBytesPerS / 100);  // The hosts don't know of this limit.
+  EXPECT_LT(Write(2, 0.15), Scale(kN, 0.15) + 2s);
+  // Only what had expired is gone.
+  for (int tick = tick_ - 20; tick < tick_; ++tick)
+    EXPECT_EQ(rig_.Do(0, {"STRLEN", fmt::format("007:{:06}", tick)}), std::to_string(kPointBytes));
+}
+
+TEST_F(ShortRetention, Bug7_12IsOpenWhileSlicesAreCutToTheAdvisedCap) {
+  CapThePool(kWrittenBytesPerS * 7 / 10);
+  Write(2, 0.4);
+  TakeTheAdvice();
+  const Duration late = Write(1, 0.4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+}
+
+}  // namespace
+}  // namespace neap::insight
