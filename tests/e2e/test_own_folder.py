@@ -68,8 +68,8 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
     with contextlib.suppress(redis.RedisError):
         for _ in range(100):
             busy.set("key", os.urandom(4096))
-    assert {path: contents(folder).get(path) for path in files} == files
     wait_until(lambda: not is_running(cluster.node("host-0")["pid"]))
+    assert files.items() <= contents(folder).items()
 
     # Nor does a start that comes before the copying has ended touch them.
     assert "files were copied into" in refusal("serve", "host", "--config",
