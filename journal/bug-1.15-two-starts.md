@@ -33,4 +33,5 @@ freeze, only replicas wait for one read of etcd, or for up to 2.5 s if it is dow
 
 With one replica there is no third party on the path of a request. So one of three promises has to give: service without etcd, recovery from a power
 cut without an operator, or this. The same holds for the original folder, restarted beside a cut-off copy, once the catalog has forgotten that copy.
+An operator who wrongly gives `--stopped-at` is caught only if the original was frozen for a second, or once it hears from etcd.
 With more replicas it matters only if every backup has restarted within the last 0.9 s as well. `test_twins.py` has the clone as an expected failure.

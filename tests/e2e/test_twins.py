@@ -5,6 +5,7 @@ import contextlib
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 import redis
@@ -93,6 +94,7 @@ def test_a_frozen_original_gives_way_to_a_copy_that_was_told_it_had_stopped(twin
     waiting.kill()
     waiting.wait()
     assert not twins.start_the_copy("--stopped-at", *word)[1]
+    time.sleep(1.1)  # A shorter freeze gives it no cause to ask.
     twins.cluster.resume("host-0")
     assert answer(twins.original, "GET", "key") != b"old"
 
