@@ -50,10 +50,15 @@ Format RollCall::ClusterFormat() const {
 Task<> RollCall::Call(Promise<bool> opened) {
   io::Patience patience(context_.runtime, kFirstPause, kLongestPause);
   while (!co_await TryToCall(opened)) co_await patience.Pause();
-  for (replication::Context& context : replicas_.contexts()) {
-    context.id = volumes_.of(context).folder.id();
-  }
+  PassOnIds();
   context_.commons.roll_called = true;
+}
+
+void RollCall::PassOnIds() {
+  for (replication::Context& context : replicas_.contexts()) {
+    const std::optional<FolderId> id = volumes_.of(context).folder.id();
+    if (id && std::ranges::count(noted_.used, *id) > 0) context.id = id;
+  }
 }
 
 Task<Result<>> RollCall::TryToCall(Promise<bool> opened) {
@@ -90,6 +95,7 @@ Task<> RollCall::Keep() {
     if (!changed && now <= listings) continue;
     const auto known = co_await catalog::ReadFolders(context_.catalog.consensus(), context_.self);
     if (known && co_await Note(*known, false)) listings = now;
+    PassOnIds();
   }
 }
 

@@ -34,6 +34,8 @@ class RollCall {
   [[nodiscard]] Format ClusterFormat() const;
   Task<Result<>> TryToCall(Promise<bool> opened);
   Task<> AwaitIds();
+  // Those that the catalog has, so that their folders may be given replicas.
+  void PassOnIds();
   Task<Result<>> Note(std::optional<catalog::Folders> known, bool starting);
   // Whether a record shows that it has taken part from another folder since it was on these.
   Task<Result<bool>> HasRunElsewhere(Ids used);

@@ -106,7 +106,7 @@ struct Context : Services, Storage {
 
   // The rest is the folder's own.
   const std::uint32_t folder;
-  std::optional<catalog::FolderId> id;  // Once that is in its label.
+  std::optional<catalog::FolderId> id;  // Once that is in its label and in the catalog.
   log::Log& log;
   Crowd crowd;
   Condition condition;

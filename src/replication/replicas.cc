@@ -176,7 +176,8 @@ catalog::Load Replicas::load() const {
   return sum;
 }
 
-// By the room that each of its replicas would have to grow in.
+// By the room that each of its replicas would have to grow in. One whose id the catalog lacks could
+// leave without any purge naming it.
 Context& Replicas::ChooseFolder() {
   const auto merit = [](const Shelf& shelf) {
     const Context& folder = shelf.context();
@@ -184,7 +185,7 @@ Context& Replicas::ChooseFolder() {
     const bool ailing =
         folder.stalled() || condition.failing || condition.disk_low || condition.slow;
     const double room = 1 + static_cast<double>(folder.files.errands().space().spare_bytes());
-    return std::tuple(!shelf.opened(), folder.takes_replicas, !ailing,
+    return std::tuple(!shelf.opened(), folder.takes_replicas, folder.id.has_value(), !ailing,
                       room / static_cast<double>(1 + folder.load.replicas));
   };
   return std::ranges::max_element(shelves_, {}, merit)->context();

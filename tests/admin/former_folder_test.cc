@@ -156,6 +156,28 @@ TEST_P(FormerFolderAndARebuild, IsNamedIfAnEarlierOneDid) {
 INSTANTIATE_TEST_SUITE_P(Delays, FormerFolderAndARebuild,
                          testing::Values(-5s, 0s, 500ms, 1s, 2s, 4s, 30s));
 
+// Two disks are mounted just after their host has started. The larger was slow to get its label.
+TEST_F(FormerFolderTest, AStandInIsNamedHoweverSoonItWasGivenData) {
+  sim::Machine& machine = rig.machine(3);
+  machine.LosePower();
+  machine.disk(1).conditions().capacity_bytes = 100 * kGiB;
+  machine.disk(2).conditions().sync_latency = {20ms, 20ms};
+  rig.Start(3, rig.OptionsOf(3), {1, 2});
+  world.RunFor(1s);
+  rig.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  const auto has_data = [&](std::size_t disk) {
+    return !machine.disk(disk).Search("kept").empty();
+  };
+  for (int step = 0; step < 1000 && !has_data(1) && !has_data(2); ++step) world.RunFor(10ms);
+  const std::size_t used = has_data(1) ? 1 : 2;
+  ASSERT_TRUE(has_data(used));
+  const FormerFolder stand_in{"host-3",
+                              host::ParseFolderId(rig.Report(3).folders[used - 1].id).value()};
+
+  Refill(3, kOwn);
+  EXPECT_THAT(NamedByAPurge(), testing::Contains(stand_in));
+}
+
 TEST_F(FormerFolderTest, IsNamedByADrop) {
   const FormerFolder former = FolderOf(1);
   rig.machine(1).Kill();
