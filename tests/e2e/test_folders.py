@@ -3,6 +3,9 @@
 import contextlib
 import subprocess
 
+import pytest
+import redis
+
 from harness import NEAP, PASSWORD
 from tools.local_cluster import wait_until
 
@@ -10,11 +13,11 @@ NAMES = [f"db-{number}" for number in range(4)]
 
 
 @contextlib.contextmanager
-def serving(cluster, *flags):
+def serving(cluster, *flags, hosts=3):
     config = cluster.dir / "config" / "host-0.toml"
     with subprocess.Popen([NEAP, "serve", "host", "--config", config, *flags]) as host:
         try:
-            wait_until(lambda: cluster.json("status")["hosts"]["up"] == 3)
+            wait_until(lambda: cluster.json("status")["hosts"]["up"] == hosts)
             yield
         finally:
             host.terminate()
@@ -49,3 +52,33 @@ def test_a_missing_folder_is_away_until_it_is_given_up(cluster, tmp_path):
 
     with serving(cluster, *folders, "--give-up-folder", lost):
         wait_until(lambda: states(cluster) == ["serving"] * len(NAMES))
+
+
+@pytest.mark.release_only
+def test_a_folder_that_could_not_be_opened_is_taken_back_once_a_database_needs_it(
+    cluster, tmp_path
+):
+    second = tmp_path / "second"
+    folders = ["--dir", cluster.node("host-0")["dir"], second]
+    cluster.terminate("host-0")
+    with serving(cluster, *folders):
+        wait_until(lambda: cluster.get("host-0").count('in_use="true"') == 2)
+        cluster.run("db", "create", *NAMES, "--password", PASSWORD)
+        for name in NAMES:
+            cluster.redis(name).set("key", name)
+        cluster.terminate("host-2")
+    second.rename(tmp_path / "aside")
+    second.symlink_to(second)
+
+    def readable():
+        count = 0
+        for name in NAMES:
+            with contextlib.suppress(redis.RedisError):
+                count += cluster.redis(name, "host-1").get("key") == name.encode()
+        return count
+
+    with serving(cluster, *folders, hosts=2):
+        wait_until(lambda: readable() == 2, timeout=120)
+        second.unlink()
+        (tmp_path / "aside").rename(second)
+        wait_until(lambda: readable() == len(NAMES), timeout=120)

@@ -60,7 +60,8 @@ std::future<Result<>> Prepare(const std::filesystem::path& path) {
 std::function<bool()> WhetherItOpens(os::Runtime& runtime, std::filesystem::path path) {
   return [&runtime, path = std::move(path), attempt = std::shared_future<Result<>>()]() mutable {
     if (attempt.valid() && attempt.wait_for(0s) != std::future_status::ready) return false;
-    const bool opens = attempt.valid() && attempt.get() && os::OpenDisk(runtime, path);
+    const bool opens =
+        attempt.valid() && attempt.get() && os::OpenDisk(runtime, path, host::SignatureBytes);
     attempt = Prepare(path);
     return opens;
   };
