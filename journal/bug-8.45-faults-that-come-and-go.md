@@ -11,4 +11,7 @@ each of two links within 15 s are a drag. The first host now gives way within 15
 
 **Cost.** Up to 16 small syncs a second on a disk that has just had an error.
 
+**A host that kept dying** was the same to the controller. With 2% of its log's syncs failing it exited every second or two, was never in sync, and was never away for
+long enough to be replaced. Four absences with no minute's rest between now count as one. `ControllerTest.SoIsOneThatKeepsDyingButNotOneThatIsRestartedNowAndThen`.
+
 **Wrong guess.** Counting the failed trips was not enough. A long stall is one sample, and the gauge looks for most of 3 s, so some hosts still stayed for a minute.

@@ -25,6 +25,9 @@ constexpr Duration kBalanceEvery = 10min;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
+// So many absences, with no return that lasted this long, count as one.
+constexpr int kAbsencesInSpell = 4;
+constexpr Duration kSteadyAfter = 1min;
 
 // What a host may be receiving at once, and how fast.
 constexpr std::size_t kSlots = 4;
@@ -84,6 +87,7 @@ Task<> Steward::FollowNodes() {
   while (true) {
     map_.SetNodes(directory_.nodes());
     std::erase_if(away_since_, [&](const auto& away) { return !directory_.Find(away.first); });
+    std::erase_if(spells_, [&](const auto& spell) { return !directory_.Find(spell.first); });
     balance_due_ = {};
     co_await directory_.changed().Wait();
   }
@@ -121,6 +125,7 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
   const bool news = up ? away_since_.erase(host.name) > 0
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
   if (up && news) map_.ForgetPurges(host.name);
+  if (!up) NoteAbsence(host.name, news);
   // It says that its disk has failed, so there is no return to wait for.
   if (!up && pong.error().kind == ErrorKind::kSystem) {
     away_since_[host.name] = runtime_.Now() - directory_.settings().replace_after;
@@ -131,6 +136,15 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
     if (!up) scope_.Spawn(RecordLastPurges(host.name));
   }
   co_return {};
+}
+
+// A host that keeps dying is never away for long, and its replicas are never in sync for long.
+void Steward::NoteAbsence(const NodeName& host, bool anew) {
+  const Uptime now = runtime_.Now();
+  Spell& spell = spells_[host];
+  if (spell.absences == 0 || now - spell.last > kSteadyAfter) spell = {.since = now};
+  spell.last = now;
+  if (anew && ++spell.absences >= kAbsencesInSpell) away_since_[host] = spell.since;
 }
 
 Task<> Steward::GatherUsage() {
@@ -187,6 +201,7 @@ Task<> Steward::Work() {
     // With most hosts silent, the fault is more likely here, or in the power, than in them.
     if (!listed_ || 2 * away_since_.size() > map_.registered_hosts()) {
       for (auto& [name, since] : away_since_) since = runtime_.Now();
+      spells_.clear();
       continue;
     }
     if (balance_due_ <= runtime_.Now()) {

@@ -32,6 +32,11 @@ class Steward {
 
  private:
   // It takes one of its target's slots until it has settled and its bytes' time is up.
+  struct Spell {
+    Uptime since{};
+    Uptime last{};
+    int absences = 0;
+  };
   struct Move {
     HostIndex target = 0;
     Uptime paid_for;
@@ -44,6 +49,7 @@ class Steward {
   Task<> PingHosts();
   Task<Result<>> PingHost(catalog::Node host, Duration delay, Duration limit = kPingLimit);
   Task<> Investigate(catalog::Node host);
+  void NoteAbsence(const NodeName& host, bool anew);
   Task<> GatherUsage();
   Task<> RecordLastPurges(NodeName host);
 
@@ -70,6 +76,7 @@ class Steward {
   bool listed_ = false;
   std::map<std::string, DbId> ids_;
   std::map<NodeName, Uptime> away_since_;
+  std::map<NodeName, Spell> spells_;
   std::map<DbId, Move> moves_;
 
   Uptime usage_due_{};

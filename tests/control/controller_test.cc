@@ -104,6 +104,24 @@ TEST_F(ControllerTest, ALostHostIsReplacedAfterTheDelayEvenIfItWasTheController)
   EXPECT_EQ(WantedOn("h3"), 20);
 }
 
+TEST_F(ControllerTest, SoIsOneThatKeepsDyingButNotOneThatIsRestartedNowAndThen) {
+  AddDatabases(1, {"h0", "h1", "h2"});
+  AddHosts(4);
+  const auto restart_every = [&](Duration period, Duration length) {
+    for (const Duration end = world.elapsed() + length; world.elapsed() < end;) {
+      hosts[2]->Kill();
+      world.RunFor(3s);
+      hosts[2]->Start<StandInHost>(*hosts[2], [this] { return usage; });
+      RunWithReplicasFollowing(period);
+    }
+  };
+  restart_every(2min, 30min);
+  restart_every(10s, 9min);
+  EXPECT_EQ(WantedOn("h2"), 1);
+  restart_every(10s, 2min);
+  EXPECT_EQ(WantedOn("h2"), 0);
+}
+
 TEST_F(ControllerTest, InALargeFleetABusyControllerKeepsItsOfficeAndADeadOneDoesNot) {
   AddHosts(400);
   const NodeName first = directory.controller();
