@@ -215,7 +215,11 @@ Task<> Volumes::Enrol(Replicas& replicas) {
   for (const Volume& volume : volumes_) ids.push_back(*volume.folder.id());
   for (Volume& volume : volumes_) volume.folder.Enrol(ids);
   co_await AwaitLabels();
-  for (Context& context : replicas.contexts()) context.takes_replicas = true;
+  // One whose id the catalog lacks could leave without any purge naming it.
+  for (Context& context : replicas.contexts()) {
+    while (!context.id) co_await io::Sleep(runtime_, kEnrolPause);
+    context.takes_replicas = true;
+  }
 }
 
 Task<> Volumes::AwaitLabels() {

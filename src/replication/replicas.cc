@@ -176,8 +176,7 @@ catalog::Load Replicas::load() const {
   return sum;
 }
 
-// By the room that each of its replicas would have to grow in. One whose id the catalog lacks could
-// leave without any purge naming it.
+// By the room that each of its replicas would have to grow in.
 Context& Replicas::ChooseFolder() {
   const auto merit = [](const Shelf& shelf) {
     const Context& folder = shelf.context();
@@ -185,7 +184,7 @@ Context& Replicas::ChooseFolder() {
     const bool ailing =
         folder.stalled() || condition.failing || condition.disk_low || condition.slow;
     const double room = 1 + static_cast<double>(folder.files.errands().space().spare_bytes());
-    return std::tuple(!shelf.opened(), folder.takes_replicas, folder.id.has_value(), !ailing,
+    return std::tuple(!shelf.opened(), folder.takes_replicas, !ailing,
                       room / static_cast<double>(1 + folder.load.replicas));
   };
   return std::ranges::max_element(shelves_, {}, merit)->context();
