@@ -91,8 +91,9 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
       replicas_(
           {options_.self.name, runtime, network, catalog_, directory_, enlistment_.incarnation(),
            [this](catalog::Database record) { return CopySource(std::move(record)); },
-           [this](catalog::Database record, replication::Position last) {
-             return HasBetterCopy(replicas_.context(), std::move(record), last);
+           [this](catalog::Database record, replication::Position last,
+                  std::optional<Instant> away_since) {
+             return HasBetterCopy(replicas_.context(), std::move(record), last, away_since);
            }},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),

@@ -39,8 +39,9 @@ struct Services {
   catalog::Incarnation& incarnation;
   // Copies the source named in a record's origin.
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
-  // Whether an in-sync replica shows, now, that it is worth more than a log that ends there.
-  std::function<Task<bool>(catalog::Database, Position)> has_better_copy;
+  // Whether an in-sync replica shows, now, that it is worth more than a log that ends there. The
+  // time is that log's last, if its replica has taken no part since its host started.
+  std::function<Task<bool>(catalog::Database, Position, std::optional<Instant>)> has_better_copy;
 };
 
 // What replication keeps once for the whole host.

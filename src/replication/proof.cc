@@ -38,7 +38,9 @@ Task<bool> Replica::Dispensable(catalog::Database record) {
   const bool blank = store_.standing() == Standing::kUnsound && !store_.PurgedThrough();
   if (record.dropped || blank) co_return true;
   if (record.config.in_sync.empty()) co_return last.index == 0;
-  co_return co_await context_.has_better_copy(std::move(record), last);
+  const bool away = store_.standing() == Standing::kRestarted;
+  co_return co_await context_.has_better_copy(
+      std::move(record), last, away ? std::optional(store_.history().time()) : std::nullopt);
 }
 
 // The watch tells nothing to a host that has been struck off the record.

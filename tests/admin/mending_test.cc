@@ -167,6 +167,14 @@ TEST_F(MendingFromAFormerReplica, NeedsNoOperator) {
   EXPECT_THAT(disk(2).Search("key-"), testing::IsEmpty());
 }
 
+TEST_F(MendingFromAFormerReplica, EvenIfTheMembersHaveForgottenTheirDamageInAPowerLoss) {
+  Restart();
+  rig_.world().RunFor(1min);
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+  EXPECT_EQ(CountKept(), kKeys);
+  EXPECT_THAT(disk(2).Search("key-"), testing::IsEmpty());
+}
+
 TEST_F(MendingFromAFormerReplica, ASalvageWaitsForIt) {
   const auto lost = rig_.world().Run(FindLostFiles(rig_.admin(), "acme"));
   ASSERT_FALSE(lost);
