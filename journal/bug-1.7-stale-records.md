@@ -12,7 +12,7 @@ waits for a better copy and starts again from that. A manifest with more familie
 A record that overrules silent hosts takes its version and epoch from the time (`catalog/overruling.h`). A fixed leap did not pass a record that
 earlier rebuilds had leapt, and let the replicas that `db accept-loss` had left behind overrule its survivor. `tests/admin/ways_out_test.cc` found that.
 
-**Test.** `FirstRecordTest` and `MissedFamilyTest` in `tests/admin/rebuild_test.cc`.
+**Test.** `FirstRecordTest`, `UnbornTest` and `MissedFamilyTest` in `tests/admin/rebuild_test.cc`.
 
 **Cost.** A database that was being created when the catalog was lost may need `--revive`, or to be dropped and created again.
 

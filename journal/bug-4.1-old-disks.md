@@ -13,3 +13,7 @@ controller forget what they had seen of a host once it may have restarted.
 **Tests.** `tests/admin/old_disk_claims_test.cc`.
 
 **Cost.** One swap for each replica that is behind its figure. Not measured.
+
+**What remains.** A backup that starts on an old disk, lowers its figure and dies again within 0.3 s is never dialled by its primary. Its eviction then raises the figure to
+what its earlier start had said ([4.10](bug-4.10-claims-taken-back.md)). `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that, and is expected to fail. The claim was right
+in a trial in which an eviction raised no figure.

@@ -9,6 +9,7 @@ nothing failed over.
 is new since the replacement thaws. The rebuild waits for that. Hosts report it to `status`, `doctor` and the alert NeapCatalogLost.
 
 **Test.** `ARebuildIsNotCalledDoneBeforeItsMark`, and `AMarkBehindAnEarlierOneThawsToo` in `tests/os/etcd_test.cc`.
+For the reports, `AFrozenHostIsNamedThoughTheCatalogLacksNothing` and `test_running_hosts_fail_over_again_once_a_lost_etcd_is_rebuilt`.
 
 **Cost.** Format 3 adds two fields to a host's report.
 

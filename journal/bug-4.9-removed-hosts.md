@@ -22,6 +22,6 @@ A rebuild asks every host, where it asked 32, and puts back whatever is later th
 | the removed host has started again | It has rejoined, as it would have at any other time. |
 | the removed host has been given replicas | It is only drained. |
 
-**Tests.** `MissedOrdersTest`, `test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it`, `RemovalsAndDrainsOutlastARestartOfEveryHost` and `AHostThatIsOnlyListedCanBeRemoved`.
+**Tests.** `MissedOrdersTest`, `test_a_drain_outlasts_a_first_rebuild_from_a_host_that_missed_it`, `RemovalsAndDrainsOutlastARestartOfEveryHost`, `ADrainOutlastsTwoRestartsBeforeTheRebuild` and `AHostThatIsOnlyListedCanBeRemoved`.
 
 **Cost.** Format 3 adds two fields to a node. A rebuild reads the list of nodes from every host. Changes from before format 3 have no version, and still go by the first rebuild's votes.

@@ -27,7 +27,7 @@ say that they have seen no burst but are too young to judge, one that has had th
 
 ## The test
 
-`Sequences.AWaveOnEveryTenantIsGoneAfterSixIntervals`, `SoIsOneThatTheWorkersHaveForgotten`, `AndOneThatEveryProcessHasForgotten...`, and the seeded mixes beside them. Only 30% had been measured.
+`Sequences.AWaveOnEveryTenantIsGoneAfterSixIntervals`, `SoIsOneThatTheWorkersHaveForgotten`, `AndOneThatEveryProcessHasForgotten...`, and the seeded mixes beside them. `Adviser.LearnsOfAHerdThatFormedBeforeItStarted` is for the lump, which those pass without. Only 30% had been measured.
 
 ## Cost
 

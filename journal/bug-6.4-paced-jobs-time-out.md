@@ -14,7 +14,7 @@ Only the host can tell pacing from a stuck disk, so it decides: it gives a job u
 
 ## The test
 
-`PacingTest.JobsMayTakeMinutesOverOneValue` and `ButOneThatGetsNowhereIsGivenUpAndFreesItsWorker`. The simulation had neither large values nor many jobs at once.
+`PacingTest.AndOverOneCallOfTheirWorker` and `ButOneThatGetsNowhereIsGivenUpAndFreesItsWorker`. `JobsMayTakeMinutesOverOneValue` passes with the old limit too, since no one call of it takes a minute. The simulation had neither large values nor many jobs at once.
 
 ## Cost
 

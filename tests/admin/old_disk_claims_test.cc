@@ -1,5 +1,6 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -33,6 +34,14 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
     rig.machine(2).LosePower();
     disk.Restore(old);
     rig.Start(2);
+  }
+  // It keeps the old files, since it can neither fetch nor remove any.
+  void KillOnceReady() {
+    disk.conditions().name_error_chance = disk.conditions().write_error_chance = 1;
+    disk.conditions().failing_paths = "files/";
+    ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).Accounted(); }));
+    rig.machine(2).Kill();
+    ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
   }
   void ExpectNoFalseClaimFor(Duration length) {
     for (const Duration end = world.elapsed() + length; world.elapsed() < end; world.RunFor(50ms)) {
@@ -71,12 +80,26 @@ TEST_P(OldDiskClaims, AndOnceItsHostIsAwayAgain) {
 TEST_P(OldDiskClaims, AndFromTheMomentThatItsHostIsReady) {
   rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
   StartOnTheOldDisk();
-  disk.conditions().name_error_chance = disk.conditions().write_error_chance = 1;
-  disk.conditions().failing_paths = "files/";
-  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).Accounted(); }));
-  rig.machine(2).Kill();
-  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  KillOnceReady();
   ExpectNoFalseClaimFor(15s);
+}
+
+TEST_P(OldDiskClaims, AndIfItHasOnlyFilesThatNoLogNames) {
+  rig.machine(2).LosePower();
+  world.RunFor(5s);
+  disk.Restore(old);
+  for (const char* part : {"log", "checkpoints"}) disk.RemoveAll(part);
+  rig.Start(2);
+  KillOnceReady();
+  ExpectNoFalseClaimFor(15s);
+}
+
+// Its eviction raises its figure again, to what its earlier start had told the primary.
+TEST_P(OldDiskClaims, AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart) {
+  StartOnTheOldDisk();
+  KillOnceReady();
+  world.RunFor(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Claimed(), deleted) << "bug 4.1", "bug 4.1");
 }
 
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {

@@ -66,6 +66,42 @@ TEST_F(FirstRecordTest, IsNotSetAsideWhileTheRealReplicasMayBeOutOfSight) {
   ExpectItBack();
 }
 
+class UnbornTest : public LostCatalogTest {};
+
+// Both of its first hosts have the first record, so neither disowns it.
+TEST_F(UnbornTest, ARecordThatAllItsHostsHaveWaitsForTheSilentOnes) {
+  constexpr DbId kNew{2};
+  Kill({3});
+  const catalog::Database model = rig.Record();
+  rig.Must(rig.admin().catalog().Create({.id = kNew,
+                                         .name = "new",
+                                         .settings = model.settings,
+                                         .passwords = model.passwords,
+                                         .wanted = {"host-4", "host-3"}}));
+  world.RunFor(500ms);
+  Kill({4});
+  rig.Start(3);
+  world.RunFor(500ms);
+  Kill({3});
+  rig.Must(rig.admin().Update(kNew, [](catalog::Database& moved) {
+    moved.wanted = {"host-0", "host-1"};
+    return Result<>();
+  }));
+  world.RunFor(5s);
+  rig.Use("new");
+  rig.Fill(0, 20, "kept");
+  Kill({0, 1});
+  LoseTheCatalog();
+  Start({3, 4});
+
+  Rebuild();
+  EXPECT_FALSE(world.Run(Operator().catalog().Get(kNew)));
+  Start({0, 1});
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  world.RunFor(40s);
+  rig.ExpectFilled(0, 20, "kept");
+}
+
 // Host 2 misses a new family, and is the only one of the three that the rebuild hears from.
 class MissedFamilyTest : public LostCatalogTest {
  protected:
@@ -322,6 +358,19 @@ TEST_F(RebuildTest, RemovalsAndDrainsOutlastARestartOfEveryHost) {
   EXPECT_THAT(Rebuild().unheard, IsEmpty());
   EXPECT_TRUE(Operator().directory().Removed("host-4"));
   EXPECT_TRUE(Operator().FindHost("host-3")->draining);
+}
+
+TEST_F(RebuildTest, ADrainOutlastsTwoRestartsBeforeTheRebuild) {
+  rig.Must(Drain(Operator(), "host-4"));
+  world.RunFor(1s);
+  Kill({0, 1, 2, 3, 4});
+  LoseTheCatalog();
+  Start({0, 1, 2, 3, 4});
+  world.RunFor(10s);
+  Kill({0, 1, 2, 3, 4});
+  Start({0, 1, 2, 3, 4});
+  Rebuild();
+  EXPECT_TRUE(Operator().FindHost("host-4")->draining);
 }
 
 // Host 0 misses what the operator does next, and is then the only one that a rebuild hears.

@@ -77,6 +77,13 @@ TEST_F(SightTest, GivingUpAFrozenNameLeavesDoubtAboutItsHost) {
   EXPECT_THAT(Blind(), HasSubstr("host-2"));
 }
 
+// Only a real etcd freezes a host.
+TEST_F(SightTest, AFrozenHostIsNamedThoughTheCatalogLacksNothing) {
+  Survey survey = world.Run(SurveyFleet(Operator()));
+  survey.hosts[1].report->frozen = true;
+  EXPECT_THAT(CatalogTrouble(survey), HasSubstr("nothing fails over on host-1"));
+}
+
 TEST_F(SightTest, ARebuildIsNotCalledDoneBeforeItsMark) {
   LoseTheCatalog();
   admin::Cluster& cluster = Operator();

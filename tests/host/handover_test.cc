@@ -55,6 +55,18 @@ TEST_F(SlowCommits, ItsPrimaryStopsInOrder) {
   EXPECT_EQ(errors, std::vector<std::string>());
 }
 
+TEST_F(SlowCommits, EvenIfTheHandoverThenTakesSeveralSeconds) {
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.machine(host).disk().conditions().sync_latency = {900ms, 900ms};
+  }
+  cluster.world().RunFor(10s);
+  Stop(cluster, 0);
+  EXPECT_EQ(cluster.InSync(), std::vector<NodeName>({"host-1", "host-2"}));
+  cluster.machine(0).Kill();
+  cluster.world().RunFor(10s);
+  EXPECT_EQ(errors, std::vector<std::string>());
+}
+
 TEST(Leaving, AFetchThatOutlastsItsReplicaKeepsNoFile) {
   Cluster cluster(4);
   sim::World& world = cluster.world();

@@ -72,6 +72,12 @@ TEST_F(PacingTest, JobsMayTakeMinutesOverOneValue) {
   EXPECT_GT(Time(JobOn(table::AsInput(run_)), 28), 2min);
 }
 
+// A job is only a few calls, so each of them waits for well over a minute.
+TEST_F(PacingTest, AndOverOneCallOfTheirWorker) {
+  const Bytes run = table::Build({{{"key", {table::Noise(world_.random(), 2 * kMiB)}}}});
+  EXPECT_GT(Time(JobOn(table::AsInput(run)), 28), 8min);
+}
+
 TEST_F(PacingTest, ButOneThatGetsNowhereIsGivenUpAndFreesItsWorker) {
   const Duration began = world_.elapsed();
   const Job job = JobOn({std::make_shared<StuckSource>(run_), Checksum(run_.view())});

@@ -89,6 +89,21 @@ TEST(Adviser, CallsItCalmOnlyAfterWatchingForAFewIntervals) {
   EXPECT_TRUE(worker.Do().home);
 }
 
+TEST(Adviser, LearnsOfAHerdThatFormedBeforeItStarted) {
+  Worker worker;
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    // Three tenths of the fleet come round together, and the rest evenly.
+    for (int job = 0; job < kJobsPerInterval; ++job) {
+      const bool in_herd = job >= 350 && job < 650;
+      if (!in_herd) worker.now += kN / 700;
+      worker.Do(in_herd ? Drift{worker.random.Fraction()} : Drift{});
+    }
+  }
+  const Advice advice = worker.Do();
+  EXPECT_GT(advice.flatten, 0.8);
+  EXPECT_FALSE(advice.home);
+}
+
 TEST(Adviser, KeepsTenantsWithOtherIntervalsApart) {
   Worker worker;
   worker.Run(5);
