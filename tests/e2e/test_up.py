@@ -111,10 +111,10 @@ def test_running_hosts_fail_over_again_once_a_lost_etcd_is_rebuilt(cluster):
     wait_until(lambda: all("etcd was replaced" in cluster.log(h) for h in cluster.names("host")))
     wait_until(lambda: "\nneap_host_catalog_frozen 1\n" in cluster.get("host-0"))
     cluster.run("catalog", "rebuild")
-    wait_until(lambda: "\nneap_host_catalog_frozen 0\n" in cluster.get("host-0"))
     cluster.kill(shown["primary"])
     survivor = next(host for host in shown["in_sync"] if host != shown["primary"])
     assert cluster.redis("acme", survivor).getset("key", "new") == b"value"
+    wait_until(lambda: "\nneap_host_catalog_frozen 0\n" in cluster.get(survivor))
 
 
 def test_a_first_start_that_was_cut_off_in_etcds_begins_again(tmp_path, port):
