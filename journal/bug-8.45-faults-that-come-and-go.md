@@ -14,4 +14,7 @@ each of two links within 15 s are a drag. The first host now gives way within 15
 **A host that kept dying** was the same to the controller. With 2% of its log's syncs failing it exited every second or two, was never in sync, and was never away for
 long enough to be replaced. Four absences with no minute's rest between now count as one. `ControllerTest.SoIsOneThatKeepsDyingButNotOneThatIsRestartedNowAndThen`.
 
+**A job stayed on a worker that crawled** for up to 20 s beside an idle one, if the crawler was the only worker that had told the host its speed. In 7% of such sieges a purge was late.
+After three eighths of the allowed lateness the host now asks the others anyway. `PlacementTest.AJobLeavesTheOnlyWorkerThatHasToldItsSpeed`.
+
 **Wrong guess.** Counting the failed trips was not enough. A long stall is one sample, and the gauge looks for most of 3 s, so some hosts still stayed for a minute.

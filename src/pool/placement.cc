@@ -28,6 +28,9 @@ constexpr int kLeastGain = 2;
 constexpr double kCrawl = 4;
 constexpr int kChoosyRescues = 3;  // Offers that ask for full speed, before any slot will do.
 constexpr Duration kRecently = 20s;
+// What a host has heard of speeds may all be from the slow worker, if no other has measured its
+// own. So after this many times its patience it asks them anyway.
+constexpr int kHearsayLasts = 3;
 constexpr std::size_t kMarks =
     4;  // Of progress, about a pulse apart, by which its speed is judged.
 constexpr double kSlowestStretch = 1e4;
@@ -207,6 +210,7 @@ std::optional<Duration> Placement::TimeToBeat() const {
   const Duration needed = current_->Needs(job_.InputBytes());
   if (spent + needed < Patience()) return std::nullopt;
   const Duration within = needed / kLeastGain;
+  if (spent >= kHearsayLasts * Patience()) return within;
   const std::optional<double> usual = commons_.speeds.Usual(commons_.runtime.Now() - kRecently);
   return usual && *usual < Speed(within) ? std::nullopt : std::optional(within);
 }

@@ -184,6 +184,18 @@ TEST_F(PlacementTest, ATenthOfTheWorkersCrawlFreezeOrAreGone) {
   EXPECT_LT(Booked().thrown_away, 0.02 * Booked().periodic);
 }
 
+TEST_F(PlacementTest, AJobLeavesTheOnlyWorkerThatHasToldItsSpeed) {
+  rate_ /= 10;
+  AddWorkers(1);
+  for (int i = 0; i < 3; ++i) world_.Run(Do(hosts_[0], table::AsInput(MakeRun(100))));
+  scope_.Spawn(Do(hosts_[0], table::AsInput(run_)));
+  world_.RunFor(1s);
+  rate_ = 0;
+  AddWorkers(1);
+  Finish();
+  EXPECT_LT(ToSeconds(times_.back()), 10);
+}
+
 TEST_F(PlacementTest, AFullPoolGetsNoHerdOfOffersAndDoesNothingTwice) {
   AddWorkers(10);
   Load(12, 5min);

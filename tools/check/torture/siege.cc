@@ -28,7 +28,8 @@ bool Siege::CutOff(const Node& host) const {
 }
 
 bool Siege::Sound(const Node& host, const sim::Disk& disk) const {
-  return !CutOff(host) && &disk != plight_.disk;
+  const bool slow = plight_.harm == Plight::kSlow && &host == plight_.host;
+  return !slow && !CutOff(host) && &disk != plight_.disk;
 }
 
 bool Siege::HasSpareHost() const {
@@ -88,16 +89,22 @@ Result<> Siege::Check() {
     if (std::exchange(epochs_.try_emplace(record.id, epoch).first->second, epoch) != epoch &&
         now - began_ <= kLongestOutage) {
       outage_ = now - began_;
+      purges_ = {};
+      purged_through_ = {};
     }
   }
-  return CheckPurges();
+  // A lateness may yet prove to lie in an outage. Its markers are then looked for again.
+  if (purges_) purges_ = CheckPurges();
+  return now - began_ <= kLongestOutage ? Result<>() : purges_;
 }
 
 // The time until the last failover is an outage, after which docs/promises.md allows for a
 // catch-up.
 Result<> Siege::CheckPurges() {
-  // No host steps aside in format 1, so a slow primary's jobs take as long as they take.
-  if (plight_.harm == Plight::kSlow && cluster_.format == Format::kV1) return {};
+  // In format 1 no host steps aside and no job leaves a worker that crawls, so one job may take
+  // longer than the lateness, where the promise ends.
+  const bool crawls = std::ranges::any_of(cluster_.workers(), &Node::crawling);
+  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1) return {};
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   const Duration since_return = runtime_.Now() - began_ - outage_;
   Duration lateness = schedule::Allowance(interval);
@@ -107,10 +114,8 @@ Result<> Siege::CheckPurges() {
     lateness = longer;
   }
   const Instant due = std::max(purged_through_, cluster_.world().WallTime() - interval - lateness);
-  const auto keeps_up = [this](const Node& host, const sim::Disk& disk) {
-    return Sound(host, disk) && (plight_.harm != Plight::kSlow || &host != plight_.host);
-  };
-  return markers_.CheckGoneFrom(keeps_up, std::exchange(purged_through_, due), due);
+  return markers_.CheckGoneFrom(std::bind_front(&Siege::Sound, this),
+                                std::exchange(purged_through_, due), due);
 }
 
 Result<> Siege::Close() {

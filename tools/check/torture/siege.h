@@ -45,6 +45,7 @@ class Siege {
   Duration outage_{};
   std::map<DbId, std::uint64_t> epochs_;
   Instant purged_through_{};
+  Result<> purges_;
   std::optional<Probes> reads_;
   std::optional<Probes> writes_;
   std::map<DbId, Uptime> last_whole_;
