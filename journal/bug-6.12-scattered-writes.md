@@ -13,12 +13,25 @@ over a hundred files, and the disk took those one at a time however late the rew
 
 While rewrites are behind, and the last one waited longer for the editor than for the pool, up to 1,024 share a round. A job that is behind also lifts the limit on its replicas' disks for 3 s.
 
-Writers are not slowed. The cost is a file for each slice that is touched, so they would have to all but stop. A disk that can't write two files for each slice in each interval is still too slow:
-one run in four passed the bound, by 2 s, with three runnable threads for each core.
+That left a collapse, with *fewer* writes. A round readied 500 rewrites at one moment, the worker took about ten, and the rest waited for another round, which wrote their runs again. There were six refusals
+for each rewrite, beside a pool that was mostly idle. In such a rush a refused rewrite now keeps its inputs and asks again, for up to half of the allowed lateness.
+
+Worst lateness on simulated hosts, with 400 slices and an interval of 8 s, seed 1. The bound is 5.4 s.
+
+| 30 keys are written after each | 50 ms | 0.5 s | 2 s |
+| --- | --- | --- | --- |
+| disks that take 4 to 8 ms: before, now | 2.7, 3.2 | 14.7, 2.0 | 0.4, 0.4 |
+| 8 to 16 ms | 15.2, 16.2 | 4.8, 6.2 | 19.1, 6.0 |
+| 12 to 24 ms | 33.4, 27.5 | 23.9, 21.9 | 8.7, 13.3 |
+
+## Still open
+
+On the slower disks a round of the editor takes seconds, and the bound is passed. `Crowded.Bug6_12IsOpen...` expects that. Slowing the writer does not cure it: the last column is a writer at a
+fortieth of its rate, and only one that is stopped was on time. Never sparing the disks for tenants changed nothing. Nor did a retry that skips the new run but still waits for a round.
 
 ## The test
 
-`Crowded.WritesAllOverManySlicesMakeNoRewriteLate`.
+`Crowded.WritesAllOverManySlicesMakeNoRewriteLate` and `NorDoFewerOfThem`.
 
 ## Cost
 

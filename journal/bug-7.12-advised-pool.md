@@ -17,6 +17,8 @@ The advice was right, and the engine misused the pool in two ways.
 A job ends with no output once all of its inputs have expired, if nothing lies below them. That is what the worker would have answered, so a rewrite counts as done. No rewrite is then later than its keys live. If the
 cap leaves a job no chance, it is not offered at all. A short-lived load spreads over the part of the interval after its keys expire.
 
+One run of the benchmark, with jobs that end so but are still offered, was 1.9 s late, and its slowest batch of writes took 0.2 s.
+
 ## The test
 
 `ShortRetention.*` runs the benchmark's tenant on simulated hosts, and was 211 s late. `SplitOff.AShortLivedLoadIsSpread...` covers the second cause.
@@ -33,4 +35,5 @@ splits that were thrown away, which `status` then counted as load.
 ## Still open
 
 With a retention of 0.4, slices are cut to the advised cap, which costs half a rewrite on a pool that has a fifth to spare. Rewrites were 16 and 15 s late in those two intervals, and 7 to 9 s afterwards.
+A quarter of that tenant, whose slices can't be cut under 1 MiB, was 31 to 60 s late.
 `ShortRetention.Bug7_12IsOpen...` expects that failure.

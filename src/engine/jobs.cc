@@ -7,6 +7,7 @@
 #include "base/rare.h"
 #include "engine/latecomers.h"
 #include "engine/merge_policy.h"
+#include "schedule/backoff.h"
 
 namespace neap::engine {
 namespace {
@@ -53,6 +54,27 @@ Task<> AwaitAChance(const Context& context, std::uint64_t bytes, Expiry gone_by)
     if (life <= 0s || JobSizeOf(context).Takes(bytes) <= life) co_return;
     const Duration look = std::min(life, context.settings.interval / kLooksAtTheCap);
     co_await io::Sleep(context.shared.runtime, look + kLapseLook);
+  }
+}
+
+// A round of the editor readies a rush of rewrites at one moment, far more than workers have places
+// for. If those that were refused waited for another round, the pool would be idle meanwhile.
+Task<Result<pool::Outcome>> Offer(const Context& context, pool::Job job, bool rush) {
+  io::Runtime& runtime = context.shared.runtime;
+  if (!rush) co_return co_await context.shared.pool.Run(std::move(job));
+  auto backoff = schedule::Backoff::Periodic(context.settings.identity, runtime.random().Next(),
+                                             context.settings.interval);
+  const Uptime began = runtime.Now();
+  const Duration due_in = job.claim.due_in;
+  for (;;) {
+    Result<pool::Outcome> outcome = co_await context.shared.pool.Run(job);
+    if (!outcome || !outcome->refused || context.shared.pool_paused ||
+        runtime.Now() - began > schedule::Allowance(context.settings.interval) / 2) {
+      co_return outcome;
+    }
+    ++context.shared.counters.jobs_refused;
+    co_await io::Sleep(runtime, backoff.Next());
+    job.claim.due_in = due_in - (runtime.Now() - began);
   }
 }
 
@@ -284,7 +306,8 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   const std::uint64_t slice_bytes = context_.settings.slice_bytes;
   const bool notes_uncut =
       job.plan.slice_bytes <= slice_bytes && context_.shared.runtime.format() >= Format::kV3;
-  const Result<pool::Outcome> outcome = co_await context_.shared.pool.Run(std::move(job));
+  const bool rush = slowed_by_edits_ && job.reason.purpose == pool::Purpose::kPeriodic;
+  const Result<pool::Outcome> outcome = co_await Offer(context_, std::move(job), rush);
   memory.reset();
   if (!outcome) {
     Rare<"engine: job failed">();

@@ -15,11 +15,11 @@ constexpr Duration kN = 200s;
 
 class Schedule : public testing::Test {
  protected:
-  // A converged database of about a hundred slices.
-  Schedule() {
+  // A converged database of about a hundred slices, or as many more as it has more keys.
+  explicit Schedule(std::size_t keys = 2000) {
     SetInterval(kN);
     cluster_.Change([](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
-    cluster_.Fill(0, 2000, "kept");
+    cluster_.Fill(0, keys, "kept");
     world_.RunFor(8 * kN);
     mark_ = world_.WallTime();
   }
@@ -160,7 +160,13 @@ TEST_F(Schedule, AnIdlePoolCallsACatchUpForward) {
   EXPECT_GT(PurgedThrough(), mark_);
 }
 
-TEST_F(Schedule, ButNoFurtherThanAPoolOfTwiceTheLoadCanTake) {
+// With a hundred slices, the few that a worker's queue holds move a peak by a fifth.
+class LargeSchedule : public Schedule {
+ protected:
+  LargeSchedule() : Schedule(8000) {}
+};
+
+TEST_F(LargeSchedule, ButNoFurtherThanAPoolOfTwiceTheLoadCanTake) {
   CapThePoolAt(2);
   SetPoolPaused(true);
   world_.RunFor(kN * 13 / 10);
