@@ -7,13 +7,13 @@ past a delete whose value was in that host's files.
 Both checkers excused such a disk for good.
 
 **Fix.** A replica reports what is known beside what is not. Whenever it reads its record it compares its own measure with its figure, and lowers
-that if need be, or becomes a holder again. A file that no manifest names counts as the figure that was on that same disk. The primary and the
-controller forget what they had seen of a host once it may have restarted.
+that if need be, or becomes a holder again. A file that no manifest names counts as the figure that was on that same disk. The
+controller forgets what it had seen of a host once it may have restarted.
 
 **Tests.** `tests/admin/old_disk_claims_test.cc`.
 
 **Cost.** One swap for each replica that is behind its figure. Not measured.
 
-**What remains.** A backup that starts on an old disk, lowers its figure and dies again within 0.3 s is never dialled by its primary. Its eviction then raises the figure to
-what its earlier start had said ([4.10](bug-4.10-claims-taken-back.md)). `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that, and is expected to fail. The claim was right
-in a trial in which an eviction raised no figure.
+**A wrong guess.** The primary was at first to forget a backup's figure when it dialled it again. A backup that started on an old disk, lowered its figure and died within 0.3 s was never
+dialled, and its eviction raised the figure to what its earlier start had said. `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that. An eviction now raises no figure,
+so a host that dies together with the controller counts with the last that was noted, which may be an interval old.

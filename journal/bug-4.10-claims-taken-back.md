@@ -4,7 +4,7 @@
 
 **Cause.** The eviction overwrote the holder's figure with what the backup had said when it last fetched files, which is before the rewrite.
 
-**Fix.** It takes the later of the two. That is safe now that a disk which has gone back lowers its own figure (4.1).
+**Fix.** It leaves the figure alone. Taking the later of the two was tried first, and [claimed too much](bug-4.1-old-disks.md).
 
 `purges`, `db list --json`, `why` and the JSON of other `db` commands also printed figures that they did not note, and a host that is away counts with the noted one. They
 now note them first. A note is no longer given up because someone else has raised a figure meanwhile.

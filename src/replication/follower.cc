@@ -48,12 +48,6 @@ Duration Follower::KeptUpFor() const {
   return caught_up_ ? context_.runtime.Now() - *caught_up_ : Duration::zero();
 }
 
-Instant Follower::purged_through() const {
-  const bool long_silent =
-      link_->channel() == nullptr && context_.runtime.Now() - link_->down_since() > kCatchUp;
-  return long_silent ? purge::kUnknown : purged_through_;
-}
-
 Task<> Follower::Run() {
   while (true) {
     io::Patience patience(context_.runtime, 10ms, 500ms);
@@ -135,7 +129,6 @@ void Follower::OnDetach() {
 
 void Follower::OnLinkChanged() {
   if (link_->channel() == nullptr) OnDetach();
-  if (link_->channel() != nullptr && !attached_) purged_through_ = purge::kUnknown;
   changed_.NotifyAll();
   leader_.OnFollowerChanged();
 }
@@ -155,13 +148,6 @@ void Follower::Update(bool attached, const Ack& ack) {
 Task<Result<Stocked>> Follower::Supply(Stock stock) const {
   const Duration limit = stock.within + kStockLimit;
   return channel()->Call(stock, limit);
-}
-
-void Follower::OnSupplied(const Stocked& stocked) {
-  expelled_ = false;
-  // It may yet be sent any of this replica's files.
-  const Instant own = store_.PurgedThrough().value_or(store_.history().time());
-  purged_through_ = std::min(stocked.purged_through.value_or(own), own);
 }
 
 void Follower::Expel() {

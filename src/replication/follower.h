@@ -45,8 +45,6 @@ class Follower final : Link::Watcher {
   [[nodiscard]] Duration KeptUpFor() const;
   // It has not been sound for so long that writes should stop waiting for it.
   [[nodiscard]] bool failing() const;
-  // What it last said, unless it may have restarted on an older disk since. Otherwise unknown.
-  [[nodiscard]] Instant purged_through() const;
 
   // Sends the entries and the commit that it lacks, as far as the link has room. See Append.
   void Send(std::vector<FileId> lost = {});
@@ -54,7 +52,7 @@ class Follower final : Link::Watcher {
   void OnDetach();
   // Has it fetch the files. It must be attached. The task may outlive the follower.
   Task<Result<Stocked>> Supply(Stock stock) const;
-  void OnSupplied(const Stocked& stocked);
+  void OnSupplied() { expelled_ = false; }
   // Its disk refuses files, so it counts as failing until it has caught up again.
   void Expel();
   // Whether writes that grow should wait for room on its disk. It is sent them even once expelled.
@@ -83,7 +81,6 @@ class Follower final : Link::Watcher {
   Ack ack_;
   Uptime since_;
   std::optional<Uptime> caught_up_;
-  Instant purged_through_ = purge::kUnknown;
   bool expelled_ = false;  // And has stored no file since.
 
   io::Timer resume_;

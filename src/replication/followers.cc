@@ -155,7 +155,7 @@ Task<Result<>> Followers::Supply(std::vector<FileInfo> files, files::Purpose pac
       if (follower == nullptr) continue;
       if (replies[i]) {
         supplied.insert(asked[i]);
-        follower->OnSupplied(*replies[i]);
+        follower->OnSupplied();
       } else if (replies[i].error().kind == ErrorKind::kSystem) {
         follower->Expel();
         failure = replies[i].error();

@@ -212,11 +212,6 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
   catalog::Database next = store_.record();
   next.config.in_sync = std::move(in_sync);
   EndOverride(next);
-  for (catalog::Holder& holder : next.holders) {
-    const Follower* const follower = followers_.Find(holder.host);
-    if (follower == nullptr) continue;
-    holder.purged_through = std::max(holder.purged_through, follower->purged_through());
-  }
   store_.NoteHolders(next);
   // One that could not store a file is back, and looks sound, before the catalog has answered.
   std::set<NodeName> failed;

@@ -110,7 +110,7 @@ struct Restore {
 };
 
 struct Stocked {
-  std::optional<Instant> purged_through;  // Of the whole replica.
+  std::optional<Instant> purged_through;  // Of the whole replica. Only version 0.2 reads it.
 };
 
 // Has a backup fetch files that an edit is about to add.

@@ -1,6 +1,5 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -94,12 +93,11 @@ TEST_P(OldDiskClaims, AndIfItHasOnlyFilesThatNoLogNames) {
   ExpectNoFalseClaimFor(15s);
 }
 
-// Its eviction raises its figure again, to what its earlier start had told the primary.
+// The primary evicts it knowing only what its earlier start had said.
 TEST_P(OldDiskClaims, AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart) {
   StartOnTheOldDisk();
   KillOnceReady();
-  world.RunFor(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Claimed(), deleted) << "bug 4.1", "bug 4.1");
+  ExpectNoFalseClaimFor(15s);
 }
 
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
