@@ -13,6 +13,7 @@
 #include "catalog/backups.h"
 #include "catalog/password.h"
 #include "files/fetcher.h"
+#include "host/sealing.h"
 
 namespace neap::admin {
 namespace {
@@ -60,8 +61,13 @@ class Download {
     // The host keeps these files for it until they are due to be purged.
     chunk_time_ = files::Unhurried(record.settings.interval).copy /
                   static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
-    NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
-                                 [&](std::size_t i) { return Copy(*channel, files[i]); }));
+    {
+      host::Borrower borrower(cluster_.runtime(), *channel, id_, image, record.settings.interval);
+      for (const FileId file : present_) borrower.Have(file);
+      NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
+        return Copy(*channel, borrower, files[i]);
+      }));
+    }
     channel.reset();
     NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
                                  [&](std::size_t i) { return Recheck(files[i]); }));
@@ -75,31 +81,33 @@ class Download {
                           cluster_.runtime().format()};
   }
 
-  Task<Result<>> Copy(rpc::Channel& channel, FileInfo file) {
+  Task<Result<>> Copy(rpc::Channel& channel, host::Borrower& borrower, FileInfo file) {
     if (present_.contains(file.id)) co_return {};
     const Result<> added = co_await folder_.Add(
-        file, [&](std::uint64_t offset) { return Chunk(channel, file.id, offset); });
+        file, [&](std::uint64_t offset) { return Chunk(borrower, file.id, offset); });
     if (!added && added.error().kind == ErrorKind::kSystem) co_return added;
     if (!added) {
       // If the primary's copy is at fault, this has it repaired.
       (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
       if (added.error().kind == ErrorKind::kNotFound) {
-        co_return NotYet(
-            "after {} files: one has been purged, or is being repaired. A backup must copy the "
-            "database in less than its interval",
-            summary_.copied_files);
+        co_return NotYet("after {} files: one has been purged, or is being repaired{}",
+                         summary_.copied_files,
+                         cluster_.runtime().format() >= Format::kV3
+                             ? ""
+                             : ". Until `neap upgrade --finish`, a backup must take less than the "
+                               "database's interval");
       }
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
+    borrower.Have(file.id);
     present_.insert(file.id);
     sound_.insert(file.id);
     ++summary_.copied_files;
     co_return {};
   }
 
-  Task<Result<Bytes>> Chunk(rpc::Channel& channel, FileId file, std::uint64_t offset) {
-    NEAP_CO_LET(Bytes chunk, co_await channel.Call(files::ReadChunk{id_, file, offset, chunk_time_},
-                                                   kChunkLimit));
+  Task<Result<Bytes>> Chunk(host::Borrower& borrower, FileId file, std::uint64_t offset) {
+    NEAP_CO_LET(Bytes chunk, co_await borrower.Read({id_, file, offset, chunk_time_}, kChunkLimit));
     summary_.copied_bytes += chunk.size();
     cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
                                 FormatSize(summary_.bytes)));

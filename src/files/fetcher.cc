@@ -107,7 +107,7 @@ Task<Result<>> Fetcher::Fetch(FileRef file, FileInfo info, Supply supply, Errand
 }
 
 Task<Semaphore::Permit> Fetcher::AwaitSlot(const Transfer& transfer, Address source) {
-  if (transfer.supply.channel != nullptr) co_return nullptr;  // Its caller sets the limit.
+  if (transfer.supply.read) co_return nullptr;  // Its caller sets the limit.
   const std::size_t limit = transfer.kind.large ? kLargeTransfers : kSmallTransfers;
   Semaphore& slots = slots_.try_emplace({std::move(source), transfer.kind}, limit).first->second;
   co_return co_await slots.Acquire();
@@ -191,9 +191,8 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
       const std::size_t bytes = paced ? PacedChunkBytes(folder_.errands().pace()) : kChunkBytes;
       const ReadChunk request = Request(transfer, offset, std::min(bytes, most_bytes));
       offset += request.size_bytes;
-      rpc::Channel* const channel = transfer.supply.channel;
-      calls.Spawn(Fulfil(channel != nullptr
-                             ? channel->Call(request, source.patience)
+      calls.Spawn(Fulfil(transfer.supply.read
+                             ? transfer.supply.read(request, source.patience)
                              : transfer.dialer.Call(source.address, request, source.patience),
                          chunks.emplace_back(Asked{request}).reply));
     }

@@ -70,8 +70,9 @@ enum class Mending : std::uint8_t {
 struct Supply {
   DbId db{};  // Whose it is there.
   std::vector<Address> peers;
-  rpc::Channel* channel = nullptr;  // If set, the only peer is at the other end of this.
-  bool patient = true;              // If not, a silent peer is asked only once.
+  // If set, this is the way to the only peer.
+  std::function<Task<Result<Bytes>>(ReadChunk request, Duration limit)> read;
+  bool patient = true;      // If not, a silent peer is asked only once.
   bool try_recipe = false;  // The first peer may have just made it from files that are here.
 };
 

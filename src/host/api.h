@@ -318,6 +318,17 @@ struct Export {
   DbId id{};
 };
 
+// From format 3, on the channel of an Export. See host/sealing.h. The reply names the sealed copy,
+// which stays for as long as the export does.
+struct Seal {
+  static constexpr rpc::Type kType = 64;
+  using Reply = FileId;
+  DbId db{};
+  FileId file{};
+  std::string key;
+  Duration within{};  // It need be no quicker.
+};
+
 // To a member of a new database whose origin has no source. The host calls back for the files over
 // the same channel (FileStore::Serve), and then stands for primary. If it dies before the database
 // has an in-sync set, import again.

@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "host/sealing.h"
+
 namespace neap::host {
 namespace {
 
@@ -33,10 +35,17 @@ void TakeFamilies(engine::Settings& copy, const engine::Settings& source) {
   copy.retention = std::move(retention);
 }
 
-// `files` has what earlier tries copied, and gains what this one does.
+// `files` has what earlier tries copied, and gains what this one does. `borrower` may be null.
 Task<Result<>> CopyMissing(files::FileStore& store, rpc::Channel& channel,
                            const engine::Manifest& manifest, DbId from, DbId into,
-                           Duration interval, std::vector<files::FileRef>& files) {
+                           Duration interval, Borrower* borrower,
+                           std::vector<files::FileRef>& files) {
+  const auto have = [borrower](FileId file) {
+    if (borrower != nullptr) borrower->Have(file);
+  };
+  const auto read = [&](files::ReadChunk request, Duration limit) {
+    return borrower != nullptr ? borrower->Read(request, limit) : channel.Call(request, limit);
+  };
   const Instant floor = engine::PurgedThrough(manifest).value_or(Instant{});
   std::vector<FileInfo> missing;
   std::vector<files::FileRef> kept;
@@ -44,6 +53,7 @@ Task<Result<>> CopyMissing(files::FileStore& store, rpc::Channel& channel,
       .purpose = files::Purpose::kCopy, .within = files::Unhurried(interval).copy, .db = into};
   for (const auto& [info, unused] : engine::OldestFirst(manifest)) {
     if (files::FileRef file = store.Find(into, info.id)) {
+      have(info.id);
       file->RaiseFloor(floor);
       kept.push_back(std::move(file));
     } else {
@@ -54,9 +64,10 @@ Task<Result<>> CopyMissing(files::FileStore& store, rpc::Channel& channel,
   files = std::move(kept);
   const files::ErrandRef errand = store.errands().Begin(terms);
   NEAP_CO_TRY(co_await errand->Reserve());
-  const files::Supply supply{from, {"the source"}, &channel};
+  const files::Supply supply{from, {"the source"}, read};
   co_return co_await ForEach(missing.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Result<>> {
     NEAP_CO_LET(auto file, co_await store.FetchFrom(into, missing[i], supply, floor, errand));
+    have(file->id());
     files.push_back(std::move(file));
     co_return {};
   });
@@ -68,7 +79,7 @@ Task<Result<std::vector<files::FileRef>>> CopyFiles(files::FileStore& store, rpc
                                                     const engine::Manifest& manifest, DbId from,
                                                     DbId into, Duration interval) {
   std::vector<files::FileRef> files;
-  NEAP_CO_TRY(co_await CopyMissing(store, channel, manifest, from, into, interval, files));
+  NEAP_CO_TRY(co_await CopyMissing(store, channel, manifest, from, into, interval, nullptr, files));
   co_return files;
 }
 
@@ -80,11 +91,12 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
     const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
     NEAP_CO_TRY(co_await channel->Greeted(2s));
     NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
+    Borrower borrower(runtime, *channel, from, copy.image, interval);
     NEAP_CO_TRY(co_await vet());
     std::set<FileId> earlier;
     for (const files::FileRef& file : copy.files) earlier.insert(file->id());
     const Result<> copied = co_await CopyMissing(store, *channel, copy.image.manifest, from, into,
-                                                 interval, copy.files);
+                                                 interval, &borrower, copy.files);
     if (copied) co_return copy;
     if (copy.files.empty() || earlier.contains(copy.files.back()->id())) {
       co_return Failure(copied.error());
@@ -120,7 +132,17 @@ void Loans::Lend(rpc::Channel& borrower, const engine::Snapshot& snapshot, Insta
   Review();
 }
 
+Result<> Loans::AddSealed(const rpc::Channel& borrower, FileId original, files::FileRef sealed) {
+  const auto loan = std::ranges::find(loans_, &borrower,
+                                      [](const Loan& each) { return each.borrower.lock().get(); });
+  if (loan == loans_.end()) return Fail(ErrorKind::kNotFound, "the loan has ended");
+  loan->sealed[original] = std::move(sealed);
+  return {};
+}
+
 void Loans::Recall(Loan& loan, const Lender& lender) {
+  // Neither a drop nor a drain waits for a copy.
+  if (lender.manifest == nullptr) loan.sealed.clear();
   Instant due(runtime_.Now().time_since_epoch() + loan.clock_offset -
               Scale(lender.interval, kLongestAge));
   // While the database's own files are as old, it is not the loan that makes it late.
@@ -141,8 +163,10 @@ void Loans::Review() {
     if (std::exchange(loan.received_bytes, received) != received) loan.heard = now;
     const Lender lender = loan.lender();
     Recall(loan, lender);
-    // A borrower that has died must not put off a purge.
-    return now - loan.heard > std::clamp<Duration>(lender.interval / 4, 2s, 1min);
+    // A borrower that has died must not put off a purge. What it has had sealed puts off none.
+    const Duration silence = now - loan.heard;
+    if (silence > std::clamp<Duration>(lender.interval / 4, 2s, 1min)) loan.files.clear();
+    return silence > std::max<Duration>(lender.interval, 2s);
   });
   if (!loans_.empty()) timer_.Set(kReviewPause, [this] { Review(); });
 }

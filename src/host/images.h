@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -37,7 +38,8 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
 Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source);
 
 // The exporting side: keeps files on disk while a channel is busy copying them, but none past its
-// purge deadline. So a borrower takes the oldest first, and asks for a new moment if one has gone.
+// purge deadline. So a borrower takes the oldest first, has the rest sealed in time, and asks for a
+// new moment if one has gone all the same.
 class Loans {
  public:
   explicit Loans(io::Runtime& runtime) : runtime_(runtime), timer_(runtime) {}
@@ -49,6 +51,9 @@ class Loans {
   };
   void Lend(rpc::Channel& borrower, const engine::Snapshot& snapshot, Instant now,
             std::function<Lender()> lender);
+  // Keeps it until the loan ends. See host/sealing.h.
+  [[nodiscard]] Result<> AddSealed(const rpc::Channel& borrower, FileId original,
+                                   files::FileRef sealed);
 
  private:
   struct Lent {
@@ -63,6 +68,7 @@ class Loans {
     std::function<Lender()> lender;
     Uptime heard;
     std::uint64_t received_bytes = 0;
+    std::map<FileId, files::FileRef> sealed;
   };
 
   void Review();

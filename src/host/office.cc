@@ -6,6 +6,7 @@
 #include "collections/mending.h"
 #include "host/figures.h"
 #include "host/reach.h"
+#include "host/sealing.h"
 #include "table/mending.h"
 
 namespace neap::host {
@@ -120,6 +121,8 @@ void Office::Serve(rpc::Handlers& handlers) {
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
   handlers.On<Export>(
       [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
+  handlers.On<Seal>(
+      [this](rpc::Channel& channel, Seal request) { return SealFor(channel, std::move(request)); });
   handlers.On<Import>([this](rpc::Channel& channel, Import request) {
     return Receive(channel, std::move(request));
   });
@@ -222,6 +225,17 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   }
   if (served == Served::kDone) co_return image;
   co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
+}
+
+Task<Result<FileId>> Office::SealFor(rpc::Channel& channel, Seal request) {
+  NEAP_CO_LET(std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.db));
+  files::FileStore& store = replica->context().files;
+  const Instant now = replica->store().history().time();
+  const FileId original = request.file;
+  replica.reset();
+  NEAP_CO_LET(const files::FileRef sealed, co_await WriteSealed(store, std::move(request), now));
+  NEAP_CO_TRY(loans_.AddSealed(channel, original, sealed));
+  co_return sealed->id();
 }
 
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {

@@ -25,6 +25,7 @@ class Office {
   Task<Result<rpc::Done>> Answer(PrepareForFormat request);
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
   Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
+  Task<Result<FileId>> SealFor(rpc::Channel& channel, Seal request);
   Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);
 
   template <class... Request>

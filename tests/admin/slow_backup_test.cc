@@ -1,6 +1,7 @@
-// A backup's files are lent to it only until they are due to be purged.
+// A backup's files are lent to it only until they are due to be purged, and yet it finishes.
 #include <gmock/gmock.h>
 
+#include "host/images.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -35,6 +36,20 @@ class SlowBackup : public testing::Test {
     rig_.ExpectFilled(0, kKeys, tag_);
   }
 
+  // Changes every slice in every interval, so that no file of one moment is part of the next.
+  // Returns how many passed.
+  int Outlast(const std::function<bool()>& ended) {
+    EXPECT_EQ(rig_.Do(0, {"DEL", "secret"}), "1");
+    int intervals = 0;
+    for (; intervals < 10 && !ended(); ++intervals) {
+      rig_.Fill(0, kKeys, std::string(400, 'w'));
+      rig_.world().RunFor(Rig::kPurgeBound);
+      EXPECT_THAT(rig_.Search("the secret value"), testing::IsEmpty());
+      EXPECT_THAT(rig_.Search(tag_), testing::IsEmpty());
+    }
+    return intervals;
+  }
+
   static constexpr std::size_t kKeys = 1000;
   std::string tag_ = std::string(400, 'v');
   Rig rig_;
@@ -56,6 +71,37 @@ TEST_F(SlowBackup, FinishesIfItTakesMostOfAnInterval) {
   rig_.world().RunFor(Rig::kInterval / 2);
   ASSERT_FALSE(done_.has_value());
   ExpectFinishes(3 * Rig::kInterval);
+}
+
+TEST_F(SlowBackup, FinishesIfItTakesManyIntervalsAndStillHoldsItsMoment) {
+  Begin(1s);
+  EXPECT_GT(Outlast([this] { return done_.has_value(); }), 2);
+  // Nothing that was sealed stays. A rewrite may be under way.
+  rig_.world().RunFor(2s);
+  EXPECT_THAT(rig_.StrayAndMissingFiles(0), testing::SizeIs(testing::Lt(10)));
+  ExpectFinishes(0s);
+  EXPECT_EQ(rig_.Do(0, {"GET", "secret"}), "the secret value");
+}
+
+// The desk stands in for a clone's first host.
+TEST_F(SlowBackup, SoDoesAClone) {
+  sim::Machine& desk = rig_.desk();
+  files::FileStore store(desk.runtime(), desk.disk(), desk.network(), {});
+  rig_.Must(store.Open());
+  desk.disk().conditions().latency = {2s, 2s};
+  const catalog::Node primary = rig_.admin().FindHost("host-0").value();
+  std::optional<Result<host::CopiedImage>> copied;
+  const auto copy = [&]() -> Task<> {
+    copied = co_await host::CopyImage(desk.runtime(), desk.network(), store,
+                                      {primary.peer, primary.name}, Rig::kDb, DbId{2},
+                                      Rig::kInterval, []() -> Task<Result<>> { co_return {}; });
+  };
+  Scope scope;
+  scope.Spawn(copy());
+  rig_.world().RunFor(1s);
+  EXPECT_GT(Outlast([&] { return copied.has_value(); }), 2);
+  ASSERT_TRUE(copied.has_value() && copied->has_value());
+  EXPECT_THAT(desk.disk().Search("the secret value"), testing::SizeIs(1));
 }
 
 }  // namespace

@@ -7,12 +7,13 @@ import os
 import random
 import re
 import resource
+import time
 from pathlib import Path
 
 import pytest
 
 from floods import KIB, MIB, NOISE, Flood, Neighbour, invent, learn_commands, pour, stock
-from resp import encode, log_in
+from resp import OK, encode, log_in
 from test_stalls import STUCK
 from tools.local_cluster import wait_until
 
@@ -123,6 +124,34 @@ def test_floods_of_stuck_scripts_long_waits_and_endless_replies(bench):
     for number, (title, command, connections) in enumerate(commands):
         flood = Flood(title, encode(*command), connections, reads=True, repeats=True)
         bench.withstand(flood, f"host-{(number + SEED) % 2}", 3 * SECONDS)
+
+
+@pytest.mark.long
+@pytest.mark.release_only
+def test_a_flood_of_jobs_on_large_values(start_cluster):
+    """Small slices and a short interval stand in for a large tenant that catches up."""
+    bench = Bench(start_cluster("--hosts", 1, "--replicas", 1, "--memory", MEMORY, "--cache", CACHE,
+                                "--slice-size", "32MiB", "--interval", "1h"))
+    rng = random.Random(SEED)
+    client = log_in(bench.cluster, "greedy")
+    keys = [b"huge:%d" % number for number in range(64)]
+    for key in rng.sample(keys, len(keys)):
+        value = NOISE[rng.randrange(2 * MIB):]
+        wait_until(lambda: client("SET", key, value) == OK)
+    bench.cluster.run("db", "purge", "greedy", "--wait")
+    began = time.time()
+    bench.cluster.run("db", "set", "greedy", "--interval", "1s")
+
+    reads = b"".join(encode("GET", key) for key in rng.sample(keys, 8))
+    flood = Flood("reads beside jobs", reads, 16, reads=True, repeats=True)
+
+    def all_rewritten():
+        bench.withstand(flood, "host-0", 20 * SECONDS)
+        purged = bench.cluster.json("db", "show", "greedy")["purged_through"]
+        return (purged or 0) > began
+
+    wait_until(all_rewritten, timeout=300)
+    assert bench.read_epochs() == bench.epochs
 
 
 @pytest.mark.release_only
