@@ -39,6 +39,13 @@ constexpr int kPatience = 5;
 
 constexpr Duration kChangeDelay = 250ms;
 
+// Writers are slowed between these shares of deleted and overwritten bytes, which leaves room for a
+// sample's error before a half. But only if the files have grown: a mass delete is no cause.
+constexpr double kSlowAtShare = 0.36;
+constexpr double kSlowestAtShare = 0.44;
+constexpr std::uint64_t kGrowthShare = 16;
+constexpr std::uint64_t kLeastGrowthMemtables = 2;
+
 bool IsMarked(const LiveSlice& slice) {
   return !slice.gone && (slice.wasteful || slice.runs.back()->wasteful);
 }
@@ -92,7 +99,21 @@ void DeadSpace::OnChange() {
     LookWithin(kChangeDelay);
   } else {
     dead_bytes_ = 0;
+    replaced_share_ = 0;
   }
+}
+
+double DeadSpace::Pressure() const {
+  if (replaced_share_ <= kSlowAtShare || tree_.size_bytes() <= least_bytes_ ||
+      std::ranges::none_of(wasteful_, [](const SliceRef& slice) { return IsMarked(*slice); })) {
+    return 0;
+  }
+  const std::uint64_t step =
+      std::max(least_bytes_ / kGrowthShare,
+               kLeastGrowthMemtables * context_.shared.memory.limits().flush_bytes);
+  return std::min(
+      (replaced_share_ - kSlowAtShare) / (kSlowestAtShare - kSlowAtShare),
+      (static_cast<double>(tree_.size_bytes() - least_bytes_) / static_cast<double>(step)) - 1);
 }
 
 bool DeadSpace::Pressed() const {
@@ -140,6 +161,10 @@ Task<> DeadSpace::Look() {
   const Expiry now = ToExpiry(context_.Horizon());
   const double share = ShareDeadBy(fates, now);
   dead_bytes_ = static_cast<std::uint64_t>(share * static_cast<double>(tree_.size_bytes()));
+  replaced_share_ = ShareDeadBy(fates, Expiry::min());
+  if (replaced_share_ < kDeadShareToSearch || tree_.size_bytes() < least_bytes_) {
+    least_bytes_ = tree_.size_bytes();
+  }
 
   // It looks again when more has expired, and soon if enough is dead: the slices' samples may err.
   LookAt(TimeOfShare(fates, policy.slice_share), policy.delay);

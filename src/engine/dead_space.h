@@ -33,6 +33,8 @@ class DeadSpace {
 
   // In the files, as of the last look. Zero for a database that is too small to look at.
   [[nodiscard]] std::uint64_t dead_bytes() const { return dead_bytes_; }
+  // Above zero while overwrites outrun the pool's reclaiming. See Throttle.
+  [[nodiscard]] double Pressure() const;
 
  private:
   // Whether writes are refused, or soon will be, for want of space.
@@ -56,6 +58,8 @@ class DeadSpace {
   Sampler sampler_;
   std::vector<SliceRef> wasteful_;  // Marked, and perhaps not yet rewritten.
   std::uint64_t dead_bytes_ = 0;
+  double replaced_share_ = 0;  // Of the files, deleted or overwritten, as of the last look.
+  std::uint64_t least_bytes_ = UINT64_MAX;  // That they have held since little was.
   bool started_ = false;
   bool wanted_ = false;
   Uptime due_{};

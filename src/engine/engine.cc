@@ -84,7 +84,7 @@ struct Engine::Parts {
   DeadSpace dead_space{context, memtables, tree, editor, drainer, flusher, orphans, marked};
   RangeLoad range_load;
   Quota quota{context, memtables, tree, flusher};
-  Throttle throttle{context, flusher, agenda};
+  Throttle throttle{context, flusher, agenda, dead_space};
   Changes::List listings;
   Sleepers sleepers{context.shared.runtime};
   Scope absorbing;

@@ -59,7 +59,7 @@ Task<Result<>> Throttle::Wait() {
   while (engaged()) {
     files::Errands& errands = context_.shared.store.errands();
     errands.Hurry(context_.db, files::Purpose::kFlush);
-    if (PilePressure() > 0) errands.Hurry(context_.db, files::Purpose::kJob);
+    if (PoolPressure() > 0) errands.Hurry(context_.db, files::Purpose::kJob);
     const Uptime now = runtime.Now();
     const Duration wait = Stopped() ? kPoll : next_turn_ - now;
     if (wait <= kSlack) break;
@@ -80,19 +80,23 @@ void Throttle::Charge(std::size_t bytes) {
   };
   const double bytes_per_s =
       static_cast<double>(context_.shared.memory.limits().flush_bytes) *
-      std::min(rate(MemoryPressure(), kSlowestForMemory), rate(PilePressure(), kSlowestForPile));
+      std::min(rate(MemoryPressure(), kSlowestForMemory), rate(PoolPressure(), kSlowestForPile));
   next_turn_ = std::max(next_turn_, context_.shared.runtime.Now()) +
                std::min(Scale(1s, static_cast<double>(bytes) / bytes_per_s), kLongestTurn);
 }
 
 std::string Throttle::Cause() const {
-  const bool piled = PilePressure() >= MemoryPressure();
-  const std::string& failure = piled ? agenda_.merge_failure() : flusher_.failure();
-  const std::string cause =
-      piled
-          ? fmt::format("{} runs in one slice are waiting for the compaction pool to merge them",
-                        agenda_.tallest_pile())
-          : fmt::format("{} bytes in memory are waiting to be flushed", flusher_.account().bytes());
+  const bool by_pool = PoolPressure() >= MemoryPressure();
+  const std::string& failure = by_pool ? agenda_.merge_failure() : flusher_.failure();
+  std::string cause =
+      fmt::format("{} bytes in memory are waiting to be flushed", flusher_.account().bytes());
+  if (by_pool && PilePressure() > 0) {
+    cause = fmt::format("{} runs in one slice are waiting for the compaction pool to merge them",
+                        agenda_.tallest_pile());
+  } else if (by_pool) {
+    cause = fmt::format("{} dead bytes are waiting for the compaction pool to reclaim them",
+                        dead_space_.dead_bytes());
+  }
   return failure.empty() ? cause : fmt::format("{} ({})", cause, failure);
 }
 

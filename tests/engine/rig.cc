@@ -135,12 +135,12 @@ void Rig::StartHost() {
   for (Stored& db : databases_) process_->copies[db.id] = std::make_unique<OneCopy>(shared(), db);
 }
 
-pool::Worker& Rig::StartWorker(std::size_t worker) {
+pool::Worker& Rig::StartWorker(std::size_t worker, std::uint64_t rate_bytes_per_s) {
   sim::Machine& machine = *worker_machines_[worker];
   machine.Kill();
-  auto& started =
-      machine.Start<pool::Worker>(machine.runtime(), machine.network(),
-                                  pool::Worker::Options{machine.name(), options_.worker_limits});
+  auto& started = machine.Start<pool::Worker>(
+      machine.runtime(), machine.network(),
+      pool::Worker::Options{machine.name(), options_.worker_limits, rate_bytes_per_s});
   machine.Spawn(
       [](pool::Worker& serving) -> Task<> { NEAP_CHECK(co_await serving.Run()); }(started));
   return started;

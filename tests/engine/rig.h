@@ -96,7 +96,7 @@ class Rig {
   void StopHost();
   void StartHost();
   void StopWorker(std::size_t worker) { worker_machines_[worker]->Kill(); }
-  pool::Worker& StartWorker(std::size_t worker);
+  pool::Worker& StartWorker(std::size_t worker, std::uint64_t rate_bytes_per_s = 0);
   void StopPool();
   void StartPool();
 
