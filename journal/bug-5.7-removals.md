@@ -11,7 +11,7 @@ which is measured in the bytes that the files have really grown by. So it comes 
 
 **Test.** `tests/host/removals_test.cc`, `tests/e2e/test_collections_in_trouble.py`.
 
-**Cost.** A write that will be refused now runs first, and reads the values that it would replace. Each database on a full disk may take up to twice its allowance, and one write more, from the reserve.
+**Cost.** A write that will be refused now runs first, and reads the values that it would replace. The databases on a full disk may take half of the room that is kept for writes on their way.
 A new primary starts a new allowance. A script that adds data as it takes a job, as BullMQ's do, is still growth.
 
 **Rejected.** Taking every write that leaves the data no larger, with no allowance. `EXPIRE` of a large value could then be repeated until the log had no room.

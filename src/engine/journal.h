@@ -29,6 +29,8 @@ class Journal {
   [[nodiscard]] virtual LogIndex committed() const = 0;
   // A host that one of the copies is on and that is short of disk space.
   [[nodiscard]] virtual std::optional<NodeName> ShortOfSpace() const { return std::nullopt; }
+  // Whether one of those has no room to spare even for writes that store no more.
+  [[nodiscard]] virtual bool OutOfSlack() const { return false; }
 
   // Logs encoded writes at Now(), and returns their last entry. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

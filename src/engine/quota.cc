@@ -21,6 +21,8 @@ constexpr std::uint64_t kShareOfQuota = 4;
 constexpr std::uint64_t kLeastShareOfMemtable = 64;
 constexpr std::uint64_t kMostShareOfMemtableOnFullDisk = 4;
 constexpr Duration kFlushWait = 1s;
+constexpr std::string_view kFullWords = "is short of disk space";
+constexpr std::string_view kQuotaWords = "the database's files hold";
 constexpr Duration kRefusalRemembered = 3s;
 // A collection's head or page is larger only if it holds a large value. One may have three members.
 constexpr std::size_t kMostPageBytes = 4 * kMaxKeyBytes;
@@ -77,6 +79,11 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
 }
 
 }  // namespace
+
+bool IsRefusalForSpace(const Error& error) {
+  return error.message.ends_with(kFullWords) ||
+         error.message.find(kQuotaWords) != std::string::npos;
+}
 
 bool Quota::Limits(bool grows) {
   // Unflushed writes shrink when they are flushed, so only files count for certain.
@@ -149,11 +156,16 @@ std::uint64_t Quota::AllowanceBytes() const {
                       : std::max(share, context_.settings.max_bytes / kShareOfQuota));
 }
 
-// Overwrites get half of it, so that they don't keep a queue from being drained.
+// Overwrites must not keep a queue from being drained. So they get half of it, and none on a full
+// disk, whose slack all of its databases share.
 Task<bool> Quota::Allow(std::size_t bytes, bool grows) {
   io::Runtime& runtime = context_.shared.runtime;
   for (const Uptime deadline = runtime.Now() + kFlushWait;;) {
     const std::uint64_t allowance = AllowanceBytes();
+    if (context_.journal.ShortOfSpace() &&
+        (grows || bytes > allowance || context_.journal.OutOfSlack())) {
+      co_return false;
+    }
     if (least_held_bytes_ &&
         tree_.size_bytes() >= *least_held_bytes_ + (allowance / (grows ? 2 : 1))) {
       Rare<"engine: only deletes are taken">();
@@ -187,12 +199,12 @@ void Quota::NoteRefusal() {
 
 Failure Quota::Refusal() const {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
-    return Fail(ErrorKind::kUnavailable, "{} is short of disk space", *full);
+    return Fail(ErrorKind::kUnavailable, "{} {}", *full, kFullWords);
   }
   return Fail(ErrorKind::kInvalid,
-              "the database's files hold {} bytes and its limit is {}; writes resume soon after a "
+              "{} {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",
-              tree_.size_bytes(), context_.settings.max_bytes);
+              kQuotaWords, tree_.size_bytes(), context_.settings.max_bytes);
 }
 
 }  // namespace neap::engine

@@ -14,6 +14,9 @@ namespace neap::engine {
 // what EVAL sent, so at the limit it is renewed or left out, and never refused.
 inline constexpr char kScriptMark = 's';
 
+// Whether a Quota made it, on this host or another. Other writes may then be taken.
+[[nodiscard]] bool IsRefusalForSpace(const Error& error);
+
 class Quota {
  public:
   Quota(const Context& context, const Memtables& memtables, const Tree& tree, Flusher& flusher)

@@ -119,7 +119,14 @@ Task<> Space::Measure() {
   // A moment's room, as between two files, is no recovery, and would hide the trouble from reports.
   const std::uint64_t too_little = low_ ? kLogMargin.Of(measured_) : 0;
   const bool low = spare <= too_little || measured_.short_of_inodes(low_);
-  if (std::exchange(low_, low) != low) changed_();
+  const bool spent =
+      measured_.free_bytes + passing_when_measured_ + (kStoppingMargin.Of(measured_) / 2) <=
+          reserve_bytes() ||
+      measured_.free_bytes <= 2 * kLogMargin.Of(measured_) || measured_.short_of_inodes(low_);
+  const bool changed = low != low_ || spent != spent_;
+  low_ = low;
+  spent_ = spent;
+  if (changed) changed_();
 }
 
 Task<> Space::KeepMeasuring() {

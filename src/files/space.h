@@ -58,7 +58,7 @@ class Space {
 
   Space(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
 
-  // From now on it keeps low() true to the disk, and calls `changed` when that changes.
+  // From now on it keeps low() true to the disk, and calls `changed` when that or spent() changes.
   void Watch(Needs needs, std::function<void()> changed);
 
   // Room that is set aside, and not yet written.
@@ -74,6 +74,9 @@ class Space {
 
   // Tenants' data must not grow, and whatever frees space is due now.
   [[nodiscard]] bool low() const { return low_; }
+  // It is low, and half of the room for writes on their way has gone too. Only removals may use
+  // more.
+  [[nodiscard]] bool spent() const { return spent_; }
   // How much new data it can take, once the work under way is done.
   [[nodiscard]] std::uint64_t spare_bytes() const;
   [[nodiscard]] std::uint64_t reserve_bytes() const { return KeptFrom(Purpose::kCopy); }
@@ -100,6 +103,7 @@ class Space {
   std::uint64_t written_when_measured_ = 0;
   std::uint64_t measure_after_bytes_ = 0;  // Of `written_bytes_`.
   bool low_ = false;
+  bool spent_ = false;
   Signal measure_wanted_;
   Scope scope_;
 };

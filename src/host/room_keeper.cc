@@ -74,6 +74,8 @@ std::uint64_t RoomKeeper::LargestSliceBytes() {
 
 void RoomKeeper::OnChanged() {
   const files::Space& space = context_.files.errands().space();
+  replicas_.SetCondition(&replication::Condition::disk_spent, space.spent(), &context_);
+  if (space.low() == context_.condition.disk_low) return;
   spdlog::log(space.low() ? spdlog::level::warn : spdlog::level::info,
               "{}: the disk has {} and {} inodes free, and {} is kept for making room",
               space.low() ? "refusing writes that grow" : "taking all writes again",

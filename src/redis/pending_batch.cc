@@ -60,15 +60,20 @@ Batch PendingBatch::Seal(const Header& header) {
   const std::size_t from = start_ - header_.size();
   header_.copy(&encoded[from], header_.size());
   Recycle(header_);
-  const Access most = access();
-  return {.commands = encoded_.Share(from),
-          .operations = static_cast<std::uint32_t>(size()),
+  const Access most = isolated() ? steps_.front().access : access();
+  Bytes commands = encoded_.Share(from);
+  if (isolated()) {
+    commands = commands.Share(commands.view().substr(0, start_ - from + steps_.front().size_bytes));
+  }
+  return {.commands = std::move(commands),
+          .operations = static_cast<std::uint32_t>(isolated() ? 1 : size()),
           .writes = most >= Access::kShrink,
           .grows = most == Access::kGrow,
           .room_bytes = header.room_bytes};
 }
 
 void PendingBatch::Drop(std::size_t steps) {
+  isolated_ -= std::min(isolated_, steps);
   if (steps >= size()) {
     Recycle(steps_);
     encoded_.Reset();

@@ -21,6 +21,9 @@ class PendingBatch {
 
   // The batch as it is now. Any change is cheaper once that has been destroyed.
   [[nodiscard]] Batch Seal(const Header& header);
+  // The steps that it has now will be sealed one at a time.
+  void Isolate() { isolated_ = size(); }
+  [[nodiscard]] bool isolated() const { return isolated_ > 0; }
   // Forgets the first steps, which have been answered.
   void Drop(std::size_t steps);
   void Clear() { Drop(size()); }
@@ -46,6 +49,7 @@ class PendingBatch {
   std::vector<Entry> steps_;
   SharedBuffer encoded_;  // Room for a header, so that sealing moves nothing, and then the steps.
   std::size_t start_ = 0;
+  std::size_t isolated_ = 0;
   std::string header_;  // Only scratch.
 };
 

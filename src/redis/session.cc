@@ -1,6 +1,7 @@
 #include "redis/session.h"
 
 #include "base/rare.h"
+#include "engine/quota.h"
 #include "redis/blocking.h"
 #include "redis/buffer.h"
 #include "redis/data_commands.h"
@@ -170,8 +171,13 @@ Task<> Session::RunBatch() {
   } else if (footer.error().kind == ErrorKind::kUnknown) {
     // Its reads can't be tried again either: they might see writes that came after them.
     batch.Refuse(Access::kRead, footer.error().message, out.text());
+  } else if (engine::IsRefusalForSpace(footer.error())) {
+    // Each write is judged by what it does, and not by what it was sent with.
+    if (!batch.isolated() && batch.size() > 1) co_return batch.Isolate();
+    reply().Error(footer.error().message);
+    batch.Drop(1);
   } else {
-    // A quota or a stall refuses a batch for its most demanding steps. The rest may still work.
+    // A stall refuses a batch for its most demanding steps. The rest may still work.
     batch.Refuse(batch.access(), footer.error().message, out.text());
     if (!batch.empty()) Rare<"redis: the rest of a refused batch is tried again">();
   }

@@ -22,8 +22,10 @@ struct Condition {
   bool failing = false;   // Its disk keeps failing. Peers are told that it is leaving, too.
   bool unproven = false;  // It keeps dying, so should lead only where no other host can.
   bool slow = false;  // It is much slower than its peers. They are told that it is leaving, too.
+  bool disk_spent = false;  // Beside `disk_low`: it has room only for removals.
 
   static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 5;
   static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
 };

@@ -348,6 +348,15 @@ std::optional<NodeName> Primary::ShortOfSpace() const {
   return std::nullopt;
 }
 
+// Before format 3 a follower can't say, so it is taken to have none.
+bool Primary::OutOfSlack() const {
+  const bool told = context_.runtime.format() >= Format::kV3;
+  for (const Follower& follower : followers_) {
+    if (follower.short_of_space() && (!told || follower.condition().disk_spent)) return true;
+  }
+  return context_.condition.disk_spent;
+}
+
 std::string Primary::Obstacle() const {
   std::vector<NodeName> awaited;
   for (const Follower& follower : followers_) {

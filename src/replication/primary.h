@@ -48,6 +48,7 @@ class Primary final : engine::Journal, Membership::Leader {
   [[nodiscard]] bool Accompanied() const;
   // A host that one of its copies is on and that is short of disk space.
   [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
+  [[nodiscard]] bool OutOfSlack() const override;
 
   void OnStored() { Advance(); }
   void OnRecord();

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 import redis
 
+from resp import is_error, log_in
 from tools.local_cluster import wait_until
 
 pytestmark = pytest.mark.release_only
@@ -54,3 +55,15 @@ def test_a_script_may_remove_a_short_member_that_a_long_one_follows(cluster):
     assert not succeeds(client.set, "another", "value")
     for member in members:
         assert client.eval("return redis.call('ZREM', 'ranks', ARGV[1])", 0, member) == 1
+
+
+def test_past_the_quota_a_refused_write_does_not_take_its_pipelines_scripts_with_it(cluster):
+    cluster.create("acme", "--max-bytes", "1MiB")
+    client = log_in(cluster, "acme")
+    client("RPUSH", "jobs", "first", "second")
+    client("SET", "large", os.urandom(4 << 20))
+    wait_until(lambda: is_error(client("SET", os.urandom(9), 1), "ERR the database's files"))
+    for command in ("lpop", "llen"):
+        script = ["EVAL", f"return redis.call('{command}', 'jobs')", 0]
+        refused, reply = client.pipeline([["SET", "new", "x" * 999], script])
+        assert refused[0] == "-" and reply[0] != "-", reply

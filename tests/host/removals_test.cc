@@ -125,10 +125,11 @@ TEST_P(Removals, AStreamCanBeDrainedByAGroup) {
 TEST_P(Removals, AValueMayBeStoredAgainButNotGrow) {
   EXPECT_EQ(Do({"EXPIRE", "list", "100"}), "1");
   EXPECT_EQ(Do({"RENAME", "small", "a longer name"}), "OK");
-  EXPECT_EQ(Do({"SET", "a longer name", "other"}), "OK");
+  EXPECT_EQ(Do({"SET", "a longer name", "other"}) == "OK", !GetParam());
   ExpectRefused({"SET", "a longer name", "longer"});
   ExpectRefused({"COPY", "a longer name", "copy"});
-  EXPECT_EQ(Do({"EXPIRE", "string", "100"}), "1");
+  // It is larger than all that so small a host allows on a full disk.
+  EXPECT_EQ(Do({"EXPIRE", "string", "100"}) == "1", !GetParam());
 }
 
 // With no pool, nothing reclaims the old copies.
