@@ -125,8 +125,8 @@ void Fuzz(std::string_view input) {
   rpc::Handlers handlers;
   Take<host::DescribeHost, host::DescribeCluster, host::DescribeLoad, host::DescribeReplicas,
        host::Forecast, host::ReviewRewrites, host::FindDatabase, host::Scour, host::Verify,
-       host::Export, host::Import, host::Seal, files::ReadChunk, files::ReadRecipe,
-       files::DoubtFile, control::GetUsage>(handlers, into(for_host));
+       host::Export, host::Import, files::ReadChunk, files::ReadRecipe, files::DoubtFile,
+       control::GetUsage>(handlers, into(for_host));
   Take<pool::Offer>(handlers, into(for_worker));
   Take<r::Ping, r::Attach, r::Detach, r::Stock, r::Poll, r::FlushSoon>(handlers,
                                                                        into(for_replicas));
