@@ -14,7 +14,7 @@ over a hundred files, and the disk took those one at a time however late the rew
 While rewrites are behind, and the last one waited longer for the editor than for the pool, up to 1,024 share a round. A job that is behind also lifts the limit on its replicas' disks for 3 s.
 
 That left a collapse, with *fewer* writes. A round readied 500 rewrites at one moment, the worker took about ten, and the rest waited for another round, which wrote their runs again. There were six refusals
-for each rewrite, beside a pool that was mostly idle. In such a rush a refused rewrite now keeps its inputs and asks again, for up to half of the allowed lateness.
+for each rewrite, beside a pool that was mostly idle. In such a rush a refused rewrite now keeps its inputs and asks again, for up to half of the allowed lateness, and 7 s at most.
 
 Worst lateness on simulated hosts, with 400 slices and an interval of 8 s, seed 1. The bound is 5.4 s.
 

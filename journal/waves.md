@@ -6,7 +6,7 @@
 target covered. After a wave that the pool itself rewrote, as every real one is, the peak stayed at 2.1 for seven intervals, where
 version 0.1 was flat after four. The pool had spread that wave, so workers saw only a small crowd, and sent too few slices home.
 
-Figures are from seeds 1 to 10, or the first few of them. [The manual](../docs/scheduler.md#figures) has those of seeds 501 to 510.
+Figures are from seeds 1 to 10, or the first few of them. [The manual](../docs/scheduler.md#figures) has those of fresh seeds.
 
 ## The seeds
 

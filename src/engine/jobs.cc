@@ -26,6 +26,9 @@ constexpr Expiry::duration kLapseLook = 250ms;
 // In each interval, by a job that the cap leaves no chance.
 constexpr int kLooksAtTheCap = 100;
 
+// A refused rewrite keeps its inputs for no longer, since erasures and merges wait for them.
+constexpr Duration kLongestInARush = 7s;
+
 // A size limit that no merge reaches.
 constexpr std::uint64_t kUnsplitBytes = std::uint64_t{1} << 60;
 
@@ -65,15 +68,17 @@ Task<Result<pool::Outcome>> Offer(const Context& context, pool::Job job, bool ru
   auto backoff = schedule::Backoff::Periodic(context.settings.identity, runtime.random().Next(),
                                              context.settings.interval);
   const Uptime began = runtime.Now();
+  const Duration longest =
+      std::min(schedule::Allowance(context.settings.interval) / 2, kLongestInARush);
   const Duration due_in = job.claim.due_in;
   for (;;) {
     Result<pool::Outcome> outcome = co_await context.shared.pool.Run(job);
-    if (!outcome || !outcome->refused || context.shared.pool_paused ||
-        runtime.Now() - began > schedule::Allowance(context.settings.interval) / 2) {
-      co_return outcome;
-    }
+    if (!outcome || !outcome->refused) co_return outcome;
+    const Duration wait = backoff.Next();
+    if (runtime.Now() + wait - began > longest) co_return outcome;
+    co_await io::Sleep(runtime, wait);
+    if (context.shared.pool_paused) co_return outcome;
     ++context.shared.counters.jobs_refused;
-    co_await io::Sleep(runtime, backoff.Next());
     job.claim.due_in = due_in - (runtime.Now() - began);
   }
 }
