@@ -2,7 +2,7 @@
 
 This was part of bugs 7.13 and 7.14. A failover was first promised within 2 s, and service after any fault within 20 s.
 
-**How it shows.** A frozen host with 3,000 replicas costs up to 2.3 s. After a restart of 240,000 databases on one machine, the last serves in 150 s. [Scaling](../docs/scaling.md) has the figures.
+**How it shows.** A frozen host with 3,000 replicas costs up to 2.3 s, and up to 2.1 s on an idle machine. After a restart of 240,000 databases on one machine, the last serves in 150 s. [Scaling](../docs/scaling.md) has the figures.
 
 **Cause.** A new primary, or a smaller in-sync set, is one change in etcd for each database, at about 0.4 ms of its CPU. A freeze first takes a second to notice. That leaves room for about 2,000 changes within 2 s, and 45,000 within 20 s.
 

@@ -62,6 +62,14 @@ constexpr Duration kAskForPlace = 2s;
 
 Duration Beyond(Duration taken, Duration excused) { return std::max(taken - excused, 0us); }
 
+io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
+  // A peer's figures must not be able to overflow the gauge.
+  const auto sane = [](std::int64_t count) {
+    return std::clamp<std::int64_t>(count, 0, UINT32_MAX);
+  };
+  return {std::max(out.sent, sane(in.sent)), out.lost + sane(in.lost)};
+}
+
 Duration TimeToCarry(std::uint64_t bytes) {
   return Scale(1s, static_cast<double>(bytes) / kFairBytesPerSecond);
 }
@@ -69,13 +77,13 @@ Duration TimeToCarry(std::uint64_t bytes) {
 }  // namespace
 
 void Gait::Start(rpc::Handlers& handlers) {
-  handlers.On<AskDrag>([this](rpc::Channel&, AskDrag ask) -> Task<Result<AskDrag::Reply>> {
+  handlers.On<AskDrag>([this](rpc::Channel& link, AskDrag ask) -> Task<Result<AskDrag::Reply>> {
     const Uptime until = context_.runtime.Now() + kWantedFor;
     if (ask.busy || ask.strained) wanted_until_ = until;
     if (ask.strained) trial_until_ = until;
     const Duration resending = SeveralLinksLose(&LossGauge::some) ? kResendDrag : 0us;
     co_return AskDrag::Reply{std::max({total_.worst(), LossDrag(stalls_.worst()), resending}),
-                             Lateness(), lateness_.worst()};
+                             Lateness(), lateness_.worst(), link.packets()};
   });
   scope_.Spawn(Run());
 }
@@ -170,7 +178,8 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     peer.heard = runtime.Now();
     if (link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
     const Duration queued = TimeToCarry(link->carried_bytes() - carried_before);
-    if (link->channel() != nullptr) peer.losses.Add(runtime.Now(), link->channel()->packets());
+    if (link->channel() != nullptr)
+      peer.losses.Add(runtime.Now(), BothWays(link->channel()->packets(), reply->packets));
     NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
   }
 }

@@ -22,10 +22,15 @@ namespace neap::host {
 struct AskDrag {
   static constexpr rpc::Type kType = 82;
   struct Reply {
+    static constexpr std::size_t kFieldsInV1 = 3;
+    static constexpr std::size_t kFieldsInV2 = 3;
+    static constexpr bool kAdvisory = true;
+
     Duration
         drag{};  // The most of the last few seconds, since that from lost packets comes and goes.
     Duration lateness{};  // Of its loop.
     Duration worst_lateness{};
+    io::Stream::Packets packets;  // On this link, since only a sender can count its losses.
   };
   bool busy = false;      // The caller has tenants, so the callee should keep measuring.
   bool strained = false;  // The caller's loop is late, so both should try their processors.

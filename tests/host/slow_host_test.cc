@@ -127,6 +127,14 @@ TEST_P(LightLossTest, ItStepsAsideAndStaysThere) {
   EXPECT_THAT(cluster.Report(host).slowness, HasSubstr("network"));
 }
 
+TEST_P(LightLossTest, SoDoesOneThatLosesWhatIsSentToIt) {
+  const std::size_t host = GetParam() % 2 * 2;
+  cluster.machine(host).network().conditions().inbound_loss_chance = 0.05;
+  WriteFor(10s);
+  EXPECT_LT(WriteFor(30s), 2 * usual);
+  EXPECT_THAT(cluster.Report(host).slowness, HasSubstr("network"));
+}
+
 TEST_P(LightLossTest, NobodyIsEvictedIfAllHaveIt) {
   for (std::size_t host = 0; host < 4; ++host) LoseFewPackets(host);
   WriteFor(30s);

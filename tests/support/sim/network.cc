@@ -201,7 +201,8 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   if (peer_->broken_) return;
   Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
   ++packets_.sent;
-  if (const double chance = home_.conditions_.loss_chance;
+  if (const double chance =
+          std::max(home_.conditions_.loss_chance, peer_->home_.conditions_.inbound_loss_chance);
       chance > 0 && timeline().random().Chance(chance)) {
     ++packets_.lost;
     on_the_wire += kResending.Draw(timeline().random());

@@ -32,9 +32,10 @@ class Network final : public io::Network {
   // For what this machine sends. May be changed at any time.
   struct Conditions {
     Latency latency{50us, 250us};
-    double split_chance = 0.05;  // That bytes which came together are received in two pieces.
-    bool refusing = false;       // New connections with nodes, either way, as a firewall may.
-    double loss_chance = 0;      // That what it sends is lost, and holds up its connection.
+    double split_chance = 0.05;      // That bytes which came together are received in two pieces.
+    bool refusing = false;           // New connections with nodes, either way, as a firewall may.
+    double loss_chance = 0;          // That what it sends is lost, and holds up its connection.
+    double inbound_loss_chance = 0;  // Likewise for what is sent to it.
   };
 
   // Bytes in flight beyond this count as unsent.
