@@ -27,7 +27,7 @@ class SightTest : public LostCatalogTest {
     world.RunFor(10s);
   }
 
-  sim::Disk& folder = rig.desk().Start<sim::Disk>(rig.desk().runtime());
+  sim::Disk& folder = rig.desk().disk();
 };
 
 TEST_F(SightTest, AWholeCatalogHidesNothingWhoeverIsSilent) {

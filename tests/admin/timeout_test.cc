@@ -85,7 +85,7 @@ TEST_P(Timeout, EveryCommandKeepsIt) {
   for (const auto& [name, command] : kCommands) {
     Rig rig;
     rig.Fill(0, 20, "value");
-    auto& backup = rig.desk().Start<sim::Disk>(rig.desk().runtime());
+    auto& backup = rig.desk().disk();
     rig.Must(BackUp(rig.admin(), "acme", backup));
     rig.Fill(0, 20, "newer");
     rig.Reconnect({.patience = kTimeout});

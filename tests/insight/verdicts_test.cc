@@ -72,7 +72,7 @@ TEST(Verdicts, ACatchUpThatKeepsToItsPlanIsNeverLate) {
 TEST(Verdicts, AnOldBackupThatIsRestoredHasHadNoOutage) {
   Rig rig;
   rig.Fill(0, 20, "value");
-  auto& backup = rig.desk().Start<sim::Disk>(rig.desk().runtime());
+  auto& backup = rig.desk().disk();
   rig.Must(BackUp(rig.admin(), "acme", backup));
   rig.world().RunFor(3 * Rig::kInterval);
   rig.worker().Kill();

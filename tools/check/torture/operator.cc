@@ -276,7 +276,7 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
   if (copies_ == kMostCopies) co_return {};
   const std::string name = fmt::format("copy{}", copies_++);
   markers_.OnCopyBegun();
-  io::Disk& folder = machine_.Start<sim::Disk>(machine_.runtime());
+  io::Disk& folder = machine_.disk(folders_++);
   Uptime began;
   do {
     began = machine_.runtime().Now();
@@ -307,7 +307,7 @@ Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, U
 }
 
 void Operator::BackUpSlowly() {
-  auto& folder = machine_.Start<sim::Disk>(machine_.runtime());
+  auto& folder = machine_.disk(folders_++);
   folder.conditions().latency = folder.conditions().sync_latency = {0s, random_.Between(1s, 10s)};
   const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
   scope_.Spawn([](Operator& self, std::string name, io::Disk& to) -> Task<> {

@@ -68,6 +68,8 @@ class Operator {
   std::set<std::string> kept_;    // Copies that were finished, and not dropped.
   std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;
+  // Each backup has a disk of the machine's. One of the process's would be gone before its calls.
+  std::size_t folders_ = 0;
   Scope scope_;
 };
 
