@@ -8,6 +8,6 @@
 
 **Tests.** `tests/admin/damage_everywhere_test.cc`.
 
-**Cost.** It needs format 3. A file whose trailer is lost on every replica still can't be copied.
+**Cost.** It needs format 3. If the file's end is lost on every replica, it takes one copy as it is.
 
 **Rejected.** Admitting it without the file, as after `accept-loss`. Once it led, keys in the file's sound blocks could no longer be read.

@@ -25,6 +25,17 @@ constexpr Duration kShortRound = 10s;
 constexpr Duration kRemainsRest = 2s;
 constexpr int kRestPerReading = 10;
 
+// For a file whose end is lost, so that nothing says which of its parts are sound.
+Task<Result<>> CopyAsItIs(std::vector<files::Remains> copies, files::FileWriter& writer) {
+  if (copies.size() < 2) co_return {};  // The first is this host's.
+  for (std::uint64_t offset = 0;;) {
+    NEAP_CO_LET(const Bytes chunk, co_await copies[1](offset, files::kChunkBytes));
+    if (chunk.empty()) co_return {};
+    offset += chunk.size();
+    NEAP_CO_TRY(co_await writer.Append(chunk));
+  }
+}
+
 }  // namespace
 
 std::uint64_t LargestSliceBytes(const engine::Manifest& manifest) {
@@ -277,8 +288,13 @@ Task<Result<>> Holdings::FetchRemains(FileInfo info, files::ErrandRef errand) {
   }
   if (!Committed(info.id)) co_return {};
   NEAP_CO_LET(files::FileRef file,
-              co_await table::Mend(context_.runtime, context_.files, record_.id, info,
-                                   std::move(peers), files::Mending::kBest, std::move(errand)));
+              co_await table::Mend(context_.runtime, context_.files, record_.id, info, peers,
+                                   files::Mending::kBest, errand));
+  if (!file) {
+    NEAP_CO_LET(file,
+                co_await context_.files.Mend(record_.id, info, std::move(peers),
+                                             files::Mending::kBest, CopyAsItIs, std::move(errand)));
+  }
   if (!absent(info.id)) co_return {};
   const Uptime now = context_.runtime.Now();
   needed_.at(info.id).remains_after = now + kRemainsRest + (kRestPerReading * (now - began));

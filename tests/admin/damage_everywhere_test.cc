@@ -99,6 +99,23 @@ TEST(DamageEverywhere, ThatCanBeMendedNeedsNoOperator) {
   }
 }
 
+TEST(DamageEverywhere, ThatLeavesNothingToMendFromKeepsNoNewReplicaOut) {
+  Rig rig;
+  rig.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  rig.Fill(0, 20, "value");
+  rig.Must(rig.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+  rig.world().RunFor(1s);
+  for (std::size_t host = 0; host < 3; ++host) {
+    sim::Disk& disk = rig.machine(host).disk();
+    for (const std::string& path : disk.Paths()) {
+      if (!path.starts_with("files/")) continue;
+      for (std::size_t at = 0; at < disk.Contents(path).size(); ++at) disk.FlipBit(path, at);
+    }
+  }
+  rig.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  EXPECT_TRUE(rig.Settle());
+}
+
 TEST(DamageEverywhere, ThatCannotBeMendedKeepsNoReplicaOutOfSync) {
   for (std::uint64_t seed = 1; seed <= Seeds(); ++seed) {
     SCOPED_TRACE(seed);

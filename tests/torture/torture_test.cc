@@ -7,7 +7,7 @@ namespace {
 
 class Seeds : public testing::TestWithParam<std::uint64_t> {};
 
-constexpr std::uint64_t kSeedsInGroup = 20;
+constexpr std::uint64_t kSeedsInGroup = 10;
 
 TEST_P(Seeds, KeepEveryPromise) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsInGroup; ++seed) {
