@@ -28,3 +28,20 @@ Seeds 410001 to 430000 then ran on 454586b, and three still fail. No acknowledge
 | 419260 | a database stays unavailable | Every host restarted. All three lack one file, which only the primary seems to have had, for an edit that had not committed. That copy is found damaged just after the election, and nothing drops the edit |
 | 415141 | with etcd emptied and a host paused, `status` leaves out a database that takes no writes | not traced |
 | 429081 | with a full disk and a wrong clock, `status` calls a database late and unflushed, but not stalled | not traced |
+
+The first two became bugs 1.11 and 4.3. Then trials got sieges, and lost the operator who restarted hosts unasked. A seed now takes 1.1 s of CPU, where it took 0.45.
+Each sweep ran on a build that had the fixes of the one before, and none had a lost write or a stale read.
+
+| seeds | failed | causes |
+| --- | --- | --- |
+| 0 to 599 | 16 | 8.41, 8.42, 8.43, 8.45; six were the simulated operator's |
+| 0 to 1999 | 50 | 8.43, 8.44, 8.45; 36 were the simulated operator's, and three asked for more than is promised |
+| 0 to 1499 | 4 | 8.42, 8.43, and a job that stayed on a crawling worker (8.45) |
+| 2000 to 4999 | 6 | 8.41, 8.42, 8.47, 8.49; two asked for more than is promised |
+| 0 to 2999, on 6c38534 | 2 | a host that kept dying (8.45) |
+| from 600001, stopped before 602500 | 1 | the crawling worker again, which was fixed after it |
+
+No long sweep has run on the last of those fixes.
+
+The siege first asked for more than [the promises](../docs/promises.md) in four ways, and was corrected. A failover is an outage, which allows more lateness. A slow host is not a sound one.
+A host that exits for its log is waited for like any that is away. And in format 1 nothing steps aside for being slow.
