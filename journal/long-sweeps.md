@@ -40,8 +40,7 @@ Each sweep ran on a build that had the fixes of the one before, and none had a l
 | 2000 to 4999 | 6 | 8.41, 8.42, 8.47, 8.49; two asked for more than is promised |
 | 0 to 2999, on 6c38534 | 2 | a host that kept dying (8.45) |
 | from 600001, stopped before 602500 | 1 | the crawling worker again, which was fixed after it |
-
-No long sweep has run on the last of those fixes.
+| 610001 to 612000, on a3e2b0c, at 0.97 s each | 0 | |
 
 The siege first asked for more than [the promises](../docs/promises.md) in four ways, and was corrected. A failover is an outage, which allows more lateness. A slow host is not a sound one.
 A host that exits for its log is waited for like any that is away. And in format 1 nothing steps aside for being slow.
