@@ -17,3 +17,7 @@ controller forgets what it had seen of a host once it may have restarted.
 **A wrong guess.** The primary was at first to forget a backup's figure when it dialled it again. A backup that started on an old disk, lowered its figure and died within 0.3 s was never
 dialled, and its eviction raised the figure to what its earlier start had said. `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that. An eviction now raises no figure,
 so a host that dies together with the controller counts with the last that was noted, which may be an interval old.
+
+**What remains.** The controller can still raise the figure from memory, if the host dies again before it has answered a ping. `Steward::RecordLastPurges` writes what it had seen 5 s earlier,
+though the host has lowered its figure since (8.93). And a report from before the start is used only once the slowest host has sent its own, and the registrar then notes it (8.94).
+`AndIfTheControllerMissesTheStart` and `AndIfItsLastReportIsUsedLate` show these, and are expected to fail. No fix has been tried.

@@ -14,3 +14,7 @@ or to call one absent, and large streams to trim, or to call an entry absent whe
 The key is stored from format 3. Before that, only a database with one copy can be salvaged, and it is not guarded.
 
 **Rejected.** Dropping each member that the index has lost needs no mark, but gives up members that can be read.
+
+**What remains.** At format 2 a removed member still comes back (8.91). At any format so can a deleted consumer (8.92): if its own record of a pending entry is lost, `XGROUP DELCONSUMER`
+misses the group's, and mending makes the consumer again from that. `UnfinishedSalvage.NorShouldOneAtFormat2` and `ADeletedConsumerShouldNotComeBack` show these, and are expected to fail.
+No fix has been tried for either. `AStreamRefusesWhatTheMendingCouldOverturn` tests the streams' refusals.

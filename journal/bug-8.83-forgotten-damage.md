@@ -14,3 +14,6 @@ for each member that it asks. After that it goes by what has been found. Not mea
 
 **Rejected.** Doing so for a host that stayed up. In a move the new member has just checked each file that it fetched, and every drain would take twice as long. A host that was
 only cut off is not told from that, so it still relies on what the members have met. Damage on every member at once is outside the [promises](../docs/promises.md#the-faults).
+
+**What remains (8.90).** A host that was only cut off does erase the last sound copy, if no member has met its damage. `MendingFromACutOffReplica.AndShouldIfTheyHaveNot` shows that,
+and is expected to fail. No fix has been tried.

@@ -1,5 +1,6 @@
 // A file that is damaged on every replica is put together from what is left of the copies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
 #include "admin/verify.h"
@@ -200,6 +201,43 @@ TEST_F(MendingFromAFormerReplica, ItHidesNoDamageFromReports) {
   const DatabaseView view = rig_.Show("acme");
   ASSERT_TRUE(view.replicas.contains("host-2"));
   EXPECT_TRUE(view.Damaged());
+}
+
+// The same, but host-2 was only cut off, and no member has met its damage.
+class MendingFromACutOffReplica : public Mending {
+ protected:
+  MendingFromACutOffReplica() {
+    rig_.CutOff(2);
+    rig_.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+    rig_.world().RunFor(20s);
+    for (const std::size_t host : {0, 1, 3}) {
+      Spoil(host, 100, 2000);
+      rig_.machine(host).LosePower();
+      rig_.Start(host);
+    }
+    rig_.world().RunFor(20s);
+    rig_.Reconnect();
+    EXPECT_THAT(rig_.InSync(), testing::ElementsAre("host-0", "host-1", "host-3"));
+    EXPECT_EQ(disk(2).Contents(path_).size(), size_);
+  }
+
+  std::size_t CountKeptOnceItIsBack() {
+    rig_.world().Heal();
+    rig_.world().RunFor(1min);
+    rig_.Must(VerifyDatabase(rig_.admin(), "acme"));
+    rig_.world().RunFor(1min);
+    return CountKept();
+  }
+};
+
+TEST_F(MendingFromACutOffReplica, WorksIfTheMembersHaveMetTheirDamage) {
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::SizeIs(3));
+  EXPECT_EQ(CountKeptOnceItIsBack(), kKeys);
+}
+
+TEST_F(MendingFromACutOffReplica, AndShouldIfTheyHaveNot) {
+  const std::size_t kept = CountKeptOnceItIsBack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.90", "bug 8.90");
 }
 
 }  // namespace

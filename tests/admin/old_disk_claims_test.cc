@@ -1,5 +1,6 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -98,6 +99,44 @@ TEST_P(OldDiskClaims, AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart) {
   StartOnTheOldDisk();
   KillOnceReady();
   ExpectNoFalseClaimFor(15s);
+}
+
+// Five seconds after the first death, the controller notes what it had seen before that.
+TEST_P(OldDiskClaims, AndIfTheControllerMissesTheStart) {
+  world.RunFor(15s);
+  rig.machine(2).LosePower();
+  world.RunFor(2s);
+  StartOnTheOldDisk();
+  KillOnceReady();
+  EXPECT_LT(Claimed(), deleted);
+  world.RunFor(15s);
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  const Instant claimed = Claimed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 8.93", "bug 8.93");
+}
+
+// The controller uses the hosts' reports once the slowest has come, and by then host 2's is stale.
+// The start must fall within such a round, so it is tried at many moments.
+TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
+  const NodeName controller = rig.replicas(0).context().directory.controller();
+  ASSERT_TRUE(world.Run(rig.admin().catalog().ReplaceController(controller, "host-1")));
+  rig.Change([](catalog::Database& record) { record.settings.interval = 20s; });
+  rig.machine(4).network().conditions().latency = {900ms, 900ms};
+  Instant noted{};
+  for (int tries = 0; tries < 60 && noted < deleted; ++tries) {
+    world.RunFor(30s + (tries * 300ms));
+    StartOnTheOldDisk();
+    KillOnceReady();
+    world.RunFor(4s);  // Too soon for bug 8.93.
+    const std::vector<catalog::Holder> holders = rig.Record().holders;
+    const auto holder = std::ranges::find(holders, "host-2", &catalog::Holder::host);
+    ASSERT_NE(holder, holders.end());
+    noted = holder->purged_through;
+    disk.conditions().name_error_chance = disk.conditions().write_error_chance = 0;
+    rig.Start(2);
+    ASSERT_TRUE(rig.Settle());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(noted, deleted) << "bug 8.94", "bug 8.94");
 }
 
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {

@@ -1,7 +1,9 @@
 // Whichever of a large collection's entries a salvage gives up, the rest are a whole collection.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
+#include "collections/stream.h"
 #include "engine/members.h"
 #include "tests/admin/rig.h"
 
@@ -207,6 +209,93 @@ TEST_P(SalvagedCollections, NothingThatIsRemovedBeforeTheMendingComesBack) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SalvagedCollections, testing::Range<std::uint64_t>(1, 5));
+
+class UnfinishedSalvage : public SalvagedCollections {
+ protected:
+  using Shelf = collections::Stream::Shelf;
+
+  // How many of the members that ZREM removed, or called absent, are there after the mending.
+  int CountReturnsOnOneCopy(Format format) {
+    rig_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+    EXPECT_TRUE(rig_.Settle());
+    DamageBlocks();
+    rig_.desk().runtime().set_format(format);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig_.machine(host).runtime().set_format(format);
+    }
+    const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+    for (std::size_t left = lost.size(); left > 0; --left) {
+      rig_.Must(rig_.admin().Call("host-0", host::Salvage{Rig::kDb, lost}, 1min));
+    }
+    std::vector<int> removed;
+    for (int i = 0; i < kMembers; ++i) {
+      if (rig_.Do(0, {"ZSCORE", "zset", Member(i)}) == std::to_string(i)) continue;
+      // Not all at one end, whose page may be lost.
+      rig_.Do(0, {"ZADD", "zset", std::to_string(i * 7 % kMembers), Member(i)});
+      if (!rig_.Do(0, {"ZREM", "zset", Member(i)}).starts_with('-')) removed.push_back(i);
+    }
+    Finish();
+    return static_cast<int>(std::ranges::count_if(
+        removed, [this](int i) { return rig_.Do(0, {"ZSCORE", "zset", Member(i)}) != "(nil)"; }));
+  }
+
+  // As a salvage leaves the stream once it has mended its pages, and before it mends its groups.
+  void LoseFromTheStream(const std::string& key) {
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(auto head, co_await transaction.Get(0, "stream"));
+      collections::Stream stream(transaction, {0, "stream"}, collections::Type::kStream);
+      NEAP_CO_TRY(stream.Load(std::move(head)));
+      NEAP_CO_LET(const bool removed, co_await stream.Remove(key));
+      EXPECT_TRUE(removed);
+      transaction.Put(transaction.hidden_family(), collections::kUnmendedKey, "", std::nullopt);
+      co_return co_await stream.Save();
+    };
+    rig_.Must(rig_.replica(0).primary()->Serve({.writes = true}, body));
+  }
+
+  void Finish() { rig_.Must(SalvageFiles(rig_.admin(), "acme", {})); }
+};
+
+TEST_P(UnfinishedSalvage, NoRemovedMemberComesBackOnOneCopy) {
+  EXPECT_EQ(CountReturnsOnOneCopy(Format::kV3), 0);
+}
+
+TEST_P(UnfinishedSalvage, NorShouldOneAtFormat2) {
+  const int returns = CountReturnsOnOneCopy(Format::kV2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(returns, 0) << "bug 8.91", "bug 8.91");
+}
+
+TEST_P(UnfinishedSalvage, AStreamRefusesWhatTheMendingCouldOverturn) {
+  LoseFromTheStream(Shelf::Pendings("group").KeyOf(collections::StreamId{1, 150}));
+  const std::vector<std::pair<Command, std::string>> replies = {
+      {{"XACK", "stream", "group", "1-150"}, "1"},
+      {{"XDEL", "stream", "1-9999"}, "0"},
+      {{"XTRIM", "stream", "MINID", "1-11"}, "10"},
+      {{"XADD", "stream", "MINID", "1-21", "3-1", "f", "v"}, "3-1"},
+      {{"XGROUP", "DESTROY", "stream", "group"}, "1"}};
+  for (const auto& [command, reply] : replies) {
+    EXPECT_THAT(rig_.Do(0, command), testing::HasSubstr("has yet to finish")) << command[0];
+  }
+  EXPECT_EQ(rig_.Do(0, {"XACK", "stream", "group", "1-151"}), "1");
+  EXPECT_EQ(rig_.Do(0, {"XDEL", "stream", "1-500"}), "1");
+  EXPECT_EQ(rig_.Do(0, {"XADD", "stream", "2-1", "f", "v"}), "2-1");
+
+  Finish();
+  EXPECT_EQ(rig_.Do(0, {"XACK", "stream", "group", "1-151"}), "0");
+  EXPECT_EQ(Count("stream"), kMembers);
+  for (const auto& [command, reply] : replies) EXPECT_EQ(rig_.Do(0, command), reply) << command[0];
+}
+
+TEST_P(UnfinishedSalvage, ADeletedConsumerShouldNotComeBack) {
+  LoseFromTheStream(Shelf::Pendings("group", "worker2").KeyOf(collections::StreamId{1, 150}));
+  const bool deleted =
+      !rig_.Do(0, {"XGROUP", "DELCONSUMER", "stream", "group", "worker2"}).starts_with('-');
+  Finish();
+  const bool there = rig_.Do(0, {"XGROUP", "CREATECONSUMER", "stream", "group", "worker2"}) == "0";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(deleted && there) << "bug 8.92", "bug 8.92");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnfinishedSalvage, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
 }  // namespace neap::admin
