@@ -18,6 +18,7 @@ controller forgets what it had seen of a host once it may have restarted.
 dialled, and its eviction raised the figure to what its earlier start had said. `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that. An eviction now raises no figure,
 so a host that dies together with the controller counts with the last that was noted, which may be an interval old.
 
-**What remains.** The controller can still raise the figure from memory, if the host dies again before it has answered a ping. `Steward::RecordLastPurges` writes what it had seen 5 s earlier,
-though the host has lowered its figure since (8.93). And a report from before the start is used only once the slowest host has sent its own, and the registrar then notes it (8.94).
-`AndIfTheControllerMissesTheStart` and `AndIfItsLastReportIsUsedLate` show these, and are expected to fail. No fix has been tried.
+**The controller raised it from memory too,** if the host died again before it had answered a ping: 5 s after its first death (8.93), or from a report that was used late (8.94). It now
+reads a host's start from the catalog before it asks for figures, and again before it notes one, and notes nothing if they differ. Watching for a lowered figure would have missed a disk that
+is older than the controller's memory, but not than the catalog's figure. The tests are `AndIfTheControllerMissesTheStart` and `AndIfItsLastReportIsUsedLate`. It costs a read of etcd for each
+host of a database that is noted. A host would now have to start and die between that read and the swap.

@@ -11,10 +11,9 @@ or to call one absent, and large streams to trim, or to call an entry absent whe
 **Test.** `SalvagedCollections.NothingThatIsRemovedBeforeTheMendingComesBack`.
 
 **Cost.** One more lookup for each of those commands. Not measured. They fail on every large sorted set and stream of the database until the salvage has finished, since nobody knows sooner which were hit.
-The key is stored from format 3. Before that, only a database with one copy can be salvaged, and it is not guarded.
+The key is stored from format 3.
 
 **Rejected.** Dropping each member that the index has lost needs no mark, but gives up members that can be read.
 
-**What remains.** At format 2 a removed member still comes back (8.91). At any format so can a deleted consumer (8.92): if its own record of a pending entry is lost, `XGROUP DELCONSUMER`
-misses the group's, and mending makes the consumer again from that. `UnfinishedSalvage.NorShouldOneAtFormat2` and `ADeletedConsumerShouldNotComeBack` show these, and are expected to fail.
-No fix has been tried for either. `AStreamRefusesWhatTheMendingCouldOverturn` tests the streams' refusals.
+**Two more ways.** At format 2 there was no mark, so a removed member still came back (8.91). A salvage now refuses to give up members until the upgrade is finished. And `XGROUP DELCONSUMER` missed
+a pending entry whose consumer's record was lost, from which mending made the consumer again (8.92). It now fails meanwhile too. The tests are those of `UnfinishedSalvage`.

@@ -12,8 +12,8 @@ The old replica erased itself at once, and the file's keys were left to `db salv
 **Cost.** One member reads the whole database, at the pace of a copy. The old replica stays on its disk for that long: 1% of an interval on a busy host, and at most 2% and a second
 for each member that it asks. After that it goes by what has been found. Not measured.
 
-**Rejected.** Doing so for a host that stayed up. In a move the new member has just checked each file that it fetched, and every drain would take twice as long. A host that was
-only cut off is not told from that, so it still relies on what the members have met. Damage on every member at once is outside the [promises](../docs/promises.md#the-faults).
+**Rejected.** Doing so for every replica that leaves. In a move the new member has just checked each file that it fetched, and every drain would take twice as long.
+Damage on every member at once is outside the [promises](../docs/promises.md#the-faults).
 
-**What remains (8.90).** A host that was only cut off does erase the last sound copy, if no member has met its damage. `MendingFromACutOffReplica.AndShouldIfTheyHaveNot` shows that,
-and is expected to fail. No fix has been tried.
+**A host that was only cut off (8.90)** was at first not told from one in a move, and erased the last sound copy in the same way. A replica now counts as away if it last led, or if its primary
+fell silent and none has attached it since. The test is `MendingFromACutOffReplica.AndIfTheyHaveNot`.

@@ -149,6 +149,7 @@ Task<Result<bool>> Stream::RemoveGroup(std::string_view group) {
 
 Task<Result<std::uint64_t>> Stream::RemoveConsumer(std::string_view group,
                                                    std::string_view consumer) {
+  NEAP_CO_TRY(co_await CheckMended());
   const Shelf shelf = Shelf::Pendings(group, consumer);
   NEAP_CO_LET(const Ranks owned, co_await RanksOf(shelf));
   for (std::uint64_t left = owned.size(); left > 0; --left) {

@@ -67,6 +67,7 @@ void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nea
 }
 
 void FleetMap::ForgetPurges(const NodeName& host) {
+  hosts_[Index(host)].start.reset();
   for (const DbId id : hosts_[Index(host)].databases) databases_.at(id).purged_through = {};
 }
 
@@ -78,8 +79,11 @@ void FleetMap::BeginRound() {
   }
 }
 
-void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
+void FleetMap::SetUsage(const NodeName& host, const Usage& usage,
+                        const std::optional<catalog::Start>& start) {
   const HostIndex index = Index(host);
+  if (hosts_[index].start != start) ForgetPurges(host);
+  hosts_[index].start = start;
   hosts_[index].nearly_full = usage.nearly_full;
   hosts_[index].capacity_bytes = usage.capacity_bytes;
   hosts_[index].misfits.clear();

@@ -34,6 +34,8 @@ class FleetMap {
     std::optional<std::uint64_t> capacity_bytes;
     std::set<DbId> misfits;  // They are wanted here, and don't fit.
     std::set<DbId> unsound;  // It has no sound replica of them, whatever their records say.
+    // Its latest start, as read before it was asked for the figures that its databases have here.
+    std::optional<catalog::Start> start;
 
     std::set<DbId> databases;
     std::size_t replicas = 0;  // Those, and any that SetLoad told of.
@@ -77,7 +79,8 @@ class FleetMap {
 
   // A round of usage reports is BeginRound, then SetUsage for each host that answered.
   void BeginRound();
-  void SetUsage(const NodeName& host, const Usage& usage);
+  void SetUsage(const NodeName& host, const Usage& usage,
+                const std::optional<catalog::Start>& start = std::nullopt);
 
   [[nodiscard]] HostIndex Index(const NodeName& host);
   [[nodiscard]] HostList Indexes(const std::vector<NodeName>& hosts);

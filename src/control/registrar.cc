@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "control/starts.h"
 #include "purge/holders.h"
 #include "replication/timing.h"
 
@@ -36,7 +37,7 @@ Task<Result<>> StrikeOff(io::Runtime& runtime, catalog::Catalog& catalog, Databa
 }
 
 Registrar::Registrar(io::Runtime& runtime, catalog::Catalog& catalog,
-                     const catalog::Directory& directory, const FleetMap& map)
+                     const catalog::Directory& directory, FleetMap& map)
     : runtime_(runtime), catalog_(catalog), directory_(directory), map_(map) {
   scope_.Spawn(MendHolders());
   scope_.Spawn(NoteFigures());
@@ -104,14 +105,27 @@ Task<> Registrar::NoteFigures() {
       continue;
     }
     last = next->first;
-    const Instant reached = next->second.purged_through;
-    (void)co_await catalog_.Update(
-        last, [reached, version = next->second.version](Database& record) -> Result<> {
-          if (record.version == version) purge::NoteReached(record, reached);
-          return {};
-        });
+    co_await NoteFigure(last);
     co_await io::Sleep(runtime_, kPausePerNote);
   }
+}
+
+Task<> Registrar::NoteFigure(DbId id) {
+  const FleetMap::Database seen = map_.databases().at(id);
+  std::map<NodeName, std::optional<catalog::Start>> starts;
+  for (const HostIndex host : seen.wanted)
+    starts[map_.hosts()[host].name] = map_.hosts()[host].start;
+  for (const auto& [host, start] : starts) {
+    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
+    if (!latest) co_return;
+    if (latest == start) continue;
+    map_.ForgetPurges(host);
+    co_return;
+  }
+  (void)co_await catalog_.Update(id, [&seen](Database& record) -> Result<> {
+    if (record.version == seen.version) purge::NoteReached(record, seen.purged_through);
+    return {};
+  });
 }
 
 }  // namespace neap::control

@@ -21,7 +21,7 @@ Task<Result<>> StrikeOff(io::Runtime& runtime, catalog::Catalog& catalog, catalo
 class Registrar {
  public:
   Registrar(io::Runtime& runtime, catalog::Catalog& catalog, const catalog::Directory& directory,
-            const FleetMap& map);
+            FleetMap& map);
 
   void OnDatabase(DbId id, const catalog::Database* record);
 
@@ -29,11 +29,12 @@ class Registrar {
   Task<> MendHolders();
   Task<Result<>> Mend(catalog::Database record);
   Task<> NoteFigures();
+  Task<> NoteFigure(DbId id);
 
   io::Runtime& runtime_;
   catalog::Catalog& catalog_;
   const catalog::Directory& directory_;
-  const FleetMap& map_;
+  FleetMap& map_;
 
   // Those with a holder that is no member, or a host that was struck off.
   std::map<DbId, catalog::Database> watched_;

@@ -7,6 +7,7 @@
 
 #include "base/rare.h"
 #include "control/placement.h"
+#include "control/starts.h"
 
 namespace neap::control {
 namespace {
@@ -156,7 +157,11 @@ Task<> Steward::GatherUsage() {
     if (node.role == catalog::Role::kHost && !away_since_.contains(name)) hosts.push_back(node);
   }
   std::vector<Result<Usage>> usages(hosts.size());
+  std::vector<std::optional<catalog::Start>> starts(hosts.size());
   (void)co_await ForEach(hosts.size(), kUsagesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    const HostIndex host = map_.Index(hosts[i].name);
+    starts[i] = map_.hosts()[host].start;
+    if (!starts[i]) starts[i] = co_await ReadStart(runtime_, catalog_, hosts[i].name);
     usages[i] =
         co_await dialer_.Call(rpc::Peer{hosts[i].peer, hosts[i].name}, GetUsage{}, kUsageLimit);
     co_return {};
@@ -167,7 +172,7 @@ Task<> Steward::GatherUsage() {
       const HostIndex host = map_.Index(hosts[i].name);
       const bool was_nearly_full = map_.hosts()[host].nearly_full;
       if (usages[i]->nearly_full && !was_nearly_full) unexamined_ = map_.databases().size();
-      map_.SetUsage(hosts[i].name, *usages[i]);
+      map_.SetUsage(hosts[i].name, *usages[i], starts[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
     }
@@ -179,12 +184,17 @@ Task<> Steward::GatherUsage() {
 Task<> Steward::RecordLastPurges(NodeName host) {
   // As of now: soon it may be replaced, and the others purge on without it.
   std::map<DbId, Instant> times;
-  for (const DbId id : map_.hosts()[map_.Index(host)].databases)
+  const HostIndex index = map_.Index(host);
+  for (const DbId id : map_.hosts()[index].databases)
     times[id] = map_.databases().at(id).purged_through;
+  const std::optional<catalog::Start> start = map_.hosts()[index].start;
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
-    if (!away_since_.contains(host)) break;
+    if (!start || !away_since_.contains(host)) break;
+    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
+    if (!latest) continue;
+    if (latest != start) break;
     (void)co_await catalog_.Update(id, [&](catalog::Database& record) -> Result<> {
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);

@@ -40,7 +40,7 @@ struct Services {
   // Copies the source named in a record's origin.
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
   // Whether an in-sync replica shows, now, that it is worth more than a log that ends there. The
-  // time is that log's last, if its replica has taken no part since its host started.
+  // time is that log's last, if its replica was down or cut off when it was replaced.
   std::function<Task<bool>(catalog::Database, Position, std::optional<Instant>)> has_better_copy;
 };
 

@@ -38,7 +38,7 @@ Task<bool> Replica::Dispensable(catalog::Database record) {
   const bool blank = store_.standing() == Standing::kUnsound && !store_.PurgedThrough();
   if (record.dropped || blank) co_return true;
   if (record.config.in_sync.empty()) co_return last.index == 0;
-  const bool away = store_.standing() == Standing::kRestarted;
+  const bool away = out_of_touch_ || store_.standing() == Standing::kRestarted;
   co_return co_await context_.has_better_copy(
       std::move(record), last, away ? std::optional(store_.history().time()) : std::nullopt);
 }

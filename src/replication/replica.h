@@ -139,6 +139,8 @@ class Replica final : Session::Watcher {
   std::optional<Seed> seed_;
   std::string obstacle_;
   bool asked_to_take_part_ = false;
+  // A move ends with a primary sending its backup away. If this is set, it was left behind instead.
+  bool out_of_touch_ = false;
 
   // It has promised not to serve before then, because an earlier primary may hold a lease.
   Uptime granted_until_;

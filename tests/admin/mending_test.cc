@@ -1,6 +1,5 @@
 // A file that is damaged on every replica is put together from what is left of the copies.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
 #include "admin/verify.h"
@@ -235,10 +234,7 @@ TEST_F(MendingFromACutOffReplica, WorksIfTheMembersHaveMetTheirDamage) {
   EXPECT_EQ(CountKeptOnceItIsBack(), kKeys);
 }
 
-TEST_F(MendingFromACutOffReplica, AndShouldIfTheyHaveNot) {
-  const std::size_t kept = CountKeptOnceItIsBack();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.90", "bug 8.90");
-}
+TEST_F(MendingFromACutOffReplica, AndIfTheyHaveNot) { EXPECT_EQ(CountKeptOnceItIsBack(), kKeys); }
 
 }  // namespace
 }  // namespace neap::admin

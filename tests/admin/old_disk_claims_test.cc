@@ -1,6 +1,5 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -111,8 +110,7 @@ TEST_P(OldDiskClaims, AndIfTheControllerMissesTheStart) {
   EXPECT_LT(Claimed(), deleted);
   world.RunFor(15s);
   ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
-  const Instant claimed = Claimed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 8.93", "bug 8.93");
+  EXPECT_LT(Claimed(), deleted);
 }
 
 // The controller uses the hosts' reports once the slowest has come, and by then host 2's is stale.
@@ -127,7 +125,7 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
     world.RunFor(30s + (tries * 300ms));
     StartOnTheOldDisk();
     KillOnceReady();
-    world.RunFor(4s);  // Too soon for bug 8.93.
+    world.RunFor(4s);  // Too soon for the note that follows a death.
     const std::vector<catalog::Holder> holders = rig.Record().holders;
     const auto holder = std::ranges::find(holders, "host-2", &catalog::Holder::host);
     ASSERT_NE(holder, holders.end());
@@ -136,7 +134,7 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
     rig.Start(2);
     ASSERT_TRUE(rig.Settle());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(noted, deleted) << "bug 8.94", "bug 8.94");
+  EXPECT_LT(noted, deleted);
 }
 
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {

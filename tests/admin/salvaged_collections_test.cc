@@ -1,6 +1,5 @@
 // Whichever of a large collection's entries a salvage gives up, the rest are a whole collection.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
 #include "collections/stream.h"
@@ -214,15 +213,21 @@ class UnfinishedSalvage : public SalvagedCollections {
  protected:
   using Shelf = collections::Stream::Shelf;
 
-  // How many of the members that ZREM removed, or called absent, are there after the mending.
-  int CountReturnsOnOneCopy(Format format) {
+  void DamageTheOnlyCopy() {
     rig_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
     EXPECT_TRUE(rig_.Settle());
     DamageBlocks();
+  }
+
+  void SetFormat(Format format) {
     rig_.desk().runtime().set_format(format);
     for (std::size_t host = 0; host < Rig::kHosts; ++host) {
       rig_.machine(host).runtime().set_format(format);
     }
+  }
+
+  // How many of the members that ZREM removed, or called absent, are there after the mending.
+  int CountReturns() {
     const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
     for (std::size_t left = lost.size(); left > 0; --left) {
       rig_.Must(rig_.admin().Call("host-0", host::Salvage{Rig::kDb, lost}, 1min));
@@ -257,12 +262,21 @@ class UnfinishedSalvage : public SalvagedCollections {
 };
 
 TEST_P(UnfinishedSalvage, NoRemovedMemberComesBackOnOneCopy) {
-  EXPECT_EQ(CountReturnsOnOneCopy(Format::kV3), 0);
+  DamageTheOnlyCopy();
+  EXPECT_EQ(CountReturns(), 0);
 }
 
-TEST_P(UnfinishedSalvage, NorShouldOneAtFormat2) {
-  const int returns = CountReturnsOnOneCopy(Format::kV2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(returns, 0) << "bug 8.91", "bug 8.91");
+TEST_P(UnfinishedSalvage, NoMemberIsGivenUpBeforeFormat3) {
+  DamageTheOnlyCopy();
+  SetFormat(Format::kV2);
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  const auto refused = rig_.world().Run(SalvageFiles(rig_.admin(), "acme", lost));
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("upgrade --finish"));
+  EXPECT_EQ(rig_.Must(FindLostFiles(rig_.admin(), "acme")), lost);
+
+  SetFormat(Format::kV3);
+  EXPECT_EQ(CountReturns(), 0);
 }
 
 TEST_P(UnfinishedSalvage, AStreamRefusesWhatTheMendingCouldOverturn) {
@@ -286,13 +300,13 @@ TEST_P(UnfinishedSalvage, AStreamRefusesWhatTheMendingCouldOverturn) {
   for (const auto& [command, reply] : replies) EXPECT_EQ(rig_.Do(0, command), reply) << command[0];
 }
 
-TEST_P(UnfinishedSalvage, ADeletedConsumerShouldNotComeBack) {
+TEST_P(UnfinishedSalvage, NoDeletedConsumerComesBack) {
   LoseFromTheStream(Shelf::Pendings("group", "worker2").KeyOf(collections::StreamId{1, 150}));
   const bool deleted =
       !rig_.Do(0, {"XGROUP", "DELCONSUMER", "stream", "group", "worker2"}).starts_with('-');
   Finish();
   const bool there = rig_.Do(0, {"XGROUP", "CREATECONSUMER", "stream", "group", "worker2"}) == "0";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(deleted && there) << "bug 8.92", "bug 8.92");
+  EXPECT_FALSE(deleted && there);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnfinishedSalvage, testing::Range<std::uint64_t>(1, 5));
