@@ -142,11 +142,13 @@ std::string_view GreatestKey(RunSpan runs) {
 }
 
 std::optional<table::Expiry> GoneBy(RunSpan runs) {
+  constexpr std::chrono::years kFarthest{10'000};
   table::Expiry last{};
   for (const RunRef& run : runs) {
     if (!run->record().gone_by) return std::nullopt;
     last = std::max(last, *run->record().gone_by);
   }
+  if (last.time_since_epoch() > kFarthest) return std::nullopt;
   return last;
 }
 

@@ -86,7 +86,7 @@ void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
 // These two are of those that are open.
 [[nodiscard]] std::optional<std::string_view> LeastKey(RunSpan runs);
 [[nodiscard]] std::string_view GreatestKey(RunSpan runs);
-// The time that none of their values outlives, if that is known.
+// The time that none of their values outlives, if that is known and near enough to be an Instant.
 [[nodiscard]] std::optional<table::Expiry> GoneBy(RunSpan runs);
 [[nodiscard]] std::uint64_t SizeBytes(RunSpan runs);
 

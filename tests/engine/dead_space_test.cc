@@ -152,6 +152,21 @@ TEST_F(DeadSpaceTest, NorIsOneBesideAKeyThatLasts) {
             0.02 * static_cast<double>(SizeBytes(series.manifest.families[0])));
 }
 
+// In microseconds this expiry overflows, which the sanitizers catch.
+TEST_F(DeadSpaceTest, AnExpiryTooFarOffForAnInstantIsNotTakenForANearOne) {
+  constexpr Duration kInterval = 200s;
+  Stored& lasting = rig_.Create({.interval = kInterval, .slice_bytes = 64 * kKiB});
+  ASSERT_TRUE(rig_.Write(lasting, [&](Transaction& transaction) {
+    const Expiry far{Expiry::duration(std::int64_t{1} << 61)};
+    for (std::uint64_t key = 0; key < 2000; ++key)
+      transaction.Put(0, Key(key), std::to_string(key * 0x9e3779b97f4a7c15) + Key(key), far);
+  }));
+  rig_.Flush(lasting);
+  rig_.world.RunFor(2 * kInterval);
+  EXPECT_GT(SizeBytes(lasting.manifest.families[0]), 2000 * 8);
+  EXPECT_FALSE(rig_.rewrites.empty());
+}
+
 TEST_F(DeadSpaceTest, AnExpiredRunStaysWhileItHidesOlderValues) {
   Load();
   rig_.StopPool();
