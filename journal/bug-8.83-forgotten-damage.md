@@ -17,3 +17,6 @@ Damage on every member at once is outside the [promises](../docs/promises.md#the
 
 **A host that was only cut off (8.90)** was at first not told from one in a move, and erased the last sound copy in the same way. A replica now counts as away if it last led, or if its primary
 fell silent and none has attached it since. The test is `MendingFromACutOffReplica.AndIfTheyHaveNot`.
+
+**What remains (8.95).** A backup that was frozen, or whose disk stalled, never finds its primary silent. So it does not count as away, and still erases the last sound copy.
+The two tests of `MendingFromAReplicaThatStayedUp` show that, and are expected to fail. No fix has been tried.

@@ -1,5 +1,6 @@
 // A file that is damaged on every replica is put together from what is left of the copies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
 #include "admin/verify.h"
@@ -202,11 +203,10 @@ TEST_F(MendingFromAFormerReplica, ItHidesNoDamageFromReports) {
   EXPECT_TRUE(view.Damaged());
 }
 
-// The same, but host-2 was only cut off, and no member has met its damage.
-class MendingFromACutOffReplica : public Mending {
+// The same, but host-2 stayed up, and no member has met its damage.
+class MendingFromAReplicaThatStayedUp : public Mending {
  protected:
-  MendingFromACutOffReplica() {
-    rig_.CutOff(2);
+  void ReplaceItAndSpoilTheRest() {
     rig_.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
     rig_.world().RunFor(20s);
     for (const std::size_t host : {0, 1, 3}) {
@@ -229,12 +229,36 @@ class MendingFromACutOffReplica : public Mending {
   }
 };
 
+class MendingFromACutOffReplica : public MendingFromAReplicaThatStayedUp {
+ protected:
+  MendingFromACutOffReplica() {
+    rig_.CutOff(2);
+    ReplaceItAndSpoilTheRest();
+  }
+};
+
 TEST_F(MendingFromACutOffReplica, WorksIfTheMembersHaveMetTheirDamage) {
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::SizeIs(3));
   EXPECT_EQ(CountKeptOnceItIsBack(), kKeys);
 }
 
 TEST_F(MendingFromACutOffReplica, AndIfTheyHaveNot) { EXPECT_EQ(CountKeptOnceItIsBack(), kKeys); }
+
+TEST_F(MendingFromAReplicaThatStayedUp, ShouldWorkIfItWasFrozen) {
+  rig_.machine(2).runtime().Pause();
+  ReplaceItAndSpoilTheRest();
+  rig_.machine(2).runtime().Resume();
+  const std::size_t kept = CountKeptOnceItIsBack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.95", "bug 8.95");
+}
+
+TEST_F(MendingFromAReplicaThatStayedUp, ShouldWorkIfItsDiskStalled) {
+  disk(2).Stall(1min);
+  EXPECT_EQ(rig_.Do(0, {"SET", "x", "y"}), "OK");
+  ReplaceItAndSpoilTheRest();
+  const std::size_t kept = CountKeptOnceItIsBack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.95", "bug 8.95");
+}
 
 }  // namespace
 }  // namespace neap::admin
