@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "torture/trial.h"
@@ -22,6 +23,13 @@ TEST(Trial, ASeedReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     EXPECT_EQ(RunTrial(seed, Trace::kOff).value(), RunTrial(seed, Trace::kOff).value()) << seed;
   }
+}
+
+// A change to the order of events can move this to another seed.
+TEST(Trial, AHostWithASlowDiskShouldPurgeInTime) {
+  const Result<Totals> totals = RunTrial(292, Trace::kOff, KnownIssues::kChecked);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.96: " << totals.error().message,
+                          "a purge deadline was missed");
 }
 
 }  // namespace

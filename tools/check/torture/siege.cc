@@ -29,7 +29,8 @@ bool Siege::CutOff(const Node& host) const {
 
 bool Siege::Sound(const Node& host, const sim::Disk& disk) const {
   const bool slow = plight_.harm == Plight::kSlow && &host == plight_.host;
-  return !slow && !CutOff(host) && &disk != plight_.disk;
+  if (slow && cluster_.excuses_known_issues) return false;  // Bug 8.96.
+  return !CutOff(host) && &disk != plight_.disk;
 }
 
 bool Siege::HasSpareHost() const {
@@ -101,10 +102,12 @@ Result<> Siege::Check() {
 // The time until the last failover is an outage, after which docs/promises.md allows for a
 // catch-up.
 Result<> Siege::CheckPurges() {
-  // In format 1 no host steps aside and no job leaves a worker that crawls, so one job may take
-  // longer than the lateness, where the promise ends.
+  // Bug 8.98: in format 1 no host steps aside, and no job leaves a worker that crawls.
   const bool crawls = std::ranges::any_of(cluster_.workers(), &Node::crawling);
-  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1) return {};
+  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1 &&
+      cluster_.excuses_known_issues) {
+    return {};
+  }
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   const Duration since_return = runtime_.Now() - began_ - outage_;
   Duration lateness = schedule::Allowance(interval);
@@ -131,7 +134,8 @@ Result<> Siege::Close() {
 // A database refuses to grow while a copy of it lies on a full disk.
 Result<> Siege::CheckWrites() const {
   const auto pinned_there = [this](const catalog::Database& record) {
-    return record.pinned && record.wanted.front() == plight_.host->name();
+    return cluster_.excuses_known_issues && record.pinned &&  // Bug 8.97.
+           record.wanted.front() == plight_.host->name();
   };
   if (plight_.harm == Plight::kFull &&
       (!HasSpareHost() || std::ranges::any_of(cluster_.Records(), pinned_there))) {

@@ -51,7 +51,7 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
 
 class Trial {
  public:
-  Trial(std::uint64_t seed, Trace trace)
+  Trial(std::uint64_t seed, Trace trace, KnownIssues known)
       : world_(seed),
         tracer_(world_, trace == Trace::kOn),
         cluster_(world_, Setup::Draw(world_.random())),
@@ -60,7 +60,9 @@ class Trial {
         markers_(cluster_),
         operator_(cluster_, workload_, markers_),
         upgrader_(cluster_),
-        nemesis_(cluster_) {}
+        nemesis_(cluster_) {
+    cluster_.excuses_known_issues = known == KnownIssues::kExcused;
+  }
 
   Result<Totals> Run() {
     spdlog::info("{}", setup_.Describe());
@@ -298,6 +300,8 @@ std::string Totals::Describe() const {
       markers_purged);
 }
 
-Result<Totals> RunTrial(std::uint64_t seed, Trace trace) { return Trial(seed, trace).Run(); }
+Result<Totals> RunTrial(std::uint64_t seed, Trace trace, KnownIssues known) {
+  return Trial(seed, trace, known).Run();
+}
 
 }  // namespace neap::torture
