@@ -638,3 +638,31 @@ Of the 38 files of tests and checks that lost lines between 0d45019 and 3d11fe7,
 pass its deadline, within the outage's bound: that is the recorded cost of [6.11](bug-6.11-second-power-loss.md). The other is the inquest's second probe, described above.
 
 Two rows of `promises.md` had come to promise less than the list, with no proof that they must: one excused a long job, and one had dropped the bound through twelve outages. da5892b restored both.
+
+## The ninth audit
+
+The whole check, on f5eeaf5, by a checker who wrote none of the system. The four seeds and the cases ran side by side, on 32 cores with a load average of 16 to 113. Each seed ran once.
+
+| seed | what ran | requests | faults | markers | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9601 | `make promises`: **the trial itself failed** | 244,513 | 79 | 17,468 | 66 | 13 | none |
+| 9602 | `--crowded` | 229,658 | 86 | 16,257 | 68 | 11 | none |
+| 9603 | from 0.2 | 230,766 | 76 | 16,090 | 67 | 12 | none |
+| 9604 | saved check, whose shim misses `openat`, `renameat` and `unlinkat` | 138,034 | 70 | 9,769 | 68 | 11 | none |
+
+That is 842,971 requests and 311 faults, besides the floods of reads. No write was lost, no answer was wrong, and no purge claimed too much.
+No run checked B6, B11, W25, S17, P11, C5, T2, T5 or T6.
+
+- **Seed 9601** exited with 2, by a mistake in the check. While a copy of a frozen host was up, `SENTINEL` gave an address that `flood` in `tenants.py` did not know, presumably the copy's.
+  The floods of reads stopped there, half way through. The rest went on and was judged.
+- **W21** held in seed 9603, on one probe. That does not show that [bug 2.4](bug-2.4-family-ttl-from-the-last-write.md) is gone before `upgrade --finish`.
+
+### The cases of the known bugs
+
+Of 159 cases, run once and five at a time, with 4.7 and 6.7 mended as above, 156 held. The reruns were for diagnosis, and change no verdict.
+
+| bug | first run | rerun |
+| --- | --- | --- |
+| 6.12, scattered writes | **broken:** the purge was 19 s behind, where 13.4 s is promised | **broken:** 28 s behind, at a load of 55. The bug is still open |
+| 4.5, a slow backup | not ready: the backup finished too soon. No node held the value | held |
+| 6.7, a large tenant on a busy host | Not finished: stopped after several minutes, with no verdict | |
