@@ -44,5 +44,13 @@ TEST(Trial, DoctorShouldBlameOnlyTheFolderThatWasEmptied) {
                           "doctor blames what is sound");
 }
 
+TEST(Trial, EveryDatabaseShouldLeaveADiskThatStaysFull) {
+  for (const std::uint64_t seed : {705451, 705582}) {
+    const Result<Totals> totals = RunTrial(seed, Trace::kOff);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.102: " << totals.error().message,
+                            "a lasting fault");
+  }
+}
+
 }  // namespace
 }  // namespace neap::torture
