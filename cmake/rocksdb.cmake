@@ -1,3 +1,5 @@
+# Lets benchmarks compare Neap with RocksDB, and gains Neap itself nothing. It is off since nothing
+# else needs RocksDB. Turn it on to retake those figures. See journal/rewrite-speed.md.
 set(NEAP_ROCKSDB "" CACHE PATH "Where RocksDB is installed, for benchmarks to compare with it")
 
 # neap_rocksdb_peer(NAME source... [USES library...])

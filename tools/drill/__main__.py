@@ -119,6 +119,9 @@ def main() -> None:
     parser.add_argument("--headroom", type=float, default=2, help="the pool, over the load")
     parser.add_argument("--waves", type=float, nargs="+", default=[], metavar="AT",
                         help="rewrite 30%% of the tenants, so many intervals after the restart")
+    # Holds the simulator's office hours to real processes, which once showed a fault of the
+    # scheduler; there is no other figure. It is off since most pools never close. Turn it on after
+    # a change to the scheduler's clock. See journal/waves.md.
     parser.add_argument("--office-hours", action="store_true",
                         help="declare the pool closed for 10 hours of each of an interval's 2 days")
     parser.add_argument("--interval", type=int, default=40, help="in seconds")

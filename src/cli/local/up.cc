@@ -88,6 +88,10 @@ void AddUpCommands(CLI::App& neap) {
       ->type_name("1|3|5");
   AddCount(up, "--port", cluster.port, 1, UINT16_MAX,
            "The first of its ports on loopback (default: 7400)");
+  // Gives a local cluster the links of a real one; that gain has no figure. It is off since
+  // loopback traffic never leaves the machine, and TLS takes 3,931 us of CPU for a connection,
+  // against 115, and carries 1,518 MB for a CPU-second, against 3,225. Turn it on to try clients'
+  // certificates, or to measure. See journal/event-loop.md.
   up.add_flag("--tls", cluster.tls, "Use TLS on every link, although they are on loopback");
 
   up.option_defaults()->group("For new databases (default: 7d, 1GiB, lz4, no limits)");

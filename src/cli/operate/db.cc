@@ -163,6 +163,10 @@ void AddSet(CLI::App& db) {
           "New column families, after the others")
       ->allow_extra_args(false)
       ->type_name("A,B");
+  // These bound how long data is kept without the tenant's help; the gain was not measured. They
+  // are off since they erase keys that the tenant wrote to last. Turn them on for a family with a
+  // retention policy. See journal/bug-2.4-family-ttl-from-the-last-write.md, and
+  // journal/pool-load.md for what a short retention costs the pool.
   AddDuration(command, "--default-ttl", options.change.default_ttl,
               "For keys that are written without a TTL; 0 for none");
   AddDuration(command, "--max-ttl", options.change.max_ttl,
@@ -384,11 +388,17 @@ void AddDbCommands(CLI::App& neap) {
   AddNamed(db, "verify", "Read and check every file and log of every replica", Verify);
 
   auto purge = AddNamed(db, "purge", "Rewrite now, for an erasure request", Purge);
+  // Gives proof that the purge is done; there is no figure. It is off since the cluster purges
+  // whether or not the command stays. Turn it on before you tell anyone that data is erased. See
+  // journal/purge-account.md.
   purge.command.add_flag("--wait", purge.options.wait,
                          "Return when deleted data has left every disk, logs included");
   AddReceiptFlag(purge.command, purge.options.receipt);
 
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
+  // Erases replicas that no purge reaches; there is no figure. It is off since a plain drop means
+  // the database that has the name now. Turn it on when `neap purges` names such a leftover. See
+  // journal/bug-1.9-frozen-is-not-absent.md.
   drop.command.add_flag("--set-aside", drop.options.set_aside,
                         "Erase only an earlier database of this name, which the catalog lacks");
   AddReceiptFlag(drop.command, drop.options.receipt)->excludes("--set-aside");

@@ -170,6 +170,9 @@ void AddHostCommands(CLI::App& neap) {
   }
   auto remove = AddForHost(
       host, "remove", "Drain a host and take it out of the cluster; or take out a worker", Remove);
+  // Lets purges stop naming the host; there is no figure. It is off since the cluster can't see
+  // that disk, and would claim too much if it still has data. Turn it on once the disk has been
+  // wiped or destroyed. See journal/purge-account.md.
   remove.command.add_flag(
       "--wiped", remove.options.wiped,
       "Its disk has been wiped or destroyed, so `neap purges` need not name it");

@@ -80,7 +80,14 @@ void AddSettingsFlags(CLI::App& command, admin::SettingsChange& change) {
   AddDuration(command, "--interval", change.interval, "How often every file is rewritten");
   AddSize(command, "--slice-size", change.slice_bytes, "The size at which a slice splits");
   AddCompression(command, change.compression);
+  // Keeps one tenant from filling a disk that others share; the gain was not measured. It is off
+  // since no size suits every tenant, and writes past it are refused. Turn it on where tenants are
+  // sold a size. See "At the quota" in journal/dead-space.md.
   AddSize(command, "--max-bytes", change.max_bytes, "A limit on stored bytes; 0 for none");
+  // Spares a flooding tenant's neighbours: at 2,000, their write p99 beside APPENDs to 15 MB was 53
+  // times its usual value, against 135, and beside small SETs no better. It is off since it slows
+  // the tenant even on an idle host. Turn it on for one that hurts others. See
+  // journal/sharing-a-host.md.
   command
       .add_option("--max-ops", change.max_operations_per_s,
                   "A limit on operations a second; 0 for none")

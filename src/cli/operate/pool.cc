@@ -124,8 +124,15 @@ void AddPoolCommands(CLI::App& neap) {
   AddOperation(pool, "show", "Show the workers and what they have done", Show, Needs::kNothing);
   auto [set, options] =
       AddOperation(pool, "set", "Change the workers' cap, or the pool's office hours", Set);
+  // Bounds what a worker takes of its machine and network, and tells hosts how long a job will
+  // take: a large tenant was then 19 s late, where 23 s is allowed. It is off since a cap leaves
+  // capacity unused. Turn it on where workers share machines or links. See journal/pool-load.md.
   AddSize(set, "--worker-rate", options.worker_bytes_per_s,
           "Input bytes a second for each worker; 0 for no cap");
+  // Keeps rewrites out of the hours in which the pool is closed. Closed for 10 hours a day, a
+  // simulated pool needed 1.77 times the average load, where version 0.1, which knew no hours,
+  // needed 22.58. It is off since a pool that never closes needs only 1.00. Turn it on if you stop
+  // or slow the workers at fixed times. See journal/advice.md.
   CLI::Option* hours = set.add_option(
       "--office-hours", options.hours,
       "When the pool is closed or slower: 08:00-18:00, 'mon-fri 08:00-18:00', or none");

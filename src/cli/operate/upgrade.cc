@@ -49,6 +49,9 @@ Task<Result<Outcome>> Upgrade(admin::Cluster& cluster, const UpgradeOptions& opt
 void AddUpgradeCommand(CLI::App& neap) {
   auto [command, options] =
       AddOperation(neap, "upgrade", "Show how far a rolling upgrade is, or finish it", Upgrade);
+  // Brings in the fixes that need the newest format; there is no figure. It is off since it ends
+  // the way back to the earlier release. Turn it on once every node runs this one, and you mean to
+  // keep it. See journal/formats.md.
   command.add_flag("--finish", options.finish,
                    "Move to the newest format. No node can go back afterwards");
   AddTimeoutFlag(command, options);

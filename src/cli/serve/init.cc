@@ -159,6 +159,10 @@ void AddInitCommand(CLI::App& neap) {
   AddPath(command, "--data", options.data,
           "Where new nodes keep data (default: as the others do, or /var/lib/neap)");
   AddMemoryFlags(command, options.memory_bytes, options.cache_bytes);
+  // These save CPU: a plain link between members took 115 us to connect, against 3,931, and carried
+  // 3,225 MB for a CPU-second, against 1,518. Tenants' links were not measured. They are off since
+  // whoever can read the network could then read tenants' data. Turn them on only where something
+  // else encrypts it. See journal/event-loop.md.
   command.add_flag("--no-tls", options.no_tls, "Do not encrypt between hosts and workers");
   command.add_flag("--no-client-tls", options.no_client_tls, "Do not encrypt for tenants or HTTP");
 }

@@ -187,14 +187,24 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
       ->check(CLI::Range(1, NumberOf(kNewestFormat)).description(""));
   command.add_option("--log-level", config.log_level, "The least to log (default: info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  // Lets you debug a crash; no gain was measured. It is off since a core file holds tenants'
+  // values, and would outlast their purge. Turn it on where the data is test data. It has no entry
+  // in the journal: see "Core files" in docs/security.md.
   command
       .add_option("--dumpable", config.dumpable,
                   "Allow core files and debuggers, which see tenants' data (default: false)")
       ->envname("NEAP_DUMPABLE");
   if (role == kHost) {
+    // Lets the host take new replicas again, and ends the purges' naming of that folder; there is
+    // no figure. It is off since a disk that is only away still has deleted data. Give it once the
+    // disk has been wiped or destroyed. See journal/folders.md and
+    // journal/bug-1.3-former-folders.md.
     AddList(command, "--give-up-folder", config.given_up_folders,
             "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
         ->type_name("ID");
+    // Ends the wait of databases with one replica for an earlier start; there is no figure. It is
+    // off since both starts could serve if that one still runs. Give it once you know that it has
+    // stopped for good. See journal/bug-1.15-two-starts.md.
     AddParsed(command, "--stopped-at", config.stopped_at, ParseStart,
               "An earlier start that has stopped for good, as the host's log names it")
         ->type_name("ADDRESS");
@@ -203,6 +213,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
         ->type_name("N")
         ->check(CLI::Range(1, 1024).description(""))
         ->envname("NEAP_CORES");
+    // Lets a short test reach the handovers between threads that only heavy load does; the gain was
+    // not measured. It is off since those moves are wasted work. Turn it on in tests, above all
+    // under ThreadSanitizer. See journal/cores.md.
     command
         .add_option("--restless", config.restless,
                     "For tests: move connections between threads at random (default: false)")

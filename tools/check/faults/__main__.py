@@ -52,6 +52,9 @@ def main() -> None:
                         help="the mean time between faults (default: 2)")
     parser.add_argument("--interval", type=int, default=10, metavar="SECONDS",
                         help="the databases' rewrite interval (default: 10)")
+    # Reaches code that small slices barely do: a backup wrote past the page cache 256 times,
+    # against none. It is off since loading the rows takes time from the faults. Turn it on after a
+    # change to files, blocks or the cache. See journal/audit.md.
     parser.add_argument("--large", action="store_true",
                         help="compressed slices of 8 MiB, and two tenants with 40 MB of cold rows")
     parser.add_argument("--build", type=Path, default=Path("build"), help="has neap and audit")

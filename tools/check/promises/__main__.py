@@ -41,6 +41,9 @@ def parse() -> argparse.Namespace:
                         help="start on this program, 0.2 or later, and upgrade under load")
     parser.add_argument("--storm", type=float, default=120, metavar="SECONDS",
                         help="time for overlapping faults (default: 120)")
+    # Tests deadlines with hundreds of slices due at once: the audit showed bug 6.12 only with it.
+    # It is off so that the usual run has the saved check's workload. Turn it on for at least one
+    # seed of each audit. See journal/audit.md.
     parser.add_argument("--crowded", action="store_true",
                         help="give the tenant with hundreds of slices the short interval too")
     parser.add_argument("--only", nargs="+", default=[], metavar="NAME")
