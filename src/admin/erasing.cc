@@ -77,11 +77,26 @@ Task<> AskToScour(Cluster& cluster, const DatabaseView& view, Instant target) {
   (void)co_await cluster.CallAll({hosts.begin(), hosts.end()}, host::Scour{view.record.id});
 }
 
+// No time decides for a dropped database: it has no members whose clocks could outvote this one.
+bool Purged(const DatabaseView& view, Instant target) {
+  return view.record.dropped ? view.record.holders.empty() : view.Account().Behind(target).empty();
+}
+
+Failure NotYetErased(const DatabaseView& view, std::string_view subject) {
+  const std::string why = view.WhyNotPurged(Instant::max());
+  return NotYet("{} was dropped, and is not yet erased{}{}{}", subject, why.empty() ? "" : ": ",
+                why, BytesToGo(view));
+}
+
 Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target,
                                        std::string& stage) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  if (Purged(view, target)) co_return view;
+  if (view.record.dropped) {
+    stage = fmt::format("{} holders{}", view.record.holders.size(), BytesToGo(view));
+    co_return NotYetErased(view, view.record.name);
+  }
   const std::size_t places = view.Account().Behind(target).size();
-  if (places == 0) co_return view;
   // A retry that fails at another worker is no progress.
   stage = fmt::format("{} {}{}", places,
                       HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0,
@@ -93,9 +108,7 @@ Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target
 Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster, id));
   if (view.record.holders.empty()) co_return {};
-  const std::string why = view.WhyNotPurged(Instant::max());
-  co_return NotYet("an earlier database named {} was dropped, and is not yet erased{}{}",
-                   view.record.name, why.empty() ? "" : ": ", why);
+  co_return NotYetErased(view, "an earlier database named " + view.record.name);
 }
 
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
@@ -112,6 +125,8 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
 }
 
 }  // namespace
+
+bool Purge::done() const { return Purged(view, requested) && elsewhere.namesake_hosts.empty(); }
 
 // One wrong clock, even the operator's, must not decide. If it were behind, the purge would leave
 // recent deletions; if ahead of the database's time, it would keep every slice due.

@@ -32,9 +32,7 @@ struct Purge {
   purge::Elsewhere elsewhere;
 
   // It has left every holder, and so has any earlier database of this name.
-  [[nodiscard]] bool done() const {
-    return view.Account().Behind(requested).empty() && elsewhere.namesake_hosts.empty();
-  }
+  [[nodiscard]] bool done() const;
 };
 
 // Stores the request, which the replicas then carry out. With `wait`, returns once it is done, even

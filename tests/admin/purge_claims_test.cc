@@ -107,6 +107,30 @@ TEST_F(PurgeClaims, ItWaitsForAHostThatHasAnEarlierDatabaseOfTheName) {
   EXPECT_THAT(rig.Search(kSecret), IsEmpty());
 }
 
+TEST_F(PurgeClaims, ADroppedDatabaseIsNotPurgedByAnOperatorsSlowClock) {
+  Plant();
+  const std::size_t backup = ABackup();
+  rig.machine(backup).LosePower();
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  rig.desk().runtime().SetClockError(-kWeek);
+  EXPECT_FALSE(rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).done());
+  const Result<Purge> waited = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_FALSE(waited);
+  EXPECT_THAT(waited.error().message, HasSubstr(rig.machine(backup).name()));
+
+  rig.Start(backup);
+  EXPECT_TRUE(PurgeAndWait().done());
+  EXPECT_THAT(rig.Search(kSecret), IsEmpty());
+}
+
+TEST_F(PurgeClaims, NorUntilAHostThatHasNoDataHasErasedItsRecordToo) {
+  const std::size_t backup = ABackup();
+  rig.machine(backup).consensus().conditions().latency = {400ms, 400ms};
+  rig.Change([](catalog::Database& record) { record.dropped = true; });
+  EXPECT_THAT(PurgeAndWait().view.record.holders, IsEmpty());
+  EXPECT_TRUE(rig.replicas(backup).Find(Rig::kDb) == nullptr || rig.replica(backup).erased());
+}
+
 TEST_F(PurgeClaims, CopiesAreNamedUntilTheyAreDropped) {
   Plant();
   const DbId clone = rig.Must(CloneDatabase(rig.admin(), "acme", "clone")).record.id;
