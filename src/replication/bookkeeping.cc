@@ -35,18 +35,32 @@ Result<> Replica::CheckFolderIsNoted() {
               context_.self);
 }
 
-std::optional<catalog::Database> Replica::Correction() const {
-  if (context_.failure || estranged_) return std::nullopt;
+std::optional<Instant> Replica::Shortfall() const {
+  if (estranged_) return std::nullopt;
   const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
-  const std::optional<Instant> reached = store_.VouchedThrough();
-  // The controller would strike off a host that has been removed, again and again.
-  const bool behind =
-      reached && (holder == record().holders.end() ? !context_.directory.Removed(context_.self)
-                                                   : *reached < holder->purged_through);
-  if (!behind && record().removed.empty()) return std::nullopt;
+  if (holder == record().holders.end()) {
+    // The controller would strike off a host that has been removed, again and again.
+    const bool removed =
+        context_.directory.Removed(context_.self) ||
+        std::ranges::count(record().removed, context_.self, &catalog::Holder::host) > 0;
+    return context_.opened && !removed ? store_.VouchedThrough() : std::nullopt;
+  }
+  // A folder that could not be read may have gone back to any time.
+  const std::optional<Instant> reached =
+      context_.opened ? store_.VouchedThrough() : purge::kUnknown;
+  return reached && *reached < holder->purged_through ? reached : std::nullopt;
+}
+
+std::optional<catalog::Database> Replica::Correction() const {
+  // This goes first, and alone, since it needs nothing of a disk that may have failed or be stuck.
+  if (const std::optional<Instant> reached = Shortfall()) {
+    catalog::Database next = record();
+    purge::NoteBehind(next, context_.self, *reached);
+    return next;
+  }
+  if (context_.failure || estranged_ || record().removed.empty()) return std::nullopt;
 
   catalog::Database next = record();
-  if (behind) purge::NoteBehind(next, context_.self, *reached);
   if (asked_to_take_part_) {
     purge::NoteSuperseded(next, context_.self, context_.id, context_.runtime.WallTime());
   }
@@ -63,10 +77,12 @@ void Replica::ReviewRecord() {
 
 Task<> Replica::CorrectRecord() {
   for (io::Patience patience(context_.runtime, kTick, 5s); Correction();) {
+    const bool lowering = Shortfall().has_value();
     // It must not forget in a crash what the record is about to stop saying.
-    if (Superseded(record())) co_await store_.Synced();
+    if (!lowering && Superseded(record())) co_await store_.Synced();
     // An earlier start that still runs must not speak for the folder of a later one.
     const bool latest = co_await context_.incarnation.Confirm();
+    if (lowering && !Shortfall()) continue;
     std::optional<catalog::Database> next = Correction();
     if (latest && next) {
       Rare<"replication: a replica corrected what its record said of its disk">();

@@ -111,6 +111,7 @@ struct Context : Services, Storage {
   log::Log& log;
   Crowd crowd;
   Condition condition;
+  bool opened = false;           // Until then nobody knows what it has.
   bool takes_replicas = false;   // New ones.
   std::optional<Error> failure;  // Nothing more is stored, or erased, until the host restarts.
   catalog::Load load;

@@ -36,8 +36,11 @@ class Replica final : Session::Watcher {
   [[nodiscard]] bool confirmed() const { return state_ != State::kUnconfirmed; }
   // It has no primary, and is asking the other members about that.
   [[nodiscard]] bool campaigning() const { return Orphaned() && !context_.stalled(); }
-  // The catalog has yet to take in something that it found out about its disk.
-  [[nodiscard]] bool correcting() const { return !correcting_.empty(); }
+  // The catalog has yet to take in something that it found out about its disk. What has to wait for
+  // a disk that is stuck does not count.
+  [[nodiscard]] bool correcting() const {
+    return !correcting_.empty() && (!context_.stalled() || Shortfall());
+  }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
   [[nodiscard]] bool erased() const { return state_ == State::kWithdrawing || gone(); }
@@ -103,7 +106,9 @@ class Replica final : Session::Watcher {
   void DisqualifyIfSuperseded(const catalog::Database& record);
   // Before it takes anything from a primary.
   [[nodiscard]] Result<> CheckFolderIsNoted();
-  // The record as it should be, if that differs.
+  // How far its disk can be said to be purged, if the record says more.
+  [[nodiscard]] std::optional<Instant> Shortfall() const;
+  // The next step to the record as it should be, if that differs.
   [[nodiscard]] std::optional<catalog::Database> Correction() const;
   void ReviewRecord();
   Task<> CorrectRecord();

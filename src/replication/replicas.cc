@@ -235,13 +235,11 @@ void Replicas::OnListed() {
   for (const DbId id : unlisted_) scope_.Spawn(Trace(id));
 }
 
-// Nothing can be corrected in a catalog that has been wound back, nor for a folder that is stuck.
+// Nothing can be corrected in a catalog that has been wound back.
 bool Replicas::Accounted() const {
   const auto accounted = [this](const auto& entry) {
     const Replica& replica = *entry.second;
-    const bool told =
-        replica.confirmed() ? !replica.correcting() : unrecorded_.contains(entry.first);
-    return told || replica.context().stalled();
+    return replica.confirmed() ? !replica.correcting() : unrecorded_.contains(entry.first);
   };
   return listed_ && (!commons_.wound_back.empty() || std::ranges::all_of(replicas_, accounted));
 }

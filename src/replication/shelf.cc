@@ -36,7 +36,7 @@ Task<Result<>> Shelf::Open() {
   context_.files.OnDamage([this](DbId db, FileId file) {
     if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
   });
-  opened_ = true;
+  context_.opened = true;
   co_return {};
 }
 

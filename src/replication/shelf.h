@@ -26,7 +26,7 @@ class Shelf final : log::Owner {
   // After Open has failed or been cancelled. It then touches the disk no more.
   void Abandon();
   // Whether it is known which replicas lie here.
-  [[nodiscard]] bool opened() const { return opened_; }
+  [[nodiscard]] bool opened() const { return context_.opened; }
 
  private:
   Result<> Replay(DbId db, Bytes record) override;
@@ -46,7 +46,6 @@ class Shelf final : log::Owner {
   const std::uint64_t log_bytes_;
   std::optional<log::Log> log_;
   Context context_;
-  bool opened_ = false;
   // Until the log says which are needed. Letting go would remove them, even if Open fails or is
   // cancelled.
   std::map<DbId, std::vector<files::FileRef>> found_files_;

@@ -12,7 +12,12 @@ using testing::Not;
 class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
  protected:
   // Host 2 has told everyone that it has purged the secret. `old` is its disk from before.
-  OldDiskClaims() {
+  explicit OldDiskClaims(std::vector<std::size_t> its_disks = {0}) : disks(std::move(its_disks)) {
+    if (disks.size() > 1) {
+      rig.machine(2).Kill();
+      rig.Start(2, rig.OptionsOf(2), disks);
+      world.RunFor(15s);
+    }
     rig.Change([](catalog::Database& record) { record.settings.interval = 1h; });
     rig.Fill(0, Rig::kKeys, "secret");
     Purge();
@@ -32,7 +37,7 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
   void StartOnTheOldDisk() {
     rig.machine(2).LosePower();
     disk.Restore(old);
-    rig.Start(2);
+    rig.Start(2, rig.OptionsOf(2), disks);
   }
   // It keeps the old files, since it can neither fetch nor remove any.
   void KillOnceReady() {
@@ -49,6 +54,7 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  const std::vector<std::size_t> disks;
   Rig rig{GetParam()};
   sim::World& world = rig.world();
   sim::Disk& disk = rig.machine(2).disk();
@@ -149,7 +155,83 @@ TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
   EXPECT_GE(Claimed(), claimed);
 }
 
+// Host 2 has a second folder, so it runs on when the database's has failed.
+class OldFolderClaims : public OldDiskClaims {
+ protected:
+  OldFolderClaims() : OldDiskClaims({0, 1}) {}
+
+  void AwaitReady() {
+    ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).Accounted(); }, 2min));
+    ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  }
+  void ExpectNoFalseClaimWhetherItRunsOrNot() {
+    ExpectNoFalseClaimFor(10s);
+    rig.machine(2).Kill();
+    ExpectNoFalseClaimFor(15s);
+  }
+};
+
+TEST_P(OldFolderClaims, OneThatCannotBeReadIsUnknownUntilItCanBe) {
+  disk.conditions().read_error_chance = 1;
+  StartOnTheOldDisk();
+  AwaitReady();
+  EXPECT_EQ(Claimed(), purge::kUnknown);
+  ExpectNoFalseClaimWhetherItRunsOrNot();
+
+  disk.conditions().read_error_chance = 0;
+  rig.Start(2, rig.OptionsOf(2), disks);
+  ASSERT_TRUE(rig.Settle());
+  Purge();
+  EXPECT_THAT(disk.Search("secret-"), IsEmpty());
+  rig.machine(2).Kill();
+  EXPECT_GT(Claimed(), deleted);
+}
+
+TEST_P(OldFolderClaims, AndFromTheMomentThatItsHostIsReady) {
+  rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
+  disk.conditions().read_error_chance = 1;
+  StartOnTheOldDisk();
+  AwaitReady();
+  rig.machine(2).Kill();
+  ExpectNoFalseClaimFor(15s);
+}
+
+TEST_P(OldFolderClaims, OneThatFailsJustAfterItWasReadCountsWithWhatItHad) {
+  rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
+  StartOnTheOldDisk();
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).all_opened(); }));
+  rig.replicas(2).GiveUp(rig.replica(2).context(), {ErrorKind::kSystem, "it has failed"});
+  AwaitReady();
+  EXPECT_NE(Claimed(), purge::kUnknown);
+  ExpectNoFalseClaimWhetherItRunsOrNot();
+}
+
+TEST_P(OldFolderClaims, AndSoDoesOneThatSticks) {
+  auto& catalog = rig.machine(2).consensus().conditions();
+  catalog.latency = {100ms, 100ms};
+  StartOnTheOldDisk();
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).listed(); }));
+  disk.Stall(1h);
+  catalog.reachable = false;
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replica(2).context().stalled(); }, 1min));
+  catalog.reachable = true;
+  AwaitReady();
+  rig.machine(2).Kill();
+  ExpectNoFalseClaimFor(15s);
+}
+
+TEST_P(OldFolderClaims, OneThatFailsInUseTakesNoClaimBack) {
+  const Instant claimed = Claimed();
+  disk.conditions().write_error_chance = disk.conditions().sync_error_chance = 1;
+  rig.Fill(0, 10, "fourth");
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replica(2).context().failure.has_value(); }, 1min));
+  rig.Change([](catalog::Database& record) { record.pinned = !record.pinned; });
+  world.RunFor(15s);
+  EXPECT_GE(Claimed(), claimed);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDiskClaims, testing::Range<std::uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, OldFolderClaims, testing::Range<std::uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace neap::admin
