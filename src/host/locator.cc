@@ -20,6 +20,10 @@ constexpr std::size_t kMostRoutes = 50'000;
 
 bool Any(const catalog::Database& record) { return !record.dropped; }
 
+Search::Wanted OtherThan(DbId id) {
+  return [id](const catalog::Database& record) { return Any(record) && record.id != id; };
+}
+
 Failure NobodyKnows() {
   return Fail(ErrorKind::kUnavailable,
               "the catalog is out of reach or was lost, and no other host gave the name");
@@ -93,7 +97,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
     Result<catalog::Database> record =
         co_await io::WithTimeout(runtime, kLookupLimit, answer.Get());
     if (!record && record.error().kind != ErrorKind::kNotFound && !CatalogGivenUp()) {
-      if (const auto found = co_await AskController(name)) co_return Remember(*found);
+      if (const auto found = co_await AskAround(name)) co_return Remember(*found);
       record = co_await io::WithTimeout(runtime, until - runtime.Now(), answer.Get());
     }
     if (record) co_return Remember(*record, true);
@@ -111,8 +115,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
 
   Answers answers;
   if (known) answers = co_await AskHosts(catalog::Members(*known), name, Any);
-  if (!answers.newest && CatalogGivenUp()) answers.newest = co_await AskController(name);
-  if (!answers.newest) answers = co_await AskAllHosts(name, Any);
+  if (!answers.newest && CatalogGivenUp()) answers.newest = co_await AskAround(name);
   if (answers.newest) co_return Remember(*answers.newest);
   co_return NobodyKnows();
 }
@@ -120,11 +123,11 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
 // The host that gave the last record may have missed its drop.
 Task<Result<std::shared_ptr<Route>>> Locator::FindNamesake(std::string name) {
   const auto known = routes_.find(name);
-  if (known == routes_.end() || !CatalogGivenUp()) co_return NobodyKnows();
-  const DbId id = known->second->record.id;
-  const Wanted another = [id](const auto& record) { return Any(record) && record.id != id; };
-  const Answers answers = co_await AskAllHosts(name, another);
-  if (answers.newest) co_return Remember(*answers.newest);
+  if (known == routes_.end()) co_return NobodyKnows();
+  const bool thorough = CatalogGivenUp();
+  const auto found = co_await AskAllHosts(name, OtherThan(known->second->record.id));
+  if (found) co_return Remember(*found);
+  if (!thorough) co_return NobodyKnows();
   co_return Fail(ErrorKind::kNotFound, "no other database has that name");
 }
 
@@ -147,8 +150,8 @@ void Locator::NoteAsked() {
   if (!unanswered_since_ && context_.directory.ready()) unanswered_since_ = context_.runtime.Now();
 }
 
-// How long the catalog must be silent before all hosts are asked. That dials every one of them,
-// so if each host did it whenever the catalog was slow, a busy fleet would grow busier.
+// How long the catalog must be silent before a host dials all those that no scout has heard. If
+// each host did that whenever the catalog was slow, a busy fleet would grow busier.
 Duration Locator::SearchPatience() const {
   const std::size_t nodes = std::max(context_.directory.nodes().size(), kHostsAtOnce);
   return static_cast<int>(nodes - kHostsAtOnce) * kPatiencePerNode;
@@ -192,21 +195,32 @@ Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::strin
 Task<std::optional<catalog::Database>> Locator::AskController(std::string name) {
   if (context_.runtime.format() < Format::kV3 || SearchPatience() == 0s) co_return std::nullopt;
   Semaphore::Permit turn = co_await searches_.Acquire();
+  if (context_.runtime.Now() < ask_controller_after_) co_return std::nullopt;
   Result<std::vector<NodeName>> hosts =
       co_await context_.Call(context_.directory.controller(), control::WhereIs{name}, kLookupPause);
+  if (!hosts) ask_controller_after_ = context_.runtime.Now() + kCatalogRest;
   turn.reset();
   if (!hosts || hosts->empty()) co_return std::nullopt;
   co_return (co_await AskHosts(std::move(*hosts), std::move(name), Any)).newest;
 }
 
-Task<Locator::Answers> Locator::AskAllHosts(std::string name, Wanted wanted) {
-  if (!CatalogGivenUp()) co_return Answers{};
-  std::vector<NodeName> hosts;
-  for (const auto& [host, node] : context_.directory.nodes()) {
-    if (node.role == catalog::Role::kHost) hosts.push_back(host);
+Task<std::optional<catalog::Database>> Locator::AskAllHosts(std::string name, Wanted wanted) {
+  Search::Outcome outcome;
+  if (context_.runtime.format() >= Format::kV3) {
+    outcome = co_await search_.Find(name, wanted);
+  } else {
+    for (const auto& [host, node] : context_.directory.nodes()) {
+      if (node.role == catalog::Role::kHost) outcome.untried.push_back(host);
+    }
   }
-  if (!hosts.empty()) Rare<"host: every host was asked for a name">();
-  co_return co_await AskHosts(std::move(hosts), std::move(name), std::move(wanted));
+  if (outcome.untried.empty() || !CatalogGivenUp()) co_return outcome.newest;
+  Rare<"host: every host was asked for a name">();
+  co_return (co_await AskHosts(std::move(outcome.untried), name, std::move(wanted))).newest;
+}
+
+Task<std::optional<catalog::Database>> Locator::AskAround(std::string name) {
+  if (auto found = co_await AskController(name)) co_return found;
+  co_return co_await AskAllHosts(std::move(name), Any);
 }
 
 Task<> Locator::Refresh(std::shared_ptr<Route> route) {
@@ -237,11 +251,11 @@ Task<> Locator::Seek(std::shared_ptr<Route> route) {
   const std::vector<NodeName> members = catalog::Members(known);
   const Answers of_members = co_await AskHosts(members, known.name, same);
   std::optional<catalog::Database> found = of_members.newest;
-  if (!found) found = (co_await AskAllHosts(known.name, same)).newest;
+  if (!found) found = co_await AskAllHosts(known.name, same);
   if (found) {
     route->Learn(*found);
   } else if (of_members.answered == members.size() &&
-             (co_await AskAllHosts(known.name, Any)).newest) {
+             co_await AskAllHosts(known.name, OtherThan(known.id))) {
     // Its name has gone to another. That ends its connections here, and erases nothing.
     route->record.dropped = true;
     const auto listed = routes_.find(known.name);

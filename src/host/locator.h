@@ -1,7 +1,6 @@
 // host/locator.h: finds a database's record by its name, with or without the catalog.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "host/relay.h"
+#include "host/search.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -39,7 +39,10 @@ class Locator {
   explicit Locator(replication::Replicas& replicas)
       : replicas_(replicas), context_(replicas.context()) {}
 
-  void Serve(rpc::Handlers& handlers) { relay_.Serve(handlers); }
+  void Serve(rpc::Handlers& handlers) {
+    relay_.Serve(handlers);
+    search_.Serve(handlers);
+  }
 
   // The least that could find it.
   [[nodiscard]] Effort FirstEffort(const std::string& name) const;
@@ -51,7 +54,7 @@ class Locator {
   Task<> Refresh(std::shared_ptr<Route> route);
 
  private:
-  using Wanted = std::function<bool(const catalog::Database&)>;
+  using Wanted = Search::Wanted;
   struct Answers {
     std::optional<catalog::Database> newest;
     std::size_t answered = 0;  // With any record, or with none.
@@ -70,16 +73,19 @@ class Locator {
   [[nodiscard]] bool CatalogGivenUp() const;
   Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
   Task<std::optional<catalog::Database>> AskController(std::string name);
-  Task<Answers> AskAllHosts(std::string name, Wanted wanted);
+  Task<std::optional<catalog::Database>> AskAllHosts(std::string name, Wanted wanted);
+  Task<std::optional<catalog::Database>> AskAround(std::string name);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
   Relay relay_{context_, context_.catalog.consensus()};
   catalog::Catalog catalog_{context_.runtime, relay_};
+  Search search_{replicas_};
   std::map<std::string, std::shared_ptr<Route>> routes_;
   // After the catalog has failed one, requests do not wait for it for a while.
   Uptime look_after_{};
   Uptime refresh_after_{};
+  Uptime ask_controller_after_{};
   std::optional<Uptime> unanswered_since_;
   // Anyone can ask for a name that does not exist, and every host would then be asked.
   Semaphore searches_{4};

@@ -1,6 +1,5 @@
 // Hosts die, freeze, are cut off and come back with the wrong disks.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/rare.h"
@@ -391,7 +390,9 @@ class LargeFleet : public Failover {
   std::atomic<std::uint64_t>& searches_ = RarePaths()["host: every host was asked for a name"];
 };
 
+// Before format 3 there are no scouts, so a search would dial every host.
 TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
+  cluster_.machine(3).runtime().set_format(Format::kV2);
   MakeController("spare-0");
   cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
   const std::uint64_t before = searches_;
@@ -400,6 +401,7 @@ TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
 }
 
 TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
+  cluster_.machine(3).runtime().set_format(Format::kV2);
   cluster_.machine(3).consensus().conditions().latency = {1100ms, 1200ms};
   const std::uint64_t before = searches_;
   for (int login = 0; login < 10; ++login) {
@@ -437,12 +439,18 @@ TEST_F(LargeFleet, AFirstLoginDoesNotWaitForACatalogThatIsDown) {
   EXPECT_EQ(searches_, before);
 }
 
-TEST_F(LargeFleet, HostsAreAskedOnceTheCatalogHasStayedDown) {
+TEST_F(LargeFleet, NorDoesItWaitIfTheControllerIsDownToo) {
   MakeController("spare-0");
   world_.consensus().SetDown(true);
-  const int refusals = Refusals();
-  EXPECT_LT(refusals, 15);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusals, 0) << "bug 8.21", "bug 8.21");
+  const std::uint64_t before = searches_;
+  EXPECT_EQ(Refusals(), 0);
+  EXPECT_EQ(searches_, before);
+}
+
+TEST_F(LargeFleet, BeforeFormat3HostsAreAskedOnceTheCatalogHasStayedDown) {
+  cluster_.machine(3).runtime().set_format(Format::kV2);
+  world_.consensus().SetDown(true);
+  EXPECT_LT(Refusals(), 15);
 }
 
 TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {
