@@ -13,6 +13,8 @@ constexpr std::uint64_t kPiecesPerCut = 4;
 // Cuts that have no time to wait between them are larger, or a backlog would never clear.
 constexpr Duration kLeastGap = 1ms;
 constexpr std::int64_t kMostCutsAtOnce = 32;
+// Each file takes a sync of its own, so on a slow disk the queue could grow for ever.
+constexpr Duration kMostLateness = 1s;
 
 }  // namespace
 
@@ -51,8 +53,8 @@ void Shredder::Hasten(DbId db, Duration within) {
 
 std::uint64_t Shredder::BytesToGo(DbId db) const {
   std::uint64_t bytes = 0;
-  for (const Doomed& doomed : queue_) {
-    if (doomed.db == db) bytes += doomed.size_bytes;
+  for (const std::list<Doomed>* files : {&queue_, &rushed_}) {
+    for (const Doomed& doomed : *files) bytes += doomed.db == db ? doomed.size_bytes : 0;
   }
   return bytes;
 }
@@ -60,6 +62,11 @@ std::uint64_t Shredder::BytesToGo(DbId db) const {
 Task<> Shredder::Run() {
   while (!queue_.empty()) {
     const auto first = queue_.begin();
+    if (runtime_.Now() - first->due > kMostLateness) {
+      rushed_.splice(rushed_.end(), queue_, first);
+      scope_.Spawn(Rush(first));
+      continue;
+    }
     const Result<> stepped = co_await Step(*first);
     if (stepped && (first->file || !first->path.empty())) continue;
     first->gone.Set(stepped);
@@ -67,12 +74,25 @@ Task<> Shredder::Run() {
   }
 }
 
+Task<> Shredder::Rush(std::list<Doomed>::iterator doomed) {
+  Rare<"files: a late file was freed whole">();
+  Result<> removed;
+  if (!doomed->path.empty()) removed = co_await Unlink(*doomed);
+  if (doomed->file) co_await doomed->file->Cut(UINT64_MAX);
+  doomed->gone.Set(removed);
+  rushed_.erase(doomed);
+}
+
+Task<Result<>> Shredder::Unlink(Doomed& doomed) {
+  NEAP_CO_TRY(co_await RemoveIfThere(disk_, doomed.path));
+  co_return co_await SyncFolderOf(std::exchange(doomed.path, {}));
+}
+
 Task<Result<>> Shredder::Step(Doomed& doomed) {
   if (!doomed.path.empty()) {
     // If it can't be opened it goes all at once, which only costs time.
     if (pace_.tenants_active()) doomed.file = (co_await disk_.Edit(doomed.path)).value_or(nullptr);
-    NEAP_CO_TRY(co_await RemoveIfThere(disk_, doomed.path));
-    co_return co_await SyncFolderOf(std::exchange(doomed.path, {}));
+    co_return co_await Unlink(doomed);
   }
   std::uint64_t bytes = kPiecesPerCut * pace_.piece_bytes();
   const Duration easy_time = pace_.EasyTime(Work::kFree, bytes);

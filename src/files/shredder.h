@@ -18,8 +18,8 @@
 
 namespace neap::files {
 
-// It works on one file at a time, the earliest due first. The work goes on if a caller is
-// cancelled.
+// It works on one file at a time, the earliest due first. Files that this has made late go whole,
+// and together. The work goes on if a caller is cancelled.
 class Shredder {
  public:
   Shredder(io::Runtime& runtime, io::Disk& disk, Pace& pace, const Space& space)
@@ -48,6 +48,8 @@ class Shredder {
 
   Task<Result<>> Add(Doomed doomed);
   Task<> Run();
+  Task<> Rush(std::list<Doomed>::iterator doomed);
+  Task<Result<>> Unlink(Doomed& doomed);
   Task<Result<>> Step(Doomed& doomed);
   [[nodiscard]] Duration LongestGap(Duration easy_time) const;
   Task<Result<>> SyncFolderOf(std::string path);
@@ -57,6 +59,7 @@ class Shredder {
   Pace& pace_;
   const Space& space_;
   std::list<Doomed> queue_;  // By due time.
+  std::list<Doomed> rushed_;
   Uptime last_cut_;
   Scope scope_;
 };

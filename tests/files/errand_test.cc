@@ -199,6 +199,17 @@ TEST_F(ErrandTest, TheEarliestDueIsFreedFirst) {
   EXPECT_THAT(disk_.Search("sss"), ElementsAre("files/later (removed)"));
 }
 
+TEST_F(ErrandTest, OverdueFilesDoNotWaitForEachOtherOnASlowDisk) {
+  constexpr int kFiles = 40;
+  for (int i = 0; i < kFiles; ++i) Put(fmt::format("files/{}", i), 16 * kKiB);
+  disk_.conditions().sync_latency = {400ms, 400ms};
+  StartTenants();
+  for (int i = 0; i < kFiles; ++i) StartRemoving(fmt::format("files/{}", i), 30ms);
+  world_.RunFor(3s);
+  EXPECT_THAT(disk_.Search("sss"), IsEmpty());
+  EXPECT_EQ(errands_->shredder().BytesToGo(kDb), 0);
+}
+
 TEST_F(ErrandTest, AFileThatIsOpenElsewhereIsNeverCut) {
   Put("files/a", kMiB);
   const auto reader = world_.Run(disk_.Open("files/a")).value();
