@@ -223,8 +223,7 @@ std::optional<HostList> PlaceOffFullHost(const FleetMap& map, DbId id) {
     const auto in_sync = [&](HostIndex host) {
       return std::ranges::count(database.in_sync, host) > 0;
     };
-    const bool held_there = database.pinned && from == database.wanted.front() && in_sync(from);
-    if (!map.hosts()[from].nearly_full || held_there) continue;
+    if (!map.hosts()[from].nearly_full) continue;
     if (!std::ranges::all_of(Without(database.wanted, from), in_sync)) continue;
     if (auto next = MoveReplica(map, id, from)) return next;
   }

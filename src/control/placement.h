@@ -35,8 +35,8 @@ inline constexpr std::size_t kMostPeers = 24;
 // One step to a safer or more even placement, if there is one that is worth its cost. Taking such
 // steps always comes to an end. A pinned primary stays where it is.
 [[nodiscard]] std::optional<HostList> PlaceBetter(const FleetMap& map, DbId id);
-// For a database that is not settled. A full host may have had to give up the lead, or been
-// evicted, and then nothing settles until its replica moves.
+// Even a pinned primary leaves a host that is nearly full. The database need not be settled: that
+// host may have had to give up the lead, or been evicted.
 [[nodiscard]] std::optional<HostList> PlaceOffFullHost(const FleetMap& map, DbId id);
 
 }  // namespace neap::control

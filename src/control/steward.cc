@@ -169,9 +169,10 @@ Task<> Steward::GatherUsage() {
   map_.BeginRound();
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (usages[i]) {
-      const HostIndex host = map_.Index(hosts[i].name);
-      const bool was_nearly_full = map_.hosts()[host].nearly_full;
-      if (usages[i]->nearly_full && !was_nearly_full) unexamined_ = map_.databases().size();
+      // What could not leave it before may be able to now.
+      if (usages[i]->nearly_full && !usages[i]->replicas.empty()) {
+        unrelieved_ = map_.databases().size();
+      }
       map_.SetUsage(hosts[i].name, *usages[i], starts[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
@@ -263,21 +264,26 @@ Task<bool> Steward::Evacuate(HostIndex host) {
 Task<bool> Steward::Balance() {
   const auto& databases = map_.databases();
   std::size_t looks = 0;
-  for (; unexamined_ > 0 && !databases.empty() && looks < kLooksPerTurn; --unexamined_) {
+  while (unexamined_ + unrelieved_ > 0 && !databases.empty() && looks < kLooksPerTurn) {
+    const bool balancing = unexamined_ > 0;
+    if (balancing) --unexamined_;
+    if (unrelieved_ > 0) --unrelieved_;
     auto next = databases.upper_bound(examined_);
     if (next == databases.end()) next = databases.begin();
     examined_ = next->first;
     const FleetMap::Database& database = next->second;
     looks += database.wanted.size() * map_.hosts().size();
     if (CountUp(map_, database.wanted) < database.wanted.size()) continue;
-    if (auto wanted = (database.settled ? PlaceBetter : PlaceOffFullHost)(map_, examined_)) {
-      unexamined_ = databases.size() + 1;
+    std::optional<HostList> wanted = PlaceOffFullHost(map_, examined_);
+    if (!wanted && balancing && database.settled) wanted = PlaceBetter(map_, examined_);
+    if (wanted) {
+      unexamined_ = databases.size();
       if (!co_await Start(examined_, std::move(*wanted), kSlots))
         looks += kLooksPerTurn / kMostDeferred;
     }
   }
-  if (databases.empty()) unexamined_ = 0;
-  co_return unexamined_ > 0 || !moves_.empty();
+  if (databases.empty()) unexamined_ = unrelieved_ = 0;
+  co_return unexamined_ + unrelieved_ > 0 || !moves_.empty();
 }
 
 std::optional<Duration> Steward::AwayFor(HostIndex host) const {

@@ -84,6 +84,7 @@ class Steward {
   // Balancing goes round the databases in order of id, until a whole round finds nothing to do.
   DbId examined_{};
   std::size_t unexamined_ = 0;
+  std::size_t unrelieved_ = 0;  // Likewise, but only for replicas to take off full hosts.
   Scope scope_;
 };
 

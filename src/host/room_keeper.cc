@@ -31,6 +31,10 @@ bool RoomKeeper::NearlyFull() const {
   return space.low() || space.spare_bytes() < space.measured().total_bytes / kLeastSpareShare;
 }
 
+Duration RoomKeeper::LowFor() const {
+  return context_.condition.disk_low ? context_.runtime.Now() - low_since_ : 0us;
+}
+
 control::Usage RoomKeeper::Usage() const {
   control::Usage usage{.nearly_full = NearlyFull()};
   std::uint64_t held_bytes = context_.load.bytes;
@@ -76,6 +80,7 @@ void RoomKeeper::OnChanged() {
   const files::Space& space = context_.files.errands().space();
   replicas_.SetCondition(&replication::Condition::disk_spent, space.spent(), &context_);
   if (space.low() == context_.condition.disk_low) return;
+  low_since_ = context_.runtime.Now();
   spdlog::log(space.low() ? spdlog::level::warn : spdlog::level::info,
               "{}: the disk has {} and {} inodes free, and {} is kept for making room",
               space.low() ? "refusing writes that grow" : "taking all writes again",

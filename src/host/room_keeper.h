@@ -21,6 +21,8 @@ class RoomKeeper {
 
   // Whether the folder should be given no more replicas.
   [[nodiscard]] bool NearlyFull() const;
+  // How long it has been refusing writes that grow.
+  [[nodiscard]] Duration LowFor() const;
   [[nodiscard]] control::Usage Usage() const;
 
  private:
@@ -32,6 +34,7 @@ class RoomKeeper {
   replication::Context& context_;
   std::uint64_t largest_slice_bytes_ = 0;
   std::optional<std::uint64_t> surveyed_bytes_;  // Of all files, when that was found.
+  Uptime low_since_{};
   Ballast ballast_{context_.runtime, context_.files.errands()};
   Scope flushing_;
   Scope scope_;

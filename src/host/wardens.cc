@@ -10,21 +10,30 @@ namespace {
 
 // A disk that is stuck for so long is taken to stay so.
 constexpr Duration kHopelessStall = 20s;
+constexpr Duration kShedAnotherAfter = 10s;
 
 Task<Result<>> MakeRoom(RoomKeeper& room) {
   co_await room.MakeRoomToStart();
   co_return {};
 }
 
-// One at a time, since each that leaves may make room enough.
-void ShedLargest(std::vector<control::ReplicaUsage>& replicas,
-                 const replication::Replicas& on_host) {
+// One at a time, since each that leaves may make room enough. But the largest may fit nowhere else,
+// and one that has left may never be erased. So ever more go while the folder refuses writes.
+void ShedLargest(std::vector<control::ReplicaUsage>& replicas, const replication::Replicas& on_host,
+                 Duration low_for) {
   const auto leaving = [&](const control::ReplicaUsage& replica) {
     return !on_host.Find(replica.id)->store().member();
   };
-  if (replicas.empty() || std::ranges::any_of(replicas, leaving)) return;
-  Rare<"host: one of its folders shed a replica">();
-  std::ranges::max_element(replicas, {}, &control::ReplicaUsage::bytes)->lacks_room = true;
+  std::int64_t count =
+      (low_for / kShedAnotherAfter) + (std::ranges::none_of(replicas, leaving) ? 1 : 0);
+  std::ranges::sort(replicas, std::greater(), [](const control::ReplicaUsage& replica) {
+    return std::pair(replica.bytes, replica.id);
+  });
+  for (control::ReplicaUsage& replica : replicas) {
+    if (leaving(replica) || count-- <= 0) continue;
+    Rare<"host: one of its folders shed a replica">();
+    replica.lacks_room = true;
+  }
 }
 
 }  // namespace
@@ -75,7 +84,7 @@ control::Usage Wardens::Usage() const {
     if (!CheckWorthKeeping(warden)) {
       for (control::ReplicaUsage& replica : replicas) replica.lacks_room = true;
     } else if (warden.room.NearlyFull()) {
-      if (!usage.nearly_full) ShedLargest(replicas, replicas_);
+      if (!usage.nearly_full) ShedLargest(replicas, replicas_, warden.room.LowFor());
     } else if (warden.context.takes_replicas) {
       // A replica lies in one folder.
       spare_bytes = std::max(spare_bytes, warden.context.files.errands().space().spare_bytes());

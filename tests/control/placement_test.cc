@@ -1,7 +1,6 @@
 #include "control/placement.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -159,15 +158,14 @@ TEST_F(PlacementTest, AnOperatorsMoveKeepsZonesApartAndIsNotUndone) {
   EXPECT_EQ(map.hosts()[4].primaries, 30);
 }
 
-TEST_F(PlacementTest, APinnedPrimaryShouldLeaveAFullDiskToo) {
+TEST_F(PlacementTest, APinnedPrimaryLeavesAFullDiskToo) {
   AddHosts(4, 0);
   const HostList hosts = map.Indexes({"host-0", "host-1", "host-2"});
   Put(DbId{1}, hosts);
   Put(DbId{2}, hosts, true);
   map.SetUsage("host-0", {.nearly_full = true});
   EXPECT_TRUE(PlaceOffFullHost(map, DbId{1}));
-  const bool leaves = PlaceOffFullHost(map, DbId{2}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leaves) << "bug 8.97", "bug 8.97");
+  EXPECT_TRUE(PlaceOffFullHost(map, DbId{2}));
 }
 
 }  // namespace

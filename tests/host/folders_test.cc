@@ -315,6 +315,22 @@ TEST_F(FoldersWithASpareHost, OneThatIsFullShedsItsReplicas) {
   EXPECT_LT(WriteFor("beta", 1s), 100ms);
 }
 
+// With no room for a segment, its log can't be rid of the first that leaves.
+TEST_F(FoldersWithASpareHost, OneThatIsFullShedsThemAllThoughItCanEraseNone) {
+  for (std::uint64_t id = 3; id < 7; ++id) {
+    catalog::Database record = beta;
+    record.id = DbId{id};
+    record.name = fmt::format("more-{}", id);
+    ASSERT_TRUE(world.Run(catalog.Create(record)));
+  }
+  world.RunFor(10s);
+  const auto members = [&] { return cluster.Report(0).folders.at(1).replicas; };
+  ASSERT_GT(members(), 1);
+  disk(1).conditions().capacity_bytes = disk(1).UsedBytes() + 10 * kKiB;
+  world.RunFor(40s);
+  EXPECT_EQ(members(), 0);
+}
+
 TEST_F(FoldersWithASpareHost, TheReplicasOfOneThatFailsAreReplacedButNotCalledPurged) {
   Break(disk(1));
   WriteFor("beta", 1min);
@@ -330,6 +346,21 @@ TEST_F(FoldersWithASpareHost, TheReplicasOfOneThatFailsAreReplacedButNotCalledPu
   Restart({0, 1});
   world.RunFor(Cluster::kInterval);
   EXPECT_EQ(Holds(Beta(), "host-0"), !disk(1).Search("beta-").empty());
+}
+
+TEST_F(Folders, WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce) {
+  ASSERT_EQ(cluster.Do(1, {"SET", "k", "a-doomed-value"}), "OK");
+  world.RunFor(Cluster::kPurgeBound);
+  ASSERT_EQ(cluster.Do(1, {"DEL", "k"}), "1");
+  cluster.machine(0).Kill();
+  disk(1).Stall(5min);
+  world.RunFor(Cluster::kPurgeBound);
+  cluster.Start(0, cluster.OptionsOf(0), {0, 1});
+  world.RunFor(9s);
+  ASSERT_THAT(disk(0).Search("a-doomed-value"), Not(IsEmpty()));
+  EXPECT_FALSE(cluster.replicas(0).listed());
+  world.RunFor(3s);
+  EXPECT_THAT(disk(0).Search("a-doomed-value"), IsEmpty());
 }
 
 TEST_F(Folders, OneThatFailsOrSticksAtTheStartKeepsNoOtherWaitingForGood) {

@@ -73,5 +73,40 @@ TEST(ALastingFault, ThatLeavesAPrimaryNoRoomHasItReplacedThoughItHasHandedOver) 
   EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
 }
 
+// With no file to store, a replica on a full disk stays in sync, and its database can't grow.
+void PinAndLeaveNoWork(Cluster& cluster) {
+  cluster.Change([](catalog::Database& record) {
+    record.pinned = true;
+    record.settings.interval = 24h;
+  });
+  cluster.world().RunFor(10s);
+}
+
+void FillDisk(Cluster& cluster, std::size_t host) {
+  sim::Disk& disk = cluster.machine(host).disk();
+  disk.conditions().capacity_bytes = disk.UsedBytes() + 2 * kKiB;
+  cluster.world().RunFor(15s);
+}
+
+TEST(ALastingFault, ThatLeavesAPinnedPrimaryNoRoomHasItReplacedToo) {
+  Cluster cluster(4);
+  PinAndLeaveNoWork(cluster);
+  FillDisk(cluster, 0);
+  EXPECT_THAT(cluster.InSync(), ElementsAre("host-1", "host-2", "host-3"));
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+}
+
+// The spare host answers all along, so nothing else has the controller look again.
+TEST(ALastingFault, ThatFillsADiskWhileNoOtherHasRoomHasItsReplicaMovedOnceOneHas) {
+  Cluster cluster(4);
+  PinAndLeaveNoWork(cluster);
+  FillDisk(cluster, 3);
+  FillDisk(cluster, 2);
+  cluster.machine(3).disk().conditions() = {};
+  cluster.world().RunFor(15s);
+  EXPECT_THAT(cluster.InSync(), ElementsAre("host-0", "host-1", "host-3"));
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+}
+
 }  // namespace
 }  // namespace neap::host
