@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/rare.h"
 #include "base/units.h"
+#include "files/common.h"
 
 namespace neap::host {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration kLeastPause = 50ms;
 constexpr Duration kMostPause = 150ms;
 constexpr Duration kIdlePause = 1s;
+constexpr Duration kTryDiskPause = 300ms;
 constexpr Duration kAskPause = 50ms;
 // After a slow answer, or losses. At the usual pace, a link that loses one packet in five often
 // seems sound.
@@ -131,19 +133,47 @@ void Gait::SampleDisk(const replication::Context& folder) {
   const Histogram& all = folder.log.sync_times().all;
   const std::uint64_t total = std::reduce(all.counts.begin(), all.counts.end());
   const auto syncs = static_cast<std::int64_t>(total - std::exchange(disk.syncs, total));
-  if (syncs == 0) return;
+  if (syncs == 0) {
+    const bool unused = slow_ && disk.lame && !folder.failure && replicas_.In(folder).empty();
+    if (unused && disk.trying.empty()) disk.trying.Spawn(TryDisk(folder));
+    return;
+  }
   const Duration taken = all.sum - std::exchange(disk.syncing, all.sum);
   const std::uint64_t bytes =
       folder.logged_bytes - std::exchange(disk.logged_bytes, folder.logged_bytes);
   disk.commits.Add(context_.runtime.Now(), Beyond(taken, TimeToCarry(bytes)) / syncs, !slow_);
 }
 
-// A few of those that it shares databases with, and the same ones for as long as it does.
+// With its replicas replaced it has no commits to time, which is no sign that it has recovered.
+Task<> Gait::TryDisk(const replication::Context& folder) {
+  io::Runtime& runtime = context_.runtime;
+  io::Disk& disk = folder.files.errands().disk();
+  const std::string path = fmt::format("files/probe-2{}", files::kPartSuffix);
+  if (const auto file = co_await disk.Create(path)) {
+    // Like a commit, the write that counts changes blocks that the file has already.
+    const Bytes page(std::string(4 * kKiB, '\0'));
+    std::ignore = co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit);
+    const Uptime began = runtime.Now();
+    if (co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit)) {
+      disks_[folder.folder].commits.Add(runtime.Now(), runtime.Now() - began, false);
+    }
+  }
+  std::ignore = co_await files::RemoveIfThere(disk, path);
+  std::ignore = co_await disk.SyncFolder("files");
+  co_await io::Sleep(runtime, kTryDiskPause);
+}
+
+// A few of those that it shares databases with, and the same ones for as long as it does. A slow
+// host keeps them when its replicas are replaced, since only they can show that it has recovered.
 void Gait::ChoosePeers() {
   std::vector<NodeName> names;
   const catalog::Load load = replicas_.load();
   names.reserve(load.peers.size());
   for (const catalog::Load::Peer& peer : load.peers) names.push_back(peer.host);
+  for (const auto& [name, peer] : peers_) {
+    const bool kept = slow_ && context_.directory.Find(name) != nullptr;
+    if (kept && std::ranges::count(names, name) == 0) names.push_back(name);
+  }
   std::ranges::sort(names, {}, [seed = Checksum(context_.self)](const NodeName& name) {
     return Checksum(name, seed);
   });

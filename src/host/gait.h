@@ -66,6 +66,7 @@ class Gait {
     std::uint64_t syncs = 0;
     Duration syncing{};
     std::uint64_t logged_bytes = 0;
+    Scope trying;
   };
   struct Drag {
     [[nodiscard]] Duration total() const { return disk + processor + network; }
@@ -89,6 +90,7 @@ class Gait {
   Task<> Run();
   Task<> SampleProcessor();
   void SampleDisk(const replication::Context& folder);
+  Task<> TryDisk(const replication::Context& folder);
   void ChoosePeers();
   Task<> Ask(NodeName name, Peer& peer);
   void NoteTrip(Peer& peer, Duration trip);

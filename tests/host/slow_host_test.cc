@@ -235,6 +235,42 @@ TEST_F(SlowHostTest, OneThatStaysSlowIsReplaced) {
   EXPECT_THAT(cluster.InSync(), testing::ElementsAre("host-0", "host-1", "host-3"));
 }
 
+// It then has no commits to time, and shares no database with any peer.
+class ReplacedSlowHostTest : public SlowHostTest {
+ protected:
+  ReplacedSlowHostTest() {
+    catalog::Catalog catalog(cluster.worker().runtime(), cluster.worker().consensus());
+    EXPECT_TRUE(world.Run(catalog.UpdateSettings([](auto& settings) -> Result<> {
+      settings.replace_after = 3s;
+      return {};
+    })));
+    WriteFor(10s);
+  }
+
+  void ExpectItIsSlowUntilCured(const std::string& cause) {
+    WriteFor(20s);
+    EXPECT_THAT(cluster.InSync(), testing::ElementsAre("host-0", "host-1", "host-3"));
+    WriteFor(1min);
+    EXPECT_THAT(cluster.Report(2).slowness, HasSubstr(cause));
+    cluster.machine(2).disk().conditions() = {};
+    cluster.machine(2).network().conditions() = {};
+    WriteFor(15s);
+    EXPECT_EQ(cluster.Report(2).slowness, "");
+    EXPECT_THAT(cluster.machine(2).disk().Search(std::string(kKiB, '\0')),
+                Not(Contains(HasSubstr("probe"))));
+  }
+};
+
+TEST_F(ReplacedSlowHostTest, IsNotTakenBackWhileItsNetworkIsSlow) {
+  SlowNetwork(2);
+  ExpectItIsSlowUntilCured("network");
+}
+
+TEST_F(ReplacedSlowHostTest, NorWhileItsDiskIs) {
+  SlowDisk(2);
+  ExpectItIsSlowUntilCured("disk");
+}
+
 TEST_F(SlowHostTest, NobodyIsEvictedIfAllAreSlowOrForAHiccup) {
   WriteFor(10s);
   cluster.machine(2).disk().Stall(2s);
