@@ -1,9 +1,19 @@
-# 8.99, 8.101 and 8.102: four seeds of the last sweep (open)
+# 8.99 and 8.104: seeds in which the simulation was wrong
 
-They failed among the first 5,600 or so of a sweep from seed 700001, on f5eeaf5. None loses a write. They have not been traced, and no fix has been tried.
+A sweep of the simulation found each. The seeds are those of ba63e99, and with the corrected checks they pass on the same product.
+
+| bug | seed | what it reported | why that was wrong | the check now |
+| --- | --- | --- | --- | --- |
+| 8.99 | 704517 | A host that restarted with one of its two disks stuck kept a deleted value on the other. | The deadline passed in the 10 s that a start waits for a label. A host that is away [purges when it returns](../docs/promises.md#purging), and this one did, and claimed nothing before. | The host has 2 s from its return, and only if it is back within 15 s. |
+| 8.104 | 803995 | A database lacked a copy beside a host with a slow processor. | All three copies worked. That host ran for 20 ms in every 291.6, which is 7/6 of the 250 ms between checks, so every check found it paused. | A slow host's pauses don't count against its copy. It must still be in sync. |
+| | 2317 | Writes stopped beside a disk that was not mounted. | The simulated operator set a quota, with an unknown outcome, and that swap applied after it had seen that there was none. | It changes the record, so that no such swap can apply. |
+
+`Folders.WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce` tells the story of 8.99 directly.
+
+**Wrong guess.** 8.99 was first read as a claim of too much. The trial prints each replica's state when it gives its verdict, which was 4 s after it had found the value.
+
+## 8.101 (open)
 
 | bug | seed | what happens | test, which is expected to fail |
 | --- | --- | --- | --- |
-| 8.99 | 704517 | A host restarts with one of its two disks stuck. It serves 11 s later, and 4 s after that a value that was overwritten 25 s before is still in one of its files, though its replica says that it is purged past that | `Trial.NorShouldOneThatRestartsBesideAStuckDiskBeLate` |
 | 8.101 | 703732 | A slow host's folder is emptied as it runs. `doctor` says that the host can't free a segment, which no longer exists. The check may be what is wrong | `Trial.DoctorShouldBlameOnlyTheFolderThatWasEmptied` |
-| 8.102 | 705451, 705582 | A disk stays full. Over a minute later a database still has a replica on it, and refuses writes; or, in format 1, that replica lacks files | `Trial.EveryDatabaseShouldLeaveADiskThatStaysFull` |

@@ -42,5 +42,5 @@ Each sweep ran on a build that had the fixes of the one before, and none had a l
 | from 600001, stopped before 602500 | 1 | the crawling worker again, which was fixed after it |
 | 610001 to 612000, on a3e2b0c, at 0.97 s each | 0 | |
 
-The siege first asked for more than [the promises](../docs/promises.md) in four ways, and was corrected, [in part too far](bug-8.96-excuses-of-the-siege.md). A failover is an outage, which allows more lateness. A slow host is not a sound one.
-A host that exits for its log is waited for like any that is away. And in format 1 nothing steps aside for being slow.
+The siege first asked for more than [the promises](../docs/promises.md) in several ways, and was corrected, [at first too far](bug-8.96-excuses-of-the-siege.md). A failover is an outage, which allows that database more lateness.
+A host that exits for its only log is waited for like any that is away. And in format 1 nothing steps aside for being slow.

@@ -25,31 +25,10 @@ TEST(Trial, ASeedReplaysExactly) {
   }
 }
 
-// A change to the order of events can move each of these known issues to another seed.
-TEST(Trial, AHostWithASlowDiskShouldPurgeInTime) {
-  const Result<Totals> totals = RunTrial(292, Trace::kOff, KnownIssues::kChecked);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.96: " << totals.error().message,
-                          "a purge deadline was missed");
-}
-
-TEST(Trial, NorShouldOneThatRestartsBesideAStuckDiskBeLate) {
-  const Result<Totals> totals = RunTrial(704517, Trace::kOff);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.99: " << totals.error().message,
-                          "a purge deadline was missed");
-}
-
 TEST(Trial, DoctorShouldBlameOnlyTheFolderThatWasEmptied) {
   const Result<Totals> totals = RunTrial(703732, Trace::kOff);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.101: " << totals.error().message,
                           "doctor blames what is sound");
-}
-
-TEST(Trial, EveryDatabaseShouldLeaveADiskThatStaysFull) {
-  for (const std::uint64_t seed : {705451, 705582}) {
-    const Result<Totals> totals = RunTrial(seed, Trace::kOff);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.102: " << totals.error().message,
-                            "a lasting fault");
-  }
 }
 
 }  // namespace

@@ -36,8 +36,10 @@ void Bystanders::Start() {
 
 Task<Result<>> Bystanders::TidyUp() {
   for (const Tenant& tenant : cluster_.tenants()) {
-    const Result<catalog::Database> record = cluster_.Record(tenant.id);
-    if (record && record->settings.max_bytes > 0) NEAP_CO_TRY(co_await SetQuota(tenant, 0));
+    if (squeezed_.erase(tenant.id) == 0) continue;
+    // A swap whose outcome was unknown may yet apply, until the record has changed.
+    NEAP_CO_TRY(co_await SetQuota(tenant, UINT32_MAX));
+    NEAP_CO_TRY(co_await SetQuota(tenant, 0));
   }
   co_return {};
 }
@@ -162,6 +164,7 @@ Task<Result<>> Bystanders::KeepAQueue(const Tenant& tenant) {
 
 Task<Result<>> Bystanders::Squeeze(const Tenant& tenant) {
   co_await io::Sleep(runtime_, runtime_.random().Between(2s, 8s));
+  squeezed_.insert(tenant.id);
   std::ignore = co_await SetQuota(tenant, kKiB);
   co_await io::Sleep(runtime_, runtime_.random().Between(500ms, 3s));
   while (!co_await SetQuota(tenant, 0)) co_await io::Sleep(runtime_, 500ms);

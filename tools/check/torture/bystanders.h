@@ -3,6 +3,8 @@
 // They subscribe, give up on their commands, keep queues under a family's TTL, and meet a quota.
 #pragma once
 
+#include <set>
+
 #include "redis/client.h"
 #include "torture/cluster.h"
 
@@ -37,6 +39,7 @@ class Bystanders {
   Cluster& cluster_;
   io::Runtime& runtime_ = cluster_.outside().runtime();
   std::uint64_t names_ = 0;
+  std::set<DbId> squeezed_;  // Since the last TidyUp.
   Result<> verdict_;
   Scope scope_;
 };

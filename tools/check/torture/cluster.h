@@ -97,7 +97,6 @@ class Cluster {
   int catalog_losses = 0;
   bool catalog_lost = false;      // And not yet wholly rebuilt.
   Format format = kNewestFormat;  // The latest that any node may have heard of.
-  bool excuses_known_issues = true;
 
  private:
   Node& AddNode(catalog::Role role, std::size_t number);

@@ -198,9 +198,11 @@ Result<> Markers::CheckHostsClaims() {
   return {};
 }
 
-Result<> Markers::CheckGoneFrom(const Disks& disks, Instant from, Instant time) const {
+Result<> Markers::CheckGoneFrom(const Disks& disks, Instant from, Instant time,
+                                std::optional<DbId> database) const {
   for (const Deleted& marker : deleted_) {
     if (marker.when < from || marker.when >= time) continue;
+    if (database && marker.database != *database) continue;
     for (const Node* host : cluster_.hosts()) {
       NEAP_TRY(CheckAbsent(marker, *host, marker.when < first_copy_, "a purge deadline was missed",
                            disks));

@@ -31,9 +31,11 @@ class Markers {
   [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.
   [[nodiscard]] Result<> CheckGone(Instant time);
-  // Likewise for some disks, and for what was deleted from `from` on. It forgets no marker.
+  // Likewise for some disks, and for what was deleted from `from` on, from one database or any. It
+  // forgets no marker.
   using Disks = std::function<bool(const Node&, const sim::Disk&)>;
-  [[nodiscard]] Result<> CheckGoneFrom(const Disks& disks, Instant from, Instant time) const;
+  [[nodiscard]] Result<> CheckGoneFrom(const Disks& disks, Instant from, Instant time,
+                                       std::optional<DbId> database = {}) const;
   [[nodiscard]] std::size_t purged() const { return purged_; }
 
  private:

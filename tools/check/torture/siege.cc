@@ -9,6 +9,8 @@ namespace {
 
 // A copy whose disk fails now and then may be evicted and admitted again and again.
 constexpr Duration kWholeWithin = 35s;
+// A host that was away purges when it returns.
+constexpr Duration kPurgeOnReturn = 2s;
 
 }  // namespace
 
@@ -28,8 +30,6 @@ bool Siege::CutOff(const Node& host) const {
 }
 
 bool Siege::Sound(const Node& host, const sim::Disk& disk) const {
-  const bool slow = plight_.harm == Plight::kSlow && &host == plight_.host;
-  if (slow && cluster_.excuses_known_issues) return false;  // Bug 8.96.
   return !CutOff(host) && &disk != plight_.disk;
 }
 
@@ -54,7 +54,9 @@ Result<> Siege::CheckCopies(const catalog::Database& record) const {
   const auto works = [&](const NodeName& name) {
     const Node& host = cluster_.Host(name);
     const replication::Replica* const replica = host.Find(record.id);
-    return replica != nullptr && !host.machine.runtime().paused() &&
+    // A slow processor is paused most of the time, and may be whenever this looks.
+    const bool frozen = host.machine.runtime().paused() && plight_.harm != Plight::kSlow;
+    return replica != nullptr && !frozen &&
            !host.machine.disk(replica->context().folder).stalled() && replica->Obstacle().empty() &&
            replica->store().sound() && replica->store().holdings().missing_files() == 0;
   };
@@ -84,41 +86,57 @@ Result<> Siege::Check() {
   if (writes_ && plight_.harm != Plight::kFull) {
     NEAP_TRY(CheckServed(*writes_, "writes", now - kLongestOutage));
   }
+  NEAP_TRY(CheckStaysUp());
+  const bool early = now - began_ <= kLongestOutage;
   for (const catalog::Database& record : cluster_.Records()) {
     if (CheckCopies(record)) last_whole_[record.id] = now;
     const std::uint64_t epoch = record.config.epoch;
-    if (std::exchange(epochs_.try_emplace(record.id, epoch).first->second, epoch) != epoch &&
-        now - began_ <= kLongestOutage) {
-      outage_ = now - began_;
-      purges_ = {};
-      purged_through_ = {};
-    }
+    Purges& purges = purges_.try_emplace(record.id, Purges{epoch}).first->second;
+    // A lateness may yet prove to lie in an outage. Its markers are then looked for again.
+    if (early && purges.epoch != epoch) purges = {epoch, now - began_};
   }
-  // A lateness may yet prove to lie in an outage. Its markers are then looked for again.
-  if (purges_) purges_ = CheckPurges();
-  return now - began_ <= kLongestOutage ? Result<>() : purges_;
+  for (auto& [database, purges] : purges_) {
+    if (purges.verdict) purges.verdict = CheckPurges(database, purges);
+    if (!early) NEAP_TRY(purges.verdict);
+  }
+  return {};
 }
 
-// The time until the last failover is an outage, after which docs/promises.md allows for a
+// The fault of a disk may bring a restart with it, but a host that has another folder must not
+// exit. In format 1 it uses only one.
+Result<> Siege::CheckStaysUp() {
+  if (plight_.disk == nullptr) return {};
+  const Node& host = *plight_.host;
+  const bool serves = host.host != nullptr && host.host->replicas().listed();
+  if (!serves && runtime_.Now() - began_ <= kLongestOutage) restarting_last_ = runtime_.Now();
+  if (host.exits == exits_ || host.folders == 1 || cluster_.format == Format::kV1) return {};
+  return Fail(ErrorKind::kUnavailable, "a host exited for one of its two folders\n{}", host.name());
+}
+
+// The time until a database's last failover is an outage, after which docs/promises.md allows for a
 // catch-up.
-Result<> Siege::CheckPurges() {
+Result<> Siege::CheckPurges(DbId database, Purges& purges) const {
   // Bug 8.98: in format 1 no host steps aside, and no job leaves a worker that crawls.
   const bool crawls = std::ranges::any_of(cluster_.workers(), &Node::crawling);
-  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1 &&
-      cluster_.excuses_known_issues) {
-    return {};
-  }
+  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1) return {};
   const Duration interval = cluster_.setup().cluster.defaults.interval;
-  const Duration since_return = runtime_.Now() - began_ - outage_;
+  const Duration since_return = runtime_.Now() - began_ - purges.outage;
   Duration lateness = schedule::Allowance(interval);
-  if (const Duration longer = lateness + std::min(Scale(outage_, 1.5), Scale(interval, 0.55));
-      outage_ > 0s && since_return < interval + longer) {
+  if (const Duration longer = lateness + std::min(Scale(purges.outage, 1.5), Scale(interval, 0.55));
+      purges.outage > 0s && since_return < interval + longer) {
     if (since_return < longer) return {};
     lateness = longer;
   }
-  const Instant due = std::max(purged_through_, cluster_.world().WallTime() - interval - lateness);
-  return markers_.CheckGoneFrom(std::bind_front(&Siege::Sound, this),
-                                std::exchange(purged_through_, due), due);
+  const auto check = [&](bool struck, Instant& through) {
+    const auto disks = [&](const Node& host, const sim::Disk& disk) {
+      return (&host == plight_.host) == struck && Sound(host, disk);
+    };
+    const Instant due = std::max(through, cluster_.world().WallTime() - interval - lateness);
+    return markers_.CheckGoneFrom(disks, std::exchange(through, due), due, database);
+  };
+  NEAP_TRY(check(false, purges.through));
+  if (restarting_last_ && runtime_.Now() - *restarting_last_ < kPurgeOnReturn) return {};
+  return check(true, purges.struck_through);
 }
 
 Result<> Siege::Close() {
@@ -133,14 +151,7 @@ Result<> Siege::Close() {
 
 // A database refuses to grow while a copy of it lies on a full disk.
 Result<> Siege::CheckWrites() const {
-  const auto pinned_there = [this](const catalog::Database& record) {
-    return cluster_.excuses_known_issues && record.pinned &&  // Bug 8.97.
-           record.wanted.front() == plight_.host->name();
-  };
-  if (plight_.harm == Plight::kFull &&
-      (!HasSpareHost() || std::ranges::any_of(cluster_.Records(), pinned_there))) {
-    return {};
-  }
+  if (plight_.harm == Plight::kFull && !HasSpareHost()) return {};
   return CheckServed(*writes_, "writes", writes_->began());
 }
 

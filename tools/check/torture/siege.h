@@ -27,12 +27,22 @@ class Siege {
   [[nodiscard]] Result<> CheckWrites() const;
 
  private:
+  // How far one database's markers have been looked for.
+  struct Purges {
+    std::uint64_t epoch = 0;
+    Duration outage{};  // Until its last failover.
+    Instant through{};
+    Instant struck_through{};  // On the host that has the fault.
+    Result<> verdict;
+  };
+
   [[nodiscard]] bool CutOff(const Node& host) const;
   [[nodiscard]] bool Sound(const Node& host, const sim::Disk& disk) const;
   [[nodiscard]] bool HasSpareHost() const;
   [[nodiscard]] bool OwesCopies() const;
   [[nodiscard]] Result<> CheckCopies(const catalog::Database& record) const;
-  [[nodiscard]] Result<> CheckPurges();
+  [[nodiscard]] Result<> CheckPurges(DbId database, Purges& purges) const;
+  [[nodiscard]] Result<> CheckStaysUp();
   [[nodiscard]] Result<> CheckServed(const Probes& probes, std::string_view what,
                                      Uptime since) const;
 
@@ -42,10 +52,8 @@ class Siege {
   Plight plight_;
   Uptime began_ = runtime_.Now();
   int exits_ = plight_.host == nullptr ? 0 : plight_.host->exits;
-  Duration outage_{};
-  std::map<DbId, std::uint64_t> epochs_;
-  Instant purged_through_{};
-  Result<> purges_;
+  std::optional<Uptime> restarting_last_;  // The host that has the fault.
+  std::map<DbId, Purges> purges_;
   std::optional<Probes> reads_;
   std::optional<Probes> writes_;
   std::map<DbId, Uptime> last_whole_;

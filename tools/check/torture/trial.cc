@@ -51,7 +51,7 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
 
 class Trial {
  public:
-  Trial(std::uint64_t seed, Trace trace, KnownIssues known)
+  Trial(std::uint64_t seed, Trace trace)
       : world_(seed),
         tracer_(world_, trace == Trace::kOn),
         cluster_(world_, Setup::Draw(world_.random())),
@@ -60,9 +60,7 @@ class Trial {
         markers_(cluster_),
         operator_(cluster_, workload_, markers_),
         upgrader_(cluster_),
-        nemesis_(cluster_) {
-    cluster_.excuses_known_issues = known == KnownIssues::kExcused;
-  }
+        nemesis_(cluster_) {}
 
   Result<Totals> Run() {
     spdlog::info("{}", setup_.Describe());
@@ -300,8 +298,6 @@ std::string Totals::Describe() const {
       markers_purged);
 }
 
-Result<Totals> RunTrial(std::uint64_t seed, Trace trace, KnownIssues known) {
-  return Trial(seed, trace, known).Run();
-}
+Result<Totals> RunTrial(std::uint64_t seed, Trace trace) { return Trial(seed, trace).Run(); }
 
 }  // namespace neap::torture

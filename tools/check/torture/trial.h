@@ -26,10 +26,7 @@ struct Totals {
 // The trace is the faults and every node's diagnostic log, on standard output.
 enum class Trace : std::uint8_t { kOff, kOn };
 
-// Whether a siege allows for what the README lists as known issues.
-enum class KnownIssues : std::uint8_t { kExcused, kChecked };
-
 // Fails with the first promise that the cluster broke.
-Result<Totals> RunTrial(std::uint64_t seed, Trace trace, KnownIssues known = KnownIssues::kExcused);
+Result<Totals> RunTrial(std::uint64_t seed, Trace trace);
 
 }  // namespace neap::torture
