@@ -65,10 +65,14 @@ void Agenda::OnSettings() {
   if (reviewed_ && reviewed_->slice_bytes != settings.slice_bytes) {
     for (auto& [id, entry] : entries_) entry.slice->runs.back()->rewritten = false;
   }
-  const schedule::JobSize size = JobSizeOf(context_);
-  const bool recut = std::exchange(cut_bytes_, size.CutBytes()) != size.CutBytes();
+  const bool recut = Resize();
   if (std::exchange(reviewed_, settings) != settings || absence || new_hours || recut) ReviewAll();
   Wake();
+}
+
+bool Agenda::Resize() {
+  const schedule::JobSize size = JobSizeOf(context_);
+  return std::exchange(size_, size) != size;
 }
 
 void Agenda::OnSchedule() {
@@ -117,7 +121,10 @@ void Agenda::ReviewAll() {
 void Agenda::OnSlice(const SliceRef& slice) {
   if (!started_) return;
   const SliceId id{slice->family, slice->state.number};
-  Entry& entry = entries_.try_emplace(id, Entry{.clock_offset = clock_offset_}).first->second;
+  Entry& entry = entries_
+                     .try_emplace(id, Entry{.clock_offset = clock_offset_,
+                                            .known_bytes = SizeBytes(slice->runs)})
+                     .first->second;
   entry.slice = slice;
   Review(entry);
   if (slice->gone) entries_.erase(id);
@@ -178,8 +185,8 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
-  const bool wanted =
-      lane == kSplit ? slice.wasteful || Oversize(slice) : !jobs_.MergeInputs(slice).empty();
+  const bool wanted = lane == kSplit ? slice.wasteful || Oversize(slice) || Untried(entry)
+                                     : !jobs_.MergeInputs(slice).empty();
   return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
 }
 
@@ -191,6 +198,15 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
       std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
   const std::uint64_t bytes = SizeBytes(slice.runs);
   return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
+}
+
+// It is better to learn now that a slice takes too long than at its deadline. One that was as large
+// when this primary found it is left for its turn, or a restart of the fleet would make a herd.
+bool Agenda::Untried(const Entry& entry) const {
+  const LiveSlice& slice = *entry.slice;
+  const std::uint64_t bytes = SizeBytes(slice.runs);
+  const bool is_new = slice.state.loaded != Instant{} && !slice.runs.back()->rewritten;
+  return (is_new || bytes / 2 >= entry.known_bytes) && JobSizeOf(context_).InDoubt(bytes);
 }
 
 Instant Agenda::Trigger(const LiveSlice& slice) const {
@@ -271,7 +287,7 @@ std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant
     return Joinable{SizeBytes(all[position]->runs),
                     std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
   };
-  const auto [first, last] = SlicesToJoin(slice->position, cut_bytes_, describe);
+  const auto [first, last] = SlicesToJoin(slice->position, size_.CutBytes(), describe);
   return {all.begin() + first, all.begin() + last + 1};
 }
 
@@ -299,6 +315,7 @@ Task<> Agenda::Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, As
       entry->retries = {};
       entry->called = false;
       entry->clock_offset = clock_offset_;
+      entry->known_bytes = SizeBytes(slice->runs);
     }
     Review(*entry);
   }
@@ -307,6 +324,7 @@ Task<> Agenda::Rewrite(SliceRef due, std::vector<SliceRef> slices, Lane lane, As
 
 void Agenda::End(const SliceRef& slice, Lane lane, Ask ask, const Result<>& result) {
   --running_[lane];
+  if (Resize()) ReviewAll();
   Wake();
   (lane == kMerge || lane == kSplit ? merge_failure_ : rewrite_failure_) =
       result ? "" : result.error().message;

@@ -62,7 +62,9 @@ class Agenda {
     SliceRef slice;
     std::array<std::optional<Instant>, kLanes> due;  // Its place in each queue.
     std::array<std::unique_ptr<Retry>, kLanes> retries;
-    Duration clock_offset{};  // When it was last rewritten, or first seen.
+    // These two are as of when it was last rewritten, or first seen.
+    Duration clock_offset{};
+    std::uint64_t known_bytes = 0;
     std::size_t pile = 0;
     std::unique_ptr<Waitlist::Place> place;  // While it waits for a turn in a catch-up,
     bool called = false;                     // unless it was called forward.
@@ -75,12 +77,15 @@ class Agenda {
   Task<> Resume(schedule::Absence absence);
   [[nodiscard]] schedule::DatabaseState PlanReturn(const schedule::Absence& absence) const;
   void WatchClock(Instant now);
+  // Returns whether what slices are cut by has changed.
+  bool Resize();
   void ReviewAll();
   void Review(Entry& entry);
   void Enlist(Entry& entry);
   [[nodiscard]] std::optional<Instant> Due(const Entry& entry, Lane lane) const;
   [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
+  [[nodiscard]] bool Untried(const Entry& entry) const;
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);
 
@@ -103,9 +108,8 @@ class Agenda {
   schedule::Attendance attendance_;
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
-  // These two are as of the last OnSettings.
-  std::uint64_t cut_bytes_ = 0;
-  std::shared_ptr<const schedule::PoolClock> pool_clock_;
+  schedule::JobSize size_;                                 // As of the last Resize.
+  std::shared_ptr<const schedule::PoolClock> pool_clock_;  // As of the last OnSettings.
   std::size_t resuming_ = 0;
   std::map<SliceId, Entry> entries_;
   std::array<std::set<std::pair<Instant, SliceId>>, kLanes> queues_;

@@ -35,6 +35,8 @@ struct Context {
   // The time of the transaction that is holding off writers. Nothing may expire under it either.
   std::optional<Instant> exclusive_since;
   Instant in_service{};  // When the engine was started.
+  // What slices are cut by. It is stored with the next edit.
+  std::uint64_t job_bytes_per_s = manifest.schedule.job_bytes_per_s;
 };
 
 [[nodiscard]] inline schedule::Steering SteeringOf(const Context& context, FamilyIndex family) {
@@ -50,7 +52,8 @@ struct Context {
 
 [[nodiscard]] inline schedule::JobSize JobSizeOf(const Context& context) {
   const Settings& settings = context.settings;
-  return {settings.slice_bytes, settings.interval, context.shared.worker_bytes_per_s};
+  return {settings.slice_bytes, settings.interval, context.shared.worker_bytes_per_s,
+          context.job_bytes_per_s};
 }
 
 }  // namespace neap::engine

@@ -29,6 +29,9 @@ constexpr int kLooksAtTheCap = 100;
 // A refused rewrite keeps its inputs for no longer, since erasures and merges wait for them.
 constexpr Duration kLongestInARush = 7s;
 
+// Each change in the speed that slices are cut by has all of them looked at again.
+constexpr double kSpeedStep = 1.25;
+
 // A size limit that no merge reaches.
 constexpr std::uint64_t kUnsplitBytes = std::uint64_t{1} << 60;
 
@@ -91,7 +94,7 @@ pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
 
 }  // namespace
 
-Jobs::Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
+Jobs::Jobs(Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
            Flusher& flusher, Orphans& orphans)
     : context_(context),
       memtables_(memtables),
@@ -312,6 +315,8 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   const bool notes_uncut =
       job.plan.slice_bytes <= slice_bytes && context_.shared.runtime.format() >= Format::kV3;
   const bool rush = slowed_by_edits_ && job.reason.purpose == pool::Purpose::kPeriodic;
+  const std::uint64_t input_bytes = job.InputBytes();
+  const std::uint64_t cap = context_.shared.worker_bytes_per_s;
   const Result<pool::Outcome> outcome = co_await Offer(context_, std::move(job), rush);
   memory.reset();
   if (!outcome) {
@@ -324,6 +329,8 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
     co_return Fail(ErrorKind::kUnavailable, "the pool is full");
   }
 
+  if (cap == context_.shared.worker_bytes_per_s) Measure(input_bytes, outcome->timing);
+
   Done done{.load = outcome->load, .tab = outcome->tab};
   std::vector<FileInfo> files;
   for (const pool::Output& output : outcome->outputs) {
@@ -335,6 +342,16 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   NEAP_CO_TRY(co_await OpenAll(done.outputs));
   if (!files.empty()) co_await context_.journal.Ship(std::move(files));
   co_return done;
+}
+
+void Jobs::Measure(std::uint64_t bytes, schedule::Timing timing) {
+  schedule::JobSize size = JobSizeOf(context_);
+  size.measured_bytes_per_s = bytes_per_s_;
+  bytes_per_s_ = size.Measure(bytes, timing,
+                              tree_.size_bytes() / std::max<std::size_t>(tree_.slice_count(), 1));
+  const auto [less, more] = std::minmax(bytes_per_s_, context_.job_bytes_per_s);
+  if (static_cast<double>(more) > kSpeedStep * static_cast<double>(less))
+    context_.job_bytes_per_s = bytes_per_s_;
 }
 
 // One event for each slice, so that a neighbour that joined early shows as waste.

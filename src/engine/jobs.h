@@ -24,8 +24,8 @@ struct Ask {
 
 class Jobs {
  public:
-  Jobs(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
-       Flusher& flusher, Orphans& orphans);
+  Jobs(Context& context, const Memtables& memtables, Tree& tree, Editor& editor, Flusher& flusher,
+       Orphans& orphans);
 
   // The runs that should be merged now, if any.
   [[nodiscard]] Runs MergeInputs(const LiveSlice& slice) const;
@@ -60,14 +60,16 @@ class Jobs {
   Task<Result<Done>> AwaitLapse(Runs inputs, SliceRef last);
   void Tell(FamilyIndex family, const Reservation& reservation, Ask ask, bool lapsed);
   Task<Result<Done>> AwaitOutputs(pool::Job job, Runs inputs);
+  void Measure(std::uint64_t bytes, schedule::Timing timing);
 
-  const Context& context_;
+  Context& context_;
   const Memtables& memtables_;
   Tree& tree_;
   Editor& editor_;
   Flusher& flusher_;
   Orphans& orphans_;
   std::optional<Instant> caught_up_;
+  std::uint64_t bytes_per_s_ = context_.job_bytes_per_s;  // The context's follows it in steps.
   bool slowed_by_edits_ = false;
 };
 

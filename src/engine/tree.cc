@@ -170,6 +170,11 @@ Task<Result<>> Tree::Commit(Draft draft) {
         context_.shared.runtime.format() >= Format::kV3) {
       edit.schedule.emplace(context_.manifest.schedule).basis = BasisOf(context_);
     }
+    if (context_.job_bytes_per_s != context_.manifest.schedule.job_bytes_per_s &&
+        context_.shared.runtime.format() >= Format::kV3) {
+      if (!edit.schedule) edit.schedule = context_.manifest.schedule;
+      edit.schedule->job_bytes_per_s = context_.job_bytes_per_s;
+    }
     committed = co_await context_.journal.Commit(std::move(edit));
     // It was drafted from this very manifest, so it must have fitted.
     NEAP_CHECK(edits_ == edits + (committed ? 1 : 0));

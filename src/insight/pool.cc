@@ -93,8 +93,8 @@ std::optional<Duration> TooLong(std::uint64_t bytes, Duration interval, const Po
 }
 
 std::uint64_t CutBytes(std::uint64_t slice_bytes, Duration interval, const PoolHealth& pool) {
-  const double cap = pool.capped ? pool.job_speed.value_or(0) : 0;
-  return schedule::JobSize{slice_bytes, interval, static_cast<std::uint64_t>(cap)}.CutBytes();
+  const auto speed = static_cast<std::uint64_t>(pool.job_speed.value_or(0));
+  return schedule::JobSize{slice_bytes, interval, speed}.CutBytes();
 }
 
 std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& pool) {

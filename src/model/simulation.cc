@@ -165,11 +165,14 @@ Instant StartOf(const Scenario& scenario) {
 }
 
 Outcome Simulate(const Scenario& scenario, const Options& options) {
-  const schedule::JobSize size{scenario.slice_bytes, scenario.interval,
-                               static_cast<std::uint64_t>(scenario.WorkerBytesPerSecond())};
-  if (!scenario.limits.capped || size.CutBytes() == scenario.slice_bytes) {
-    return Director(scenario, options).Run();
+  const auto rate = static_cast<std::uint64_t>(scenario.WorkerBytesPerSecond());
+  schedule::JobSize size{scenario.slice_bytes, scenario.interval};
+  if (scenario.limits.capped) {
+    size.worker_bytes_per_s = rate;
+  } else {
+    size.measured_bytes_per_s = rate / scenario.limits.slots;
   }
+  if (size.CutBytes() == scenario.slice_bytes) return Director(scenario, options).Run();
   // It begins after the rewrites that would have cut the slices down.
   Scenario cut = scenario;
   cut.slice_bytes = size.CutBytes();

@@ -10,6 +10,7 @@
 #include "files/file_store.h"
 #include "pool/ledger.h"
 #include "schedule/admission.h"
+#include "schedule/job_size.h"
 #include "table/compaction.h"
 
 namespace neap::pool {
@@ -52,6 +53,7 @@ struct Outcome {
   // See Offer::Reply.
   double occupancy = 0;
   std::optional<double> bytes_per_s;
+  schedule::Timing timing;
 };
 
 }  // namespace neap::pool

@@ -99,9 +99,9 @@ class Placement::Try {
 };
 
 Placement::Placement(Commons& commons, const Job& job, Uptime claimed)
-    : commons_(commons), job_(job), claimed_(claimed) {}
+    : commons_(commons), job_(job), claimed_(claimed), company_(++commons.placements) {}
 
-Placement::~Placement() = default;
+Placement::~Placement() { --commons_.placements; }
 
 Task<Result<Outcome>> Placement::Run() {
   NEAP_CO_LET(offer_, co_await MakeOffer(job_, commons_.runtime.Now() >= commons_.crowded_until));
@@ -225,6 +225,10 @@ double Placement::Speed(Duration time) const {
 
 Result<Outcome> Placement::Conclude(std::unique_ptr<Try> ended) {
   Result<Outcome> outcome = *std::move(ended->outcome);
+  if (outcome) {
+    const std::size_t sharing = std::max(company_, commons_.placements);
+    outcome->timing = {ended->Spent(), ended->progress().held.total() / static_cast<int>(sharing)};
+  }
   ended->attempt.reset();
   if (outcome && outcome->bytes_per_s)
     commons_.speeds.Add(*outcome->bytes_per_s, commons_.runtime.Now());

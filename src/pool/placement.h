@@ -20,6 +20,7 @@ struct Commons {
   schedule::Budget rescues{schedule::kSpareLooks};  // Looks on behalf of jobs that are running.
   // After a refusal, the next offers may well be refused too, so they go without their input.
   Uptime crowded_until{};
+  std::size_t placements = 0;
 };
 
 class Placement {
@@ -47,6 +48,7 @@ class Placement {
   Commons& commons_;
   const Job& job_;
   Uptime claimed_;
+  std::size_t company_;  // The host's jobs in the pool as it joined them.
   Offer offer_;
   int moves_ = 0;  // Each doubles the time that the next worker is given, in case all are slow.
   int rescues_ = 0;

@@ -54,7 +54,8 @@ struct DatabaseState {
 
   Instant resumed{};   // When the phases last moved. Steering reaches back no further.
   CatchUps catch_ups;  // The change, if there is one, and then the current, unless it is the same.
-  std::optional<Basis> basis;  // From format 3.
+  std::optional<Basis> basis;         // From format 3.
+  std::uint64_t job_bytes_per_s = 0;  // From format 3: see JobSize::measured_bytes_per_s.
 
   bool operator==(const DatabaseState&) const = default;
 };

@@ -53,8 +53,6 @@ def test_and_one_in_which_the_interval_grows(tmp_path):
     assert max(run["demand"]) / (run["fleet_bytes"] / 100) <= 2.1
 
 
-@pytest.mark.xfail(reason="bug 8.52: with no cap, slices are not cut to suit slow workers",
-                   strict=True)
 def test_a_job_that_takes_a_tenth_of_an_interval_is_on_time(tmp_path):
     run = simulate(tmp_path, [], slice_bytes="100GB",
                    pool={"workers": 100, "slots": 1, "headroom": 2})

@@ -1,0 +1,128 @@
+// Workers that are slow by themselves, with no cap to tell the hosts so.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kN = 60s;
+// All of the data takes such a worker a third of an interval.
+constexpr std::size_t kValues = 96;
+constexpr std::size_t kValueBytes = 256 * kKiB;
+constexpr std::uint64_t kSlow = kValues * kValueBytes / 20;
+
+class SlowWorkers : public testing::Test {
+ protected:
+  SlowWorkers() {
+    for (std::size_t host = 0; host < 3; ++host) {
+      Options options = cluster_.OptionsOf(host);
+      options.memory_bytes = kGiB;
+      cluster_.machine(host).Kill();
+      cluster_.Start(host, options);
+    }
+    EXPECT_TRUE(cluster_.Settle());
+    cluster_.Change([](catalog::Database& record) {
+      record.settings.interval = kN;
+      record.settings.slice_bytes = kGiB;
+      record.settings.compression = Compression::kNone;
+    });
+  }
+
+  void SetSpeed(std::uint64_t bytes_per_s) {
+    cluster_.worker().Kill();
+    cluster_.StartWorker(bytes_per_s);
+  }
+  void Load() {
+    for (std::size_t i = 0; i < kValues; ++i) {
+      const std::string key = fmt::format("key-{:03}", i * 37 % kValues);
+      ASSERT_EQ(cluster_.Do(0, {"SET", key, std::string(kValueBytes, 'v')}), "OK");
+    }
+  }
+  void HandOver() {
+    cluster_.Change(
+        [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+    ASSERT_TRUE(cluster_.Settle());
+  }
+
+  const engine::Manifest& Manifest() { return cluster_.replica(2).store().history().manifest(); }
+  std::size_t Slices() { return Manifest().families[0].slices.size(); }
+  double WastedBytes() {
+    return cluster_.Report(0).engines.wasted_bytes + cluster_.Report(1).engines.wasted_bytes;
+  }
+  void AwaitRewrite() {
+    const std::optional<Instant> before = engine::PurgedThrough(Manifest());
+    while (engine::PurgedThrough(Manifest()) == before) cluster_.world().RunFor(1s);
+  }
+  Duration WorstLateness(Duration span) {
+    Duration worst{};
+    for (; span > 0s; span -= 500ms) {
+      cluster_.world().RunFor(500ms);
+      if (const auto purged = engine::PurgedThrough(Manifest()))
+        worst = std::max(worst, cluster_.world().WallTime() - *purged - kN);
+    }
+    return worst;
+  }
+
+  Cluster cluster_;
+};
+
+TEST_F(SlowWorkers, MakeNoRewriteOfANewDatabaseLate) {
+  SetSpeed(kSlow);
+  Load();
+  EXPECT_LT(WorstLateness(7 * kN), schedule::Allowance(kN));
+  const double wasted = WastedBytes();
+  cluster_.world().RunFor(kN);
+  EXPECT_LT(WastedBytes() - wasted, 0.02 * kValues * kValueBytes);
+}
+
+TEST_F(SlowWorkers, NorOfOneThatIsLoadedOnceItHasFoundItsPhase) {
+  SetSpeed(kSlow);
+  cluster_.Fill(0, 10, "kept");
+  cluster_.world().RunFor(5 * kN);
+  AwaitRewrite();
+  Load();
+  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
+}
+
+TEST_F(SlowWorkers, Bug8_52IsOpenForALoadJustBeforeTheDeadline) {
+  SetSpeed(kSlow);
+  cluster_.Fill(0, 10, "kept");
+  cluster_.world().RunFor(5 * kN);
+  AwaitRewrite();
+  cluster_.world().RunFor(kN - 5s);
+  Load();
+  const Duration late = WorstLateness(kN / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+  EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+}
+
+TEST_F(SlowWorkers, AreRememberedByEachNewPrimary) {
+  SetSpeed(kSlow);
+  Load();
+  Duration worst = WorstLateness(kN * 6 / 10);
+  for (int round = 0; round < 8; ++round) {
+    HandOver();
+    worst = std::max(worst, WorstLateness(kN / 2));
+  }
+  EXPECT_LT(worst, schedule::Allowance(kN));
+}
+
+// Nothing foretells the first job that meets them.
+TEST_F(SlowWorkers, ThatWereFastBeforeMakeOnlyOneRewriteLateAndSlicesJoinAgainAfterThem) {
+  Load();
+  cluster_.world().RunFor(5 * kN);
+  ASSERT_EQ(Slices(), 1);
+  SetSpeed(kSlow);
+  AwaitRewrite();
+  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
+  const std::size_t cut = Slices();
+
+  SetSpeed(0);
+  cluster_.world().RunFor(10 * kN);
+  EXPECT_LT(Slices(), cut / 2);
+}
+
+}  // namespace
+}  // namespace neap::host
