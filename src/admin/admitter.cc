@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/clocks.h"
 #include "admin/survey.h"
 #include "control/placement.h"
 
@@ -11,6 +12,7 @@ using catalog::Database;
 
 namespace {
 
+constexpr std::size_t kClocksAskedFirst = 5;
 // The best of this many is nearly as good as the best of all, and the controller evens out the
 // rest.
 constexpr std::size_t kLeastChoices = 64;
@@ -46,6 +48,10 @@ Failure Taken(const std::string& name) {
 Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
   map_.SetNodes(cluster_.directory().nodes());
   NEAP_CO_TRY(co_await ConsultEnough(std::max(kLeastChoices, kChoicesPerName * names.size())));
+  // Lateness counts from a database's creation, so one wrong clock should not date it.
+  const Result<Instant> now = co_await CommonTime(cluster_, answered_);
+  const Duration lead = now ? *now - cluster_.runtime().WallTime() : 0s;
+  if (abs(lead) >= replication::kClockSlack) lead_ = lead;
   NEAP_CO_TRY(co_await CheckCatalogNotLost());
   NEAP_CO_LET(reserved_,
               co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));
@@ -76,6 +82,7 @@ Task<Result<>> Admitter::Consult(NodeName host) {
   const Result<host::LoadReport> report = co_await cluster_.Call(host, host::DescribeLoad{});
   map_.SetUp(host, report.has_value());
   if (!report) co_return {};
+  if (answered_.size() < kClocksAskedFirst) answered_.push_back(host);
   map_.SetLoad(host, report->load, report->nearly_full);
   if (report->sample) sample_ = report->sample;
   for (const auto& [id, name] : report->strays) strays_.emplace(name, id);
@@ -140,7 +147,7 @@ Task<Result<Database>> Admitter::Admit(Database draft) {
   NEAP_CO_LET(const control::HostList hosts,
               control::PlaceNew(map_, cluster_.directory().settings().replicas,
                                 cluster_.runtime().random()));
-  draft.created = cluster_.runtime().WallTime();
+  draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);
   NEAP_CO_LET(auto outcome,

@@ -41,6 +41,8 @@ class Admitter {
   std::set<std::string> reserved_;
   std::multimap<std::string, DbId> strays_;
   std::optional<DbId> sample_;  // A database that some host holds.
+  std::vector<NodeName> answered_;
+  Duration lead_{};  // Of the hosts' clocks over the command's.
 };
 
 [[nodiscard]] Failure Taken(const std::string& name);

@@ -12,7 +12,7 @@ bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
 }
 
 purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
-  purge::Testimony testimony{report.places, report.wall_time};
+  purge::Testimony testimony{report.places, report.wall_time, report.database_time};
   // In format 1 a host tells only the least.
   if (report.places.empty())
     purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);
@@ -137,6 +137,9 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
     } else {
       reasons.push_back(WhyNotServing());
     }
+  }
+  if (Account().AnyAhead() && target < Instant::max()) {
+    lasting.emplace_back("its time is ahead of every clock, and stands still until they reach it");
   }
   reasons.insert(reasons.end(), lasting.begin(), lasting.end());
   return fmt::format("{}", fmt::join(reasons, "; "));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/clocks.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/waiting.h"
@@ -126,23 +127,27 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
 
 }  // namespace
 
-bool Purge::done() const { return Purged(view, requested) && elsewhere.namesake_hosts.empty(); }
+bool Purge::done() const { return Purged(view, target) && elsewhere.namesake_hosts.empty(); }
 
-// One wrong clock, even the operator's, must not decide. If it were behind, the purge would leave
-// recent deletions; if ahead of the database's time, it would keep every slice due.
+// If this were behind the database's time, a purge would leave recent deletions. If ahead, it would
+// keep every slice due. So the primary knows best, whatever the clocks say.
 Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
-  std::vector<Instant> clocks = {cluster.runtime().WallTime()};
-  for (const auto& report : co_await cluster.CallAll(Members(record), host::DescribeHost{})) {
-    if (report) clocks.push_back(report->wall_time);
+  if (record.dropped) co_return cluster.runtime().WallTime();  // All of it goes, whatever its age.
+  if (cluster.runtime().format() >= Format::kV3) {
+    const auto reports =
+        co_await cluster.Call(record.config.primary, host::DescribeReplicas{{record.id}});
+    if (reports && !reports->empty()) {
+      const host::ReplicaReport& report = reports->front();
+      if (report.database_time && report.last.epoch >= record.config.epoch) {
+        co_return *report.database_time + replication::kInstant;
+      }
+    }
   }
-  // The time of a database with one copy is its host's.
-  if (clocks.size() == 1 || record.wanted.size() == 1) co_return clocks.back();
-  std::ranges::sort(clocks, std::greater());
-  if (clocks.size() > 2) co_return clocks[1];
-  if (clocks[0] - clocks[1] < replication::kClockSlack) co_return clocks[0];
-  co_return NotYet(
-      "{}: only one of its hosts answers, and that one's clock differs from this machine's",
-      record.name);
+  if (record.wanted.size() == 1) {
+    const auto report = co_await cluster.Call(record.wanted.front(), host::DescribeHost{});
+    if (report) co_return report->wall_time;
+  }
+  co_return co_await CommonTime(cluster, Members(record));
 }
 
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
@@ -181,22 +186,26 @@ Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& r
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
-  NEAP_CO_LET(purge.requested, co_await cluster.Persevere([&] { return TimeOf(cluster, found); }));
+  const Uptime began = cluster.runtime().Now();
+  NEAP_CO_LET(purge.target, co_await cluster.Persevere([&] { return TimeOf(cluster, found); }));
   NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     // A request that was held up on its way must not undo a later one.
     Instant& before = record.settings.purge_before;
-    if (!record.dropped) before = std::max(before, purge.requested);
+    if (!record.dropped) before = std::max(before, purge.target);
     return {};
   }));
   if (wait) {
     std::string stage;
-    const auto check = [&] { return CheckPurged(cluster, found.id, purge.requested, stage); };
+    const auto check = [&] { return CheckPurged(cluster, found.id, purge.target, stage); };
     NEAP_CO_LET(purge.view, co_await cluster.Persevere(check, [&] { return stage; }));
   } else {
     purge.view = co_await View(cluster, marked);
     if (!marked.dropped && !CheckStored(purge.view, marked.version))
       NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(marked)));
   }
+  const purge::Account account = purge.view.Account();
+  purge.requested = account.Ahead(purge.target) ? account.now() - (cluster.runtime().Now() - began)
+                                                : purge.target;
   co_await RecordPurgedThrough(cluster, purge.view);
   NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
   if (wait && !purge.elsewhere.namesake_hosts.empty()) {

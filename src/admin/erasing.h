@@ -20,7 +20,7 @@ Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
 // The same for each database. It gives up once the catalog fails to answer.
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 
-// The database's time, by its hosts' clocks and this machine's.
+// A moment of the database's time that is after all that it has done so far.
 Task<Result<Instant>> TimeOf(Cluster& cluster, const catalog::Database& record);
 
 // It lists the whole catalog, and asks every host if that was ever lost.
@@ -28,6 +28,7 @@ Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Da
 
 struct Purge {
   Instant requested{};  // It concerns whatever was deleted, overwritten or expired before this.
+  Instant target{};     // The same by the database's time, which may be ahead of every clock.
   DatabaseView view;
   purge::Elsewhere elsewhere;
 

@@ -44,11 +44,18 @@ Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
   co_return {};
 }
 
-// One wrong clock, even the operator's, must not decide.
+// One wrong clock, even the operator's, must not decide. See clocks.h.
 Instant TimeOf(const Survey& survey) {
+  std::map<std::string, Instant> machines;
   std::vector<Instant> clocks = {survey.taken};
   for (const HostView& host : survey.hosts) {
-    if (host.report) clocks.push_back(host.report->wall_time);
+    if (!host.report) continue;
+    machines.emplace(MachineOf(host.node), host.report->wall_time);
+    clocks.push_back(host.report->wall_time);
+  }
+  if (machines.size() > 1) {
+    clocks.resize(machines.size() > 2 ? 0 : 1);
+    for (const auto& [machine, clock] : machines) clocks.push_back(clock);
   }
   std::ranges::sort(clocks);
   return clocks[(clocks.size() - 1) / 2];

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/clocks.h"
 #include "admin/creating.h"
 #include "admin/office_hours.h"
 #include "admin/storing.h"
@@ -63,31 +64,7 @@ Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& rec
   co_return NotYet("'{}' has yet to open '{}'", record.name, last);
 }
 
-// Hosts end an overlap by the middle of three clocks, of any hosts: see host/common_time.h.
-Task<Result<Instant>> CommonTime(Cluster& cluster) {
-  constexpr std::size_t kAskedAtOnce = 5;
-  std::vector<NodeName> hosts;
-  for (const auto& [name, node] : cluster.directory().nodes()) {
-    if (node.role == catalog::Role::kHost) hosts.push_back(name);
-  }
-  std::vector<Duration> leads{0s};  // Over this machine's clock.
-  for (auto next = hosts.begin(); next != hosts.end() && leads.size() < 3;) {
-    std::vector<NodeName> some;
-    while (next != hosts.end() && some.size() < kAskedAtOnce) some.push_back(*next++);
-    const Instant asked = cluster.runtime().WallTime();
-    for (const auto& report : co_await cluster.CallAll(some, host::DescribeHost{})) {
-      if (report) leads.push_back(report->wall_time - asked);
-    }
-  }
-  if (hosts.size() == 1) co_return cluster.runtime().WallTime() + leads.back();
-  if (leads.size() == 2 && abs(leads[1]) >= replication::kClockSlack) {
-    co_return NotYet("only one host answers, and that one's clock differs from this machine's");
-  }
-  std::ranges::sort(leads);
-  co_return cluster.runtime().WallTime() + leads[(leads.size() - 1) / 2];
-}
-
-// The operator's clock may be the one that is wrong.
+// Hosts end an overlap by the middle of three clocks: see host/common_time.h.
 Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& change) {
   if (!change.password || change.overlap == 0s) co_return cluster.runtime().WallTime();
   co_return co_await cluster.Persevere([&] { return CommonTime(cluster); });

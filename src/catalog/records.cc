@@ -61,4 +61,14 @@ Result<> CheckReadable(Format format) {
 
 std::string MachineOf(const Node& node) { return node.peer.substr(0, node.peer.rfind(':')); }
 
+bool OnOneMachine(const std::map<NodeName, Node>& nodes) {
+  std::optional<std::string> machine;
+  for (const auto& [name, node] : nodes) {
+    if (node.role != Role::kHost) continue;
+    if (machine && *machine != MachineOf(node)) return false;
+    machine = MachineOf(node);
+  }
+  return true;
+}
+
 }  // namespace neap::catalog

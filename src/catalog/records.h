@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -159,6 +160,8 @@ struct Start {
 
 // Its address without the port. Nodes on one machine fail together.
 [[nodiscard]] std::string MachineOf(const Node& node);
+// Whether all of the hosts are. There is then no second clock to prefer, so each process's counts.
+[[nodiscard]] bool OnOneMachine(const std::map<NodeName, Node>& nodes);
 
 struct ClusterSettings {
   static constexpr std::size_t kFieldsInV1 = 5;

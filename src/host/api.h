@@ -143,6 +143,7 @@ struct ReplicaReport {
   std::string lack_of_room;          // Why its files don't fit, if they don't.
   replication::Condition condition;  // Of its host.
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
+  std::optional<Instant> database_time;         // From a primary that serves.
 
   // It needs the record. Before format 3, one that is on its way to the disk counts.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

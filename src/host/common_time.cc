@@ -1,6 +1,10 @@
 #include "host/common_time.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
+
+#include "replication/witnesses.h"
 
 namespace neap::host {
 namespace {
@@ -16,14 +20,10 @@ constexpr Duration kAgreementLife = 10min;
 }  // namespace
 
 std::vector<Instant> CommonTime::Clocks() const {
-  const Uptime now = context_.runtime.Now();
+  replication::Witnesses witnesses(context_.links, context_.runtime.Now());
+  witnesses.Complete();
   std::vector<Instant> clocks{context_.runtime.WallTime()};
-  for (const auto& [host, link] : context_.links.all()) {
-    if (clocks.size() == kEnoughClocks) break;
-    if (host != context_.self && link->channel() != nullptr) {
-      clocks.push_back(link->Clock(now).earliest);
-    }
-  }
+  for (const replication::Reading& clock : witnesses.clocks()) clocks.push_back(clock.earliest);
   std::ranges::sort(clocks);
   return clocks;
 }
@@ -45,13 +45,20 @@ Task<> CommonTime::Consult(std::vector<NodeName> hosts) {
   io::Runtime& runtime = context_.runtime;
   const Semaphore::Permit turn = co_await consulting_.Acquire();
   if (Agree() || runtime.Now() < dial_after_) co_return;
-  for (const auto& [host, node] : context_.directory.nodes()) {
-    if (hosts.size() > kMostDialled) break;
-    if (node.role == catalog::Role::kHost && std::ranges::count(hosts, host) == 0) {
-      hosts.push_back(host);
-    }
+  const catalog::Directory& directory = context_.directory;
+  const bool one_machine = catalog::OnOneMachine(directory.nodes());
+  std::set<std::string> clocks;
+  const auto is_new = [&](const NodeName& host) {
+    const catalog::Node* node = directory.Find(host);
+    return node != nullptr && node->role == catalog::Role::kHost &&
+           clocks.insert(one_machine ? host : MachineOf(*node)).second;
+  };
+  is_new(context_.self);
+  std::erase_if(hosts, std::not_fn(is_new));
+  for (const auto& [host, node] : directory.nodes()) {
+    if (hosts.size() >= kMostDialled) break;
+    if (is_new(host)) hosts.push_back(host);
   }
-  std::erase(hosts, context_.self);
   for (const NodeName& host : hosts) std::ignore = context_.links.To(host);
   const Uptime deadline = runtime.Now() + kDialLimit;
   while (!Agree() && Clocks().size() <= hosts.size() && runtime.Now() < deadline) {

@@ -1,7 +1,7 @@
 // host/common_time.h: the time by which an old password ends, at a host whose clock may be wrong.
 //
-// One clock at most is wrong, so the middle of three is right. The others are those of any hosts
-// that this one has links to.
+// One clock at most is wrong, so the middle of three is right. The others are those of any two
+// machines that this host has links to.
 #pragma once
 
 #include <optional>

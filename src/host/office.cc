@@ -56,6 +56,7 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
     report.serving = report.obstacle.empty();
+    if (report.serving) report.database_time = primary->Now();
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
   return report;

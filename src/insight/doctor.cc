@@ -78,10 +78,12 @@ void CheckClocks(const Survey& survey, Findings& findings) {
     bool host;
   };
   std::vector<Clock> clocks = {{"this machine", {}, {}, false}};
+  std::map<std::string, Clock> machines;
   const auto add = [&](const catalog::Node& node, Instant read, admin::Exchange exchange) {
     const Duration half = (exchange.answered - exchange.asked) / 2;
     clocks.push_back(
         {node.name, read - (exchange.asked + half), half, node.role == catalog::Role::kHost});
+    machines.emplace(MachineOf(node), clocks.back());
   };
   for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (report) add(node, report->wall_time, exchange);
@@ -90,7 +92,13 @@ void CheckClocks(const Survey& survey, Findings& findings) {
     if (stats) add(node, stats->wall_time, exchange);
   }
   std::ranges::sort(clocks, {}, &Clock::offset);
-  const Clock& median = clocks[clocks.size() / 2];
+  // A machine has one vote, however many nodes it runs.
+  std::vector<Clock> voters = machines.size() > 2 ? std::vector<Clock>() : clocks;
+  if (voters.empty()) {
+    for (const auto& [machine, clock] : machines) voters.push_back(clock);
+    std::ranges::sort(voters, {}, &Clock::offset);
+  }
+  const Clock& median = voters[voters.size() / 2];
   Suspects wrong;
   for (const Clock& clock : clocks) {
     const Duration skew = clock.offset - median.offset;

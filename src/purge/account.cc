@@ -7,6 +7,9 @@
 namespace neap::purge {
 namespace {
 
+// Clocks that differ by this much are not both right.
+constexpr Duration kSurely = 1s;
+
 // The operator's and the hosts', earliest first.
 std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, Instant asked) {
   std::vector<Instant> clocks = {asked};
@@ -29,6 +32,16 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   now_ = std::min(asked, clocks[outvoted]);
   at_latest_ = clocks.rbegin()[static_cast<std::ptrdiff_t>(outvoted)];
   at_least_ = outvoted > 0 ? at_latest_ : now_;
+  if (clocks.size() > 1) horizon_ = clocks.back() + kSurely;
+  if (Ahead(created_)) created_ = kUnknown;
+  // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
+  for (const auto& [host, testimony] : testimonies) {
+    const std::optional<Instant> time = testimony.database_time;
+    if (!time) continue;
+    if (now_ > *time + kSurely) now_ = *time;
+    if (at_least_ > *time + kSurely) at_least_ = *time;
+    if (at_latest_ < *time - kSurely && !Ahead(*time)) at_latest_ = *time;
+  }
 
   // A copy that has yet to get its first data will get its source's old deletions too.
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
@@ -52,16 +65,20 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   }
 }
 
+bool Account::AnyAhead() const {
+  return std::ranges::any_of(lines_, [this](const Line& line) { return Ahead(line.through); });
+}
+
 Instant Account::Through() const {
   Instant least = now_;
-  for (const Line& line : lines_) least = std::min(least, line.through);
+  for (const Line& line : lines_) least = std::min(least, Proved(line));
   return least;
 }
 
 Instant Account::Through(const NodeName& host) const {
   Instant least = now_;
   for (const Line& line : lines_) {
-    if (line.host == host) least = std::min(least, line.through);
+    if (line.host == host) least = std::min(least, Proved(line));
   }
   return least;
 }
@@ -80,7 +97,7 @@ Duration Account::Overdue() const {
 
 bool Account::InDoubt() const {
   return Overdue() == Duration::zero() && std::ranges::any_of(lines_, [this](const Line& line) {
-           return line.through == kUnknown || Lateness(line.through, at_latest_) > 0s;
+           return Proved(line) == kUnknown || Lateness(line.through, at_latest_) > 0s;
          });
 }
 

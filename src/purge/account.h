@@ -17,6 +17,7 @@ namespace neap::purge {
 struct Testimony {
   Places places;
   std::optional<Instant> clock;
+  std::optional<Instant> database_time;  // If it is the primary.
 };
 
 // One place on one host.
@@ -40,6 +41,11 @@ class Account {
   // The time of the asking, as far as no one clock can put it forward.
   [[nodiscard]] Instant now() const { return now_; }
 
+  // Whether every clock is well short of it. The database's time gets there if its only clock was
+  // fast for a while. Such a time says nothing of when a place was purged.
+  [[nodiscard]] bool Ahead(Instant time) const { return time > horizon_; }
+  [[nodiscard]] bool AnyAhead() const;
+
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
   [[nodiscard]] Instant Through() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;
@@ -54,6 +60,9 @@ class Account {
   [[nodiscard]] bool InDoubt() const;
 
  private:
+  [[nodiscard]] Instant Proved(const Line& line) const {
+    return Ahead(line.through) ? kUnknown : line.through;
+  }
   [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
 
   std::vector<Line> lines_;
@@ -61,6 +70,7 @@ class Account {
   // What two clocks vouch that the time has reached, and what it may have.
   Instant at_least_;
   Instant at_latest_;
+  Instant horizon_ = Instant::max();
   Instant created_;
   Duration interval_;
 };

@@ -9,7 +9,8 @@ namespace neap::replication {
 Commons::Commons(Services given, std::function<bool()> muted)
     : services(std::move(given)),
       started(services.runtime.Now()),
-      links(services.runtime, services.network, services.directory, std::move(muted)),
+      links(services.self, services.runtime, services.network, services.directory,
+            std::move(muted)),
       dialer(services.runtime, services.network) {}
 
 bool IsDisksFault(const Error& error) {

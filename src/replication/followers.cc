@@ -1,9 +1,10 @@
 #include "replication/followers.h"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <limits>
 #include <set>
+
+#include "replication/witnesses.h"
 
 namespace neap::replication {
 
@@ -96,18 +97,16 @@ Reading Followers::PeekTime() const {
 Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
   if (quorum_ == 1) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
   const Uptime now = context_.runtime.Now();
-  boost::container::small_vector<Reading, 4> clocks;
+  Witnesses witnesses(context_.links, now);
+  bool accompanied = false;
   for (const Follower& follower : followers_) {
-    if (follower.link().channel() != nullptr) clocks.push_back(follower.link().Clock(now));
+    accompanied = accompanied || follower.link().channel() != nullptr;
+    witnesses.Hear(follower.link());
   }
-  // Any other host can be the third witness. A host may have a link to itself, too.
-  for (const auto& [host, link] : context_.links.all()) {
-    if (clocks.size() != 1) break;
-    if (host == context_.self || std::ranges::count(followers_, host, &Follower::name) > 0)
-      continue;
-    if (link->channel() != nullptr) clocks.push_back(link->Clock(now));
-  }
-  return timekeeper.Hear(now, own.Read(), {clocks.data(), clocks.size()});
+  if (!accompanied) return timekeeper.Hear(now, own.Read(), {});
+  witnesses.Complete();
+  return witnesses.clocks().empty() ? timekeeper.HearAlone(now, own.Read())
+                                    : timekeeper.Hear(now, own.Read(), witnesses.clocks());
 }
 
 // Its link may stay up though its folder has stuck, and its answer never come.

@@ -62,9 +62,10 @@ void Link::Announce() {
   changed_.NotifyAll();
 }
 
-Links::Links(io::Runtime& runtime, io::Network& network, const catalog::Directory& directory,
-             std::function<bool()> muted)
-    : runtime_(runtime),
+Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
+             const catalog::Directory& directory, std::function<bool()> muted)
+    : self_(std::move(self)),
+      runtime_(runtime),
       network_(network),
       directory_(directory),
       muted_(std::move(muted)),
@@ -79,6 +80,7 @@ std::shared_ptr<Link> Links::To(const NodeName& peer) {
   std::shared_ptr<Link>& link = links_[peer];
   if (!link) {
     link = std::make_shared<Link>(runtime_);
+    link->to_self_ = peer == self_;
     Dial(peer, *link);
   }
   link->unused_ticks_ = 0;
@@ -95,6 +97,7 @@ void Links::Redial() {
 void Links::Tick() {
   ++ticks_;
   clock_.Read();
+  Locate();
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
@@ -106,6 +109,11 @@ void Links::Tick() {
     }
   }
   if (!links_.empty()) timer_.Set(kTick, [this] { Tick(); });
+}
+
+void Links::Locate() {
+  if (const catalog::Node* self = directory_.Find(self_)) machine_ = MachineOf(*self);
+  one_machine_ = catalog::OnOneMachine(directory_.nodes());
 }
 
 void Links::Tend(const NodeName& peer, Link& link) {
@@ -131,6 +139,8 @@ void Links::Tend(const NodeName& peer, Link& link) {
 void Links::Dial(const NodeName& peer, Link& link) {
   const catalog::Node* node = directory_.Find(peer);
   if (node == nullptr || muted_()) return;
+  Locate();
+  link.machine_ = MachineOf(*node);
   by_channel_.erase(link.channel_.get());
   link.channel_ = rpc::Channel::Dial(runtime_, network_, {node->peer, peer}, &handlers_);
   by_channel_[link.channel_.get()] = &link;

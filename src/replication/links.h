@@ -73,6 +73,8 @@ class Link {
 
   const io::Runtime& runtime_;
   std::shared_ptr<rpc::Channel> channel_;
+  std::string machine_;  // That it was dialled at.
+  bool to_self_ = false;
   bool late_ = false;  // The last Pong was.
   bool up_ = false;
   Uptime down_since_;
@@ -100,8 +102,8 @@ class Link {
 class Links {
  public:
   // While `muted` returns true, every link is down.
-  Links(io::Runtime& runtime, io::Network& network, const catalog::Directory& directory,
-        std::function<bool()> muted);
+  Links(NodeName self, io::Runtime& runtime, io::Network& network,
+        const catalog::Directory& directory, std::function<bool()> muted);
 
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
@@ -125,16 +127,27 @@ class Links {
   }
 
   [[nodiscard]] WaryClock& clock() { return clock_; }
+  // Of links that are up. See witnesses.h.
+  [[nodiscard]] bool ShareAClock(const Link& one, const Link& other) const {
+    return &one == &other || (!one_machine_ && one.machine_ == other.machine_);
+  }
+  [[nodiscard]] bool SharesOurClock(const Link& link) const {
+    return link.to_self_ || (!one_machine_ && link.machine_ == machine_);
+  }
   // For what peers send back over links.
   [[nodiscard]] rpc::Handlers& handlers() { return handlers_; }
   [[nodiscard]] const std::map<NodeName, std::shared_ptr<Link>>& all() const { return links_; }
 
  private:
   void Tick();
+  void Locate();
   void Tend(const NodeName& peer, Link& link);
   void Dial(const NodeName& peer, Link& link);
   void OnClosed(const NodeName& peer, Link& link);
 
+  NodeName self_;
+  std::string machine_;
+  bool one_machine_ = false;
   io::Runtime& runtime_;
   io::Network& network_;
   const catalog::Directory& directory_;

@@ -162,6 +162,8 @@ Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&
 Instant Primary::Now() {
   const Reading time = followers_.Time();
   time_ = std::max(time_, time.earliest);
+  // A time that is ahead of the clocks stands still, and a purge must not wait for them.
+  if (store_.record().settings.purge_before == time_ + kInstant) time_ += kInstant;
   lag_ = LagOf(time_, time.latest);
   return time_;
 }

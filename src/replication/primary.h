@@ -60,12 +60,12 @@ class Primary final : engine::Journal, Membership::Leader {
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
+  [[nodiscard]] Instant Now() override;
   [[nodiscard]] Duration Lag() override { return lag_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
  private:
   // For the engine.
-  [[nodiscard]] Instant Now() override;
   [[nodiscard]] engine::Mark last() const override;
   [[nodiscard]] LogIndex committed() const override { return store_.history().committed(); }
   LogIndex Append(Bytes writes) override;

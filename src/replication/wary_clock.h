@@ -16,6 +16,9 @@ inline constexpr Duration kClockTolerance = 100ms;
 // Of two that differ by this much, one is surely wrong, however roughly they were read.
 inline constexpr Duration kClockSlack = 1s;
 
+// The least by which two times differ.
+inline constexpr Duration kInstant{1};
+
 struct Reading {
   Instant earliest{};
   Instant latest{};

@@ -1,0 +1,18 @@
+# 9.301: a machine with two hosts seconded its own wrong clock
+
+**Found by** a tester of the core.
+
+**How it showed.** Three machines ran two hosts each. With one machine down, another's clock ran a day fast for 6 s. All 12 databases lost every key
+that had a time to live. With two replicas, the clock alone was enough.
+
+**Cause.** A primary took any host that it had a link to as a witness, and counted clocks by process. Its neighbour read the same clock. The end
+of a password's overlap, and `doctor`'s median, were decided likewise. The simulation missed it because it gives every host a machine of its own.
+
+**Fix.** `replication::Witnesses` hears one clock for each machine, by the peer address that placement also goes by. A database that is left on one
+machine follows its clock only while that stays within the reckoning. If the whole fleet is on one machine, there is nothing better to prefer, and processes count as before.
+
+**Tests.** `OneWrongClock` in `tests/admin/clocks_test.cc`.
+
+**Cost.** A comparison of short strings for each backup, whenever a primary reads its time. Not measured. A machine that is named in two ways still counts twice.
+
+**Rejected.** The kernel's boot id would catch those too, but it needs format 3, and is the same for containers that are given clocks of their own.

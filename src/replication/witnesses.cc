@@ -1,0 +1,24 @@
+#include "replication/witnesses.h"
+
+#include <algorithm>
+
+namespace neap::replication {
+
+void Witnesses::Hear(const Link& link) {
+  const auto same = [&](const Link* other) { return links_.ShareAClock(link, *other); };
+  if (link.channel() == nullptr || links_.SharesOurClock(link) ||
+      std::ranges::any_of(heard_, same)) {
+    return;
+  }
+  heard_.push_back(&link);
+  clocks_.push_back(link.Clock(now_));
+}
+
+void Witnesses::Complete() {
+  for (const auto& [host, link] : links_.all()) {
+    if (clocks_.size() >= 2) break;
+    Hear(*link);
+  }
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,31 @@
+// replication/witnesses.h: the clocks that a host can hold its own against.
+//
+// Hosts on one machine share a clock, and a clock that counted twice would second itself.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <span>
+
+#include "replication/links.h"
+
+namespace neap::replication {
+
+class Witnesses {
+ public:
+  Witnesses(const Links& links, Uptime now) : links_(links), now_(now) {}
+
+  // It counts if it is up, and its clock is neither this host's nor one that was heard already.
+  void Hear(const Link& link);
+  // Hears any other hosts that there are links to, until there are two clocks.
+  void Complete();
+
+  [[nodiscard]] std::span<const Reading> clocks() const { return {clocks_.data(), clocks_.size()}; }
+
+ private:
+  const Links& links_;
+  Uptime now_;
+  boost::container::small_vector<const Link*, 4> heard_;
+  boost::container::small_vector<Reading, 4> clocks_;
+};
+
+}  // namespace neap::replication

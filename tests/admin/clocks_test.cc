@@ -1,0 +1,205 @@
+// One machine's wrong clock has one vote, whatever runs on that machine.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "admin/settings.h"
+#include "admin/survey.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+class OneWrongClock : public ::testing::Test {
+ protected:
+  // Gives a host an address on host 0's machine.
+  void PutBesideThePrimary(std::size_t host) {
+    rig.machine(host).Kill();
+    host::Options options = rig.OptionsOf(host);
+    options.self.peer = fmt::format("host-0:{}", 10 + host);
+    rig.Start(host, options);
+    beside_.push_back(&rig.machine(host));
+    rig.world().RunFor(20s);
+  }
+  // With no host spare, or the controller would move it.
+  void PutABackupBesideThePrimary() {
+    for (const std::size_t host : {3, 4}) rig.machine(host).Kill();
+    PutBesideThePrimary(1);
+    ASSERT_THAT(rig.InSync(), UnorderedElementsAre("host-0", "host-1", "host-2"));
+  }
+  void SetError(Duration error) {
+    for (sim::Machine* machine : beside_) machine->runtime().SetClockError(error);
+  }
+  void ExpectAKeyToOutlastAFastClock() {
+    ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
+    rig.world().RunFor(5s);
+    SetError(24h);
+    rig.world().RunFor(10s);
+    EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+    SetError(0s);
+    rig.world().RunFor(10s);
+    EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+  }
+  // So that only an erasure rewrites anything.
+  void Rest() {
+    rig.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+    rig.Fill(0, 20, "value");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  }
+  void DeleteASecret() {
+    ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+    ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  }
+  void ExpectIdle() {
+    rig.world().RunFor(20s);
+    const LogIndex before = rig.replica(0).store().history().last().index;
+    rig.world().RunFor(10s);
+    EXPECT_LE(rig.replica(0).store().history().last().index, before + 1);
+  }
+
+  Rig rig;
+  std::vector<sim::Machine*> beside_{&rig.machine(0), &rig.desk()};
+};
+
+TEST_F(OneWrongClock, IsNotSecondedByANeighbourOnItsMachine) {
+  PutBesideThePrimary(3);
+  const auto link = rig.replicas(0).context().links.To("host-3");
+  rig.machine(2).Kill();
+  ExpectAKeyToOutlastAFastClock();
+}
+
+TEST_F(OneWrongClock, NorByABackupOnItsMachine) {
+  PutABackupBesideThePrimary();
+  ExpectAKeyToOutlastAFastClock();
+}
+
+TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
+  PutABackupBesideThePrimary();
+  ASSERT_EQ(rig.Do(0, {"SET", "other", "v"}), "OK");
+  rig.machine(2).Kill();
+  rig.world().RunFor(10s);
+  ASSERT_EQ(rig.Do(0, {"SET", "brief", "v", "EX", "100"}), "OK");
+  rig.world().RunFor(99s + 800ms);
+  EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "v");
+  rig.world().RunFor(400ms);
+  EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
+  ExpectAKeyToOutlastAFastClock();
+}
+
+TEST_F(OneWrongClock, ThatIsSlowAndTheOperatorsTooSparesNoDeletion) {
+  Rest();
+  rig.world().RunFor(2h);
+  DeleteASecret();
+  rig.machine(2).Kill();
+  SetError(-1h);
+  rig.world().RunFor(5s);
+  EXPECT_FALSE(rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).done());
+  rig.Start(2);
+  rig.world().RunFor(30s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(OneWrongClock, ThatIsFastAndTheOperatorsTooKeepsNoSliceDue) {
+  Rest();
+  SetError(24h);
+  rig.world().RunFor(5s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  SetError(0s);
+  ExpectIdle();
+}
+
+TEST_F(OneWrongClock, NorDoesTheOperatorsWhileTheDatabasesHostsAreDown) {
+  Rest();
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).Kill();
+  rig.desk().runtime().SetClockError(24h);
+  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  EXPECT_LE(rig.Record().settings.purge_before, rig.world().WallTime());
+  for (const std::size_t host : {3, 4}) rig.machine(host).Kill();
+  const auto purge = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  ASSERT_FALSE(purge);
+  EXPECT_THAT(purge.error().message, HasSubstr("cannot tell the time"));
+}
+
+TEST_F(OneWrongClock, DoesNotDateANewDatabase) {
+  SetError(24h);
+  std::vector<Created> created;
+  rig.Must(CreateDatabases(rig.admin(), {.names = {"new"}}, created));
+  EXPECT_LE(rig.Show("new").record.created, rig.world().WallTime());
+}
+
+TEST_F(OneWrongClock, ThatDatedOneHidesNoLateness) {
+  rig.Change([&](catalog::Database& record) { record.created += 24h; });
+  rig.Fill(0, 20, "value");
+  rig.worker().Kill();
+  rig.world().RunFor(3 * Rig::kInterval);
+  EXPECT_GT(rig.Show("acme").Overdue(), 0s);
+}
+
+TEST_F(OneWrongClock, ThatIsTheOperatorsTooCallsNothingLate) {
+  Rest();
+  SetError(400h);
+  rig.world().RunFor(5s);
+  EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
+}
+
+TEST_F(OneWrongClock, NeitherBeginsNorEndsAnOverlap) {
+  for (const std::size_t host : {3, 4}) PutBesideThePrimary(host);
+  SetError(1h);
+  const DatabaseChange change{.password = MakePassword("new", rig.world().random()).value().hash,
+                              .overlap = 30s};
+  rig.Must(ChangeDatabase(rig.admin(), "acme", change));
+  rig.world().RunFor(20s);
+  for (const std::size_t host : {0, 2}) EXPECT_EQ(rig.Do(host, {"SET", "k", "v"}), "OK");
+  rig.world().RunFor(15s);
+  for (const std::size_t host : {0, 2}) EXPECT_NE(rig.Do(host, {"SET", "k", "v"}), "OK");
+}
+
+// The database has one replica, whose clock was once five minutes fast.
+class TheOnlyClock : public OneWrongClock {
+ protected:
+  void SetUp() override {
+    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+    ASSERT_TRUE(rig.Settle());
+    rig.world().RunFor(30s);
+    Rest();
+    SetError(5min);
+    ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    SetError(0s);
+    rig.world().RunFor(5s);
+    DeleteASecret();
+    deleted_ = rig.world().WallTime();
+  }
+
+  Instant deleted_;
+};
+
+TEST_F(TheOnlyClock, SparesNoDeletionFromAPurge) {
+  const Instant began = rig.world().WallTime();
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  EXPECT_LE(purge.requested, began + 100ms);
+  ExpectIdle();
+}
+
+TEST_F(TheOnlyClock, ClaimsNothingUntilTheClocksCatchUp) {
+  rig.world().RunFor(10s);
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_LE(view.PurgedThrough(), deleted_);
+  EXPECT_TRUE(view.Account().InDoubt());
+  EXPECT_THAT(view.WhyOverdue(), HasSubstr("ahead of every clock"));
+}
+
+TEST_F(TheOnlyClock, ShouldClaimNothingFalseAfterwards) {
+  rig.world().RunFor(6min);
+  const bool sound =
+      rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+}
+
+}  // namespace
+}  // namespace neap::admin
