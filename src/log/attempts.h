@@ -14,6 +14,7 @@ class Attempts {
   void Begin() { ++begun_; }
   void End(Result<> outcome) {
     outcome_ = std::move(outcome);
+    cured_ = false;
     if (outcome_) succeeded_ = begun_;
     ended_.NotifyAll();
   }
@@ -24,6 +25,10 @@ class Attempts {
   Task<Result<>> AwaitCurrent() { return Await(begun_); }
   // Of the latest attempt.
   [[nodiscard]] const Result<>& outcome() const { return outcome_; }
+  // The same, unless its cause has been cured since. The next attempt may take long to show that.
+  [[nodiscard]] Result<> trouble() const { return cured_ ? Result<>() : outcome_; }
+  // No attempt needs a file any more that has vanished.
+  void OnMended() { cured_ = !outcome_ && outcome_.error().kind == ErrorKind::kNotFound; }
 
  private:
   Task<Result<>> Await(std::uint64_t number) {
@@ -37,6 +42,7 @@ class Attempts {
   std::uint64_t begun_ = 0;
   std::uint64_t succeeded_ = 0;
   Result<> outcome_;
+  bool cured_ = false;
   Signal ended_;
 };
 

@@ -62,7 +62,7 @@ class Log {
   Task<Result<>> Mend();
   // Why old records can't be freed at present.
   [[nodiscard]] Result<> freeing() const {
-    return rounds_.outcome() ? scouring_.outcome() : rounds_.outcome();
+    return rounds_.trouble() ? scouring_.trouble() : rounds_.trouble();
   }
 
   // Afterwards a release that can't read `format` refuses this log, whether or not it reads labels.

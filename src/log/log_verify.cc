@@ -132,6 +132,7 @@ Task<Result<>> Log::Mend() {
   NEAP_CO_TRY(co_await context_.disk.CreateFolder(kLogFolder));
   NEAP_CO_TRY(co_await context_.disk.CreateFolder(kCheckpointFolder));
   rounds_.DistrustEverything();
+  scouring_.OnMended();
   co_return co_await rounds_.Await();
 }
 

@@ -83,8 +83,8 @@ std::uint64_t Rounds::LimitBytes() const {
 void Rounds::OnGrowth() {
   SegmentWriter& segments = context_.segments;
   // Holding commits back would gain nothing while rounds fail.
-  segments.SetLimit(outcome() ? std::optional(std::max(CeilingBytes(), least_firm_bytes_))
-                              : std::nullopt);
+  segments.SetLimit(attempts_.outcome() ? std::optional(std::max(CeilingBytes(), least_firm_bytes_))
+                                        : std::nullopt);
   if (segments.fullness() > SegmentWriter::kCrowdedShare) checkpoints_.Hurry();
   if (segments.weight() >= LimitBytes() / 2 || segments.count() >= kMostSegments) WantRoom();
   if (segments.weight() > kTrickleBytes && !review_.pending()) {
@@ -136,6 +136,7 @@ Task<Result<>> Rounds::Await() {
 void Rounds::DistrustEverything() {
   context_.segments.Distrust();
   distrusted_ = true;
+  attempts_.OnMended();
 }
 
 // ---- How

@@ -39,7 +39,7 @@ class Rounds {
   [[nodiscard]] std::uint64_t CopyingBytes() const;
   // The next round checkpoints every database, in new files.
   void DistrustEverything();
-  [[nodiscard]] const Result<>& outcome() const { return attempts_.outcome(); }
+  [[nodiscard]] Result<> trouble() const { return attempts_.trouble(); }
 
  private:
   struct Round {

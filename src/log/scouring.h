@@ -23,7 +23,8 @@ class Scouring {
   void Want(DbId db);
   // Until all that has been wanted so far is done. The work goes on after a failure.
   Task<Result<>> Await() { return attempts_.AwaitNext(); }
-  [[nodiscard]] const Result<>& outcome() const { return attempts_.outcome(); }
+  [[nodiscard]] Result<> trouble() const { return attempts_.trouble(); }
+  void OnMended() { attempts_.OnMended(); }
 
  private:
   using Databases = std::vector<Database*>;

@@ -374,6 +374,32 @@ TEST_F(LogTest, VerifyingFindsDamageInAnyFileAndMendsIt) {
   }
 }
 
+// On a slow disk the mending takes long, and operators are told why the log can't be freed.
+TEST(Log, AFileThatVanishedIsNoLongerBlamedOnceTheLogIsBeingWrittenAnew) {
+  for (const bool by_round : {false, true}) {
+    LoggedHost host(1, {});
+    ASSERT_TRUE(host.Open());
+    host.Commit(kB, std::string(by_round ? 1 : kMiB, 'b'));
+    host.Commit(kA, "first");
+    host.Flush(kA, 24h);
+    host.disk.RemoveAll();
+    ASSERT_FALSE(host.world.Run(host.log->Scour(kA)));
+    ASSERT_EQ(host.log->freeing().error().kind, ErrorKind::kNotFound);
+
+    host.disk.conditions().sync_latency = {2s, 2s};
+    std::optional<Result<>> mended;
+    Scope scope;
+    scope.Spawn([](Log& log, auto& outcome) -> Task<> { outcome = co_await log.Mend(); }(*host.log,
+                                                                                         mended));
+    host.world.RunFor(5s);
+    ASSERT_FALSE(mended.has_value());
+    EXPECT_TRUE(host.log->freeing());
+
+    host.disk.RemoveAll();
+    EXPECT_TRUE(host.world.RunUntil([&] { return !host.log->freeing(); }, 1min));
+  }
+}
+
 TEST(Log, MakesRoomByAskingForFlushesOneByOneAndCopiesNothing) {
   LoggedHost host(1, {.max_bytes = 8 * kMiB});
   ASSERT_TRUE(host.Open());

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "torture/trial.h"
@@ -23,12 +22,6 @@ TEST(Trial, ASeedReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     EXPECT_EQ(RunTrial(seed, Trace::kOff).value(), RunTrial(seed, Trace::kOff).value()) << seed;
   }
-}
-
-TEST(Trial, DoctorShouldBlameOnlyTheFolderThatWasEmptied) {
-  const Result<Totals> totals = RunTrial(703732, Trace::kOff);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(totals) << "bug 8.101: " << totals.error().message,
-                          "doctor blames what is sound");
 }
 
 }  // namespace
