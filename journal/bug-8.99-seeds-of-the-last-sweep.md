@@ -11,9 +11,3 @@ A sweep of the simulation found each. The seeds are those of ba63e99, and with t
 `Folders.WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce` tells the story of 8.99 directly.
 
 **Wrong guess.** 8.99 was first read as a claim of too much. The trial prints each replica's state when it gives its verdict, which was 4 s after it had found the value.
-
-## 8.101 (open)
-
-| bug | seed | what happens | test, which is expected to fail |
-| --- | --- | --- | --- |
-| 8.101 | 703732 | A slow host's folder is emptied as it runs. `doctor` says that the host can't free a segment, which no longer exists. The check may be what is wrong | `Trial.DoctorShouldBlameOnlyTheFolderThatWasEmptied` |

@@ -62,7 +62,7 @@ class Download {
     chunk_time_ = files::Unhurried(record.settings.interval).copy /
                   static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
     {
-      host::Borrower borrower(cluster_.runtime(), *channel, id_, image, record.settings.interval);
+      host::Borrower borrower(cluster_.runtime(), *channel, image);
       for (const FileId file : present_) borrower.Have(file);
       NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
         return Copy(*channel, borrower, files[i]);

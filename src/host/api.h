@@ -312,22 +312,28 @@ struct Image {
   Instant time{};
 };
 
-// To the primary. The files stay until the channel closes or falls idle: use host/images.h.
+// To the primary. The files stay until the channel closes or falls idle: see host/loans.h.
 struct Export {
   static constexpr rpc::Type kType = 57;
   using Reply = Image;
   DbId id{};
 };
 
-// From format 3, on the channel of an Export. See host/sealing.h. The reply names the sealed copy,
-// which stays for as long as the export does.
-struct Seal {
+// These two are from format 3, on the channel of an Export. See host/sealing.h.
+struct Borrow {
+  static constexpr rpc::Type kType = 69;
+  struct Wanted {
+    FileId file{};
+    std::string key;  // To seal it with, if need be.
+  };
+  std::vector<Wanted> wanted;
+  std::vector<FileId> returned;
+};
+
+struct FindSealed {
   static constexpr rpc::Type kType = 64;
   using Reply = FileId;
-  DbId db{};
-  FileId file{};
-  std::string key;
-  Duration within{};  // It need be no quicker.
+  FileId original{};
 };
 
 // To a member of a new database whose origin has no source. The host calls back for the files over

@@ -9,6 +9,7 @@
 #include "host/better_copy.h"
 #include "host/descriptors.h"
 #include "host/figures.h"
+#include "host/images.h"
 #include "io/patience.h"
 #include "replication/timing.h"
 

@@ -1,18 +1,15 @@
 #include "host/images.h"
 
-#include <map>
 #include <set>
 
 #include "host/sealing.h"
+#include "schedule/identity.h"
 
 namespace neap::host {
 namespace {
 
 constexpr Duration kExportLimit = 90s;
-constexpr Duration kReviewPause = 200ms;
 constexpr std::size_t kFilesAtOnce = 16;
-// In intervals. It leaves most of the lateness that is allowed for freeing the file.
-constexpr double kLongestAge = 1.02;
 
 // The source's come first, and then any others that the copy has been given.
 void TakeFamilies(engine::Settings& copy, const engine::Settings& source) {
@@ -33,6 +30,18 @@ void TakeFamilies(engine::Settings& copy, const engine::Settings& source) {
   copy.added_families += families.size() - copy.families.size();
   copy.families = std::move(families);
   copy.retention = std::move(retention);
+}
+
+// A database that is made from a template has a password of its own, and the phases of its name.
+// Those may be the template's too, and format 1 lists no templates. Only a clone's source is noted.
+Task<Result<bool>> IsClone(catalog::Catalog& catalog, const catalog::Database& copy,
+                           const catalog::Database& original) {
+  const std::uint64_t seed = copy.settings.identity.phase_seed;
+  if (seed != original.settings.identity.phase_seed || copy.templates != original.templates)
+    co_return false;
+  if (seed != schedule::IdentityOf(copy.name).phase_seed) co_return true;
+  NEAP_CO_LET(const std::optional<std::uint64_t> noted, co_await catalog.SourceOf(copy.id));
+  co_return noted.has_value();
 }
 
 // `files` has what earlier tries copied, and gains what this one does. `borrower` may be null.
@@ -91,7 +100,7 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
     const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
     NEAP_CO_TRY(co_await channel->Greeted(2s));
     NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
-    Borrower borrower(runtime, *channel, from, copy.image, interval);
+    Borrower borrower(runtime, *channel, copy.image);
     NEAP_CO_TRY(co_await vet());
     std::set<FileId> earlier;
     for (const files::FileRef& file : copy.files) earlier.insert(file->id());
@@ -108,67 +117,11 @@ Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, Db
   NEAP_CO_LET(const catalog::Database original, co_await catalog.Get(source));
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
-  // A database that is made from a template has phases and a password of its own.
-  if (copy.settings.identity.phase_seed == original.settings.identity.phase_seed &&
-      copy.templates == original.templates && !original.dropped) {
-    next.passwords = original.passwords;
-  }
+  NEAP_CO_LET(const bool clone, co_await IsClone(catalog, copy, original));
+  if (clone && !original.dropped) next.passwords = original.passwords;
   if (next.settings == copy.settings && next.passwords == copy.passwords) co_return {};
   if (copy.config.in_sync.empty()) NEAP_CO_TRY(co_await catalog.Swap(copy, std::move(next)));
   co_return Fail(ErrorKind::kUnavailable, "its source, {}, has changed", original.name);
-}
-
-void Loans::Lend(rpc::Channel& borrower, const engine::Snapshot& snapshot, Instant now,
-                 std::function<Lender()> lender) {
-  std::map<FileId, files::FileRef> files;
-  for (const files::FileRef& file : snapshot.files) files[file->id()] = file;
-  std::deque<Lent> lent;
-  for (const auto& [info, floor] : engine::OldestFirst(snapshot.manifest)) {
-    if (files.contains(info.id)) lent.push_back({files[info.id], floor});
-  }
-  const Uptime uptime = runtime_.Now();
-  loans_.push_back({borrower.weak_from_this(), std::move(lent),
-                    now.time_since_epoch() - uptime.time_since_epoch(), std::move(lender), uptime});
-  Review();
-}
-
-Result<> Loans::AddSealed(const rpc::Channel& borrower, FileId original, files::FileRef sealed) {
-  const auto loan = std::ranges::find(loans_, &borrower,
-                                      [](const Loan& each) { return each.borrower.lock().get(); });
-  if (loan == loans_.end()) return Fail(ErrorKind::kNotFound, "the loan has ended");
-  loan->sealed[original] = std::move(sealed);
-  return {};
-}
-
-void Loans::Recall(Loan& loan, const Lender& lender) {
-  // Neither a drop nor a drain waits for a copy.
-  if (lender.manifest == nullptr) loan.sealed.clear();
-  Instant due(runtime_.Now().time_since_epoch() + loan.clock_offset -
-              Scale(lender.interval, kLongestAge));
-  // While the database's own files are as old, it is not the loan that makes it late.
-  if (lender.manifest != nullptr && !loan.files.empty() && loan.files.front().floor < due) {
-    due = std::min(due, engine::PurgedThrough(*lender.manifest).value_or(due));
-  }
-  while (!loan.files.empty() && loan.files.front().floor < due) loan.files.pop_front();
-  // A file leaves the manifest with the floor of the whole database.
-  for (const auto& [file, floor] : loan.files) file->RaiseFloor(floor);
-}
-
-void Loans::Review() {
-  const Uptime now = runtime_.Now();
-  loans_.remove_if([this, now](Loan& loan) {
-    const std::shared_ptr<rpc::Channel> borrower = loan.borrower.lock();
-    if (!borrower || borrower->closed()) return true;
-    const std::uint64_t received = borrower->received_bytes();
-    if (std::exchange(loan.received_bytes, received) != received) loan.heard = now;
-    const Lender lender = loan.lender();
-    Recall(loan, lender);
-    // A borrower that has died must not put off a purge. What it has had sealed puts off none.
-    const Duration silence = now - loan.heard;
-    if (silence > std::clamp<Duration>(lender.interval / 4, 2s, 1min)) loan.files.clear();
-    return silence > std::max<Duration>(lender.interval, 2s);
-  });
-  if (!loans_.empty()) timer_.Set(kReviewPause, [this] { Review(); });
 }
 
 }  // namespace neap::host

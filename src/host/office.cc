@@ -5,8 +5,8 @@
 #include "base/checksum.h"
 #include "collections/mending.h"
 #include "host/figures.h"
+#include "host/images.h"
 #include "host/reach.h"
-#include "host/sealing.h"
 #include "table/mending.h"
 
 namespace neap::host {
@@ -122,8 +122,13 @@ void Office::Serve(rpc::Handlers& handlers) {
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
   handlers.On<Export>(
       [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
-  handlers.On<Seal>(
-      [this](rpc::Channel& channel, Seal request) { return SealFor(channel, std::move(request)); });
+  handlers.On<Borrow>([this](rpc::Channel& channel, Borrow message) {
+    loans_.OnBorrow(channel, std::move(message));
+  });
+  handlers.On<FindSealed>(
+      [this](rpc::Channel& channel, FindSealed request) -> Task<Result<FileId>> {
+        co_return loans_.Find(channel, request);
+      });
   handlers.On<Import>([this](rpc::Channel& channel, Import request) {
     return Receive(channel, std::move(request));
   });
@@ -211,14 +216,9 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   Image image;
   Served served = Served::kMoved;
   if (Primary* const primary = replicas_.PrimaryOf(request.id)) {
-    const auto lender = [this, id = request.id]() -> Loans::Lender {
-      const Replica* const replica = replicas_.Find(id);
-      if (replica == nullptr) return {};
-      return {replica->record().settings.interval, &replica->store().history().manifest()};
-    };
     const auto take = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
-      loans_.Lend(channel, snapshot, primary->logged_time(), lender);
+      loans_.Lend(channel, request.id, snapshot, primary->logged_time());
       image = {std::move(snapshot.manifest), primary->logged_time()};
       co_return {};
     };
@@ -226,17 +226,6 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   }
   if (served == Served::kDone) co_return image;
   co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
-}
-
-Task<Result<FileId>> Office::SealFor(rpc::Channel& channel, Seal request) {
-  NEAP_CO_LET(std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.db));
-  files::FileStore& store = replica->context().files;
-  const Instant now = replica->store().history().time();
-  const FileId original = request.file;
-  replica.reset();
-  NEAP_CO_LET(const files::FileRef sealed, co_await WriteSealed(store, std::move(request), now));
-  NEAP_CO_TRY(loans_.AddSealed(channel, original, sealed));
-  co_return sealed->id();
 }
 
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "host/api.h"
-#include "host/images.h"
+#include "host/loans.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -10,7 +10,7 @@ namespace neap::host {
 class Office {
  public:
   explicit Office(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()), loans_(context_.runtime) {}
+      : replicas_(replicas), context_(replicas.context()), loans_(replicas) {}
 
   void Serve(rpc::Handlers& handlers);
 
@@ -25,7 +25,6 @@ class Office {
   Task<Result<rpc::Done>> Answer(PrepareForFormat request);
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
   Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
-  Task<Result<FileId>> SealFor(rpc::Channel& channel, Seal request);
   Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);
 
   template <class... Request>

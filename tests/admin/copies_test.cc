@@ -106,6 +106,31 @@ TEST_F(CopiesTest, ACloneThatIsHeldUpHasThePasswordOfItsOwnMoment) {
   EXPECT_THAT(rig_.Show("copy").record.passwords, ElementsAre(hash));
 }
 
+// A name gives its phases, so such a database is as like its source as a clone is.
+TEST_F(CopiesTest, OneThatIsMadeFromACloneOfItsNamesakeHasAPasswordOfItsOwnInFormatOne) {
+  rig_.Change(
+      [](catalog::Database& record) { record.settings.identity = schedule::IdentityOf("acme"); });
+  rig_.Must(CloneDatabase(rig_.admin(), "acme", "old"));
+  rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
+  rig_.desk().runtime().set_format(Format::kV1);
+  std::vector<Created> created;
+  rig_.Must(CreateDatabases(rig_.admin(), {.names = {"acme"}, .from = "old"}, created));
+  EXPECT_NE(rig_.Show("acme").record.passwords, rig_.Show("old").record.passwords);
+}
+
+TEST_F(CopiesTest, ButACloneOfThatNameHasThePasswordOfItsOwnMoment) {
+  rig_.Change(
+      [](catalog::Database& record) { record.settings.identity = schedule::IdentityOf("copy"); });
+  Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
+  AwaitName("copy");
+  FailNewFiles(1);
+  const auto hash = MakePassword("changed", rig_.world().random())->hash;
+  rig_.Change([&](catalog::Database& record) { record.passwords = {hash}; });
+  FailNewFiles(0);
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
+  EXPECT_THAT(rig_.Show("copy").record.passwords, ElementsAre(hash));
+}
+
 TEST_F(CopiesTest, ARepeatedRestoreDoesNotClaimADatabaseThatHasChanged) {
   rig_.Must(BackUp(rig_.admin(), "acme", rig_.desk().disk()));
   Begin(Restore(rig_.admin(), "back", rig_.desk().disk(), {}));

@@ -83,6 +83,93 @@ TEST_F(SlowBackup, FinishesIfItTakesManyIntervalsAndStillHoldsItsMoment) {
   EXPECT_EQ(rig_.Do(0, {"GET", "secret"}), "the secret value");
 }
 
+TEST_F(SlowBackup, AndIfItsCommandIsNearlyAlwaysStopped) {
+  Begin(1ms);
+  const auto stutter = [](sim::World& world, sim::Runtime& command, io::Runtime& clock) -> Task<> {
+    while (true) {
+      command.Pause();
+      co_await io::Sleep(clock, Rig::kInterval / 3);
+      command.Resume();
+      co_await io::Sleep(clock, world.random().Between(2ms, 10ms));
+    }
+  };
+  rig_.worker().Spawn(stutter(rig_.world(), rig_.desk().runtime(), rig_.worker().runtime()));
+  EXPECT_GT(Outlast([this] { return done_.has_value(); }), 2);
+  rig_.worker().Kill();
+  rig_.desk().runtime().Resume();
+  rig_.StartWorker();
+  ExpectFinishes(0s);
+  EXPECT_EQ(rig_.Do(0, {"GET", "secret"}), "the secret value");
+}
+
+TEST_F(SlowBackup, GoesOnFromANewMomentAfterAFailover) {
+  Begin(1s);
+  rig_.machine(0).Kill();
+  rig_.world().RunFor(5s);
+  rig_.Start(0);
+  rig_.world().RunFor(10s);
+  EXPECT_GT(Outlast([this] { return done_.has_value(); }), 1);
+  ExpectFinishes(0s);
+}
+
+class SlowBackupInALongInterval : public SlowBackup {
+ protected:
+  SlowBackupInALongInterval() {
+    rig_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+    rig_.Reconnect({.patience = 20s});
+    Begin(2s);
+    rig_.world().RunFor(1s);
+  }
+
+  std::vector<std::string> RunFilesOfTheLender() {
+    std::vector<std::string> paths = rig_.machine(0).disk().Paths();
+    std::erase_if(paths, [](const std::string& path) { return !path.starts_with("files/0"); });
+    return paths;
+  }
+  void ExpectPurgeIsNotHeldUp() {
+    rig_.Fill(0, kKeys, std::string(400, 'w'));
+    ASSERT_EQ(rig_.Do(0, {"DEL", "secret"}), "1");
+    rig_.world().RunFor(1s);
+    const Duration asked = rig_.world().elapsed();
+    rig_.Must(PurgeDatabase(rig_.admin(), "acme", /*wait=*/true));
+    EXPECT_LT(rig_.world().elapsed() - asked, 10s);
+    EXPECT_FALSE(done_.has_value());
+    EXPECT_THAT(rig_.Search("the secret value"), testing::IsEmpty());
+    EXPECT_THAT(rig_.Search(tag_), testing::IsEmpty());
+  }
+};
+
+TEST_F(SlowBackupInALongInterval, HoldsUpNoPurgeThatIsAskedForAndKeepsItsMoment) {
+  ExpectPurgeIsNotHeldUp();
+  rig_.desk().disk().conditions().latency = {20us, 200us};
+  ExpectFinishes(20s);
+  EXPECT_EQ(rig_.Do(0, {"GET", "secret"}), "the secret value");
+}
+
+TEST_F(SlowBackupInALongInterval, NorDoesOneThatCannotHaveItsFilesSealed) {
+  rig_.Must(rig_.admin().Call("host-0", host::Export{Rig::kDb}));
+  ExpectPurgeIsNotHeldUp();
+}
+
+TEST_F(SlowBackupInALongInterval, HoldsUpNoDrainAndFinishesElsewhere) {
+  const Duration asked = rig_.world().elapsed();
+  rig_.Must(Drain(rig_.admin(), "host-0"));
+  EXPECT_LT(rig_.world().elapsed() - asked, 20s);
+  ASSERT_FALSE(done_.has_value());
+  EXPECT_THAT(RunFilesOfTheLender(), testing::IsEmpty());
+  rig_.desk().disk().conditions().latency = {20us, 200us};
+  ExpectFinishes(20s);
+}
+
+TEST_F(SlowBackupInALongInterval, HoldsUpNoDropAndFails) {
+  ExpectPurgeIsNotHeldUp();
+  EXPECT_THAT(rig_.Must(DropDatabase(rig_.admin(), Rig::kDb)).record.holders, testing::IsEmpty());
+  rig_.world().RunFor(1s);  // What was sealed is no longer the database's, and goes a moment later.
+  EXPECT_THAT(RunFilesOfTheLender(), testing::IsEmpty());
+  rig_.world().RunFor(30s);
+  EXPECT_EQ(done_, false);
+}
+
 // The desk stands in for a clone's first host.
 TEST_F(SlowBackup, SoDoesAClone) {
   sim::Machine& desk = rig_.desk();
