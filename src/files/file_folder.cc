@@ -293,7 +293,9 @@ Task<> FileFolder::TellDamage(DbId db, FileId id) {
 Task<Result<std::shared_ptr<io::File>>> FileFolder::Descriptor(StoredFile& file) {
   while (!file.descriptor_) {
     const std::uint32_t copy = file.copies_;
-    NEAP_CO_LET(std::shared_ptr<io::File> opened, co_await disk_.Open(PathOf(file.db_, file.id_)));
+    auto opening = co_await disk_.Open(PathOf(file.db_, file.id_));
+    if (!opening) ++mishaps_;
+    NEAP_CO_LET(std::shared_ptr<io::File> opened, std::move(opening));
     // Meanwhile another read may have opened it, or a repair replaced it.
     if (file.descriptor_ || file.copies_ != copy) continue;
     if (open_count_ == max_open_files_) Close(open_.front());

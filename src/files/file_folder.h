@@ -54,7 +54,7 @@ class FileFolder {
   void Hasten(DbId db, Duration within);
   Task<> WaitRemoved(DbId db);
 
-  // How many files have been found damaged, given up half written, or not removed.
+  // How many files have been found damaged, given up half written, or not opened or removed.
   [[nodiscard]] std::uint64_t mishaps() const { return mishaps_; }
   void ReportDamage(DbId db, FileId id);
   void OnDamage(std::function<void(DbId, FileId)> callback) { on_damage_ = std::move(callback); }

@@ -51,6 +51,17 @@ TEST(ALastingFault, ThatFailsSomeOfAPrimarysReadsHasItGiveWay) {
   }
 }
 
+// Nothing is written there, so only the rewrite's reads meet the fault.
+TEST(ALastingFault, ThatKeepsAnIdlePrimaryFromOpeningItsFilesHasItGiveWay) {
+  Cluster cluster(4);
+  cluster.Fill(0, 300, "value");
+  cluster.world().RunFor(Cluster::kPurgeBound + 12s);
+  cluster.machine(0).disk().conditions() = {.name_error_chance = 1, .failing_paths = "files"};
+  cluster.world().RunFor(Cluster::kPurgeBound + 5s);
+  EXPECT_TRUE(cluster.replicas(0).context().condition.failing);
+  EXPECT_NE(cluster.Record().config.primary, "host-0");
+}
+
 // Some of its packets are held up for so long that its links are dropped, and dialled anew.
 TEST(ALastingFault, ThatKeepsSilencingAPrimarysLinksHasItStepAside) {
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
