@@ -221,6 +221,7 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
 
 // If it goes astray, the next fetch or the sender's own scrub finds the damage.
 void Fetcher::Doubt(const Transfer& transfer, Address sender) {
+  if (transfer.supply.read) return;  // Only its caller can reach that source.
   const auto tell = [](rpc::Dialer& dialer, Address address, DoubtFile doubt) -> Task<> {
     std::ignore = co_await dialer.Call(std::move(address), doubt, kLastPatience);
   };

@@ -9,6 +9,7 @@ namespace neap::host {
 namespace {
 
 constexpr Duration kExportLimit = 90s;
+constexpr Duration kDoubtLimit = 2s;
 constexpr std::size_t kFilesAtOnce = 16;
 
 // The source's come first, and then any others that the copy has been given.
@@ -75,7 +76,13 @@ Task<Result<>> CopyMissing(files::FileStore& store, rpc::Channel& channel,
   NEAP_CO_TRY(co_await errand->Reserve());
   const files::Supply supply{from, {"the source"}, read};
   co_return co_await ForEach(missing.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    NEAP_CO_LET(auto file, co_await store.FetchFrom(into, missing[i], supply, floor, errand));
+    Result<files::FileRef> fetched =
+        co_await store.FetchFrom(into, missing[i], supply, floor, errand);
+    // If the source's copy is at fault, this has it repaired. The channel closes after a failure.
+    if (!fetched && fetched.error().kind == ErrorKind::kUnavailable) {
+      std::ignore = co_await channel.Call(files::DoubtFile{from, missing[i]}, kDoubtLimit);
+    }
+    NEAP_CO_LET(files::FileRef file, std::move(fetched));
     have(file->id());
     files.push_back(std::move(file));
     co_return {};

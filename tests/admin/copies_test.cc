@@ -95,6 +95,19 @@ TEST_F(CopiesTest, SoHasAClone) {
   ExpectFamilyWithAKey("copy");
 }
 
+TEST_F(CopiesTest, ACloneHasItsSourcesPrimaryRepairADamagedFile) {
+  rig_.Must(PurgeDatabase(rig_.admin(), "acme", true));
+  sim::Disk& disk = rig_.machine(0).disk();
+  for (const std::string& path : disk.Paths()) {
+    if (path.starts_with("files/")) disk.FlipBit(path, 10, 0);
+  }
+  Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }, 30s));
+  ASSERT_TRUE(*done_);
+  rig_.Use("copy");
+  rig_.ExpectFilled(0, 20, "first");
+}
+
 TEST_F(CopiesTest, ACloneThatIsHeldUpHasThePasswordOfItsOwnMoment) {
   Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
   AwaitName("copy");
