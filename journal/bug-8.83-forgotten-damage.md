@@ -9,14 +9,6 @@ The old replica erased itself at once, and the file's keys were left to `db salv
 
 **Test.** `MendingFromAFormerReplica.EvenIfTheMembersHaveForgottenTheirDamageInAPowerLoss`.
 
-**Cost.** One member reads the whole database, at the pace of a copy. The old replica stays on its disk for that long: 1% of an interval on a busy host, and at most 2% and a second
-for each member that it asks. After that it goes by what has been found. Not measured.
+**Cost.** One member reads the whole database, at the pace of a copy.
 
-**Rejected.** Doing so for every replica that leaves. In a move the new member has just checked each file that it fetched, and every drain would take twice as long.
-Damage on every member at once is outside the [promises](../docs/promises.md#the-faults).
-
-**A host that was only cut off (8.90)** was at first not told from one in a move, and erased the last sound copy in the same way. A replica now counts as away if it last led, or if its primary
-fell silent and none has attached it since. The test is `MendingFromACutOffReplica.AndIfTheyHaveNot`.
-
-**What remains (8.95).** A backup that was frozen, or whose disk stalled, never finds its primary silent. So it does not count as away, and still erases the last sound copy.
-The two tests of `MendingFromAReplicaThatStayedUp` show that, and are expected to fail. No fix has been tried.
+**Wrong guess.** That only a replica which had restarted needs this. [8.90](bug-8.90-a-cut-off-replica.md) and [8.95](bug-8.95-unproven-copies.md) showed otherwise, and every replica that leaves now does it.

@@ -125,7 +125,7 @@ Task<Result<>> CheckEmpty(Cluster& cluster, const NodeName& host, std::vector<Da
   const DatabaseView view = co_await View(cluster, held.front());
   const std::string why =
       view.record.dropped || view.serving()
-          ? ""
+          ? BytesToGo(view)
           : fmt::format("; {} may have no better copy: {}", view.record.name, view.WhyNotServing());
   co_return NotYet("replicas left for {} to erase: {}{}", host, held.size(), why);
 }

@@ -153,7 +153,6 @@ std::uint64_t Errands::BytesToGo(DbId db) const {
   for (const Errand& errand : errands_) {
     if (errand.terms_.db != db) continue;
     bytes += errand.terms_.write_bytes - std::min(errand.written_bytes_, errand.terms_.write_bytes);
-    if (errand.terms_.write_bytes == 0) continue;  // The scrub, which nobody waits for.
     bytes += errand.terms_.read_bytes - std::min(errand.read_bytes_, errand.terms_.read_bytes);
   }
   return bytes;

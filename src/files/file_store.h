@@ -44,6 +44,7 @@ class FileStore {
   }
   // The same for a host with several.
   static void Serve(rpc::Handlers& handlers, const std::function<FileStore&(DbId)>& store_of);
+  Task<Result<Bytes>> ServeChunk(ReadChunk request);
 
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);
@@ -96,7 +97,6 @@ class FileStore {
   Task<> WaitRemoved(DbId db);
 
  private:
-  Task<Result<Bytes>> ServeChunk(ReadChunk request);
   Task<> Recheck(DbId db, FileInfo info);
   Task<bool> ReadAgain(FileRef file, FileInfo info, ErrandRef errand);
   Task<Result<>> ReadUntilSound(FileRef file, FileInfo info, ErrandRef errand);

@@ -138,10 +138,10 @@ struct ReplicaReport {
   std::uint64_t stored_files = 0;  // In its manifest or not, so it shows how far a clone has come.
   purge::Places places;            // What purged_through is the least of.
   std::optional<Instant> wall_time;
-  std::optional<Instant> oldest_unflushed;  // The time of that write.
-  std::uint64_t bytes_to_go = 0;     // That are being written or freed for it, perhaps slowly.
-  std::string lack_of_room;          // Why its files don't fit, if they don't.
-  replication::Condition condition;  // Of its host.
+  std::optional<Instant> oldest_unflushed;      // The time of that write.
+  std::uint64_t bytes_to_go = 0;                // That are being written, read or freed for it.
+  std::string lack_of_room;                     // Why its files don't fit, if they don't.
+  replication::Condition condition;             // Of its host.
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
   std::optional<Instant> database_time;         // From a primary that serves.
 
@@ -293,8 +293,12 @@ struct Verified {
 // Reads every file of the replica, its checkpoint, and the host's log.
 struct Verify {
   static constexpr rpc::Type kType = 56;
+  static constexpr std::size_t kFieldsInV1 = 1;
+  static constexpr std::size_t kFieldsInV2 = 1;
+  static constexpr bool kAdvisory = true;
   using Reply = Verified;
   DbId id{};
+  std::vector<FileId> only;  // If there are any, it need read no more than those that it needs.
 };
 
 // To the primary, at format 2. Gives up what no replica can read of one of the files. With none

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "control/messages.h"
 #include "host/api.h"
 #include "replication/timing.h"
 
@@ -22,36 +23,34 @@ bool IsBetter(const NodeName& host, const ReplicaReport& copy, std::uint64_t ver
           (copy.standing == Standing::kRestarted && copy.last >= last));
 }
 
-// Absent unless it is better.
-Task<std::optional<ReplicaReport>> AskIfBetter(replication::Context& context, NodeName host,
-                                               const catalog::Database& record,
-                                               replication::Position last) {
-  const DescribeReplicas request{{record.id}, true};
-  auto copies = co_await context.Call(host, request, replication::kSilence);
-  if (!copies || copies->empty() || !IsBetter(host, copies->front(), record.version, last))
-    co_return std::nullopt;
-  co_return std::move(copies->front());
+Task<bool> AskIfBetter(replication::Context& context, NodeName host,
+                       const replication::Stake& stake) {
+  const DescribeReplicas request{{stake.record.id}, true};
+  const auto copies = co_await context.Call(host, request, replication::kSilence);
+  co_return copies && !copies->empty() &&
+      IsBetter(host, copies->front(), stake.record.version, stake.last);
+}
+
+// A connection to a machine that has lost power shows that only once something is sent over it.
+Task<Result<Verified>> FailOnceSilent(replication::Context& context, NodeName host) {
+  while (true) {
+    co_await io::Sleep(context.runtime, replication::kSilence);
+    NEAP_CO_TRY(co_await context.Call(host, control::Ping{}, replication::kCatchUp));
+  }
 }
 
 }  // namespace
 
-Task<bool> HasBetterCopy(replication::Context& context, catalog::Database record,
-                         replication::Position last, std::optional<Instant> away_since) {
-  for (const NodeName& host : record.config.in_sync) {
-    if (host == context.self) continue;
-    std::optional<ReplicaReport> copy = co_await AskIfBetter(context, host, record, last);
-    // It knows of no damage that it has not met since it started. But files that were all written
-    // since this replica went away can't be mended from here.
-    if (copy && away_since && copy->purged_through.value_or(Instant::max()) <= *away_since) {
-      Rare<"host: a returning replica had a member check its files">();
-      const Duration limit =
-          (2 * files::Unhurried(record.settings.interval).copy) + replication::kSilence;
-      std::ignore = co_await context.Call(host, Verify{record.id}, limit);
-      copy = co_await AskIfBetter(context, host, record, last);
-    }
-    if (copy) co_return true;
-  }
-  co_return false;
+Task<bool> HasBetterCopy(replication::Context& context, NodeName host, replication::Stake stake) {
+  if (!co_await AskIfBetter(context, host, stake)) co_return false;
+  if (stake.files.empty()) co_return true;
+  // It knows only of the damage that it has met. To have fetched a file proves no more: that checks
+  // the bytes that came, not those that the disk has kept.
+  Rare<"host: a leaving replica had a member check its files">();
+  const Verify request{stake.record.id, std::move(stake.files)};
+  const Result<Verified> verified = co_await WhenEither(
+      context.Call(host, request, stake.reading_limit), FailOnceSilent(context, host));
+  co_return verified && verified->problems.empty() && co_await AskIfBetter(context, host, stake);
 }
 
 }  // namespace neap::host

@@ -92,9 +92,8 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
       replicas_(
           {options_.self.name, runtime, network, catalog_, directory_, enlistment_.incarnation(),
            [this](catalog::Database record) { return CopySource(std::move(record)); },
-           [this](catalog::Database record, replication::Position last,
-                  std::optional<Instant> away_since) {
-             return HasBetterCopy(replicas_.context(), std::move(record), last, away_since);
+           [this](NodeName host, replication::Stake stake) {
+             return HasBetterCopy(replicas_.context(), std::move(host), std::move(stake));
            }},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),

@@ -62,6 +62,26 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
   return report;
 }
 
+Task<Verified> ReadFiles(const Replica& replica, std::vector<FileInfo> files, Awaited awaited,
+                         files::Terms terms) {
+  const replication::Store& store = replica.store();
+  files::FileStore& file_store = replica.context().files;
+  Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
+  for (const FileInfo& file : files) terms.read_bytes += file.size_bytes;
+  const files::ErrandRef errand = file_store.errands().Begin(terms);
+  for (const FileInfo& file : files) {
+    if (!store.holdings().needs(file.id)) continue;  // It has been rewritten meanwhile.
+    if (awaited == Awaited::kSkip && store.holdings().missing(file.id)) continue;
+    ++verified.files;
+    verified.bytes += file.size_bytes;
+    if (Result<> sound = co_await file_store.Verify(store.id(), file, errand); !sound) {
+      if (sound.error().kind != ErrorKind::kSystem) verified.damaged_files.push_back(file.id);
+      verified.problems.push_back(std::move(sound.error().message));
+    }
+  }
+  co_return verified;
+}
+
 }  // namespace
 
 std::uint64_t FileBytes(const Replica& replica) {
@@ -87,21 +107,9 @@ std::uint64_t BytesGoneBy(const Replica& replica, Instant time) {
 
 Task<Verified> VerifyFiles(std::shared_ptr<Replica> replica, Awaited awaited, Duration within) {
   const replication::Store& store = replica->store();
-  replication::Context& context = replica->context();
-  Verified verified{store.history().committed(), Checksum(Encode(store.history().manifest()))};
-  const files::ErrandRef errand =
-      context.files.errands().Begin({.within = within, .read_bytes = FileBytes(*replica)});
-  for (const FileInfo& file : engine::Files(store.history().manifest())) {
-    if (!store.holdings().needs(file.id)) continue;  // It has been rewritten meanwhile.
-    if (awaited == Awaited::kSkip && store.holdings().missing(file.id)) continue;
-    ++verified.files;
-    verified.bytes += file.size_bytes;
-    if (Result<> sound = co_await context.files.Verify(store.id(), file, errand); !sound) {
-      if (sound.error().kind != ErrorKind::kSystem) verified.damaged_files.push_back(file.id);
-      verified.problems.push_back(std::move(sound.error().message));
-    }
-  }
-  if (Result<> sound = co_await context.log.VerifyCheckpoint(store.id()); !sound) {
+  Verified verified = co_await ReadFiles(*replica, engine::Files(store.history().manifest()),
+                                         awaited, {.within = within});
+  if (Result<> sound = co_await replica->context().log.VerifyCheckpoint(store.id()); !sound) {
     verified.problems.push_back(std::move(sound.error().message));
   }
   co_return verified;
@@ -171,8 +179,17 @@ Task<Result<ReplicaReport>> Office::Answer(Scour request) {
 
 Task<Result<Verified>> Office::Answer(Verify request) {
   NEAP_CO_LET(std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
-  const Result<> segments = co_await replica->context().log.VerifySegments();
   const Duration within = files::Unhurried(replica->record().settings.interval).copy;
+  if (!request.only.empty()) {
+    std::ranges::sort(request.only);
+    std::vector<FileInfo> files = replica->store().NeededFiles();
+    std::erase_if(files, [&](const FileInfo& file) {
+      return !std::ranges::binary_search(request.only, file.id);
+    });
+    co_return co_await ReadFiles(*replica, std::move(files), Awaited::kReport,
+                                 {.within = within, .db = request.id});
+  }
+  const Result<> segments = co_await replica->context().log.VerifySegments();
   Verified verified = co_await VerifyFiles(std::move(replica), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
   co_return verified;

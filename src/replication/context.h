@@ -29,6 +29,14 @@ struct Seed {
   std::vector<files::FileRef> files;
 };
 
+// What a replica that is no longer wanted would give up.
+struct Stake {
+  catalog::Database record;
+  Position last;
+  std::vector<FileId> files;
+  Duration reading_limit{};  // For another replica to read its copies of those.
+};
+
 // The parts of the host that replication is given.
 struct Services {
   NodeName self;
@@ -39,9 +47,8 @@ struct Services {
   catalog::Incarnation& incarnation;
   // Copies the source named in a record's origin.
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
-  // Whether an in-sync replica shows, now, that it is worth more than a log that ends there. The
-  // time is that log's last, if its replica was down or cut off when it was replaced.
-  std::function<Task<bool>(catalog::Database, Position, std::optional<Instant>)> has_better_copy;
+  // Whether that host shows, now, that its replica is in sync and has all that is at stake.
+  std::function<Task<bool>(NodeName, Stake)> has_better_copy;
 };
 
 // What replication keeps once for the whole host.

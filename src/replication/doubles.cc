@@ -18,6 +18,31 @@ bool Outdoes(const Replica& one, const Replica& other) {
   return merit(one) > merit(other);
 }
 
+// Reads the chosen one's copy of each file that both have, and replaces any that is damaged.
+Task<Result<>> ProveFiles(std::shared_ptr<Replica> chosen, files::FileStore& spare) {
+  const DbId db = chosen->store().id();
+  files::FileStore& own = chosen->context().files;
+  std::vector<FileInfo> shared = chosen->store().NeededFiles();
+  std::erase_if(shared,
+                [&](const FileInfo& file) { return !spare.FindEvenIfDamaged(db, file.id); });
+  files::Terms terms{.purpose = files::Purpose::kJob,
+                     .within = files::Unhurried(chosen->record().settings.interval).copy,
+                     .db = db};
+  for (const FileInfo& file : shared) terms.read_bytes += file.size_bytes;
+  const files::ErrandRef errand = own.errands().Begin(terms);
+  const auto read = [&spare](files::ReadChunk request, Duration) {
+    return spare.ServeChunk(request);
+  };
+  const files::Supply supply{db, {"its other folder"}, read};
+  for (const FileInfo& file : shared) {
+    const auto needed = [&] { return chosen->store().holdings().needs(file.id); };
+    if (!needed() || co_await own.Verify(db, file, errand) || !needed()) continue;
+    Rare<"replication: a file was fetched from a double">();
+    NEAP_CO_TRY(co_await own.FetchFrom(db, file, supply, Instant{}, errand));
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Replica* Replicas::FindIn(const Context& folder, DbId id) const {
@@ -61,16 +86,18 @@ void Replicas::SettleDoubles() {
   }
 }
 
-// Until the other has caught up, or been erased, this may have files that it lacks.
+// Until the other has caught up, or been erased, this may have files that it lacks. Or it may have
+// the last sound copy of one.
 Task<> Replicas::EraseDouble(Doubles::key_type key) {
-  const auto needless = [&] {
-    const Replica* const chosen = Find(key.first);
-    return chosen == nullptr || chosen->store().sound() || chosen->erased();
-  };
   Replica& replica = *doubles_.at(key);
+  const auto needless = [&]() -> Task<bool> {
+    const Result<std::shared_ptr<Replica>> chosen = Require(key.first);
+    if (!chosen || (*chosen)->erased()) co_return true;
+    co_return (*chosen)->store().sound() && co_await ProveFiles(*chosen, replica.context().files);
+  };
   for (io::Patience patience(context_.runtime, kTick, kSilence); !replica.context().failure;
        co_await patience.Pause()) {
-    if (!running_ || !needless() || !co_await replica.store().Discard()) continue;
+    if (!running_ || !co_await needless() || !co_await replica.store().Discard()) continue;
     doubles_.erase(key);
     co_return;
   }

@@ -117,6 +117,18 @@ std::uint64_t Holdings::absent_bytes() const {
   return bytes;
 }
 
+std::vector<FileId> Holdings::OnDisk() const {
+  std::set<FileId> ids;
+  for (const auto& [id, needed] : needed_) {
+    if (needed.file) ids.insert(id);
+  }
+  for (const files::FileRef& file : found_) ids.insert(file->id());
+  for (const Spares& spares : spares_) {
+    for (const files::FileRef& file : spares.files) ids.insert(file->id());
+  }
+  return {ids.begin(), ids.end()};
+}
+
 void Holdings::KeepUntilSound(std::vector<files::FileRef> files) {
   new_here_ = files.empty();
   found_ = std::move(files);

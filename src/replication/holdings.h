@@ -45,6 +45,8 @@ class Holdings {
   }
   [[nodiscard]] std::size_t missing_files() const { return absent_.size() + damaged_.size(); }
   [[nodiscard]] std::uint64_t absent_bytes() const;
+  // Every file that it has a copy of, sound or not, and named by its log or not.
+  [[nodiscard]] std::vector<FileId> OnDisk() const;
   // Why its files could not be fetched, if the disk has no room for them.
   [[nodiscard]] const std::string& lack_of_room() const { return lack_of_room_; }
   void OnDamage(FileId id);

@@ -13,6 +13,7 @@ namespace neap::replication {
 namespace {
 
 constexpr Duration kLongestWait = 2s;
+constexpr int kMostDoublings = 8;
 
 bool BeginsWith(const engine::Settings& settings, const engine::Settings& start) {
   return std::ranges::mismatch(start.families, settings.families).in1 == start.families.end();
@@ -34,13 +35,50 @@ void Extend(engine::Settings& settings, const engine::Settings& longer) {
 
 // A record says where replicas should be, and nothing of what their disks still have.
 Task<bool> Replica::Dispensable(catalog::Database record) {
-  const Position last = store_.history().last();
   const bool blank = store_.standing() == Standing::kUnsound && !store_.PurgedThrough();
   if (record.dropped || blank) co_return true;
-  if (record.config.in_sync.empty()) co_return last.index == 0;
-  const bool away = out_of_touch_ || store_.standing() == Standing::kRestarted;
-  co_return co_await context_.has_better_copy(
-      std::move(record), last, away ? std::optional(store_.history().time()) : std::nullopt);
+  if (record.config.in_sync.empty()) co_return store_.history().last().index == 0;
+  if (!co_await FindBetterCopy(record)) co_return false;
+  // The erasure would wait for a disk that is stuck, and the proof would be old by then.
+  Duration stalled_for = context_.stalled_for();
+  if (stalled_for < kLogStall) co_return true;
+  while (context_.stalled_for() >= stalled_for) {
+    stalled_for = context_.stalled_for();
+    co_await io::Sleep(context_.runtime, kTick);
+  }
+  co_return co_await FindBetterCopy(std::move(record));
+}
+
+Task<bool> Replica::FindBetterCopy(catalog::Database record) {
+  // A slow member is soon left for the next. If none does better, they all get longer.
+  const Duration limit =
+      (2 * files::Unhurried(record.settings.interval).copy + kSilence) * (1 << reading_overruns_);
+  bool overran = false;
+  for (const NodeName& member : record.config.in_sync) {
+    if (member == context_.self) continue;
+    const Uptime began = context_.runtime.Now();
+    const Stake stake{record, store_.history().last(), store_.holdings().OnDisk(), limit};
+    if (co_await WhenEither(context_.has_better_copy(member, stake), FailOnceMoot(member))) {
+      reading_overruns_ = 0;
+      co_return true;
+    }
+    overran |= context_.runtime.Now() - began >= limit;
+  }
+  if (overran) reading_overruns_ = std::min(reading_overruns_ + 1, kMostDoublings);
+  co_return false;
+}
+
+// The reading may take hours. Neither a drop nor a recall waits for it, and a member that has been
+// evicted may never finish it. If this host is frozen meanwhile, the answer may be of any age.
+Task<bool> Replica::FailOnceMoot(NodeName member) {
+  for (Uptime looked = context_.runtime.Now(); context_.runtime.Now() - looked < kLogStall;) {
+    const catalog::Database& latest = estranged_ ? *estranged_ : record();
+    const bool leaving = estranged_ || state_ == State::kDismissed;
+    if (!leaving || latest.dropped || std::ranges::count(latest.config.in_sync, member) == 0) break;
+    looked = context_.runtime.Now();
+    co_await io::WaitAtMost(context_.runtime, kSilence, changed_);
+  }
+  co_return false;
 }
 
 // The watch tells nothing to a host that has been struck off the record.

@@ -63,7 +63,6 @@ void Replica::Enter(State next) {
   NEAP_CHECK((next == State::kLeading) == (primary_ != nullptr));
   NEAP_CHECK((next == State::kBacking) == backup_.has_value());
   NEAP_CHECK(store_.member() || (next != State::kLeading && next != State::kBacking));
-  if (next == State::kLeading || next == State::kBacking) out_of_touch_ = next == State::kLeading;
   state_ = next;
 }
 
@@ -230,7 +229,6 @@ void Replica::StopBacking() {
 void Replica::OnSessionEnded(bool silent) {
   if (silent) primary_fell_silent_ = context_.runtime.Now();
   primary_hung_up_ = !silent;
-  out_of_touch_ = silent;
   StopBacking();
 }
 

@@ -122,6 +122,8 @@ class Replica final : Session::Watcher {
   Task<> Withdraw();
 
   Task<bool> Dispensable(catalog::Database record);
+  Task<bool> FindBetterCopy(catalog::Database record);
+  Task<bool> FailOnceMoot(NodeName member);
   Task<> AwaitNews(io::Patience& patience);
   Task<> Leave();
   [[nodiscard]] bool Misreads(const catalog::Database& newer) const;
@@ -144,8 +146,7 @@ class Replica final : Session::Watcher {
   std::optional<Seed> seed_;
   std::string obstacle_;
   bool asked_to_take_part_ = false;
-  // A move ends with a primary sending its backup away. If this is set, it was left behind instead.
-  bool out_of_touch_ = false;
+  int reading_overruns_ = 0;  // How often the others took too long to prove it dispensable.
 
   // It has promised not to serve before then, because an earlier primary may hold a lease.
   Uptime granted_until_;

@@ -1,6 +1,5 @@
 // A file that is damaged on every replica is put together from what is left of the copies.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/salvage.h"
 #include "admin/verify.h"
@@ -244,20 +243,120 @@ TEST_F(MendingFromACutOffReplica, WorksIfTheMembersHaveMetTheirDamage) {
 
 TEST_F(MendingFromACutOffReplica, AndIfTheyHaveNot) { EXPECT_EQ(CountKeptOnceItIsBack(), kKeys); }
 
-TEST_F(MendingFromAReplicaThatStayedUp, ShouldWorkIfItWasFrozen) {
+TEST_F(MendingFromAReplicaThatStayedUp, WorksIfItWasFrozen) {
   rig_.machine(2).runtime().Pause();
   ReplaceItAndSpoilTheRest();
   rig_.machine(2).runtime().Resume();
-  const std::size_t kept = CountKeptOnceItIsBack();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.95", "bug 8.95");
+  EXPECT_EQ(CountKeptOnceItIsBack(), kKeys);
 }
 
-TEST_F(MendingFromAReplicaThatStayedUp, ShouldWorkIfItsDiskStalled) {
+TEST_F(MendingFromAReplicaThatStayedUp, WorksIfItsDiskStalled) {
   disk(2).Stall(1min);
   EXPECT_EQ(rig_.Do(0, {"SET", "x", "y"}), "OK");
   ReplaceItAndSpoilTheRest();
-  const std::size_t kept = CountKeptOnceItIsBack();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, kKeys) << "bug 8.95", "bug 8.95");
+  EXPECT_EQ(CountKeptOnceItIsBack(), kKeys);
+}
+
+// host-2 was never away.
+class MendingBeforeALeave : public Mending {
+ protected:
+  void Want(std::vector<NodeName> hosts) {
+    rig_.Change([&](catalog::Database& record) {
+      record.wanted = hosts;
+      record.pinned = true;
+    });
+  }
+  bool Has(std::size_t host) { return std::ranges::count(disk(host).Paths(), path_) > 0; }
+  void RunUntil(const std::function<bool()>& done) { ASSERT_TRUE(rig_.world().RunUntil(done)); }
+  // Returns the member that has begun to read its file for it, slowly.
+  std::size_t DismissHost2() {
+    for (const std::size_t host : {0, 1}) disk(host).conditions().latency = {400ms, 400ms};
+    const auto reads = [&](std::size_t host) {
+      return rig_.replica(host).context().files.errands().BytesToGo(Rig::kDb) > 0;
+    };
+    Want({"host-0", "host-1"});
+    RunUntil([&] { return reads(0) || reads(1); });
+    for (const std::size_t host : {0, 1}) disk(host).conditions() = {};
+    return reads(0) ? 0 : 1;
+  }
+  void ExpectAllKeptAndHost2Erased() {
+    rig_.world().RunFor(1min);
+    EXPECT_FALSE(Has(2));
+    Restart();
+    EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+    EXPECT_EQ(CountKept(), kKeys);
+  }
+};
+
+TEST_F(MendingBeforeALeave, ForFewerReplicas) {
+  Spoil(0, 100, 2000);
+  Want({"host-0"});
+  ExpectAllKeptAndHost2Erased();
+}
+
+TEST_F(MendingBeforeALeave, ForAMoveWhoseNewCopyIsDamagedAsItLands) {
+  for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
+  Want({"host-0", "host-1", "host-3"});
+  // The fetch makes the others look at their copies, and fetch sound ones.
+  RunUntil([&] { return Has(3) && rig_.replica(0).store().holdings().missing_files() == 0; });
+  RunUntil([&] { return rig_.replica(3).store().sound(); });
+  for (const std::size_t host : {0, 1, 3}) Spoil(host, 3000, 2000);
+  ExpectAllKeptAndHost2Erased();
+}
+
+TEST_F(MendingBeforeALeave, AReadingThatIsCutOffProvesNothing) {
+  for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
+  const std::size_t reader = DismissHost2();
+  rig_.machine(reader).LosePower();
+  rig_.Start(reader);
+  ExpectAllKeptAndHost2Erased();
+}
+
+TEST_F(MendingBeforeALeave, NorDoesOneThatEndedWhileItWasFrozen) {
+  DismissHost2();
+  rig_.machine(2).runtime().Pause();
+  rig_.world().RunFor(1min);
+  for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
+  rig_.machine(2).runtime().Resume();
+  ExpectAllKeptAndHost2Erased();
+}
+
+TEST_F(MendingBeforeALeave, ADropDoesNotWaitForTheReading) {
+  disk(DismissHost2()).Stall(10min);
+  rig_.Change([](catalog::Database& record) { record.dropped = true; });
+  rig_.world().RunFor(3s);
+  EXPECT_FALSE(Has(2));
+}
+
+TEST_F(MendingBeforeALeave, NorIsAReaderWaitedForOnceItIsEvicted) {
+  const std::size_t reader = DismissHost2();
+  disk(reader).Stall(10min);
+  Want({rig_.machine(1 - reader).name(), "host-3"});
+  rig_.world().RunFor(30s);
+  EXPECT_FALSE(Has(2));
+}
+
+TEST_F(MendingBeforeALeave, AReaderThatNeedsLongerThanUsualGetsIt) {
+  Want({"host-0", "host-2"});
+  rig_.world().RunFor(5s);
+  rig_.worker().LosePower();  // So that the file stays.
+  rig_.Change([](catalog::Database& record) { record.settings.interval = 10s; });
+  disk(0).conditions().latency = {900ms, 900ms};
+  Want({"host-0"});
+  rig_.world().RunFor(1min);
+  EXPECT_TRUE(Has(0));
+  EXPECT_FALSE(Has(2));
+}
+
+TEST_F(MendingBeforeALeave, ADrainReadsTheFilesOnceAndEndsPromptly) {
+  const Uptime began = rig_.desk().runtime().Now();
+  rig_.Must(Drain(rig_.admin(), "host-2"));
+  EXPECT_LT(rig_.desk().runtime().Now() - began, 10s);
+  std::uint64_t read_bytes = 0;
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    read_bytes += rig_.Report(host).verified_bytes.value_or(0);
+  }
+  EXPECT_EQ(read_bytes, size_);
 }
 
 }  // namespace

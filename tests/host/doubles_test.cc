@@ -75,6 +75,31 @@ TEST_F(Doubles, UntilThenItCountsForPurging) {
             overwritten);
 }
 
+TEST_F(Doubles, ItIsNotErasedWithTheLastSoundCopyOfAFile) {
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  Restart({0, 1});
+  cluster.Fill(0, kKeys, "kept");
+  cluster.replica(0).FlushSoon();
+  world.RunFor(5s);
+  const sim::Disk::Image earlier = disk(0).TakeImage();
+  Want({"host-1", "host-2", "host-3"});
+  disk(0).conditions().capacity_bytes /= 100;
+  Want({"host-0"});
+  cluster.machine(0).LosePower();
+  disk(0).Restore(earlier);
+  std::size_t spoiled = 0;
+  for (const std::string& path : disk(1).Paths()) {
+    if (!path.starts_with("files/")) continue;
+    for (std::size_t at = 100; at < 2000; ++at) disk(1).FlipBit(path, at, at % 8);
+    ++spoiled;
+  }
+  ASSERT_GT(spoiled, 0);
+  Restart({0, 1});
+  EXPECT_EQ(cluster.replica(0).context().folder, 1);
+  EXPECT_THAT(disk(0).Search("kept-"), IsEmpty());
+  cluster.ExpectFilled(0, kKeys, "kept");
+}
+
 // As when an operator adds the folder that was missing to the one that stood in for it.
 TEST_F(Doubles, OneThatHasOnlyALaterRecordDoesNotOustTheData) {
   cluster.Fill(0, kKeys, "kept");
