@@ -14,3 +14,20 @@ Opening every slice at the start to look for them would cost too much. A key tha
 `tests/engine/overlap_test.cc` opens such slices, and purges, flushes and joins them.
 
 **Cost.** A few comparisons for each changed slice, and an edit that moves a bound opens the neighbour. Pulling two apart copies one slice on the host, once, while flushes wait. Not measured.
+
+## Beside a file that can't be opened
+
+**Found by** a review of that fix. A file that can't be opened may hide an overlap. If it was the later slice's, the guessed bound sent reads and writes to the strays: a deleted key came back, and a write was lost
+once the file was repaired. If it was the earlier slice's, a rewrite could move the bound over strays that nobody had seen.
+
+**Fix.** From format 3 each edit notes in a slice that it is `apart` from the next, if both were open and it was so before or is seen to be. Without that note nothing is guessed: reads of either slice, and edits that could move their bound, wait for the file.
+
+**Test.** `HiddenOverlap`, in the same file.
+
+**Cost.** A byte for each slice. Until format 3, and for up to an interval after it, such a file stops the reads of one more slice, and any flush to the two. Writes are held back once that has filled the database's memory.
+
+## What is left
+
+A salvage must go on without the file. If it was the later slice's, and no part of it can be put together, the bound moves up, over any strays. No bound is stored, and a stray looks like any other key. So a database with an overlap
+and one without can have the very same files left, and only giving up all of the earlier slice would be right for both. That would lose sound data in every such salvage, to guard against an overlap that few databases have.
+`HiddenOverlap.ASalvageKeepsTheFirstButShouldBringNothingBack` is expected to fail.

@@ -31,6 +31,7 @@ struct Run {
 // A key belongs to the last slice whose least key is not after it, or else to the first.
 struct Slice {
   static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr std::size_t kFieldsInV2 = 4;
 
   schedule::SliceState state;
   std::vector<Run> runs;  // Newest first. The oldest has at least one entry.
@@ -39,6 +40,8 @@ struct Slice {
   LogIndex ahead_index = 0;
   // It has taken in its part of the top runs up to this one. Later ones shadow its own.
   LogIndex top_index = 0;
+  // From format 3: it is known to hold no key that belongs to the next slice. See engine/tree.h.
+  bool apart = false;
 
   bool operator==(const Slice&) const = default;
 };

@@ -55,7 +55,8 @@ std::string Tree::StartOf(const LiveSlice& slice) const {
   if (slice.position == 0 || !IsOpen(anchor)) return "";
   if (&anchor == &slice) return std::string(*slice.bound);
   Rare<"engine: guessed a blind slice's bound">();
-  return std::string(GreatestKey(anchor.runs)) + '\0';
+  const std::string guess = std::string(GreatestKey(anchor.runs)) + '\0';
+  return std::string(std::min<std::string_view>(guess, LeastKey(slice.runs).value_or(guess)));
 }
 
 Place Tree::PlaceOf(const SliceRef& slice) const {
@@ -71,7 +72,21 @@ bool Tree::OwesTopAtStart(const LiveSlice& slice) const {
 
 bool Tree::MustNotGuess(const LiveSlice& blind) const {
   const auto is_blind = [](const SliceRef& slice) { return slice && IsBlind(*slice); };
-  return is_blind(Before(blind)) || is_blind(After(blind)) || OwesTopAtStart(blind);
+  return is_blind(Before(blind)) || is_blind(After(blind)) || OwesTopAtStart(blind) ||
+         MayHideStrays(blind);
+}
+
+bool Tree::MayHideStrays(const LiveSlice& slice) const {
+  if (!IsBlind(slice) || slice.condemned) return false;
+  const SliceRef before = Before(slice);
+  return (before && !before->apart) || (After(slice) && !slice.apart);
+}
+
+SliceRef Tree::InTheWayOf(const SliceRef& slice) const {
+  if (IsBlind(*slice) && MustNotGuess(*slice)) return slice;
+  if (slice->apart) return nullptr;
+  const SliceRef next = After(*slice);
+  return next && MayHideStrays(*next) ? next : nullptr;
 }
 
 std::optional<table::Found> Tree::AskLayers(const LiveSlice& slice, auto ask) const {
@@ -91,7 +106,7 @@ std::optional<table::Found> Tree::AskLayers(const LiveSlice& slice, auto ask) co
 std::optional<table::Found> Tree::GetCached(FamilyIndex family, const table::Probe& probe) {
   if (slices(family).empty()) return table::Found{};
   const Route route = Search(family, probe.key);
-  if (!route.arrived) return std::nullopt;
+  if (!route.arrived || (!route.slice->apart && InTheWayOf(route.slice))) return std::nullopt;
   return AskLayers(*route.slice, [&](table::Run& run) { return run.GetCached(probe); });
 }
 
@@ -126,8 +141,8 @@ Task<Result<Place>> Tree::Locate(FamilyIndex family, std::string_view key, Guess
     const Route route = Search(family, key);
     if (!route.arrived) {
       NEAP_CO_TRY(co_await OpenAllReadable(route.slice->runs));
-    } else if (guess == Guess::kIfSafe && IsBlind(*route.slice) && MustNotGuess(*route.slice)) {
-      NEAP_CO_TRY(co_await OpenAll(route.slice->runs));
+    } else if (const SliceRef blind = InTheWayOf(route.slice); blind && guess == Guess::kIfSafe) {
+      NEAP_CO_TRY(co_await OpenAll(blind->runs));
     } else {
       // A search that arrives has passed the next slice too.
       co_return PlaceOf(route.slice);

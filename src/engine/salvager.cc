@@ -47,6 +47,7 @@ Task<Result<bool>> CopyBlock(const RunFile& run, const table::BlockSpan& block,
 
 Task<Result<Salvaged>> Salvager::SalvageOne(std::span<const FileId> files, const Mend& mend) {
   const Result<Salvaged> salvaged = co_await Step(files, mend);
+  for (const SliceRef& slice : std::exchange(condemned_, {})) slice->condemned = false;
   if (!salvaged || salvaged->files == 0) mended_.clear();
   co_return salvaged;
 }
@@ -59,10 +60,15 @@ Task<Result<Salvaged>> Salvager::Step(std::span<const FileId> files, const Mend&
     std::vector<SliceRef> blind;
     for (const SliceRef& slice : tree_.slices(family)) {
       const auto unopened = FirstUnopened(slice->runs);
+      if (unopened == slice->runs.end() || !lost.contains(*unopened)) continue;
+      blind.push_back(slice);
+      condemned_.emplace_back(slice)->condemned = true;
+    }
+    for (const SliceRef& slice : tree_.slices(family)) {
+      const auto unopened = FirstUnopened(slice->runs);
       for (const RunRef& run : std::span(slice->runs.cbegin(), unopened) | std::views::reverse) {
         if (lost.contains(run)) co_return co_await SalvageInSlice(slice, run, lost);
       }
-      if (unopened != slice->runs.end() && lost.contains(*unopened)) blind.push_back(slice);
     }
     for (const LiveTopRun& top : std::views::reverse(tree_.top(family))) {
       if (lost.contains(top.run)) co_return co_await SalvageInTop(family, top, lost);

@@ -63,7 +63,8 @@ class Salvager {
   const Context& context_;
   Tree& tree_;
   Editor& editor_;
-  std::set<FileId> mended_;  // By this salvage, as far as they could be.
+  std::set<FileId> mended_;          // By this salvage, as far as they could be.
+  std::vector<SliceRef> condemned_;  // By this step.
 };
 
 }  // namespace neap::engine

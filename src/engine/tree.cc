@@ -26,7 +26,7 @@ bool ReachesInto(RunSpan left, RunSpan right) {
   return least && LeastKey(left) && GreatestKey(left) >= *least;
 }
 
-Splice Describe(const Change& change) {
+Splice Describe(const Change& change, bool apart) {
   CheckOrder(change.after);
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
@@ -36,8 +36,10 @@ Splice Describe(const Change& change) {
     for (const RunRef& run : slice->runs) ids.push_back(run->id());
   }
   for (const Stack& stack : change.after) {
-    Slice slice{
-        .state = stack.state, .ahead_index = stack.ahead_index, .top_index = stack.top_index};
+    Slice slice{.state = stack.state,
+                .ahead_index = stack.ahead_index,
+                .top_index = stack.top_index,
+                .apart = apart};
     for (const RunRef& run : stack.runs) slice.runs.push_back(run->record());
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
     if (!slice.runs.empty()) splice.after.push_back(std::move(slice));
@@ -104,6 +106,7 @@ bool Tree::HasStrays(const LiveSlice& slice) const {
 Task<Result<bool>> Tree::MustSettle(SliceRef slice) const {
   if (!Above(*slice).empty()) co_return true;
   NEAP_CO_TRY(co_await OpenAllReadable(slice->runs));
+  if (MayHideStrays(*slice)) NEAP_CO_TRY(co_await OpenAll(slice->runs));
   co_return HasStrays(*slice);
 }
 
@@ -139,12 +142,24 @@ Result<> Tree::CheckNeighbours(const Draft& draft) const {
   return {};
 }
 
+// No edit makes strays, so slices that were apart stay so.
+bool Tree::LeavesApart(const Change& change) const {
+  if (context_.shared.runtime.format() < Format::kV3) return false;
+  if (std::ranges::all_of(change.before, &LiveSlice::apart)) return true;
+  const SliceRef next = After(*change.before.back());
+  const RunSpan beyond = next ? RunSpan(next->runs) : RunSpan();
+  const auto open = [](RunSpan runs) { return std::ranges::all_of(runs, &RunFile::is_open); };
+  return open(beyond) && std::ranges::all_of(change.after, [&](const Stack& stack) {
+           return open(stack.runs) && !ReachesInto(stack.runs, beyond);
+         });
+}
+
 Task<Result<>> Tree::Commit(Draft draft) {
   NEAP_CO_TRY(CheckNeighbours(draft));
   NEAP_CHECK(!std::exchange(committing_, true));
   Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
   for (const Change& change : draft.changes) {
-    Splice splice = Describe(change);
+    Splice splice = Describe(change, LeavesApart(change));
     if (splice.before.empty() && splice.after.empty()) continue;
     edit.splices.push_back(std::move(splice));
     for (const Stack& stack : change.after) {
@@ -254,6 +269,7 @@ void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
     slice->state = record.state;
     slice->ahead_index = record.ahead_index;
     slice->top_index = record.top_index;
+    slice->apart = record.apart;
     for (const Run& run : record.runs) slice->runs.push_back(Adopt(run, leaving_runs));
     changed.push_back(slice);
   }

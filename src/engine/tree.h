@@ -7,7 +7,8 @@
 // slice before, so it gets every key that the run might hold and no key of any other run.
 //
 // Version 0.2 could leave a slice with *strays*: copies of keys that belong to the next. No read or
-// delete reaches them, so they must go before that one's bound moves.
+// delete reaches them, so they must go before that one's bound moves. An unreadable run may hide
+// them, so beside a slice that is not known to be *apart* from the next, nothing is guessed.
 #pragma once
 
 #include <cstdint>
@@ -51,8 +52,10 @@ struct LiveSlice : Stack {
   FamilyIndex family = 0;
   std::uint32_t position = 0;
   bool gone = false;
-  bool wasteful = false;  // So much of it is dead that it is due. Until it is next rewritten.
-  bool forsaken = false;  // An operator is giving up all of its keys.
+  bool wasteful = false;   // So much of it is dead that it is due. Until it is next rewritten.
+  bool forsaken = false;   // An operator is giving up all of its keys.
+  bool condemned = false;  // Or its unreadable run, so that waiting would show no more.
+  bool apart = false;      // See Slice.
   // A rewrite that has yet to succeed had its runs take in every write up to here.
   std::optional<Moment> readied;
   std::optional<std::string_view> bound;  // Known once all its runs are open.
@@ -169,9 +172,14 @@ class Tree {
   [[nodiscard]] const SliceRef& Anchor(const LiveSlice& slice) const;
   // Whether guessing a blind slice's bound could send a key to the wrong runs.
   [[nodiscard]] bool MustNotGuess(const LiveSlice& blind) const;
+  // Whether it is blind, and either it or the slice before may have strays.
+  [[nodiscard]] bool MayHideStrays(const LiveSlice& slice) const;
+  // The blind slice, if any, that must be opened before this one can answer for its keys.
+  [[nodiscard]] SliceRef InTheWayOf(const SliceRef& slice) const;
   // It needs the anchor's runs to have been tried.
   [[nodiscard]] std::string StartOf(const LiveSlice& slice) const;
   [[nodiscard]] Result<> CheckNeighbours(const Draft& draft) const;
+  [[nodiscard]] bool LeavesApart(const Change& change) const;
 
   [[nodiscard]] RunRef Adopt(const Run& record, RunsById& leaving);
   void Release(RunRef run, RunsById& leaving);

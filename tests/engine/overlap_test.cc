@@ -1,6 +1,7 @@
 // Version 0.2 could store a key in two neighbouring slices. Only the second is ever told of a
 // delete.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/engine/rig.h"
 
@@ -15,6 +16,7 @@ std::string Key(std::uint64_t number) { return fmt::format("key{:06}", number); 
 class Overlap : public testing::Test {
  protected:
   Overlap() {
+    rig_.host().runtime().set_format(Format::kV2);
     for (std::uint64_t key = 0; key < kKeys; ++key) model_[Key(key)] = Noise(random_, 200);
     Store(model_);
     rig_.world.RunFor(5s);
@@ -31,6 +33,7 @@ class Overlap : public testing::Test {
     Store(shared);
     model_.insert(shared.begin(), shared.end());
     rig_.StopHost();
+    rig_.host().runtime().set_format(Format::kV3);
     std::vector<engine::Run>& runs = slices()[0].runs;
     NEAP_CHECK(runs.size() == 3);
     slices()[1].runs.insert(slices()[1].runs.begin(), runs.front());
@@ -104,6 +107,89 @@ TEST_F(Overlap, TheyCanBeJoined) {
   rig_.world.RunFor(db_.settings.interval);
   EXPECT_EQ(slices().size(), 1);
   ExpectModel();
+}
+
+// One of the two has a file that can't be opened, so the overlap can't be seen.
+class HiddenOverlap : public Overlap {
+ protected:
+  // Twice is a repair.
+  void FlipEnd(const FileInfo& file) {
+    rig_.host().disk().FlipBit(rig_.PathOf(file.id), file.size_bytes - 1);
+  }
+  void Repair(const FileInfo& file) {
+    FlipEnd(file);
+    ASSERT_TRUE(rig_.world.Run(rig_.shared().store.Fetch(db_.id, file, {}, {})));
+    rig_.world.RunFor(5s);
+  }
+  // The second slice gets a tombstone, in a run of its own.
+  FileInfo DeleteAndSpoilTheTombstone() {
+    rig_.StartHost();
+    EXPECT_TRUE(
+        rig_.Write(db_, [&](Transaction& transaction) { transaction.Delete(0, deleted_); }));
+    model_.erase(deleted_);
+    rig_.Flush(db_);
+    rig_.StopHost();
+    const FileInfo file = slices()[1].runs.front().file;
+    FlipEnd(file);
+    rig_.StartHost();
+    return file;
+  }
+  bool CameBack() { return rig_.Get(db_, deleted_).value_or(std::nullopt).has_value(); }
+};
+
+TEST_F(HiddenOverlap, ADeletedKeyIsNotReadFromTheFirstWhileTheSecondIsUnreadable) {
+  const FileInfo file = DeleteAndSpoilTheTombstone();
+  EXPECT_FALSE(CameBack());
+  EXPECT_FALSE(CameBack());  // Now that it is in the cache.
+  Repair(file);
+  ExpectModel();
+}
+
+TEST_F(HiddenOverlap, NorIsAWriteLostInTheFirst) {
+  const FileInfo file = slices()[1].runs.front().file;
+  FlipEnd(file);
+  rig_.StartHost();
+  ASSERT_TRUE(rig_.world.Run(rig_.Put(db_, deleted_, model_[deleted_] = "later")));
+  std::ignore = rig_.world.Run(rig_.engine(db_).Flush());
+  Repair(file);
+  rig_.Flush(db_);
+  ExpectModel();
+}
+
+TEST_F(HiddenOverlap, TheSecondKeepsItsBoundWhileTheFirstIsUnreadable) {
+  const FileInfo file = slices()[0].runs.front().file;
+  FlipEnd(file);
+  const Instant purged = PurgedThrough(db_.manifest).value();
+  slices()[1].state.purged_through = purged - 1h;
+  rig_.StartHost();
+  ASSERT_TRUE(rig_.Write(db_, [&](Transaction& transaction) { transaction.Delete(0, deleted_); }));
+  model_.erase(deleted_);
+  db_.settings.purge_before = purged - 1min;
+  rig_.engine(db_).OnSettings();
+  rig_.world.RunFor(1min);
+  Repair(file);
+  Purge(purged - 1min);
+  rig_.Flush(db_);
+  ExpectModel();
+}
+
+TEST_F(HiddenOverlap, OnceTheyHaveBeenSeenApartTheFirstIsServedBesideIt) {
+  rig_.StartHost();
+  Purge(rig_.world.WallTime());
+  rig_.StopHost();
+  FlipEnd(slices()[1].runs.front().file);
+  rig_.StartHost();
+  EXPECT_EQ(rig_.Get(db_, Key(0)).value(), model_[Key(0)]);
+}
+
+// Nothing that is left tells the first slice's strays from its own keys.
+TEST_F(HiddenOverlap, ASalvageKeepsTheFirstButShouldBringNothingBack) {
+  const FileInfo file = DeleteAndSpoilTheTombstone();
+  std::ignore = rig_.world.Run(rig_.shared().store.Verify(db_.id, file));
+  ASSERT_EQ(rig_.world.Run(rig_.engine(db_).Salvage({file.id})).value().files, 1);
+  EXPECT_EQ(rig_.Get(db_, Key(0)).value(), model_[Key(0)]);
+  const bool came_back = CameBack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(came_back) << "bug 1.4", "bug 1.4");
 }
 
 }  // namespace
