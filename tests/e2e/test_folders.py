@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import time
 
 import pytest
 import redis
@@ -54,11 +55,8 @@ def test_a_missing_folder_is_away_until_it_is_given_up(cluster, tmp_path):
         wait_until(lambda: states(cluster) == ["serving"] * len(NAMES))
 
 
-@pytest.mark.release_only
-def test_a_folder_that_could_not_be_opened_is_taken_back_once_a_database_needs_it(
-    cluster, tmp_path
-):
-    second = tmp_path / "second"
+def needed_second_folder(cluster, second):
+    """Leaves host-0 stopped, with two databases in `second` that can't serve without it."""
     folders = ["--dir", cluster.node("host-0")["dir"], second]
     cluster.terminate("host-0")
     with serving(cluster, *folders):
@@ -67,18 +65,46 @@ def test_a_folder_that_could_not_be_opened_is_taken_back_once_a_database_needs_i
         for name in NAMES:
             cluster.redis(name).set("key", name)
         cluster.terminate("host-2")
+    return folders
+
+
+def readable(cluster):
+    count = 0
+    for name in NAMES:
+        with contextlib.suppress(redis.RedisError):
+            count += cluster.redis(name, "host-1").get("key") == name.encode()
+    return count
+
+
+@pytest.mark.release_only
+def test_a_folder_that_could_not_be_opened_is_taken_back_once_a_database_needs_it(
+    cluster, tmp_path
+):
+    second = tmp_path / "second"
+    folders = needed_second_folder(cluster, second)
     second.rename(tmp_path / "aside")
     second.symlink_to(second)
 
-    def readable():
-        count = 0
-        for name in NAMES:
-            with contextlib.suppress(redis.RedisError):
-                count += cluster.redis(name, "host-1").get("key") == name.encode()
-        return count
-
     with serving(cluster, *folders, hosts=2):
-        wait_until(lambda: readable() == 2, timeout=120)
+        wait_until(lambda: readable(cluster) == 2, timeout=120)
         second.unlink()
         (tmp_path / "aside").rename(second)
-        wait_until(lambda: readable() == len(NAMES), timeout=120)
+        wait_until(lambda: readable(cluster) == len(NAMES), timeout=120)
+
+
+@pytest.mark.release_only
+def test_a_host_does_not_keep_restarting_for_a_folder_that_files_were_copied_into(
+    cluster, tmp_path, capfd
+):
+    second = tmp_path / "second"
+    folders = needed_second_folder(cluster, second)
+    note = second / "files-were-copied-in"
+    note.touch()
+
+    with serving(cluster, *folders, hosts=2):
+        wait_until(lambda: readable(cluster) == 2, timeout=120)
+        time.sleep(15)  # Twice as long as it takes to find that a folder opens.
+        assert "works again" not in capfd.readouterr().err
+        note.unlink()
+        wait_until(lambda: readable(cluster) == len(NAMES), timeout=120)
+        assert "works again" in capfd.readouterr().err

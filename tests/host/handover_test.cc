@@ -105,6 +105,24 @@ TEST_P(OldRoute, AWriteThatMeetsTheOldPrimarysExitIsSentOn) {
   EXPECT_EQ(world.Run(connection.Call({"SET", "k", "during"}, 15s)).value().text, "OK");
 }
 
+// With nothing left to hand over, it could exit before any heartbeat had told of that.
+TEST_P(OldRoute, EvenIfItHadNothingLeftToHandOver) {
+  Cluster cluster(5, GetParam());
+  sim::World& world = cluster.world();
+  sim::Machine& tenant = world.AddMachine("tenant");
+  redis::Client connection(tenant.runtime(), tenant.network(), "host-4:1");
+  ASSERT_TRUE(world.Run(connection.LogIn("acme", "secret", 5s)));
+  ASSERT_EQ(world.Run(connection.Call({"SET", "k", "before"}, 15s)).value().text, "OK");
+  cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-2"}; });
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(0).store().member(); }));
+
+  Stop(cluster, 0);
+  cluster.machine(0).runtime().Pause();
+  io::Timer exit(tenant.runtime());
+  exit.Set(5ms, [&] { cluster.machine(0).Kill(); });
+  EXPECT_EQ(world.Run(connection.Call({"SET", "k", "during"}, 15s)).value().text, "OK");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OldRoute, testing::Range<std::uint64_t>(1, 6));
 
 }  // namespace
