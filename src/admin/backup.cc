@@ -303,9 +303,13 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
   const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };
   // If it had no data as this began, nobody has used it, though a rewrite may have changed its
-  // files.
-  const bool unused = copy.record.config.in_sync.empty();
+  // files. But if the catalog has forgotten its source, its primary may have had another backup's.
+  NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
+                                    [&] { return cluster.catalog().SourceOf(copy.record.id); }));
+  const bool unused = copy.record.config.in_sync.empty() && noted == source;
   NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), passwords));
+  // A second run may have taken this one for cut off, and finished first.
+  if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
   restored.copy = std::move(copy);
   co_return restored;
 }

@@ -79,6 +79,11 @@ class Creation {
                                  [&](std::size_t i) { return Await(created_[i]); }));
     const auto stale = std::ranges::find_if(created_, &Created::existed);
     if (stale == created_.end() || request_.if_not_exists) co_return {};
+    if (!stale->resumed) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "'{}' is a whole copy, but another command has given it its password",
+                     stale->record.name);
+    }
     co_return Fail(
         ErrorKind::kInvalid,
         "there is already a database named '{}': a whole copy of {} as it was when an "
@@ -150,8 +155,14 @@ class Creation {
       // The run that was cut off may never have told anyone the password that it generated.
       NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
       const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
+      const auto given = one.record.passwords;
       NEAP_CO_TRY(co_await FinishCopy(cluster_, one, original, {password.hash}));
       if (one.resumed && !one.existed) one.generated_password = std::move(password.generated);
+      if (!one.resumed && one.record.passwords != given) {
+        // A second run took this one for cut off, and finished first.
+        one.existed = true;
+        one.generated_password.clear();
+      }
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }

@@ -147,6 +147,8 @@ Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
     const auto report = co_await cluster.Call(record.wanted.front(), host::DescribeHost{});
     if (report) co_return report->wall_time;
   }
+  // The primary's clock may be this far ahead of the others, and still be right.
+  co_await io::Sleep(cluster.runtime(), replication::kClockTolerance + 1ms);
   co_return co_await CommonTime(cluster, Members(record));
 }
 

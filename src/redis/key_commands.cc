@@ -81,7 +81,10 @@ Task<Result<>> Expire(Call& call) {
   if (!expiry) co_return call.Refuse(InvalidExpiry(call));
 
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
-  if (!value || !conditions->Allow(value->expiry, *expiry)) co_return call.Answer(0);
+  if (!value) co_return call.Answer(0);
+  // Every key has its family's TTL, so NX asks whether it has one of its own.
+  const auto old = conditions->has_none ? value->own_expiry() : value->expiry;
+  if (!conditions->Allow(old, *expiry)) co_return call.Answer(0);
   co_await SetExpiryGradually(call, call.key(), *value, expiry);
   co_return call.Answer(1);
 }

@@ -158,6 +158,19 @@ TEST_F(OneWrongClock, NeitherBeginsNorEndsAnOverlap) {
   for (const std::size_t host : {0, 2}) EXPECT_NE(rig.Do(host, {"SET", "k", "v"}), "OK");
 }
 
+// It is within the tolerance, and so counts as right.
+TEST_F(OneWrongClock, NorDoesAPrimaryThatIsSlightlyAheadSpareTheLatestDeletion) {
+  Rest();
+  rig.machine(0).runtime().SetClockError(80ms);
+  rig.world().RunFor(5s);
+  ASSERT_EQ(rig.Do(0, {"SET", "a-doomed-name", "v"}), "OK");
+  rig.world().RunFor(1s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "a-doomed-name"}), "1");
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-name"), IsEmpty());
+}
+
 // The database has one replica, whose clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:

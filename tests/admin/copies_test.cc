@@ -179,6 +179,45 @@ TEST_F(CopiesTest, ARepeatGivesAnUntouchedTenantAPasswordThatItTells) {
       checker.Accepts(rig_.Show("tenant").record.passwords, created.at(0).generated_password)));
 }
 
+TEST_F(CopiesTest, OfTwoRunsAtOnceOnlyOneTellsAPassword) {
+  const CreateRequest request{.names = {"tenant"}, .from = "acme", .if_not_exists = true};
+  std::vector<Created> first;
+  Begin(CreateDatabases(rig_.admin(), request, first));
+  AwaitName("tenant");
+  rig_.desk().runtime().Pause();
+  sim::Machine& other = rig_.world().AddMachine("other-desk");
+  auto& admin =
+      other.Start<Cluster>(other.runtime(), other.network(), other.consensus(), Cluster::Options{});
+  rig_.Must(admin.Connect(10s));
+  std::vector<Created> second;
+  rig_.Must(CreateDatabases(admin, request, second));
+  rig_.desk().runtime().Resume();
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }));
+  EXPECT_NE(second.at(0).generated_password, "");
+  EXPECT_EQ(first.at(0).generated_password, "");
+  EXPECT_TRUE(first.at(0).existed);
+}
+
+TEST_F(CopiesTest, ARestoreWhoseSourceIsForgottenIsNotTakenForAnotherBackups) {
+  io::Disk& monday = rig_.desk().disk(0);
+  io::Disk& tuesday = rig_.desk().disk(1);
+  rig_.Must(BackUp(rig_.admin(), "acme", monday));
+  rig_.Fill(0, 20, "second");
+  rig_.Must(BackUp(rig_.admin(), "acme", tuesday));
+  Begin(Restore(rig_.admin(), "back", monday, {}));
+  AwaitName("back");
+  catalog::Database record;
+  while (record.config.primary.empty()) record = rig_.Must(rig_.admin().Find("back"));
+  FailNewFiles(1);
+  rig_.desk().LosePower();
+  rig_.Reconnect();
+  ASSERT_THAT(rig_.Show("back").record.config.in_sync, testing::IsEmpty());
+  const std::string key = catalog::layout::SourceKey(record.id);
+  rig_.world().consensus().Swap({key, rig_.world().consensus().Get(key)}, {{key, std::nullopt}});
+  rig_.desk().runtime().After(3s, [this] { FailNewFiles(0); });
+  EXPECT_TRUE(rig_.Must(Restore(rig_.admin(), "back", tuesday, {})).copy.existed);
+}
+
 TEST_F(CopiesTest, ARepeatedCloneHasItsSourcesPasswordOfToday) {
   Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
   CutOffOnceItHasItsData("copy");

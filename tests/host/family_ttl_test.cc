@@ -94,6 +94,17 @@ TEST_F(FamilyTtl, ANewPrimaryKnowsWhoseExpiryItIsAndAWriteEndsOneThatWasEnded) {
   EXPECT_EQ(client.Do({"TTL", "own"}), "40");
 }
 
+TEST_F(FamilyTtl, DoesNotKeepARateLimitersWindowFromEnding) {
+  Retain({.max_ttl = 100s});
+  ASSERT_EQ(Do({"INCR", "hits"}), "1");
+  EXPECT_EQ(Do({"EXPIRE", "hits", "10", "NX"}), "1");
+  world_.RunFor(6s);
+  ASSERT_EQ(Do({"INCR", "hits"}), "2");
+  EXPECT_EQ(Do({"EXPIRE", "hits", "10", "NX"}), "0");
+  world_.RunFor(6s);
+  EXPECT_EQ(Do({"INCR", "hits"}), "1");
+}
+
 TEST_F(FamilyTtl, PersistDoesNotEscapeTheLongest) {
   ASSERT_EQ(Do({"MSET", "old", "1", "older", "1"}), "OK");
   ASSERT_EQ(Do({"SADD", "set", "1"}), "1");
