@@ -326,7 +326,11 @@ def flood(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
         )
         if asked["out"] != "ok" or not asked["reply"]:
             continue
-        host = next(host for host in wire.HOSTS if wire.ADDRESS[host] == asked["reply"][0])
+        # A copy of a host may lead, from the spare machine.
+        places = {wire.ADDRESS[host]: host for host in (*wire.HOSTS, wire.TWIN)}
+        if (host := places.get(asked["reply"][0])) is None:
+            pen.probe("S16", False, f"SENTINEL gave {asked['reply']} for {db}, where no host is")
+            continue
         # For each value of `tick`: the first time that it came, and the last that it was asked for.
         seen: dict[int, list[float]] = {}
         reads = 0
