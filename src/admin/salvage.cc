@@ -6,15 +6,31 @@
 #include "admin/upgrade.h"
 #include "admin/verify.h"
 #include "admin/waiting.h"
+#include "base/units.h"
 
 namespace neap::admin {
 namespace {
+
+constexpr Duration kFailoverLimit = 5s;
+constexpr Duration kLookPause = 200ms;
+constexpr std::size_t kMostFailovers = 10;
 
 Failure MayHaveSoundCopy(const NodeName& host) {
   return Fail(ErrorKind::kUnavailable,
               "{} did not answer, and may have a sound copy. Bring it back, or remove it with "
               "`neap host remove`",
               host);
+}
+
+Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
+  const Uptime deadline = cluster.runtime().Now() + kFailoverLimit;
+  while (cluster.runtime().Now() < deadline) {
+    co_await io::Sleep(cluster.runtime(), kLookPause);
+    const auto record = co_await cluster.Find(seen.name);
+    if (!record || record->id != seen.id) break;
+    if (record->config.epoch != seen.config.epoch) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -48,18 +64,33 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   co_return lost;
 }
 
-Task<Result<engine::Salvaged>> SalvageFiles(Cluster& cluster, std::string name,
-                                            std::vector<FileId> files) {
-  for (engine::Salvaged total;;) {
+Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
+                                         std::vector<FileId> files) {
+  SalvageReport total;
+  for (std::size_t failovers = 0;;) {
     NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
     const NodeName& primary = record.config.primary;
-    NEAP_CO_LET(
-        const engine::Salvaged one,
-        co_await WhileAlive(cluster, primary,
-                            cluster.Call(primary, host::Salvage{record.id, files}, kLongCall)));
-    if (one.files == 0) co_return total;
-    total = {total.files + one.files, total.lost_bytes + one.lost_bytes};
-    cluster.Report(fmt::format("salvaged {} of {} files", total.files, files.size()));
+    Result<engine::Salvaged> one = co_await WhileAlive(
+        cluster, primary, cluster.Call(primary, host::Salvage{record.id, files}, kLongCall));
+    if (one && one->files == 0) co_return total;
+    if (one) {
+      total.files += one->files;
+      total.lost_bytes += one->lost_bytes;
+      cluster.Report(fmt::format("salvaged {} of {} files", total.files, files.size()));
+      continue;
+    }
+    const ErrorKind kind = one.error().kind;
+    const bool may_pass = kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown;
+    total.uncounted = total.uncounted || (may_pass && total.files < files.size());
+    if (may_pass && ++failovers <= kMostFailovers && co_await HasNewPrimary(cluster, record))
+      continue;
+    if (total.files > 0) {
+      one.error().message += fmt::format(". The keys in {} of its data were given up before that",
+                                         FormatSize(total.lost_bytes));
+    }
+    if (total.uncounted)
+      one.error().message += ". Keys may have been given up that are not counted";
+    co_return Failure(std::move(one.error()));
   }
 }
 

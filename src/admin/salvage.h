@@ -13,9 +13,14 @@ namespace neap::admin {
 // copy.
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name);
 
+struct SalvageReport : engine::Salvaged {
+  bool uncounted =
+      false;  // A primary was lost at work, and may have given up more than is counted.
+};
+
 // Puts each file together from the replicas' copies, as far as it can. The keys that still cannot
 // be read become absent, for good. A file that is made whole is not counted.
-Task<Result<engine::Salvaged>> SalvageFiles(Cluster& cluster, std::string name,
-                                            std::vector<FileId> files);
+Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
+                                         std::vector<FileId> files);
 
 }  // namespace neap::admin

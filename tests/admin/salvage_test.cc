@@ -68,5 +68,22 @@ TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
 }
 
+TEST_F(Salvage, RidesOutItsPrimarysDeathAndSaysThatItsCountMayBeShort) {
+  DamageCopies(3);
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  rig_.machine(0).disk().Stall(1s);
+  std::optional<Result<SalvageReport>> report;
+  rig_.desk().Spawn([](auto task, auto& result) -> Task<> {
+    result = co_await task;
+  }(SalvageFiles(rig_.admin(), "acme", lost), report));
+  rig_.world().RunFor(100ms);
+  rig_.machine(0).LosePower();
+  rig_.Start(0);
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return report.has_value(); }));
+  ASSERT_TRUE(*report) << report->error().message;
+  EXPECT_TRUE((*report)->uncounted);
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace neap::admin

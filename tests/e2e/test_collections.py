@@ -127,7 +127,7 @@ def test_a_salvage_finishes_beside_a_busy_queue(shared_cluster):
         workers = [threads.submit(work) for _ in range(3)]
         try:
             for _ in range(10):
-                assert shared_cluster.neap("db", "salvage", "busy").endswith("Nothing changed.\n")
+                assert shared_cluster.neap("db", "salvage", "busy").endswith("gave up none.\n")
         finally:
             stop.set()
     for worker in workers:

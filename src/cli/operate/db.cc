@@ -319,9 +319,9 @@ struct SalvageOptions : NamedOptions {
 
 Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& options) {
   NEAP_CO_LET(const std::vector<FileId> lost, co_await admin::FindLostFiles(cluster, options.name));
-  engine::Salvaged salvaged;
+  admin::SalvageReport salvaged;
   std::string text =
-      fmt::format("Every file of {} has a sound copy. Nothing changed.\n", options.name);
+      fmt::format("Every file of {} has a sound copy, so this run gave up none.\n", options.name);
   if (!lost.empty()) {
     NEAP_CO_TRY(Confirm(
         fmt::format("give up {} of '{}' that no replica has a sound copy of. Each part that any "
@@ -336,6 +336,10 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
             : fmt::format("Replaced {} of {}. The keys in {} of its data are gone.\n",
                           Count(salvaged.files, "file"), options.name,
                           FormatSize(salvaged.lost_bytes));
+    if (salvaged.uncounted) {
+      if (salvaged.files == 0) text = fmt::format("Every file of {} can be read.\n", options.name);
+      text += "Its primary changed meanwhile, so keys may be gone that are not counted.\n";
+    }
   } else {
     // An earlier run may have been cut off before its last step.
     if (const auto ended = co_await admin::SalvageFiles(cluster, options.name, {}); !ended) {
@@ -345,9 +349,11 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
           options.name, ended.error().message);
     }
   }
-  co_return Outcome{
-      {{"name", options.name}, {"files", salvaged.files}, {"lost_bytes", salvaged.lost_bytes}},
-      text};
+  co_return Outcome{{{"name", options.name},
+                     {"files", salvaged.files},
+                     {"lost_bytes", salvaged.lost_bytes},
+                     {"uncounted", salvaged.uncounted}},
+                    text};
 }
 
 struct AcceptLossOptions : NamedOptions {
