@@ -12,4 +12,4 @@ its try, or 0.5 s. A further try is marked (format 3), and takes another type fo
 **The cost.** Such a command waits for a commit and a round trip, or all of 0.5 s if the taker has just gone. Not measured.
 
 **What lost.** Running the waiter's pop on the primary, as Redis does, would make a long wait a write whose outcome any failover leaves
-unknown. Readers of streams have no precedence, since they take nothing.
+unknown. Readers of streams were at first given no precedence, since they take nothing. That was [a mistake](bug-9.102-blocked-readers.md).

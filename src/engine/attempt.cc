@@ -32,6 +32,9 @@ constexpr std::size_t kWriteIndexBytes = 64;
 constexpr std::size_t kWritesIndexedAtOnce = 1024;
 constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
+// Of the 0.2 s by which a key may expire early, differences between clocks take 0.15 s.
+constexpr Duration kStaleAfter = 25ms;
+
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
   if (meter.ShouldRest()) co_await meter.Rest();
@@ -52,6 +55,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       meter_(meter),
       now_(context.journal.Now()),
       lag_(context.journal.Lag()),
+      began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
   meter_.Begin();
 }
@@ -324,18 +328,39 @@ std::optional<bool> Attempt::WrittenSince(FamilyIndex family, std::string_view k
 
 Task<> Attempt::AwaitPut(const Vigil& vigil) {
   // It may be the one that is holding writers off.
-  if (!Outdated() && !context_.exclusive_since) co_await sleepers_.Await(vigil);
+  if (!Outdated() && !context_.exclusive_since) {
+    // A subscriber takes no turn. Before format 3 a reader could not say that it has had its own.
+    const bool precedes =
+        vigil.takes || (vigil.family != hidden_family() && format() >= Format::kV3);
+    co_await sleepers_.Await(vigil, precedes);
+  }
   // What it read decides nothing that anyone is told, so it need not be run again.
   key_reads_.clear();
   lapses_ = memtables_.lapses();
   first_to_expire_ = Expiry::max();
 }
 
-Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key) {
-  // It may be the one that is holding writers off.
-  if (context_.exclusive_since) co_return;
+bool Attempt::HasPutAwaited() {
+  for (std::string_view rest = writes().substr(unawaited_bytes_); !rest.empty();) {
+    const Write write = TakeWrite(rest);
+    if (!write.entry.tombstone && Awaited(write.family, write.entry.key)) return true;
+    unawaited_bytes_ = writes_.size() - rest.size();
+  }
+  return false;
+}
+
+Uptime Attempt::GivingWaySince() {
   if (!giving_way_since_) giving_way_since_ = context_.shared.runtime.Now();
-  co_await sleepers_.GiveWay(family, key, *giving_way_since_);
+  return *giving_way_since_;
+}
+
+// In these two, it may be the one that is holding writers off.
+Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key) {
+  if (!context_.exclusive_since) co_await sleepers_.GiveWay(family, key, GivingWaySince());
+}
+
+Task<> Attempt::GiveWayEverywhere() {
+  if (!context_.exclusive_since) co_await sleepers_.GiveWayEverywhere(GivingWaySince());
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
@@ -373,7 +398,10 @@ table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   if (!life_start_) life_start_ = LifeStart();
   const std::optional<Expiry> bound =
       retention.Bound(entry.expiry, life_start_->value_or(ToExpiry(now_)));
-  bounded_ = bounded_ || bound != entry.expiry;
+  if (bound != entry.expiry) {
+    bounded_ = true;
+    if (bound) lives_.Add(*bound);
+  }
   if (!entry.expiry) entry.by_family = format() >= Format::kV3;
   entry.expiry = bound;
   return entry;
@@ -424,6 +452,7 @@ void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
 void Attempt::Undo(std::size_t written_bytes) {
   NEAP_CHECK(written_bytes <= writes_.size());
   writes_.resize(written_bytes);
+  unawaited_bytes_ = std::min(unawaited_bytes_, written_bytes);
   if (own_bytes_ <= written_bytes) return;
   own_.reset();
   meter_.Give(std::exchange(own_bytes_, 0));
@@ -464,11 +493,36 @@ Result<> Attempt::CheckAlive() const {
   return ClocksDiffer("tell whether a key has expired", lag);
 }
 
+bool Attempt::Backdated() const {
+  return first_to_expire_ != Expiry::max() &&
+         first_to_expire_ <= ToExpiry(context_.journal.logged_time());
+}
+
+bool Attempt::Stale() const {
+  return timed_ && has_writes() && context_.shared.runtime.Now() - began_ > kStaleAfter;
+}
+
+void Attempt::RestartLives() {
+  if (lives_.all.empty() || !Stale()) return;
+  const Instant now = context_.journal.Now();
+  const Duration delay = now + std::min(context_.journal.Lag(), kMostLag) - (now_ + lag_);
+  if (delay <= 0s) return;
+  Rare<"engine: times to live were started again">();
+  std::ranges::sort(lives_.all);
+  std::ranges::sort(deadlines_.all);
+  PutOffExpiries(writes_, std::chrono::ceil<std::chrono::milliseconds>(delay), [this](Expiry each) {
+    return std::ranges::binary_search(lives_.all, each) &&
+           !std::ranges::binary_search(deadlines_.all, each);
+  });
+}
+
 bool Attempt::Outdated() const {
   if (cut_short_ || torn()) return true;
   if (!overtaken()) return false;
+  // That write belongs before the expiry, so even one scan's moment may be one that never was.
+  if (last_expired_ && context_.backdated_index > start_.index) return true;
   if (key_reads_.empty() && scans_ == listed_scans_ && (scans_ == 0 || !has_writes())) return false;
-  if (first_to_expire_ <= ToExpiry(context_.journal.logged_time())) return true;
+  if (Backdated()) return true;
   // One scan sees one moment.
   if (key_reads_.empty() && scans_ == 1 && !has_writes()) return false;
   if (memtables_.forgotten_index() > start_.index) return true;

@@ -29,7 +29,13 @@ class Attempt final : public Transaction {
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
           Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter);
 
-  [[nodiscard]] Instant now() const override { return now_; }
+  [[nodiscard]] Instant now() const override {
+    timed_ = true;
+    return now_;
+  }
+  void NoteExpiry(Expiry expiry, bool from_life_start) override {
+    (from_life_start ? lives_ : deadlines_).Add(expiry);
+  }
   [[nodiscard]] Duration Lag() const override { return lag_; }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family) != Retention{};
@@ -51,13 +57,16 @@ class Attempt final : public Transaction {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
-  [[nodiscard]] bool has_takers() const override { return sleepers_.has_takers(); }
+  [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
     return sleepers_.Awaited(family, key);
   }
+  [[nodiscard]] bool HasPutAwaited() override;
   Task<> GiveWay(FamilyIndex family, std::string_view key) override;
-  void EndPrecedence(FamilyIndex family, std::string_view key) override {
-    sleepers_.EndPrecedence(family, key);
+  Task<> GiveWayEverywhere() override;
+  void EndPrecedence(FamilyIndex family, std::string_view key,
+                     std::optional<Instant> since) override {
+    sleepers_.EndPrecedence(family, key, since);
   }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
@@ -75,6 +84,12 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool torn() const { return memtables_.lapses() != lapses_; }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
+  // Whether the log's time has passed the expiry of a key that it found alive.
+  [[nodiscard]] bool Backdated() const;
+  // Whether it has writes that may depend on its time, and that time is well past.
+  [[nodiscard]] bool Stale() const;
+  // Makes each time to live that it has set start now. Readers have not seen those keys yet.
+  void RestartLives();
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
   // that got its family's TTL might outlive it by as much.
   [[nodiscard]] Result<> CheckAlive() const;
@@ -99,9 +114,17 @@ class Attempt final : public Transaction {
     std::uint32_t hash;
   };
 
+  struct Expiries {
+    void Add(Expiry expiry) {
+      if (all.empty() || all.back() != expiry) all.push_back(expiry);
+    }
+    absl::InlinedVector<Expiry, 2> all;
+  };
+
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
+  [[nodiscard]] Uptime GivingWaySince();
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -143,8 +166,13 @@ class Attempt final : public Transaction {
   Meter::Loan held_value_{meter_};
   Instant now_;
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
+  Uptime began_;
+  mutable bool timed_ = false;
+  Expiries lives_;
+  Expiries deadlines_;
   Mark start_;
   std::optional<Uptime> giving_way_since_;
+  std::size_t unawaited_bytes_ = 0;           // Its first writes, which are known to wake nobody.
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
   std::uint64_t lapses_ = memtables_.lapses();

@@ -34,6 +34,9 @@ struct Context {
   Meter& chores;  // For every scan that is no tenant's.
   // The time of the transaction that is holding off writers. Nothing may expire under it either.
   std::optional<Instant> exclusive_since;
+  // The latest entry whose transaction found a key alive that had expired by the time it was
+  // logged.
+  LogIndex backdated_index = 0;
   Instant in_service{};  // When the engine was started.
   // What slices are cut by. It is stored with the next edit.
   std::uint64_t job_bytes_per_s = manifest.schedule.job_bytes_per_s;

@@ -166,6 +166,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
     NEAP_CO_TRY(ran);
     NEAP_CO_TRY(attempt.CheckSizes());
+    const bool quick = !attempt.Stale();
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
@@ -175,8 +176,10 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     }
+    // Any time that it stores or tells would be from before its wait, and it costs little to redo.
+    const bool kept_waiting = turn.held() && quick && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.
-    if (again || !attempt.Outdated()) co_return Log(attempt, intent.fence);
+    if (again || !(kept_waiting || attempt.Outdated())) co_return Log(attempt, intent.fence);
     Rare<"engine: transaction run again">();
     ++context.shared.counters.transactions_rerun;
     if (!turn.held()) co_await turn.Take(writers);
@@ -217,10 +220,12 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   if (attempt.has_writes()) {
     NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
+    attempt.RestartLives();
     Bytes writes = attempt.TakeWrites();
     context.shared.counters.logged_bytes += writes.size();
     throttle.Charge(writes.size());
     const LogIndex index = journal.Append(writes);
+    if (attempt.Backdated()) context.backdated_index = index;
     attempt.meter().Logged(writes.size());
     std::string_view rest = writes.view();
     std::ignore = TakeWrites(rest);

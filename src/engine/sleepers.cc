@@ -1,5 +1,7 @@
 #include "engine/sleepers.h"
 
+#include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "base/checksum.h"
@@ -11,10 +13,16 @@ namespace {
 // The first in line may have gone, or may take from another key. Then the second has this long to
 // wait. Whoever takes something and leaves more puts the key again, and so wakes the next.
 constexpr Duration kStandby = 10ms;
-// For a commit and a round trip to a taker's host. All of it passes only if the taker has gone.
+// For a commit and a round trip to a client's host. All of it passes only if the client has gone.
 constexpr Duration kPrecedence = 500ms;
 
 std::uint64_t Hash(FamilyIndex family, std::string_view key) { return Checksum(key, family); }
+
+// Those at one key.
+auto At(auto& places, std::uint64_t hash) {
+  return std::ranges::subrange(places.lower_bound({hash, Instant::min()}),
+                               places.upper_bound({hash, Instant::max()}));
+}
 
 }  // namespace
 
@@ -42,8 +50,9 @@ struct Sleepers::Sleeper {
   io::Timer timer;
 };
 
-Task<> Sleepers::Await(const Vigil& vigil) {
-  Sleeper sleeper(runtime_, vigil.takes ? takers_ : readers_);
+Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
+  Places& readers = precedes ? readers_ : listeners_;
+  Sleeper sleeper(runtime_, vigil.takes ? takers_ : readers);
   for (const std::string& key : vigil.keys) {
     sleeper.taken.push_back(
         sleeper.places.emplace(std::pair(Hash(vigil.family, key), vigil.since), &sleeper));
@@ -53,48 +62,68 @@ Task<> Sleepers::Await(const Vigil& vigil) {
 }
 
 void Sleepers::OnWrites(std::string_view writes) {
-  while (!(takers_.empty() && readers_.empty()) && !writes.empty()) {
+  while (!(takers_.empty() && readers_.empty() && listeners_.empty()) && !writes.empty()) {
     const Write write = TakeWrite(writes);
     if (write.entry.tombstone) continue;
     const std::uint64_t hash = Hash(write.family, write.entry.key);
-    const auto first = [hash](const Places& places) {
-      const auto found = places.lower_bound({hash, Instant::min()});
-      return found != places.end() && found->first.first == hash ? found->second : nullptr;
-    };
-    while (Sleeper* const reader = first(readers_)) reader->Wake();
-    if (Sleeper* const taker = first(takers_)) {
-      taker->Wake();
-      woken_.emplace(hash, runtime_.Now());
-      if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
-    }
-    Sleeper* const next = first(takers_);
+    while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
+    while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
+    if (const auto takers = At(takers_, hash)) WakeAhead(takers.begin(), true);
+    const auto others = At(takers_, hash);
+    Sleeper* const next = others ? others.front().second : nullptr;
     if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
   }
 }
 
+void Sleepers::WakeAhead(Places::iterator place, bool takes) {
+  woken_.emplace(place->first, Precedence{runtime_.Now(), takes});
+  if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
+  place->second->Wake();
+}
+
 bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
   const std::uint64_t hash = Hash(family, key);
-  const auto taker = takers_.lower_bound({hash, Instant::min()});
-  return woken_.contains(hash) || (taker != takers_.end() && taker->first.first == hash);
+  return At(woken_, hash) || At(takers_, hash) || At(readers_, hash);
+}
+
+// Takers wake each other in turn, for one push. Readers are woken all at once, so one that was
+// woken later is no reason to wait on: at a busy stream there would always be one.
+bool Sleepers::Precedes(std::uint64_t hash, Uptime since) const {
+  return std::ranges::any_of(At(woken_, hash), [since](const auto& each) {
+    return each.second.takes || each.second.woken <= since;
+  });
 }
 
 Task<> Sleepers::GiveWay(FamilyIndex family, std::string_view key, Uptime since) {
-  const std::uint64_t hash = Hash(family, key);
-  while (woken_.contains(hash) && runtime_.Now() < since + kPrecedence) {
+  return GiveWay(Hash(family, key), since);
+}
+
+Task<> Sleepers::GiveWay(std::uint64_t hash, Uptime since) {
+  while (Precedes(hash, since) && runtime_.Now() < since + kPrecedence) {
     co_await io::WaitAtMost(runtime_, since + kPrecedence - runtime_.Now(), precedence_ended_);
   }
 }
 
-void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key) {
-  const auto [first, end] = woken_.equal_range(Hash(family, key));
-  if (first == end) return;
-  woken_.erase(first);
+Task<> Sleepers::GiveWayEverywhere(Uptime since) {
+  for (auto next = woken_.begin(); next != woken_.end() && runtime_.Now() < since + kPrecedence;) {
+    const std::uint64_t hash = next->first.first;
+    co_await GiveWay(hash, since);
+    next = woken_.upper_bound({hash, Instant::max()});
+  }
+}
+
+void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key,
+                             std::optional<Instant> since) {
+  const std::uint64_t hash = Hash(family, key);
+  const auto own = woken_.lower_bound({hash, since.value_or(Instant::min())});
+  if (own == woken_.end() || own->first != Place(hash, since.value_or(own->first.second))) return;
+  woken_.erase(own);
   precedence_ended_.NotifyAll();
 }
 
 void Sleepers::Sweep() {
   const Uptime now = runtime_.Now();
-  std::erase_if(woken_, [now](const auto& each) { return now - each.second >= kPrecedence; });
+  std::erase_if(woken_, [now](const auto& each) { return now - each.second.woken >= kPrecedence; });
   precedence_ended_.NotifyAll();
   if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }

@@ -15,27 +15,41 @@ class Sleepers {
  public:
   explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime) {}
 
-  Task<> Await(const Vigil& vigil);
+  // One that `precedes` has precedence once it is woken.
+  Task<> Await(const Vigil& vigil, bool precedes);
   // Call with each entry of writes as it is logged.
   void OnWrites(std::string_view writes);
 
   // See Transaction. One that has been giving way since then waits no longer than any precedence.
-  [[nodiscard]] bool has_takers() const { return !takers_.empty() || !woken_.empty(); }
+  [[nodiscard]] bool has_waiters() const {
+    return !takers_.empty() || !readers_.empty() || !woken_.empty();
+  }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
   Task<> GiveWay(FamilyIndex family, std::string_view key, Uptime since);
-  void EndPrecedence(FamilyIndex family, std::string_view key);
+  Task<> GiveWayEverywhere(Uptime since);
+  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since);
 
  private:
   struct Sleeper;
   // By the key's hash, and then the longest waiting first.
-  using Places = std::multimap<std::pair<std::uint64_t, Instant>, Sleeper*>;
+  using Place = std::pair<std::uint64_t, Instant>;
+  using Places = std::multimap<Place, Sleeper*>;
 
+  struct Precedence {
+    Uptime woken;
+    bool takes = false;
+  };
+
+  void WakeAhead(Places::iterator place, bool takes);
+  [[nodiscard]] bool Precedes(std::uint64_t hash, Uptime since) const;
+  Task<> GiveWay(std::uint64_t hash, Uptime since);
   void Sweep();
 
   io::Runtime& runtime_;
   Places takers_;
   Places readers_;
-  std::multimap<std::uint64_t, Uptime> woken_;  // When each taker that has precedence was woken.
+  Places listeners_;  // Readers that get no precedence.
+  std::multimap<Place, Precedence> woken_;
   Signal precedence_ended_;
   io::Timer sweep_;
 };

@@ -100,6 +100,9 @@ class Transaction {
     return std::chrono::floor<std::chrono::milliseconds>(now()) +
            std::chrono::ceil<std::chrono::milliseconds>(lag);
   }
+  // An expiry that counts from LifeStart is put off if the transaction is logged late, unless a
+  // client also knows it as a time of day.
+  virtual void NoteExpiry(Expiry /*expiry*/, bool /*from_life_start*/) {}
   [[nodiscard]] virtual bool HasTtl(FamilyIndex /*family*/) const { return false; }
   // Whether a write that leaves this value as it is must store it all the same, for its expiry.
   [[nodiscard]] bool Renews(FamilyIndex family, const Value& value) const {
@@ -141,14 +144,19 @@ class Transaction {
   // For a transaction that has only read those keys, and that does nothing afterwards. It may
   // return early.
   virtual Task<> AwaitPut(const Vigil& vigil) = 0;
-  // A taker that a put has woken has precedence at that key, until it ends that or a moment has
-  // passed. Awaited says whether some taker waits for the key or has precedence there.
-  [[nodiscard]] virtual bool has_takers() const { return false; }
+  // A blocked client that a put has woken has precedence at that key, until it ends that or a
+  // moment has passed. Awaited says whether some client waits for the key or has precedence there.
+  [[nodiscard]] virtual bool has_waiters() const { return false; }
   [[nodiscard]] virtual bool Awaited(FamilyIndex /*family*/, std::string_view /*key*/) const {
     return false;
   }
+  // Whether it has itself put a key that is awaited.
+  [[nodiscard]] virtual bool HasPutAwaited() { return false; }
   virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/) { co_return; }
-  virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/) {}
+  virtual Task<> GiveWayEverywhere() { co_return; }
+  // That of the client whose vigil had this `since`. Without one, that of any.
+  virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/,
+                             std::optional<Instant> /*since*/) {}
 
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.

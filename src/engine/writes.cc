@@ -91,6 +91,20 @@ Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry e
   for (const std::string_view piece : pieces) co_await AppendGradually(out, piece, breathe);
 }
 
+void PutOffExpiries(std::string& writes, std::chrono::milliseconds delay,
+                    absl::FunctionRef<bool(table::Expiry)> chosen) {
+  for (std::string_view rest = writes; !rest.empty();) {
+    const table::Entry entry = TakeWrite(rest).entry;
+    if (!entry.expiry || *entry.expiry > table::Expiry::max() - delay || !chosen(*entry.expiry)) {
+      continue;
+    }
+    const std::string later = Encode(*entry.expiry + delay);
+    if (later.size() != Encode(*entry.expiry).size()) continue;
+    const std::size_t after_key = entry.key.data() + entry.key.size() - writes.data();
+    later.copy(&writes[after_key], later.size());
+  }
+}
+
 Result<> CheckWrites(std::string_view writes, std::size_t families) {
   while (!writes.empty()) {
     Write write;

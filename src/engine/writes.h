@@ -2,6 +2,8 @@
 // (docs/formats/writes.md). Encoded writes may be joined end to end.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +31,10 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& de
 // For a large value, which is the pieces end to end, whatever the entry has.
 Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry entry,
                             std::span<const std::string_view> pieces, const Breather& breathe);
+
+// In place. An expiry whose encoding would grow is left alone.
+void PutOffExpiries(std::string& writes, std::chrono::milliseconds delay,
+                    absl::FunctionRef<bool(table::Expiry)> chosen);
 
 // Whether a transaction on a database with that many families could have made these writes.
 [[nodiscard]] Result<> CheckWrites(std::string_view writes, std::size_t families);

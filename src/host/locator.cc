@@ -51,9 +51,17 @@ Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effo
                                                   : Look(std::move(name)));
 }
 
-// This host, or else the primary that it last knew of, over the link that forwarding will use.
+// The primary that this host last knew of, over the link that forwarding will use. Even a backup
+// asks, since it may have lost the catalog, and nothing else would tell it of a new password.
 Task<Result<catalog::Database>> Locator::AskMember(std::string name) {
-  if (const replication::Replica* const replica = replicas_.Find(name)) co_return replica->record();
+  if (const replication::Replica* const replica = replicas_.Find(name)) {
+    catalog::Database own = replica->record();
+    if (replica->backup() == nullptr) co_return own;
+    Result<catalog::Database> heard =
+        co_await context_.links.Call(own.config.primary, FindDatabase{name}, kMemberLimit);
+    co_return heard && heard->id == own.id && heard->version > own.version ? std::move(*heard)
+                                                                           : std::move(own);
+  }
   const auto known = routes_.find(name);
   if (known == routes_.end() || known->second->record.dropped) co_return NobodyKnows();
   const DbId id = known->second->record.id;
@@ -78,8 +86,8 @@ Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record
 
 Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
   const auto known = routes_.find(name);
-  if (known != routes_.end() && replicas_.Find(name) == nullptr &&
-      context_.runtime.Now() - known->second->looked_up < kLookupPause) {
+  if (const auto* replica = replicas_.Find(name)) co_return Remember(replica->record());
+  if (known != routes_.end() && context_.runtime.Now() - known->second->looked_up < kLookupPause) {
     co_return known->second;
   }
   co_return co_await Find(std::move(name), Effort::kMember);

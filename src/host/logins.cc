@@ -103,6 +103,14 @@ Task<> Logins::Update(std::shared_ptr<Route> route) {
   co_await locator_.Refresh(route);
 }
 
+Task<bool> Logins::AskPrimary(Route& route) {
+  if (route.record.config.primary != context_.self) {
+    co_return co_await Ask(route.record.config.primary, route);
+  }
+  const replication::Primary* const own = replicas_.PrimaryOf(route.record.id);
+  co_return own != nullptr && own->serving();
+}
+
 Task<bool> Logins::Ask(NodeName host, Route& route) {
   const Result<catalog::Database> record =
       co_await context_.Call(std::move(host), FindDatabase{route.record.name}, kAskLimit);

@@ -32,6 +32,8 @@ class Logins {
   [[nodiscard]] static bool Overlaps(const redis::Login& login, const catalog::Database& record);
   // The time to hold the record's old passwords to.
   Task<Instant> TimeFor(const catalog::Database& record);
+  // Brings the route's record up to its primary's. False if that can't be heard.
+  Task<bool> AskPrimary(Route& route);
 
  private:
   struct Follower;

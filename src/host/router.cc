@@ -5,6 +5,7 @@
 #include "base/rare.h"
 #include "host/api.h"
 #include "host/forwarding.h"
+#include "redis/batch_format.h"
 #include "redis/limits.h"
 #include "redis/pending_batch.h"
 #include "replication/timing.h"
@@ -21,6 +22,8 @@ constexpr Duration kElectionWait = 250ms;
 // Batches above the first size take turns, so that a tenant has about the second on a link.
 constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
 constexpr std::size_t kForwardedBytes = 16 * kMiB;
+
+constexpr std::size_t kFreeReplyBytes = 4 * kKiB;
 
 // A reply on its way to another host, and the memory that it was granted.
 struct ClaimedReply {
@@ -39,6 +42,13 @@ redis::Batch EmptyRead(redis::Login login) {
 
 Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
   co_return co_await window.AwaitOpen(kForwardedBytes);
+}
+
+// Whether a slow try failed for want of a primary, and not for anything that its tenant did.
+bool LackedPrimary(const Error& error, Duration waited) {
+  if (error.kind == ErrorKind::kUnknown) return true;
+  return error.kind == ErrorKind::kUnavailable && waited >= replication::AtLeast(kRequestLimit) &&
+         error.message != replication::kTooLong;
 }
 
 Task<Result<>> TooLate() {
@@ -124,21 +134,36 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
       Fail(ErrorKind::kInvalid, "there is no such database, or the password is wrong");
   if (!catalog::CheckName("database", database)) co_return wrong;
   // The password may have been set a moment ago, or the name may have gone to another database.
-  Effort effort = locator_.FirstEffort(database);
-  for (;; effort = effort == Effort::kMember ? Effort::kUsual : Effort::kNamesake) {
+  const auto admit = [&](std::shared_ptr<Route> route) -> Task<std::unique_ptr<redis::Tenant>> {
+    const catalog::Database& record = route->record;
+    const Instant now = co_await logins_.TimeFor(record);
+    const auto given = co_await passwords_.Accepts(record.passwords, password, now);
+    if (!given) co_return nullptr;
+    route->used = true;
+    co_return std::make_unique<Tenant>(*this, route, LoginWith(*given, record));
+  };
+  std::shared_ptr<Route> last;
+  for (Effort effort = locator_.FirstEffort(database);;
+       effort = effort == Effort::kMember ? Effort::kUsual : Effort::kNamesake) {
     Result<std::shared_ptr<Route>> route = co_await locator_.Find(database, effort);
     if (!route && route.error().kind != ErrorKind::kNotFound) co_return Failure(route.error());
-    const bool final = effort == Effort::kNamesake || !route || (*route)->from_catalog;
+    const bool final = !route || (*route)->from_catalog;
     if (route) {
-      const catalog::Database& record = (*route)->record;
-      const Instant now = co_await logins_.TimeFor(record);
-      if (const auto given = co_await passwords_.Accepts(record.passwords, password, now)) {
-        (*route)->used = true;
-        co_return std::make_unique<Tenant>(*this, *route, LoginWith(*given, record));
-      }
+      last = *route;
+      if (auto tenant = co_await admit(last)) co_return tenant;
     }
-    if (final && effort != Effort::kMember) co_return wrong;
+    if (effort == Effort::kNamesake) break;
+    if (final && effort == Effort::kUsual) co_return wrong;
   }
+  // A client that is told that its password is wrong does not try again.
+  if (!last->record.dropped && !co_await logins_.AskPrimary(*last)) {
+    co_return Fail(
+        ErrorKind::kUnavailable,
+        "the password is wrong or new, and neither the catalog nor the primary can be reached");
+  }
+  if (last->record.dropped) co_return wrong;
+  if (auto tenant = co_await admit(last)) co_return tenant;
+  co_return wrong;
 }
 
 Task<Result<redis::Whereabouts>> Router::Locate(std::string database, DbId id) {
@@ -174,7 +199,8 @@ void Router::OnGlanced(DbId db) {
 
 // Only a batch shows who leads: a host that is cut off may think that it does.
 Task<Result<>> Router::Refresh(const Tenant& tenant) {
-  const redis::Batch nothing = redis::PendingBatch().Seal({});
+  redis::Batch nothing = redis::PendingBatch().Seal({});
+  nothing.login = tenant.login();
   std::string out;
   NodeName primary;
   NEAP_CO_TRY(co_await Run(tenant, nothing, out, nullptr, &primary));
@@ -209,9 +235,15 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     }
 
     const NodeName host = WhomToTry(route->record, replica, misses);
-    NEAP_CO_LET(std::optional<Redirect> redirect,
-                co_await (host == context_.self ? RunHere(tenant, batch, out)
-                                                : RunAt(host, tenant, batch, out, !redirected)));
+    Attempt attempt =
+        co_await (host == context_.self ? RunHere(tenant, batch, out)
+                                        : RunAt(host, tenant, batch, out, !redirected));
+    if (caller != nullptr && context_.runtime.Now() - started >= redis::kHeldUp &&
+        (attempt ? attempt->has_value()
+                 : LackedPrimary(attempt.error(), context_.runtime.Now() - started))) {
+      caller->OnHeldUp();
+    }
+    NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
     redirected = true;
@@ -308,7 +340,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     };
     const Result<replication::Served> served =
         co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);
-    rations_.Settle(id, batch.operations, tab.estimate());
+    // What a host sends for a client that waits is free, unless it brings that client a lot.
+    if (batch.operations > 0 ||
+        (served == replication::Served::kDone &&
+         redis::RepliesBytes(std::string_view(out).substr(start)) > kFreeReplyBytes)) {
+      rations_.Settle(id, batch.operations, tab.estimate());
+    }
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
     if (late == true) co_return Redirect{};
@@ -351,9 +388,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   // Over a link, so that a frozen primary is given up as soon as its backups give it up.
   const std::shared_ptr<replication::Link> link = context_.links.To(host);
   const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
-  // A write that met its exit would have an unknown outcome. A read can be sent again, and if that
-  // finds it still leading, it has yet to hand over, and so will be there for the write.
-  if (batch.writes && link->channel() != nullptr && link->condition(0).leaving) {
+  // A write or a script that met its exit would fail. A plain read can be sent again, and if that
+  // finds it still leading, it has yet to hand over, and so will be there for this.
+  if (link->channel() != nullptr && link->condition(0).leaving &&
+      (batch.writes || redis::HasScript(batch))) {
     std::string nothing;
     Attempt asked = co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try);
     if (!asked || *asked) co_return asked;

@@ -81,7 +81,8 @@ class Tenant {
   [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
-  // Has families() count every one that was added before this call.
+  // Asks the primary, which fails it if the password has been changed. Then families() counts every
+  // one that was added before this call, and Backend::Locate names that primary or a later one.
   virtual Task<Result<>> Refresh() = 0;
   [[nodiscard]] virtual Login login() const = 0;
   // The password that it gave has been changed, and any overlap is over. Or its database was

@@ -23,6 +23,12 @@ void AppendFooter(const Footer& footer, std::string& result) {
   boost::endian::store_little_u32(SizeField(result), size);
 }
 
+std::size_t RepliesBytes(std::string_view result) {
+  if (result.size() < kSizeBytes) return 0;
+  const std::size_t end = result.size() - kSizeBytes;
+  return end - boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&result[end]));
+}
+
 Result<Footer> TakeFooter(std::string& result, std::size_t start) {
   if (result.size() >= start + kSizeBytes) {
     const std::size_t end = result.size() - kSizeBytes;

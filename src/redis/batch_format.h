@@ -33,8 +33,8 @@ struct Header {
   // The number of steps, if they are a MULTI block. That runs whole or not at all, with one reply.
   std::optional<std::uint64_t> block_steps;
   std::vector<WatchedKey> watched;
-  bool may_wait = false;  // Its one step may set Footer::blocked.
-  bool resumed = false;   // It has done so before.
+  bool may_wait = false;           // Its one step may set Footer::blocked.
+  std::optional<Instant> resumed;  // It has done so before, with this Vigil::since.
 };
 
 // Execute fails with this if the first step, or the block, needs more room and could have it.
@@ -80,6 +80,8 @@ struct Footer {
 };
 
 void AppendFooter(const Footer& footer, std::string& result);
+// The size of the steps' replies, in a result or in nothing.
+[[nodiscard]] std::size_t RepliesBytes(std::string_view result);
 // Removes the footer from a result that began at `start`.
 Result<Footer> TakeFooter(std::string& result, std::size_t start);
 

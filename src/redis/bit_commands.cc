@@ -27,7 +27,7 @@ unsigned BitAt(std::string_view text, std::uint64_t at) {
 
 // Some bits, read as a number.
 struct Field {
-  static Result<Field> Parse(std::string_view type, std::string_view offset) {
+  static Result<Field> Parse(Call& call, std::string_view type, std::string_view offset) {
     const bool is_signed = type.starts_with('i') || type.starts_with('I');
     const bool known = is_signed || type.starts_with('u') || type.starts_with('U');
     const std::int64_t bits = known ? ParseInteger(type.substr(1)).value_or(0) : 0;
@@ -39,7 +39,8 @@ struct Field {
     const bool in_fields = offset.starts_with('#');
     const Wide first =
         Wide{ParseInteger(offset.substr(in_fields ? 1 : 0)).value_or(-1)} * (in_fields ? bits : 1);
-    if (first < 0 || first + bits > Wide{8} * engine::kMaxValueBytes) return Refusal(kBadOffset);
+    if (first < 0) return Refusal(kBadOffset);
+    if (first + bits > Wide{8} * engine::kMaxValueBytes) return call.TooLong(kBadOffset);
     return Field{static_cast<std::uint64_t>(first), static_cast<unsigned>(bits), is_signed};
   }
 
@@ -67,8 +68,8 @@ struct Field {
   bool is_signed = false;
 };
 
-Result<Field> ToBit(std::string_view offset) {
-  return offset.starts_with('#') ? Refusal(kBadOffset) : Field::Parse("u1", offset);
+Result<Field> ToBit(Call& call, std::string_view offset) {
+  return offset.starts_with('#') ? Refusal(kBadOffset) : Field::Parse(call, "u1", offset);
 }
 
 Result<std::string> Widened(Call& call, const Found& old, std::size_t least_bytes) {
@@ -89,13 +90,13 @@ void Store(Call& call, const Found& old, std::string_view text) {
 }
 
 Task<Result<>> GetBit(Call& call) {
-  NEAP_CO_LET(const Field bit, ToBit(call.args[2]));
+  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2]));
   NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
   co_return call.Answer(bit.Read(TextOf(value)));
 }
 
 Task<Result<>> SetBit(Call& call) {
-  NEAP_CO_LET(const Field bit, ToBit(call.args[2]));
+  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2]));
   if (call.args[3] != "0" && call.args[3] != "1")
     co_return Refusal("ERR bit is not an integer or out of range");
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
@@ -218,7 +219,7 @@ struct Operation {
   std::int64_t amount = 0;
 };
 
-Result<std::vector<Operation>> ParseOperations(Args words) {
+Result<std::vector<Operation>> ParseOperations(Call& call, Args words) {
   using enum Operation::Overflow;
   using enum Operation::Verb;
   std::vector<Operation> operations;
@@ -236,7 +237,7 @@ Result<std::vector<Operation>> ParseOperations(Args words) {
     const std::size_t size = next.verb == kGet ? 3 : 4;
     if (words.size() < size || (next.verb == kGet && !IsWord(words[0], "get")))
       return SyntaxError();
-    NEAP_LET(next.field, Field::Parse(words[1], words[2]));
+    NEAP_LET(next.field, Field::Parse(call, words[1], words[2]));
     NEAP_LET(next.amount, next.verb == kGet ? 0 : ToInteger(words[3]));
     operations.push_back(next);
     words = words.subspan(size);
@@ -248,7 +249,7 @@ template <bool MayWrite>
 Task<Result<>> BitField(Call& call) {
   Meter::Loan loan(call.meter);
   NEAP_CO_TRY(loan.Resize(call.args.size() * sizeof(Operation)));
-  NEAP_CO_LET(const auto operations, ParseOperations(call.args.subspan(2)));
+  NEAP_CO_LET(const auto operations, ParseOperations(call, call.args.subspan(2)));
   std::size_t written_end = 0;
   for (const Operation& each : operations) {
     if (each.verb != Operation::Verb::kGet)

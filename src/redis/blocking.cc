@@ -117,8 +117,9 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session.batch.Add(access, session.profile.family, words);
     const bool again = waited_from.has_value();
-    std::optional<Footer> footer = co_await RunAlone(
-        session, {.may_wait = true, .resumed = again && runtime.format() >= Format::kV3}, again);
+    Header header{.may_wait = true};
+    if (again && runtime.format() >= Format::kV3) header.resumed = since;
+    std::optional<Footer> footer = co_await RunAlone(session, std::move(header), again);
     if (!footer || !footer->blocked) co_return;
 
     Blocked& blocked = *footer->blocked;
@@ -136,9 +137,9 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
       co_await io::Sleep(runtime, kLeastWait);
     }
     waited_from = runtime.Now();
+    if (*waited_from >= deadline) co_return session.reply().NullArray();
     for (;;) {
       blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
-      if (blocked.vigil.most <= 0s) co_return session.reply().NullArray();
       const Result<> changed =
           co_await WhenEither(AwaitChange(*session.tenant, blocked), AwaitHangUp(session));
       // A connection with much unread input is not told of its end.
@@ -153,6 +154,8 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
       }
       Rare<"redis: a blocked client waits for a primary">();
       co_await io::Sleep(runtime, kPause);
+      // A null would say that nothing came.
+      if (runtime.Now() >= deadline) co_return session.reply().Error(NotDone(changed.error()));
     }
   }
 }

@@ -9,8 +9,12 @@
 namespace neap::redis {
 namespace {
 
-// A refusal's message is its reply, and each that is for a limit of Neap's own says so.
-constexpr std::string_view kLimitWords = " the limit";
+// A refusal's message is its reply, and each that is for a limit of Neap's own says so. Only others
+// quote the client's words.
+bool NamesLimit(std::string_view message) {
+  return message.find(" the limit") != std::string_view::npos &&
+         message.find('\'') == std::string_view::npos;
+}
 
 constexpr std::size_t kShortReplyBytes = 64;
 
@@ -64,14 +68,14 @@ void Call::SetExpiry(std::string_view name, const engine::Value& old,
 
 void Call::Begin(Args words) {
   args = words;
-  past_limit = false;
+  past_limit = too_long = false;
   reply_start = reply.position();
   written_before = transaction.written_bytes();
 }
 
 Result<> Call::Conclude(Result<> ran) {
   if (ran ? !out_of_room : ran.error().kind != ErrorKind::kInvalid) return ran;
-  past_limit = past_limit || ran || ran.error().message.find(kLimitWords) != std::string::npos;
+  past_limit = past_limit || ran || NamesLimit(ran.error().message);
   transaction.Undo(written_before);
   reply.Rewind(reply_start);
   if (ran) {

@@ -71,6 +71,10 @@ struct Call {
     reply.Error(error);
     return {};
   }
+  Failure TooLong(std::string_view error) {
+    too_long = true;
+    return Refusal(error);
+  }
   Result<> Answer(std::integral auto number) {
     reply.Integer(number);
     return {};
@@ -86,10 +90,11 @@ struct Call {
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
   std::size_t written_before = 0;
+  std::optional<Instant> resumed;  // See Header.
   bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
-  bool resumed = false;      // Likewise: it has waited already.
-  bool past_limit = false;   // The command, or its script's latest, met a limit that Redis lacks.
+  bool past_limit = false;   // The command met a limit that Redis lacks.
+  bool too_long = false;     // It met the limit on a string, which in Redis is a setting.
   bool may_be_left = false;  // For the next batch: this one is a pipeline, and has got somewhere.
   bool out_of_room = false;  // Then it is left, if it may be.
 

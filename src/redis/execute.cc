@@ -97,21 +97,26 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     if (culprit != nullptr && !culprit->error && (number > 0 || !steps.rest().empty())) {
       culprit->step = number;
     }
-    NEAP_CO_LET(call.family, call.transaction.Selected(step.family));
+    const Result<FamilyIndex> family = call.transaction.Selected(step.family);
+    // INFO counts every family, and one that is still being added has no keys.
+    if (!family && step.args[0] == kCountStep) {
+      ++call.footer.steps_done;
+      continue;
+    }
+    NEAP_CO_LET(call.family, family);
     call.Begin(step.args);
     call.may_be_left = !header.block_steps && call.footer.steps_done > 0;
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    const bool others_wait = call.transaction.has_takers();
-    if (others_wait && !call.may_wait && !co_await GiveWayToBlocked(call, command->signature))
-      break;
+    const bool others_wait = call.transaction.has_waiters();
+    if (others_wait && !co_await GiveWayToBlocked(call, command->signature)) break;
     // A script is judged by the commands that it calls.
     if (command->signature.access == Access::kGrow) {
       call.transaction.NoteStep((command->flags & DataCommand::kNotInScript) == 0);
     }
     Result<> ran = co_await command->run(call);
-    if (others_wait && call.may_wait) EndPrecedence(call, command->signature);
+    if (others_wait) EndPrecedence(call, command->signature);
     NEAP_CO_TRY(call.Conclude(std::move(ran)));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 

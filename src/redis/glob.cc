@@ -47,7 +47,7 @@ ByteSet TakeClass(std::string_view& pattern) {
 
 Result<Glob> Glob::Compile(std::string_view pattern) {
   if (pattern.size() > engine::kMaxKeyBytes) {
-    return Fail(ErrorKind::kInvalid, "pattern is longer than a key may be");
+    return Fail(ErrorKind::kInvalid, "pattern is longer than the limit on a key");
   }
   Glob glob;
   while (!pattern.empty() && !std::ranges::count(std::string_view("*?["), pattern.front())) {

@@ -38,6 +38,8 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     co_return false;
   }
   if (!tenant) {
+    // What the client has sent after this would go to the wrong database.
+    if (session.tenant && session.tenant->name() != user) session.quitting = true;
     session.reply().Error(NotDone(tenant.error()));
     co_return false;
   }

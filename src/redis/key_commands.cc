@@ -85,6 +85,7 @@ Task<Result<>> Expire(Call& call) {
   // Every key has its family's TTL, so NX asks whether it has one of its own.
   const auto old = conditions->has_none ? value->own_expiry() : value->expiry;
   if (!conditions->Allow(old, *expiry)) co_return call.Answer(0);
+  call.transaction.NoteExpiry(*expiry, Unit.from_now);
   co_await SetExpiryGradually(call, call.key(), *value, expiry);
   co_return call.Answer(1);
 }
@@ -94,6 +95,7 @@ Task<Result<>> TimeToLive(Call& call) {
   NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
   if (!value) co_return call.Answer(-2);
   if (!value->expiry) co_return call.Answer(-1);
+  if (!Unit.from_now) call.transaction.NoteExpiry(*value->expiry, false);
   const auto time = *value->expiry - (Unit.from_now ? call.now() : engine::Expiry());
   // Unsigned, so that rounding the largest expiry can't overflow.
   const std::uint64_t milliseconds = std::max(time, 0ms).count();

@@ -8,9 +8,10 @@
 
 namespace neap::redis {
 
-// Before a step. Returns false if it must be left for the next batch, so that this one is logged.
+// Before a step, or a command that a script calls.
+// Returns false if it must be left for the next batch, so that this one is logged.
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature);
-// After a step of a client that was blocked.
+// After a step, in case it is that of a client which was blocked.
 void EndPrecedence(Call& call, const Signature& signature);
 
 }  // namespace neap::redis

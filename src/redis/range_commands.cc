@@ -32,6 +32,7 @@ engine::KeyRange WithPrefix(std::string_view start, std::string_view prefix) {
 }
 
 Result<> TooManyKeys(Call& call, std::string_view advice) {
+  call.past_limit = true;
   return call.Refuse(
       fmt::format("ERR one command may go through {} keys at most: {}", kMaxKeysVisited, advice));
 }
@@ -128,7 +129,7 @@ Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob
 Task<Result<>> ScanFrom(Call& call) {
   NEAP_CO_LET(const auto options, ParseScanOptions(call.args.subspan(3), /*takes_type=*/true));
   const Result<Glob> glob = Glob::Compile(options.pattern);
-  if (!glob) co_return call.Refuse("ERR " + glob.error().message);
+  if (!glob) co_return Refusal("ERR " + glob.error().message);
 
   engine::KeyRange range = WithPrefix(call.args[2], glob->prefix());
   NEAP_CO_LET(Matches matches, co_await FindMatches(call, std::move(range), *glob, options));
@@ -148,7 +149,7 @@ Task<Result<>> ScanFrom(Call& call) {
 
 Task<Result<>> ListKeys(Call& call) {
   const Result<Glob> glob = Glob::Compile(call.args[1]);
-  if (!glob) co_return call.Refuse("ERR " + glob.error().message);
+  if (!glob) co_return Refusal("ERR " + glob.error().message);
   engine::Query query{.range = WithPrefix("", glob->prefix()),
                       .wants = [&glob](std::string_view key) { return glob->Matches(key); }};
   co_return co_await List(call, std::move(query), "use SCAN");

@@ -6,6 +6,10 @@
 namespace neap::redis {
 namespace {
 
+// Clients give a sentinel about 2 s.
+constexpr Duration kPrimaryLimit = 1500ms;
+constexpr Duration kRecallLimit = 200ms;
+
 using Fields = std::vector<std::pair<std::string_view, std::string>>;
 
 Fields Instance(std::string name, const Address& address, std::string flags, const Fields& more) {
@@ -30,8 +34,8 @@ std::vector<Fields> OtherSentinels(const Session& session, const Whereabouts& wh
   return sentinels;
 }
 
-Fields Master(const Session& session, const Whereabouts& where) {
-  return Instance(session.tenant->name(), where.primary, "master",
+Fields Master(const Session& session, const Whereabouts& where, std::string flags = "master") {
+  return Instance(session.tenant->name(), where.primary, std::move(flags),
                   {{"role-reported", "master"},
                    {"num-slaves", std::to_string(where.backups.size())},
                    {"num-other-sentinels", std::to_string(OtherSentinels(session, where).size())},
@@ -56,6 +60,31 @@ void List(const std::vector<Fields>& instances, Writer& reply) {
   for (const Fields& fields : instances) reply.Fields(fields);
 }
 
+Task<Result<Whereabouts>> Recall(Session& session) {
+  return session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
+}
+
+// A host that is cut off would go on naming the last primary that it knew, and clients believe the
+// first sentinel that names any.
+Task<Result<Whereabouts>> FindPrimary(Session& session) {
+  const Result<> reached =
+      co_await io::WithTimeout(session.commons.runtime, kPrimaryLimit, session.tenant->Refresh());
+  if (reached) co_return co_await Recall(session);
+  if (reached.error().kind != ErrorKind::kUnknown) co_return Failure(reached.error());
+  co_return Fail(ErrorKind::kUnavailable, "this host cannot reach a primary; ask another");
+}
+
+// After an error, redis-py would not ask the next sentinel.
+Task<> ListMasters(Session& session) {
+  Result<Whereabouts> where = co_await FindPrimary(session);
+  const bool down = !where && where.error().kind == ErrorKind::kUnavailable;
+  if (down)
+    where = co_await io::WithTimeout(session.commons.runtime, kRecallLimit, Recall(session));
+  Writer reply = session.reply();
+  if (where) co_return List({Master(session, *where, down ? "s_down,master" : "master")}, reply);
+  down ? List({}, reply) : reply.Error(NotDone(where.error()));
+}
+
 Task<> Sentinel(Session& session, Args args) {
   const auto asks = [args](std::string_view word, std::size_t size) {
     return args.size() == size && IsWord(args[1], word);
@@ -66,12 +95,13 @@ Task<> Sentinel(Session& session, Args args) {
     co_return UnknownSubcommand(
         session, args, "SENTINEL GET-MASTER-ADDR-BY-NAME, MASTER, MASTERS, REPLICAS and SENTINELS");
   }
+  if (asks("masters", 2)) co_return co_await ListMasters(session);
   Writer reply = session.reply();
   if (args.size() == 3 && args[2] != session.tenant->name()) {
     co_return address ? reply.NullArray() : reply.Error("ERR No such master with that name");
   }
   const auto where =
-      co_await session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
+      co_await (address || asks("master", 3) ? FindPrimary(session) : Recall(session));
   if (!where) {
     reply.Error(NotDone(where.error()));
   } else if (address) {
@@ -79,8 +109,6 @@ Task<> Sentinel(Session& session, Args args) {
     reply.Bulks(std::array{primary.ip, primary.port});
   } else if (replicas) {
     List(Replicas(*where), reply);
-  } else if (asks("masters", 2)) {
-    List({Master(session, *where)}, reply);
   } else if (asks("master", 3)) {
     reply.Fields(Master(session, *where));
   } else {

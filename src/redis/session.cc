@@ -205,7 +205,7 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   intake.reset();
   Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
   times.Add(took);
-  if (took >= kHeldUp) footer ? pipe.attendance().OnSlowAnswer() : pipe.attendance().OnHeldUp();
+  if (took >= kHeldUp) pipe.attendance().OnSlowAnswer();
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark), tenant->id());

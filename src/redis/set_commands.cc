@@ -62,6 +62,7 @@ Result<std::optional<engine::Expiry>> ParseExpiry(const Call& call, const Option
   if (!amount) return Fail(ErrorKind::kInvalid, "{}", kNotAnInteger);
   const auto expiry = options.unit->ToExpiry(*amount, start);
   if (*amount <= 0 || !expiry) return Fail(ErrorKind::kInvalid, "{}", InvalidExpiry(call));
+  call.transaction.NoteExpiry(*expiry, options.unit->from_now);
   return expiry;
 }
 

@@ -71,7 +71,7 @@ Task<Result<>> GetRange(Call& call) {
 // Writes `part` over the value from `offset`, padding with zeros to get there.
 Task<Result<>> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
   static std::array<char, engine::kMaxValueBytes> zeros;  // Never written, so it takes no memory.
-  if (offset + part.size() > engine::kMaxValueBytes) co_return call.Refuse(kTooLong);
+  if (offset + part.size() > engine::kMaxValueBytes) co_return call.TooLong(kTooLong);
   const std::string_view text = TextOf(old);
   const std::string_view before = text.substr(0, offset);
   const std::string_view after = text.substr(std::min(offset + part.size(), text.size()));

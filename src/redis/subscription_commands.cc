@@ -121,6 +121,8 @@ Task<Result<>> Register(Session& session, std::vector<Topic> topics, bool subscr
     subscriptions.unregistered = true;
     co_return {};
   }
+  // The listener's own requests are for all of its members, and so carry no login.
+  if (!subscriptions.member) NEAP_CO_TRY(co_await session.tenant->Refresh());
   pubsub::Listener& listener = ListenerOf(session);
   if (!subscriptions.member) {
     subscriptions.member = std::make_shared<pubsub::Member>(

@@ -101,7 +101,7 @@ Task<Result<>> Lcs(Call& call) {
   NEAP_CO_LET(const Options options, ParseOptions(call.args.subspan(3)));
   const std::size_t cells = (texts[0].size() + 1) * (texts[1].size() + 1);
   if (cells > kMostCells) {
-    co_return Refusal(
+    co_return call.TooLong(
         "ERR Insufficient memory, transient memory for LCS exceeds proto-max-bulk-len");
   }
   Meter::Loan loan(call.meter);

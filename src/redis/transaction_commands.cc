@@ -22,7 +22,13 @@ Task<> Exec(Session& session, Args /*args*/) {
     for (auto& keys = session.watches.keys; !keys.empty();) {
       header.watched.push_back(std::move(keys.extract(keys.begin()).value()));
     }
-    const auto footer = co_await RunAlone(session, std::move(header));
+    const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
+    if (!footer) session.reply().Error(footer.error().message);
+    // Nobody can tell which family the client's later commands are for.
+    if (!footer && footer.error().message.starts_with(kOutcomeUnknown) &&
+        session.profile.family != session.block->before.family) {
+      session.quitting = true;
+    }
     if (footer && !footer->aborted) session.block.reset();
   }
   session.Discard();

@@ -3,12 +3,6 @@
 #include "base/rare.h"
 
 namespace neap::replication {
-namespace {
-
-constexpr const char* kTooLong =
-    "it took too long to run; ask for less at once, or try when the database is less busy";
-
-}  // namespace
 
 Task<Result<Served>> Requests::Request::Run(Task<Result<>> work) {
   scope_.Spawn(Finish(std::move(work)));

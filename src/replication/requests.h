@@ -17,6 +17,10 @@ enum class Served : std::uint8_t {
   kMoved,  // Nothing was logged, and this host is not the primary. Find the one that is.
 };
 
+// For a request that ran out of time by its own work. Any other is told what was in its way.
+inline constexpr const char* kTooLong =
+    "it took too long to run; ask for less at once, or try when the database is less busy";
+
 class Requests {
  public:
   class Request : public internal::Linked {

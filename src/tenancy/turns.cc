@@ -92,6 +92,14 @@ Task<> Pace::Rest() {
   clocked_ = {};
 }
 
+Duration Turns::WorkedBy(Uptime now) {
+  if (now - worked_at_ > kWorkedLag) {
+    worked_at_ = now;
+    worked_ = runtime_.Worked();
+  }
+  return worked_;
+}
+
 void Pace::Spend(std::size_t cost) {
   // A usual pipeline never pays for a look at the clock.
   constexpr std::size_t kCostPerLook = 32 * kOperationCost;
@@ -107,16 +115,22 @@ Task<> Pace::Breathe(std::size_t cost) {
 }
 
 void Pace::StartClock() {
-  clocked_ = line_->turns().runtime().Now();
+  Turns& turns = line_->turns();
+  clocked_ = turns.runtime().Now();
+  worked_ = turns.WorkedBy(clocked_);
   spent_when_clocked_ = spent_;
 }
 
 void Pace::ReadClock() {
   const Uptime before = clocked_;
+  const Duration worked_before = worked_;
   const std::size_t estimated = spent_ - spent_when_clocked_;
   StartClock();
   if (before == Uptime{} || turn_ != line_->turns().turn()) return;
-  const std::size_t took = (clocked_ - before) / 1ns;
+  Duration passed = clocked_ - before;
+  // The host may have been held up, which is not the tenant's doing.
+  if (passed > Turns::kWorkedLag) passed = std::min(passed, worked_ - worked_before);
+  const std::size_t took = passed / 1ns;
   if (took > estimated) Charge(took - estimated);
   spent_when_clocked_ = spent_;
 }

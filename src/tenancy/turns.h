@@ -79,12 +79,17 @@ class Turns {
   [[nodiscard]] std::uint64_t turn() const { return turn_; }
   // Whether more than one tenant has been active lately.
   [[nodiscard]] bool shared() const { return turn_began_ < shared_until_; }
+  // The loop's processor time, as of at most kWorkedLag ago: reading it takes a system call.
+  [[nodiscard]] Duration WorkedBy(Uptime now);
+  static constexpr Duration kWorkedLag = 1ms;
 
  private:
   io::Runtime& runtime_;
   std::uint64_t turn_ = 1;
   Uptime turn_began_{};
   io::Timer next_turn_;
+  Uptime worked_at_{};
+  Duration worked_{};
 
   const Line* last_ = nullptr;  // Only compared.
   Uptime shared_until_{};
@@ -107,7 +112,8 @@ class Pace {
   // Spends, and rests if it should.
   Task<> Breathe(std::size_t cost);
 
-  // Estimates can be wrong, so what lies between these two is charged its time if that is more.
+  // Estimates can be wrong, so what lies between these two is charged its processor time if that is
+  // more.
   void StartClock();
   void ReadClock();
 
@@ -121,6 +127,7 @@ class Pace {
   std::size_t spent_ = 0;
 
   Uptime clocked_{};
+  Duration worked_{};
   std::size_t spent_when_clocked_ = 0;
 };
 

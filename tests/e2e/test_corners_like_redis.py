@@ -85,6 +85,16 @@ def test_so_is_one_whose_own_command_took_long(servers):
     wait_until(lambda: answered(servers[0]()))
 
 
+def test_or_whose_own_transaction_failed_late(servers):
+    def answered(client):
+        commands = [["MULTI"], ["EVAL", "while true do end", 0], ["EXEC"], ["SET", "k", "v"]]
+        client.socket.sendall(b"".join(encode(*command) for command in commands))
+        client.socket.shutdown(socket.SHUT_WR)
+        return [client.read() for _ in commands][-1] == ("+", b"OK")
+
+    wait_until(lambda: answered(servers[0]()))
+
+
 def test_a_blocked_client_that_has_gone_takes_no_job(servers):
     for connect in servers:
         worker, client = connect(), connect()

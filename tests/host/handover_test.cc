@@ -90,19 +90,28 @@ TEST(Leaving, AFetchThatOutlastsItsReplicaKeepsNoFile) {
 class OldRoute : public testing::TestWithParam<std::uint64_t> {};
 
 // Host 3 has no replica, so nothing tells it of the handover.
-TEST_P(OldRoute, AWriteThatMeetsTheOldPrimarysExitIsSentOn) {
-  Cluster cluster(4, GetParam());
+std::string ReplyAtTheExit(std::uint64_t seed, std::initializer_list<std::string_view> command) {
+  Cluster cluster(4, seed);
   sim::World& world = cluster.world();
   sim::Machine& tenant = world.AddMachine("tenant");
   redis::Client connection(tenant.runtime(), tenant.network(), "host-3:1");
-  ASSERT_TRUE(world.Run(connection.LogIn("acme", "secret", 5s)));
-  ASSERT_EQ(world.Run(connection.Call({"SET", "k", "before"}, 15s)).value().text, "OK");
+  EXPECT_TRUE(world.Run(connection.LogIn("acme", "secret", 5s)));
+  EXPECT_EQ(world.Run(connection.Call({"SET", "k", "before"}, 15s)).value().text, "OK");
 
   Stop(cluster, 0);
   cluster.machine(0).runtime().Pause();
   io::Timer exit(tenant.runtime());
   exit.Set(5ms, [&] { cluster.machine(0).Kill(); });
-  EXPECT_EQ(world.Run(connection.Call({"SET", "k", "during"}, 15s)).value().text, "OK");
+  return world.Run(connection.Call(command, 15s)).value().text;
+}
+
+TEST_P(OldRoute, AWriteThatMeetsTheOldPrimarysExitIsSentOn) {
+  EXPECT_EQ(ReplyAtTheExit(GetParam(), {"SET", "k", "during"}), "OK");
+}
+
+TEST_P(OldRoute, SoIsAScriptThatOnlyReads) {
+  EXPECT_EQ(ReplyAtTheExit(GetParam(), {"EVAL_RO", "return redis.call('GET', 'k')", "0"}),
+            "before");
 }
 
 // With nothing left to hand over, it could exit before any heartbeat had told of that.

@@ -76,5 +76,40 @@ TEST_F(ChangedPassword, WorksAtOnceEvenIfThePrimaryHasYetToHear) {
   EXPECT_TRUE(Writes(Connect(3, "new")));
 }
 
+class ChangedUnheard : public ChangedPassword {
+ protected:
+  static constexpr std::size_t kBackup = 2;
+
+  ChangedUnheard() { cluster_.machine(kBackup).consensus().conditions().reachable = false; }
+
+  ErrorKind Refusal(const std::string& password) {
+    redis::Client client(laptop_.runtime(), laptop_.network(), "host-2:1");
+    const Result<> in = world_.Run(client.LogIn("acme", password, 5s));
+    return in ? ErrorKind::kSystem : in.error().kind;
+  }
+};
+
+TEST_F(ChangedUnheard, ABackupWithoutTheCatalogGoesByItsPrimary) {
+  Change(0s);
+  world_.RunFor(6s);
+  EXPECT_EQ(Refusal("secret"), ErrorKind::kInvalid);
+  EXPECT_TRUE(Writes(Connect(kBackup, "new")));
+}
+
+TEST_F(ChangedUnheard, OneThatIsCutOffDoesNotCallTheNewPasswordWrong) {
+  cluster_.CutOff(kBackup);
+  Change(0s);
+  world_.RunFor(6s);
+  EXPECT_EQ(Refusal("new"), ErrorKind::kUnavailable);
+}
+
+TEST_F(ChangedUnheard, TheOldPasswordCannotSubscribe) {
+  redis::Client& client = Connect(kBackup, "secret");
+  Change(0s);
+  world_.RunFor(100ms);
+  EXPECT_EQ(world_.Run(client.Call({"PSUBSCRIBE", "*"}, 5s)).value().kind,
+            redis::Reply::Kind::kError);
+}
+
 }  // namespace
 }  // namespace neap::host

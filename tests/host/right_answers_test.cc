@@ -75,6 +75,57 @@ TEST_F(RightAnswers, BlockedClientsGetAPushBeforeAnyLaterCommand) {
   EXPECT_EQ(third.Receive(), "[ranks m 1]");
 }
 
+TEST_F(RightAnswers, EveryBlockedReaderGetsAnEntryBeforeItCanBeRemoved) {
+  const std::vector<Command> removals{{"DEL", "s"},
+                                      {"XDEL", "s", "1-1"},
+                                      {"XTRIM", "s", "MAXLEN", "0"},
+                                      {"XADD", "s", "NOMKSTREAM", "MAXLEN", "1", "2-1", "f", "w"},
+                                      {"FLUSHDB"}};
+  for (const Command& removal : removals) {
+    Pipeline(client_, {{"DEL", "s"}, {"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}});
+    const std::vector<Tenant*> readers{
+        &Block({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"}),
+        &Block({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"}),
+        &Block({"XREADGROUP", "GROUP", "g", "c", "BLOCK", "1000", "STREAMS", "s", ">"})};
+    const Duration began = world_.elapsed();
+    Pipeline(client_, {{"XADD", "s", "1-1", "f", "v"}, removal});
+    EXPECT_LT(world_.elapsed() - began, 100ms);
+    for (Tenant* reader : readers)
+      EXPECT_EQ(reader->Receive(), "[[s [[1-1 [f v]]]]]") << removal[0];
+  }
+}
+
+TEST_F(RightAnswers, ACommandGivesWayToBlockedClientsAtKeysThatItDoesNotName) {
+  Command many_keys(300, "other");
+  many_keys.front() = "DEL";
+  many_keys.back() = "l";
+  const std::vector<Command> removals{{"FLUSHDB"},
+                                      {"FLUSHALL"},
+                                      {"DELRANGE", "a", "z"},
+                                      {"SORT", "none", "STORE", "l"},
+                                      {"EVAL", "redis.call('DEL', 'l')", "0"},
+                                      {"BLPOP", "l", "0.01"},
+                                      many_keys};
+  for (const Command& removal : removals) {
+    Tenant& first = Block({"BLPOP", "l", "1"});
+    Tenant& second = Block({"BLPOP", "l", "1"});
+    const Duration began = world_.elapsed();
+    Pipeline(client_, {{"RPUSH", "l", "a", "b"}, removal});
+    EXPECT_LT(world_.elapsed() - began, 100ms);
+    EXPECT_EQ(first.Receive(), "[l a]") << removal[0];
+    EXPECT_EQ(second.Receive(), "[l b]") << removal[0];
+  }
+}
+
+TEST_F(RightAnswers, AFastReaderDoesNotEndASlowOnesPrecedence) {
+  Tenant& slow = Block({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"});
+  cluster_.machine(3).network().conditions().latency = {30ms, 30ms};
+  Pipeline(
+      client_,
+      {{"XADD", "s", "1-1", "f", "v"}, {"XREAD", "BLOCK", "1", "STREAMS", "s", "0"}, {"DEL", "s"}});
+  EXPECT_EQ(slow.Receive(), "[[s [[1-1 [f v]]]]]");
+}
+
 TEST_F(RightAnswers, ABlockedClientThatHasGoneHoldsNobodyUpForLong) {
   Block({"BLPOP", "signal", "0"});
   clients_.pop_back();
@@ -105,6 +156,16 @@ TEST_F(RightAnswers, IdleBlockedClientsUseUpNoOperations) {
   for (Tenant* waiter : waiters) ASSERT_EQ(waiter->Receive(), "[q job]");
 }
 
+TEST_F(RightAnswers, NorDoThoseThatWaitOnManyKeys) {
+  cluster_.Change([](catalog::Database& record) { record.settings.max_operations_per_s = 10; });
+  Command pop{"BRPOP"};
+  for (int i = 0; i < 40; ++i) pop.push_back(fmt::format("queue-{}", i));
+  pop.emplace_back("0");
+  for (int i = 0; i < 30; ++i, world_.RunFor(500ms)) Block(pop);
+  world_.RunFor(10s);
+  EXPECT_EQ(client_.Do({"GET", "k"}), "(nil)");
+}
+
 TEST_F(RightAnswers, ACommandThatCannotBeServedIsRefusedAloneInItsPipeline) {
   ASSERT_EQ(client_.Do({"SET", "before", "v"}), "OK");
   for (const std::size_t host : {0, 1, 2, 3}) cluster_.machine(host).Kill();
@@ -118,6 +179,38 @@ TEST_F(RightAnswers, ACommandThatCannotBeServedIsRefusedAloneInItsPipeline) {
                                          {"INCR", fmt::format("a{}", host)}}),
                 ::testing::MatchesRegex("1, -TRYAGAIN cannot set a time to live.*, 2"));
   }
+}
+
+TEST_F(RightAnswers, WritesBehindAnAuthThatCouldNotBeCheckedDoNotGoToTheOldDatabase) {
+  world_.consensus().SetDown(true);
+  EXPECT_THAT(Pipeline(client_, {{"AUTH", "other", "secret"}, {"SET", "k", "other's"}}),
+              StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(Connect(0).Do({"GET", "k"}), "(nil)");
+}
+
+TEST_F(RightAnswers, NorDoThoseBehindASelectOfUnknownOutcomeGoToTheOldFamily) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+  });
+  world_.RunFor(2s);
+  Tenant& client = Connect(3);
+  ASSERT_EQ(Pipeline(client, {{"GET", "k"}, {"MULTI"}, {"SELECT", "1"}, {"SET", "a", "1"}}),
+            "(nil), OK, QUEUED, QUEUED");
+  cluster_.machine(0).runtime().Pause();
+  EXPECT_THAT(Pipeline(client, {{"EXEC"}, {"SET", "k", "second family's"}}),
+              StartsWith("-ERR outcome unknown"));
+  EXPECT_EQ(Connect(1).Do({"GET", "k"}), "(nil)");
+}
+
+TEST_F(RightAnswers, InfoCountsTheKeysWhileAFamilyIsBeingAdded) {
+  ASSERT_EQ(client_.Do({"SET", "k", "v"}), "OK");
+  catalog::Database record = cluster_.Record();
+  record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+  ++record.version;
+  // Its primary has heard of the family, but can't yet begin the epoch that opens it.
+  world_.consensus().SetDown(true);
+  cluster_.replica(0).Learn(record);
+  EXPECT_THAT(client_.Do({"INFO", "keyspace"}), HasSubstr("db0:keys=1"));
 }
 
 TEST_F(RightAnswers, ABlockIsUndoneWholeIfALimitStopsOneOfItsWrites) {
@@ -143,11 +236,41 @@ TEST_F(RightAnswers, OrIfALimitThatRedisLacksRefusesOne) {
   EXPECT_FALSE(commits({"PUBLISH", member, "hello"}));
   EXPECT_FALSE(commits({"XGROUP", "CREATE", "k", member, "0", "MKSTREAM"}));
   EXPECT_FALSE(commits({"EVAL", "redis.call('SADD', 'k', ARGV[1])", "0", member}));
+  EXPECT_FALSE(commits({"EVAL", "redis.pcall('SADD', 'k', ARGV[1])", "0", member}));
+  EXPECT_FALSE(commits({"EVAL", "redis.call('KEYS', '*' .. string.rep('x', 300))", "0"}));
+  EXPECT_FALSE(commits({"EVAL", "local t = {} for i = 1, 300 do t = {t} end return t", "0"}));
 
   EXPECT_TRUE(commits({"LPUSH", "a", "another type"}));
   EXPECT_TRUE(commits({"SETRANGE", "k", "100000000", "x"}));
-  EXPECT_TRUE(commits({"EVAL", "redis.pcall('SADD', 'k', ARGV[1])", "0", member}));
+  EXPECT_TRUE(commits({"XREADGROUP", "GROUP", "over the limit", "c", "STREAMS", "k", ">"}));
   EXPECT_TRUE(commits({"EVAL", "return redis.error_reply('ERR over the limit')", "0"}));
+}
+
+TEST_F(RightAnswers, AScriptThatPassesAnyLimitChangesNothing) {
+  const auto keeps_its_write = [&](const std::string& step) {
+    const std::string script =
+        "local function x(n) return string.rep('x', n) end redis.call('SET', 'a', 1) " + step;
+    EXPECT_THAT(client_.Do({"EVAL", script, "0"}), StartsWith("-")) << step;
+    return client_.Do({"DEL", "a"}) == "1";
+  };
+  for (const char* step : {
+           "redis.call('SADD', 's', x(65000))",
+           "redis.pcall('SADD', 's', x(65000))",
+           "pcall(redis.call, 'SET', x(70000), 1)",
+           "redis.call('PUBLISH', x(1100), 'hi')",
+           "redis.call('RPUSH', 'l', x(16000000))",
+           "redis.call('SET', 'b', x(17000000))",
+           "local s = x(14000000) redis.call('MSET', 'a', s, 'b', s, 'c', s, 'd', s, 'e', s)",
+           "redis.call('SETRANGE', 'b', 100000000, 'x')",
+           "redis.call('SETBIT', 'b', 1000000000, 1)",
+           "redis.call('KEYS', '*' .. x(300))",
+           "redis.call('KEYS', x(70000))",
+           "redis.call('SCAN', 0, 'MATCH', '*' .. x(300))",
+       }) {
+    EXPECT_FALSE(keeps_its_write(step)) << step;
+  }
+  EXPECT_TRUE(keeps_its_write("redis.call('LPUSH', 'a', 'another type')"));
+  EXPECT_TRUE(keeps_its_write("redis.call('SETBIT', 'b', -1, 1)"));
 }
 
 }  // namespace

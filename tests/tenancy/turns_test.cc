@@ -120,5 +120,39 @@ TEST_F(LargeValues, AreCopiedOverManyTurns) {
   EXPECT_TRUE(copy == "before " + value);
 }
 
+// A loop on which time passes within one turn.
+class HeldLoop final : public io::Runtime {
+ public:
+  [[nodiscard]] Uptime Now() const override { return now; }
+  [[nodiscard]] Instant WallTime() const override { return {}; }
+  [[nodiscard]] Duration Worked() const override { return worked; }
+  [[nodiscard]] Random& random() override { return random_; }
+  TimerId Schedule(Duration /*delay*/, Callback /*callback*/) override { return {}; }
+  TimerId ScheduleLast(Callback /*callback*/) override { return {}; }
+  void Cancel(TimerId /*timer*/) override {}
+  void Compute(Callback /*work*/, Callback /*done*/) override {}
+  void TimeLap(Duration /*rest*/, Duration /*work*/,
+               std::function<void(Duration)> /*done*/) override {}
+
+  Uptime now = Uptime{} + 1h;
+  Duration worked = 1min;
+
+ private:
+  Random random_{1};
+};
+
+TEST(Pace, ChargesForTheProcessorAndNotForAPauseOfTheHost) {
+  HeldLoop loop;
+  Turns turns(loop);
+  Turns::Line line(turns);
+  Pace pace(line);
+  ASSERT_FALSE(pace.Exceeds(SIZE_MAX));
+  pace.StartClock();
+  loop.now += 400ms;
+  loop.worked += 30ms;
+  pace.ReadClock();
+  EXPECT_EQ(pace.spent(), 30ms / 1ns);
+}
+
 }  // namespace
 }  // namespace neap::tenancy

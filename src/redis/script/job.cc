@@ -5,6 +5,7 @@
 
 #include "redis/buffer.h"
 #include "redis/limits.h"
+#include "redis/precedence.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis::script {
@@ -63,6 +64,7 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
     co_return Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
+  if (call.transaction.has_waiters()) co_await GiveWayToBlocked(call, *signature);
   call.transaction.NoteStep(signature->access == Access::kGrow);
   co_return co_await command->run(call);
 }
@@ -76,6 +78,11 @@ Sha ShaOf(std::string_view text) {
   absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), digest.size()})
       .copy(sha.data(), sha.size());
   return sha;
+}
+
+Failure Job::Stop(std::string_view error) {
+  call.past_limit = true;
+  return Refusal(error);
 }
 
 Task<Result<>> Job::RunCommand() {
@@ -92,7 +99,10 @@ Task<Result<>> Job::RunCommand() {
   NEAP_CO_TRY(inner.Conclude(co_await Dispatch(*this, inner)));
   if (!inner.PayForReply(0) || meter.starved()) co_return Meter::Starved();
   paid_bytes = inner.paid_position;
-  call.past_limit = inner.past_limit;
+  // Raising the error would keep the writes so far, and Redis would have gone on to the rest.
+  if (inner.past_limit || inner.too_long) {
+    co_return Stop(std::string_view(answer).substr(1, answer.find('\r') - 1));
+  }
   if (call.transaction.written_bytes() - call.written_before > collections::kMaxWrittenBytes) {
     co_return collections::WritesTooMuch();
   }

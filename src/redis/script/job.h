@@ -19,6 +19,8 @@ using Sha = std::array<char, 40>;
 struct Job {
   // Runs the command in `words`, and leaves its reply in `answer`.
   Task<Result<>> RunCommand();
+  // For an errand, when the script has passed a limit. It is not resumed, and changes nothing.
+  Failure Stop(std::string_view error);
 
   Call& call;  // The script's own, which gets its result.
   std::string_view sha;

@@ -26,6 +26,11 @@ void AddWord(lua_State* lua, int index) {
   job.words.push_back(word);
 }
 
+void Stop(lua_State* lua, std::string_view error) {
+  Job& job = JobOf(lua);
+  Sandbox::Of(lua).Await([&]() -> Task<Result<>> { co_return job.Stop(error); });
+}
+
 template <bool Raises>
 int CallCommand(lua_State* lua) {
   Job& job = JobOf(lua);
@@ -45,12 +50,10 @@ int CallCommand(lua_State* lua) {
     size_bytes += job.words.back().size();
     if (size_bytes > kMaxMessageBytes) {
       static_assert(kMaxMessageBytes == 64 * kMiB);
-      job.call.past_limit = true;
-      return Finish<Raises>(lua, "-ERR request is too large: the limit is 64 MiB\r\n");
+      Stop(lua, "ERR request is too large: the limit is 64 MiB");
     }
     if (job.words.back().size() > engine::kMaxValueBytes) {
-      return Finish<Raises>(lua,
-                            "-ERR string exceeds maximum allowed size (proto-max-bulk-len)\r\n");
+      Stop(lua, "ERR string exceeds maximum allowed size (proto-max-bulk-len)");
     }
   }
   if (job.words.empty()) {

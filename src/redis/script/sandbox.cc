@@ -60,7 +60,9 @@ Task<Result<>> Sandbox::Run(Meter& meter, std::uint64_t seed, lua_CFunction body
       case Pause::kStarved:
         co_return Meter::Starved();
       case Pause::kFailed:
-        co_return Fail(ErrorKind::kInvalid, "ERR the script's result is nested too deeply");
+        co_return Fail(
+            ErrorKind::kInvalid,
+            "ERR the script was stopped, and changed nothing: its result is nested past the limit");
       case Pause::kTime:
         co_return RanTooLong();
       case Pause::kMemory:

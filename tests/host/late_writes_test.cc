@@ -1,0 +1,146 @@
+// Expiries, and writes that are logged long after their transactions began.
+#include <gmock/gmock.h>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+using Command = std::vector<std::string>;
+
+class LateWrites : public testing::Test {
+ protected:
+  // A slow read is outdated, and holds writers off for the next second while it is run again.
+  void HoldWritersOff() {
+    reading.Spawn(ReadSlowly());
+    world.RunFor(100ms);
+    ASSERT_EQ(client.Do({"SET", "hot", "v"}), "OK");
+    world.RunFor(950ms);
+  }
+  Task<> ReadSlowly() {
+    const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_TRY(co_await transaction.Get(0, "hot"));
+      co_await io::Sleep(cluster.machine(0).runtime(), 1s);
+      co_return {};
+    };
+    EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({}, body));
+  }
+
+  Task<> RenewSlowly() {
+    const auto renew = [this](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(const auto session, co_await transaction.Get(0, "session"));
+      co_await io::Sleep(cluster.machine(0).runtime(), 100ms);
+      if (session) transaction.Put(0, "session", "v", std::nullopt);
+      co_return {};
+    };
+    EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, renew));
+  }
+
+  // In a transaction whose last step waits half a second, for a blocked client that has gone.
+  std::string DoSlowly(std::vector<Command> commands) {
+    {
+      Tenant waiter(cluster, laptop, 1);
+      waiter.Send({"BLPOP", "signal", "0"});
+      world.RunFor(100ms);
+    }
+    world.RunFor(10ms);
+    EXPECT_EQ(client.Do({"RPUSH", "signal", "a"}), "1");
+    commands.insert(commands.begin(), {"MULTI"});
+    commands.push_back({"DEL", "signal"});
+    for (const Command& command : commands) client.Do(command);
+    const Duration began = world.elapsed();
+    std::string reply = client.Do({"EXEC"});
+    EXPECT_GT(world.elapsed() - began, 400ms);
+    return reply;
+  }
+
+  void ExpectASecondLeft(const std::string& key) {
+    EXPECT_NEAR(std::stod(client.Do({"PTTL", key})), 1000, 60) << key;
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  sim::Machine& laptop = world.AddMachine("laptop");
+  Tenant client{cluster, laptop, 0};
+  Scope reading;
+};
+
+TEST_F(LateWrites, ALockLastsItsTimeThoughItWaitedForItsTurn) {
+  HoldWritersOff();
+  const Duration began = world.elapsed();
+  ASSERT_EQ(client.Do({"SET", "lock", "me", "NX", "PX", "1000"}), "OK");
+  ASSERT_GT(world.elapsed() - began, 800ms);
+  ExpectASecondLeft("lock");
+}
+
+TEST_F(LateWrites, AScriptThatWaitedStoresTheTimeOfItsTurn) {
+  HoldWritersOff();
+  client.Do(
+      {"EVAL",
+       "local t = redis.call('TIME') "
+       "redis.call('SET', 'lock', 'me', 'PXAT', t[1] * 1000 + math.floor(t[2] / 1000) + 1000)",
+       "0"});
+  ExpectASecondLeft("lock");
+}
+
+TEST_F(LateWrites, ASlowTransactionsKeysLastTheirTime) {
+  DoSlowly({{"SET", "set", "v", "PX", "1000"},
+            {"HSET", "hash", "f", "v"},
+            {"EXPIRE", "hash", "1"},
+            {"SETEX", "old", "1", "v"},
+            {"RENAME", "old", "renamed"}});
+  for (const char* key : {"set", "hash", "renamed"}) ExpectASecondLeft(key);
+}
+
+TEST_F(LateWrites, SoDoThoseThatHaveTheirFamilysTime) {
+  cluster.Change([](catalog::Database& record) {
+    record.settings.retention = {engine::Retention{.default_ttl = 1s}};
+  });
+  world.RunFor(1s);
+  DoSlowly({{"SET", "k", "v"}});
+  ExpectASecondLeft("k");
+}
+
+TEST_F(LateWrites, AnExpiryThatAClientKnowsStaysAsItIs) {
+  ASSERT_EQ(client.Do({"SET", "kept", "1", "EX", "100"}), "OK");
+  const std::string kept = client.Do({"PEXPIRETIME", "kept"});
+  const std::string replies = DoSlowly({{"INCR", "kept"},
+                                        {"SET", "given", "v", "PXAT", "4000000000000"},
+                                        {"SET", "told", "v", "EX", "50"},
+                                        {"PEXPIRETIME", "told"},
+                                        {"SET", "other", "v", "PX", "1000"}});
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "kept"}), kept);
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "given"}), "4000000000000");
+  EXPECT_THAT(replies, testing::HasSubstr(client.Do({"PEXPIRETIME", "told"})));
+  ExpectASecondLeft("other");
+}
+
+// The renewal begins before the expiry. The listing begins after it, and waits behind the renewal.
+TEST_F(LateWrites, AListingDoesNotShowAKeyAsExpiredThatIsThenRenewed) {
+  const std::vector<Command> listings{{"RANGE", "s", "t"}, {"KEYS", "sess*"}, {"SCAN", "0"}};
+  for (const Command& listing : listings) {
+    ASSERT_EQ(client.Do({"SET", "session", "v", "PX", "1300"}), "OK");
+    HoldWritersOff();
+    reading.Spawn(RenewSlowly());
+    world.RunFor(500ms);
+    EXPECT_THAT(client.Do(listing), testing::HasSubstr("session"));
+    EXPECT_EQ(client.Do({"GET", "session"}), "v");
+  }
+}
+
+// At the quota a range delete is logged only if it covers a key, so it rests on a scan too.
+TEST_F(LateWrites, NorDoesARangeDeleteMissIt) {
+  cluster.Fill(0, 100, "ballast");
+  world.RunFor(Cluster::kPurgeBound);
+  ASSERT_EQ(client.Do({"SET", "session", "v", "PX", "1400"}), "OK");
+  HoldWritersOff();
+  cluster.Change([](catalog::Database& record) { record.settings.max_bytes = kKiB; });
+  world.RunFor(50ms);
+  reading.Spawn(RenewSlowly());
+  world.RunFor(500ms);
+  EXPECT_EQ(client.Do({"DELRANGE", "s", "t"}), "OK");
+  EXPECT_EQ(client.Do({"GET", "session"}), "(nil)");
+}
+
+}  // namespace
+}  // namespace neap::host
