@@ -13,5 +13,14 @@ now note them first. A note is no longer given up because someone else has raise
 
 **Cost.** A report makes one swap for each database whose figure has risen since it was last noted, 32 at a time. Not measured on a large fleet.
 
-**What remains.** Nothing can be noted while etcd is down, and the dashboard, which asks all the time, notes nothing. The earlier figure is still true. Showing only what has been noted
-would end this, but would hide for a whole outage of etcd that purging goes on. An empty database is purged through now, which no clock may vouch for in the catalog.
+**The dashboard** noted nothing, since it asks all the time. It now notes the figures of just the databases that it shows, at most 20 for a page. If one can't be noted, because a host has died since
+its last look, it asks that database again. The test is `test_nor_is_one_that_only_the_dashboard_showed`.
+
+**Without etcd no fix is possible.** Take an operator who can't reach etcd, and who is shown a figure. One host then goes away. In one history that is all. In another, that host starts on an older copy of its
+disk, reaches etcd, lowers its figure, answers `/ready` and dies again, while its peers are cut off from both. The peers and the operator see the same in each, and in the second the figure is false.
+So whatever they may have kept, they can't repeat it, and must [say that it is unknown](bug-9.21-figures-without-the-catalog.md). That is so even for a figure that had been noted, so showing only those would not help.
+
+When etcd returns, the figure is the one from before the outage. A later one would have to come from the hosts that saw it, and those may be the ones that are away: a catalog and three dead hosts look the
+same whether they died before a purge or after it. Peers could pass on some figures when only one host is away, but the promise would still not hold, and each would need a proof that this host had not started since.
+
+An empty database is purged through now, which no clock may vouch for in the catalog. So it is noted only about once an interval.

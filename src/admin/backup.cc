@@ -219,7 +219,14 @@ Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& dra
                            catalog::Backup note) {
   NEAP_CO_LET(const auto original,
               co_await RecordOf(cluster, (co_await folder.ReadOwner()).value_or(std::nullopt)));
-  if (original) draft.templates = original->templates;
+  if (original) {
+    draft.templates = original->templates;
+  } else if (cluster.runtime().format() >= Format::kV3) {
+    catalog::Backup others = note;
+    others.place = catalog::kUnknownPlaces;
+    NEAP_CO_TRY(co_await cluster.Persevere(
+        [&] { return NoteBackup(cluster.catalog().consensus(), others); }));
+  }
   co_return co_await cluster.Persevere(
       [&] { return NoteBackup(cluster.catalog().consensus(), note); });
 }

@@ -104,7 +104,13 @@ purge::Account DatabaseView::Account() const {
     testimonies[holder.host] =
         replica == replicas.end() ? purge::Testimony{} : TestimonyOf(replica->second);
   }
-  return {record, testimonies, asked};
+  if (in_catalog || away.empty()) return {record, testimonies, asked};
+  // One that is away may have lowered its figure in the catalog, and no other host have heard.
+  catalog::Database doubted = record;
+  for (catalog::Holder& holder : doubted.holders) {
+    if (Contains(away, holder.host)) holder.purged_through = purge::kUnknown;
+  }
+  return {doubted, testimonies, asked};
 }
 
 std::string DatabaseView::WhyNotPurged(Instant target) const {

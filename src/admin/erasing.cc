@@ -14,6 +14,8 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kNotesAtOnce = 32;
+// Given time, a host may start on an older disk and die again, and leave no sign in the record.
+constexpr Duration kViewLife = 5s;
 
 // If it has changed in any other way, a host may have joined it, or found its disk gone back.
 bool AtMostRaised(const Database& seen, Database record) {
@@ -25,23 +27,35 @@ bool AtMostRaised(const Database& seen, Database record) {
   return record.holders == seen.holders && record.config == seen.config;
 }
 
-// Fails only if the catalog does not answer.
-Task<Result<>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
+bool Noted(const Database& record, Instant reached) {
+  return std::ranges::all_of(record.holders,
+                             [reached](const auto& one) { return one.purged_through >= reached; });
+}
+
+// Whether the view's figure now stands. Fails only if the catalog does not answer.
+Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
   const purge::Account account = view.Account();
-  const Instant reached = account.Through();
-  const auto noted = [reached](const auto& holder) { return holder.purged_through >= reached; };
+  const Instant shown = account.Through();
   // An empty database is always purged through now, by clocks that may be wrong.
-  if (!view.in_catalog || account.Behind(reached + 1us).empty() ||
-      std::ranges::all_of(view.record.holders, noted)) {
-    co_return {};
+  if (!view.in_catalog || account.Behind(shown + 1us).empty() || Noted(view.record, shown))
+    co_return true;
+  const auto current = [&](const DatabaseView& seen) {
+    return abs(cluster.runtime().WallTime() - seen.asked) < kViewLife;
+  };
+  std::optional<DatabaseView> again;
+  if (!current(view)) {
+    NEAP_CO_LET(again, co_await ViewNow(cluster, view.record.id));
   }
+  const DatabaseView& seen = again ? *again : view;
+  const Instant reached = std::min(shown, seen.PurgedThrough());
   const auto raise = [&](Database& record) -> Result<> {
-    if (AtMostRaised(view.record, record)) purge::NoteReached(record, reached);
+    if (current(seen) && AtMostRaised(seen.record, record)) purge::NoteReached(record, reached);
     return {};
   };
-  NEAP_CO_TRY(co_await io::WithTimeout(cluster.runtime(), kQuickCall,
+  NEAP_CO_LET(const Database record,
+              co_await io::WithTimeout(cluster.runtime(), kQuickCall,
                                        cluster.catalog().Update(view.record.id, raise)));
-  co_return {};
+  co_return Noted(record, shown);
 }
 
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
@@ -171,10 +185,21 @@ Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
   (void)co_await RaiseFigures(cluster, view);
 }
 
+Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view) {
+  if ((co_await RaiseFigures(cluster, view)).value_or(true)) co_return view;
+  Result<DatabaseView> now = co_await ViewNow(cluster, view.record.id);
+  if (!now) co_return view;
+  co_await RecordPurgedThrough(cluster, *now);
+  co_return *std::move(now);
+}
+
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey) {
   if (!survey.catalog) co_return;
   (void)co_await ForEach(survey.databases.size(), kNotesAtOnce,
-                         [&](std::size_t i) { return RaiseFigures(cluster, survey.databases[i]); });
+                         [&](std::size_t i) -> Task<Result<>> {
+                           NEAP_CO_TRY(co_await RaiseFigures(cluster, survey.databases[i]));
+                           co_return {};
+                         });
 }
 
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {

@@ -17,6 +17,9 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 // Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
 // told still stands when a holder can no longer be asked.
 Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
+// The same, for a view that is shown some time after it was taken. If its figure can no longer be
+// noted, as when a holder has died since, it returns a new view.
+Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view);
 // The same for each database. It gives up once the catalog fails to answer.
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 

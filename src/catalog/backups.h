@@ -17,6 +17,10 @@ struct Backup {
   Instant begun{};  // The latest to that place.
 };
 
+// From format 3, the place that stands for any other backups of a database that the catalog has no
+// record of, and that has been restored here.
+inline constexpr const char* kUnknownPlaces = "?";
+
 Task<Result<>> NoteBackup(io::Consensus& consensus, Backup backup);
 // With a seed, only those that have it.
 Task<Result<std::vector<Backup>>> ListBackups(io::Consensus& consensus,

@@ -75,6 +75,14 @@ void Kinship::Add(const catalog::Database& record, bool in_catalog) {
   if (record.dropped) dropped_by_name_[record.name].push_back(&record);
 }
 
+void Kinship::Add(catalog::Backup backup) {
+  if (backup.place == catalog::kUnknownPlaces) {
+    from_strangers_.insert(backup.phase_seed);
+  } else {
+    backups_[backup.phase_seed].push_back(std::move(backup));
+  }
+}
+
 void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const {
   const std::uint64_t seed = record.settings.identity.phase_seed;
   for (const catalog::Database* stray : strays_) {
@@ -111,6 +119,11 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
   } else if (gaps_.upgraded && descends_from(before_upgrade_)) {
     unknown.push_back(fmt::format("{} before the upgrade at {} may be unknown", kUnnoted,
                                   FormatTime(*gaps_.upgraded)));
+  }
+  if (descends_from(from_strangers_)) {
+    unknown.emplace_back(
+        "it descends from the backup of a database that the catalog has no record of, whose "
+        "other backups and copies are unknown");
   }
   if (!gaps_.blindness.empty()) unknown.push_back(gaps_.blindness);
 }

@@ -60,7 +60,7 @@ class Kinship {
 
   // Also those that have been erased, which tell who descends from whom.
   void Add(const catalog::Database& record, bool in_catalog = true);
-  void Add(catalog::Backup backup) { backups_[backup.phase_seed].push_back(std::move(backup)); }
+  void Add(catalog::Backup backup);
   [[nodiscard]] Elsewhere Of(const catalog::Database& record,
                              std::size_t most_copies = kMostCopiesNamed) const;
 
@@ -75,6 +75,8 @@ class Kinship {
   // The seeds of databases that are older than a rebuild, or than the upgrade to format 3.
   std::set<std::uint64_t> before_rebuild_;
   std::set<std::uint64_t> before_upgrade_;
+  // And of those that were restored from the backup of a database that the catalog never had.
+  std::set<std::uint64_t> from_strangers_;
   // For each seed, those of the databases that were ever made from one that has it.
   std::map<std::uint64_t, std::set<std::uint64_t>> offspring_;
   // A clone and a restore keep their source's phase seed, so that names a line of descent.

@@ -45,9 +45,8 @@ void NoteReached(catalog::Database& record, Instant reached) {
 }
 
 void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached) {
-  if (std::ranges::count(record.removed, host, &Holder::host) == 0) {
-    Put(record.holders, {host, reached});
-  }
+  Reinstate(record, host);
+  Put(record.holders, {host, reached});
 }
 
 void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most,

@@ -16,7 +16,8 @@ void NoteBeginning(catalog::Database& record, Instant now);
 void NoteReached(catalog::Database& record, Instant reached);
 
 // `host` has found that its disk is purged only through `reached`, as it does after going back in
-// time. Nothing else takes a figure back. It becomes a holder again if the record had let it go.
+// time. Nothing else takes a figure back. It becomes a holder again if the record had let it go,
+// or struck it off.
 void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached);
 
 // A holder that leaves the in-sync set gets no more rewrites, so it stays at `at_most` or before.

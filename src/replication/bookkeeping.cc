@@ -38,13 +38,8 @@ Result<> Replica::CheckFolderIsNoted() {
 std::optional<Instant> Replica::Shortfall() const {
   if (estranged_) return std::nullopt;
   const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
-  if (holder == record().holders.end()) {
-    // The controller would strike off a host that has been removed, again and again.
-    const bool removed =
-        context_.directory.Removed(context_.self) ||
-        std::ranges::count(record().removed, context_.self, &catalog::Holder::host) > 0;
-    return context_.opened && !removed ? store_.VouchedThrough() : std::nullopt;
-  }
+  if (holder == record().holders.end())
+    return context_.opened ? store_.VouchedThrough() : std::nullopt;
   // A folder that could not be read may have gone back to any time.
   const std::optional<Instant> reached =
       context_.opened ? store_.VouchedThrough() : purge::kUnknown;
@@ -78,6 +73,11 @@ void Replica::ReviewRecord() {
 Task<> Replica::CorrectRecord() {
   for (io::Patience patience(context_.runtime, kTick, 5s); Correction();) {
     const bool lowering = Shortfall().has_value();
+    // Until its host has rejoined, the controller would strike it off again and again.
+    if (lowering && !Holds(record(), context_.self) && !context_.directory.Find(context_.self)) {
+      co_await io::Sleep(context_.runtime, kTick);
+      continue;
+    }
     // It must not forget in a crash what the record is about to stop saying.
     if (!lowering && Superseded(record())) co_await store_.Synced();
     // An earlier start that still runs must not speak for the folder of a later one.

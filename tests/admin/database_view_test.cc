@@ -16,6 +16,7 @@ class DatabaseViewTest : public testing::Test {
                  .wanted = {"a", "b"},
                  .config = {1, "a", {"a", "b"}},
                  .holders = {{"a", At(10)}, {"b", At(20)}}},
+      .in_catalog = true,
       .asked = At(1000),
       .replicas = {
           {"a", {.role = host::Role::kPrimary, .serving = true, .purged_through = At(950)}},

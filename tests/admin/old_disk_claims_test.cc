@@ -143,6 +143,61 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
   EXPECT_LT(noted, deleted);
 }
 
+// The others and the operator can't reach the catalog, so they never hear that it lowered its
+// figure.
+TEST_P(OldDiskClaims, AndIfOnlyItsOwnHostCanReachTheCatalog) {
+  for (const std::size_t host : {0, 1, 3, 4})
+    rig.machine(host).consensus().conditions().reachable = false;
+  rig.desk().consensus().conditions().reachable = false;
+  for (const std::size_t host : {0, 1}) rig.machine(host).runtime().Pause();
+  StartOnTheOldDisk();
+  KillOnceReady();
+  for (const std::size_t host : {0, 1}) rig.machine(host).runtime().Resume();
+  EXPECT_EQ(Claimed(), purge::kUnknown);
+}
+
+// Nobody is left to evict it, so the record shows no sign of the start.
+TEST_P(OldDiskClaims, AndIfACommandStallsBeforeItNotesWhatItSaw) {
+  rig.Fill(0, Rig::kKeys, "latest-secret");
+  Purge();
+  old = disk.TakeImage();
+  rig.Fill(0, Rig::kKeys, "fourth");
+  deleted = world.WallTime();
+  world.RunFor(1s);
+  rig.Change([&](catalog::Database& record) { record.settings.purge_before = deleted + 1ms; });
+  world.RunFor(5s);
+  const DatabaseView seen = rig.Show("acme");
+  ASSERT_GT(seen.PurgedThrough(), deleted);
+
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  world.RunFor(10s);
+  StartOnTheOldDisk();
+  KillOnceReady();
+  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  EXPECT_LT(Claimed(), deleted);
+}
+
+TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) {
+  for (const Wiped wiped : {Wiped::kNo, Wiped::kYes}) {
+    rig.machine(2).LosePower();
+    rig.Must(RemoveNode(rig.admin(), "host-2", wiped));
+    Purge();
+    StartOnTheOldDisk();
+    disk.conditions().name_error_chance = 1;
+    disk.conditions().failing_paths = "files/";
+    const auto& directory = rig.replicas(2).context().directory;
+    ASSERT_TRUE(world.RunUntil(
+        [&] { return rig.replicas(2).Accounted() && directory.Find("host-2") != nullptr; }));
+    ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+    EXPECT_LT(Claimed(), deleted);
+
+    disk.conditions().name_error_chance = 0;
+    world.RunFor(1min);
+    EXPECT_THAT(disk.Search("secret-"), IsEmpty());
+    EXPECT_GT(Claimed(), deleted);
+  }
+}
+
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
   const Instant claimed = Claimed();
   rig.machine(2).LosePower();

@@ -107,6 +107,22 @@ TEST_F(SightTest, APurgeAdmitsThatARebuildForgotBackups) {
   EXPECT_THAT(Elsewhere("fresh").Clauses(), IsEmpty());
 }
 
+TEST_F(SightTest, AndSoDoesOneOfWhatIsRestoredFromADatabaseThatItForgot) {
+  rig.Must(BackUp(Operator(), "acme", folder, "tuesday"));
+  rig.Must(DropDatabase(Operator(), Rig::kDb));
+  rig.Must(Restore(Operator(), "before", folder, std::nullopt, "tuesday"));
+  EXPECT_THAT(Elsewhere("before").unknown, IsEmpty());
+  rig.Must(DropDatabase(Operator(), rig.Show("before").record.id));
+  LoseTheCatalog();
+  Rebuild();
+  rig.Must(Restore(Operator(), "acme", folder, std::nullopt, "tuesday"));
+  rig.Must(CloneDatabase(Operator(), "acme", "twin"));
+  for (const char* name : {"acme", "twin"}) {
+    EXPECT_THAT(Elsewhere(name).unknown, ElementsAre(HasSubstr("other backups")));
+    EXPECT_THAT(Elsewhere(name).backups, testing::SizeIs(1));
+  }
+}
+
 TEST_F(SightTest, APurgeAdmitsWhatEarlierFormatsDidNotNote) {
   const catalog::Database record = rig.Record();
   for (const Format format : {Format::kV1, Format::kV2}) {

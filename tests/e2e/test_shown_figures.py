@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from tenants import in_background
 from tools.local_cluster import wait_until
 
 
@@ -38,7 +39,41 @@ def test_a_figure_that_was_shown_is_not_taken_back(start_cluster, report):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 4.10: no figure can be noted while etcd is down", strict=False)
+@pytest.mark.parametrize("page", ["search", "why"])
+def test_nor_is_one_that_only_the_dashboard_showed(start_cluster, port, page):
+    cluster, requested = request_a_purge(start_cluster)
+    with in_background(cluster, "dashboard", "--listen", f"127.0.0.1:{port}", "--json") as process:
+        url = json.loads(process.stdout.readline())["url"]
+
+        def ask(path):
+            with cluster.opener.open(url + path, timeout=30) as response:
+                return json.load(response)
+
+        def purged():
+            looked = ask("fleet")["status"]["time"]
+            if page == "why":
+                return ask("why?name=acme")["purged_through"] >= requested
+            age = ask("search")["databases"][0]["purge_age_s"]
+            return age is not None and looked - age >= requested
+
+        cluster.resume("worker-0")
+        wait_until(purged)
+    cluster.kill("host-1")
+    assert shown(cluster, "purges") >= requested
+
+
+@pytest.mark.release_only
+def test_without_etcd_a_host_that_is_away_makes_it_unknown(start_cluster):
+    cluster, requested = request_a_purge(start_cluster)
+    cluster.kill("etcd")
+    cluster.resume("worker-0")
+    wait_until(lambda: shown(cluster, "purges") >= requested)
+    cluster.kill("host-1")
+    assert shown(cluster, "purges") == 0
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 4.10: it can't be upheld without etcd", strict=False)
 def test_nor_is_one_that_was_shown_while_etcd_was_down(start_cluster):
     cluster, requested = request_a_purge(start_cluster)
     cluster.kill("etcd")

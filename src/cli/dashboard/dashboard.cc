@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/erasing.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/dashboard/files.h"
@@ -157,7 +158,7 @@ class Dashboard {
     if (path == "fleet" || !looked_) co_await Look();
     if (fleet_) (*fleet_)["current_for_s"] = ToSeconds(current_until_ - cluster_.runtime().Now());
     if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
-    co_return AsResponse(path == "search" ? Search(query) : Why(query["name"]));
+    co_return AsResponse(co_await (path == "search" ? Search(query) : Why(query["name"])));
   }
 
   Task<> Look() {
@@ -199,7 +200,7 @@ class Dashboard {
   }
 
   // An exact match comes first, then those in trouble, then the largest.
-  [[nodiscard]] Result<Json> Search(Query& query) const {
+  Task<Result<Json>> Search(Query& query) {
     const std::string part = absl::AsciiStrToLower(query["name"]);
     const std::string& host = query["host"];
     const auto in_state = [&wanted = query["state"]](State state) {
@@ -225,23 +226,34 @@ class Dashboard {
                  {"page", page},
                  {"first", first},
                  {"databases", Json::array()}};
+    std::vector<State> states;
+    std::vector<Task<DatabaseView>> noting;
     for (const auto& [inexact, state, order, view] :
          std::span(matches).subspan(first, std::min(kListedOnAPage, matches.size() - first))) {
-      const purge::Account account = view->Account();
-      json["databases"].push_back(
-          {{"name", view->record.name},
-           {"state", NameOf(state)},
-           {"primary", view->record.config.primary},
-           {"bytes", view->Measured() ? Json(view->Bytes()) : Json()},
-           {"purge_age_s",
-            account.InDoubt() ? Json() : Json(ToSeconds(view->asked - account.Through()))}});
+      states.push_back(state);
+      noting.push_back(admin::WithStandingFigure(cluster_, *view));
     }
-    return json;
+    const std::vector<DatabaseView> listed = co_await WhenAll(std::move(noting));
+    for (std::size_t i = 0; i < listed.size(); ++i) {
+      const DatabaseView& view = listed[i];
+      const purge::Account account = view.Account();
+      json["databases"].push_back(
+          {{"name", view.record.name},
+           {"state", NameOf(states[i])},
+           {"primary", view.record.config.primary},
+           {"bytes", view.Measured() ? Json(view.Bytes()) : Json()},
+           {"purge_age_s",
+            account.InDoubt() ? Json() : Json(ToSeconds(view.asked - account.Through()))}});
+    }
+    co_return json;
   }
 
-  [[nodiscard]] Result<Json> Why(const std::string& name) const {
-    if (const DatabaseView* view = admin::FindIn(survey_, name)) return WhyOf(*view, survey_).json;
-    return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
+  Task<Result<Json>> Why(const std::string& name) {
+    const DatabaseView* const found = admin::FindIn(survey_, name);
+    if (found == nullptr)
+      co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
+    const DatabaseView view = co_await admin::WithStandingFigure(cluster_, *found);
+    co_return WhyOf(view, survey_).json;
   }
 
   admin::Cluster& cluster_;
