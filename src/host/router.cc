@@ -362,8 +362,9 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
 }
 
 Router::Attempt Router::TurnAway(DbId id) {
-  const replication::Replica* const replica = replicas_.Find(id);
+  replication::Replica* const replica = replicas_.Find(id);
   if (replica == nullptr) return Redirect{fmt::format("{} has no replica of it", context_.self)};
+  replica->OnAsked();
   return Redirect{replica->Obstacle(), replica->record()};
 }
 

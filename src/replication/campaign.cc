@@ -124,6 +124,26 @@ Task<> Replica::Campaign() {
   shunned_since_.reset();
   primary_fell_silent_.reset();
   primary_hung_up_ = false;
+  asked_ = false;
+}
+
+void Replica::OnAsked() {
+  if (!Orphaned()) return;
+  asked_ = true;
+  asking_.NotifyAll();
+}
+
+Task<std::pair<Semaphore::Permit, Semaphore::Permit>> Replica::AwaitTurn() {
+  Commons& commons = context_.commons;
+  Semaphore::Permit idle;
+  if (!asked_) idle = co_await WhenEither(commons.idle_elections.Acquire(), OnceAsked());
+  Semaphore::Permit turn = co_await commons.elections.Acquire();
+  co_return std::pair(std::move(idle), std::move(turn));
+}
+
+Task<Semaphore::Permit> Replica::OnceAsked() {
+  while (!asked_) co_await asking_.Wait();
+  co_return nullptr;
 }
 
 // A primary that is alive dials again at once. If its host refuses calls too, it is probably dead.
@@ -140,7 +160,7 @@ Task<> Replica::AwaitReturn() {
 
 // The catalog then works while the other hosts start, and one poll does for two.
 Task<> Replica::Claim() {
-  const Semaphore::Permit turn = co_await context_.commons.elections.Acquire();
+  const auto turn = co_await AwaitTurn();
   if (!MayClaim()) co_return;
   claimed_epoch_ = record().config.epoch + 1;
   (void)co_await Stand({{context_.self, OwnVote()}});
@@ -150,7 +170,7 @@ Task<> Replica::Claim() {
 Task<bool> Replica::Contest(Uptime& unled_since) {
   io::Runtime& runtime = context_.runtime;
   const Uptime queued = runtime.Now();
-  Semaphore::Permit turn = co_await context_.commons.elections.Acquire();
+  auto turn = co_await AwaitTurn();
   unled_since += runtime.Now() - queued;  // A better candidate has probably been queueing too.
   if (!Undecided()) co_return false;
 
@@ -177,7 +197,7 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
     SpendEpoch(votes);
     co_return false;
   }
-  if (NeedsSeed()) turn.reset();  // Copying it may take long.
+  if (NeedsSeed()) turn = {};  // Copying it may take long.
   if (stood) stood = co_await Stand(std::move(votes));
   if (!stood) obstacle_ = std::move(stood.error().message);
   co_return defers;

@@ -66,6 +66,8 @@ struct Commons {
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};
+  // Those that no request is waiting for queue here first, so that the others pass them.
+  Semaphore idle_elections{512};
   // A handover holds up its database while the catalog changes, so the changes that can wait queue
   // here and not there.
   Semaphore changes{32};

@@ -12,6 +12,13 @@
 #include "replication/timing.h"
 
 namespace neap::replication {
+namespace {
+
+// An idle database's eviction queues for no longer. If its host has lost the catalog, the queue
+// stands still, and only trying shows that a backup should take over.
+constexpr Duration kIdleEviction = 2s;
+
+}  // namespace
 
 Membership::Membership(Context& context, Store& store, Followers& followers, Leader& leader,
                        const Uptime& lease_over)
@@ -108,11 +115,13 @@ bool Membership::Blocked() const {
          Quorum(store_.record());
 }
 
-// Whether writes are waiting for a change.
+// Whether writes are waiting for a change. An idle database first lets those in use go ahead.
 bool Membership::Urgent() const {
-  return !followers_.Present() || std::ranges::any_of(followers_, [](const Follower& follower) {
-    return follower.required && !follower.sound();
-  });
+  const auto lost = std::ranges::find_if(
+      followers_, [](const Follower& follower) { return follower.required && !follower.sound(); });
+  if (lost == followers_.end()) return !followers_.Present();
+  return leader_.Awaited() || store_.record().config.in_sync.empty() ||
+         context_.runtime.Now() - lost->since() >= kIdleEviction;
 }
 
 bool Membership::Admissible(const Follower& follower) const {
@@ -185,13 +194,19 @@ std::optional<NodeName> Membership::Heir() const {
   return std::nullopt;
 }
 
-// Not for long at a time, since meanwhile a change may have become urgent.
+// Not for long at a time, since meanwhile another change may have become due.
 Task<> Membership::AwaitTurn() {
+  const auto once_urgent = [](Membership& self) -> Task<Result<Semaphore::Permit>> {
+    do co_await self.changed_.Wait();
+    while (!self.Urgent());
+    co_return nullptr;
+  };
   const auto acquire = [](Semaphore& changes) -> Task<Result<Semaphore::Permit>> {
     co_return co_await changes.Acquire();
   };
   Result<Semaphore::Permit> permit =
-      co_await io::WithTimeout(context_.runtime, kCatalogPause, acquire(context_.commons.changes));
+      co_await io::WithTimeout(context_.runtime, kCatalogPause,
+                               WhenEither(acquire(context_.commons.changes), once_urgent(*this)));
   if (permit) turn_ = std::move(*permit);
 }
 

@@ -58,6 +58,8 @@ class Replica final : Session::Watcher {
   void StandDown();
   // Asks its primary, if it has one.
   void FlushSoon();
+  // A request has found it without a primary.
+  void OnAsked();
 
   Result<Attached> OnAttach(Session& session, Attach attach);
   Result<> OnRestore(Restore restore);
@@ -91,6 +93,8 @@ class Replica final : Session::Watcher {
 
   Task<> Campaign();
   Task<> AwaitReturn();
+  Task<std::pair<Semaphore::Permit, Semaphore::Permit>> AwaitTurn();
+  Task<Semaphore::Permit> OnceAsked();
   Task<> Claim();
   Task<bool> Contest(Uptime& unled_since);
   Task<Votes> Canvass(const NodeName& skipped);
@@ -154,6 +158,8 @@ class Replica final : Session::Watcher {
   std::uint64_t granted_epoch_ = 0;
   std::optional<Uptime> primary_fell_silent_;
   bool primary_hung_up_ = false;
+  bool asked_ = false;  // By a request, during this campaign.
+  Signal asking_;
   std::optional<Uptime> shunned_since_;
   Uptime expected_until_{};  // The winner of the latest epoch has until then to attach.
 

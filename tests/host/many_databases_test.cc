@@ -60,6 +60,26 @@ class ManyDatabasesTest : public testing::Test {
     return UntilAllTakeAWrite();
   }
 
+  // A host's queues then let in as many for each real database as they would.
+  void ScaleQueues(std::size_t databases) {
+    for (std::size_t host = 0; host < 3; ++host) {
+      replication::Commons& commons = cluster.replicas(host).context().commons;
+      const auto scaled = [&](std::size_t permits) {
+        return std::max<std::size_t>(1, permits * kDatabases / databases);
+      };
+      commons.elections.SetPermits(scaled(512));
+      commons.idle_elections.SetPermits(scaled(512));
+      commons.changes.SetPermits(scaled(32));
+    }
+  }
+
+  Duration UntilSomeTakeAWrite(std::size_t one_in) {
+    const Duration began = world.elapsed();
+    EXPECT_TRUE(world.Run(ForEach(kDatabases / one_in, kDatabases,
+                                  [&](std::size_t i) { return Write(one_in * (i + 1)); })));
+    return world.elapsed() - began;
+  }
+
   Cluster cluster;
   sim::World& world = cluster.world();
 };
@@ -81,6 +101,22 @@ TEST_F(ManyDatabasesTest, ARestartOf24000TakesUnderTwentySeconds) {
 TEST_F(ManyDatabasesTest, SoShouldOneOf240000) {
   const Duration pause = RestartAll(240'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(pause, 20s) << "bug 8.20", "bug 8.20");
+}
+
+TEST_F(ManyDatabasesTest, InAFreezeThoseInUseDoNotWaitForTheIdle) {
+  StandFor(3000);
+  UntilAllTakeAWrite();
+  ScaleQueues(3000);
+  cluster.machine(0).runtime().Pause();
+  EXPECT_LE(UntilSomeTakeAWrite(10), 2s);
+}
+
+TEST_F(ManyDatabasesTest, NorDoTheyInARestart) {
+  StandFor(240'000);
+  for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+  for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+  ScaleQueues(240'000);
+  EXPECT_LE(UntilSomeTakeAWrite(25), 20s);
 }
 
 }  // namespace
