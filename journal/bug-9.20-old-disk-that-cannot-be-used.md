@@ -19,4 +19,4 @@ as on time for the rest of an interval. A folder that fails while in use takes n
 **What can't be fixed.** A disk that goes back can also bring back a replica that had left it, by a move or a drop. If the host can read the folder, it becomes a holder again. If it can't, then nothing
 that any node can see tells that disk from one that has merely died. To be right about the first, every database that was ever on the host would have to read as unknown, and its purges wait,
 whenever a disk is dead at a start. That would break the promise that a failed disk affects only the replicas on it. So such a replica is out of a purge's reach until the folder can be read, like
-a folder that its host no longer finds. `doctor` names the folder meanwhile.
+a folder that its host no longer finds. `doctor` names the folder meanwhile. `OneThatCannotBeReadShouldCountForAReplicaThatHadLeftIt` shows it, and is expected to fail.

@@ -1,5 +1,6 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -273,6 +274,23 @@ TEST_P(OldFolderClaims, AndSoDoesOneThatSticks) {
   AwaitReady();
   rig.machine(2).Kill();
   ExpectNoFalseClaimFor(15s);
+}
+
+// Nothing tells it from a disk that has merely died.
+TEST_P(OldFolderClaims, OneThatCannotBeReadShouldCountForAReplicaThatHadLeftIt) {
+  rig.Change([](catalog::Database& record) { record.wanted.back() = "host-4"; });
+  ASSERT_TRUE(world.RunUntil([&] { return !Holds(rig.Record(), "host-2"); }, 1min));
+  disk.conditions().read_error_chance = 1;
+  StartOnTheOldDisk();
+  AwaitReady();
+  const Instant claimed = Claimed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 9.20", "bug 9.20");
+
+  disk.conditions().read_error_chance = 0;
+  rig.machine(2).Kill();
+  rig.Start(2, rig.OptionsOf(2), disks);
+  world.RunFor(1min);
+  EXPECT_THAT(disk.Search("secret-"), IsEmpty());
 }
 
 TEST_P(OldFolderClaims, OneThatFailsInUseTakesNoClaimBack) {
