@@ -1,10 +1,14 @@
 #include "admin/admitter.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "admin/clocks.h"
 #include "admin/survey.h"
+#include "admin/waiting.h"
 #include "control/placement.h"
+#include "replication/timing.h"
 
 namespace neap::admin {
 
@@ -37,6 +41,37 @@ std::vector<NodeName> InTurnByZone(Cluster& cluster) {
   hosts.reserve(turns.size());
   for (auto& [turn, host] : turns) hosts.push_back(std::move(host));
   return hosts;
+}
+
+// Whether the host takes no more part in the dropped database. One that was removed may still run.
+bool HasLetGo(const Cluster& cluster, const DatabaseView& view, const NodeName& host) {
+  if (!Holds(view.record, host)) return !cluster.directory().Removed(host);
+  if (std::ranges::count(view.away, host) > 0) return false;
+  const auto replica = view.replicas.find(host);
+  return replica == view.replicas.end() || replica->second.InFailedFolder() ||
+         (replica->second.record && replica->second.record->dropped);
+}
+
+// Hosts serve on without the catalog, so a database that was dropped may still answer to its name.
+// It needs every in-sync replica for a write, and a lease from each for a read.
+Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name) {
+  Result<Database> last = co_await cluster.catalog().FindLatest(name);
+  if (!last && last.error().kind != ErrorKind::kNotFound) co_return Failure(last.error());
+  if (!last || !last->dropped) co_return {};
+  const DatabaseView view = co_await View(cluster, *std::move(last));
+  const catalog::Config& config = view.record.config;
+  std::vector<NodeName> holders = config.in_sync;
+  std::erase_if(holders, [&](const NodeName& host) { return !Holds(view.record, host); });
+  const auto has_let_go = [&](const NodeName& host) { return HasLetGo(cluster, view, host); };
+  if (!holders.empty() && std::ranges::none_of(config.in_sync, has_let_go)) {
+    co_return NotYet(
+        "an earlier database named '{}' was dropped, but may still be serving until {} hears of "
+        "that. If those hosts are gone for good, `neap host remove` them",
+        name, fmt::join(holders, " or "));
+  }
+  if (!config.in_sync.empty() && !has_let_go(config.primary))
+    co_await io::Sleep(cluster.runtime(), replication::kGrant);
+  co_return {};
 }
 
 }  // namespace
@@ -150,6 +185,7 @@ Task<Result<Database>> Admitter::Admit(Database draft) {
   draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);
+  NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckNameIsSilent(cluster_, draft.name); }));
   NEAP_CO_LET(auto outcome,
               co_await cluster_.Persevere([&] { return cluster_.catalog().Create(draft); }));
   if (outcome.record.id != draft.id) co_return Taken(draft.name);

@@ -25,7 +25,8 @@ class Admitter {
 
   // The live database that has the name, or null.
   [[nodiscard]] const catalog::Database* Existing(const std::string& name) const;
-  // The draft has its id. Fails if a database that the catalog has lost may have its name.
+  // The draft has its id. Fails if a database that the catalog has lost may have its name, and
+  // waits while one that was dropped may still serve under it.
   Task<Result<catalog::Database>> Admit(catalog::Database draft);
 
  private:

@@ -61,8 +61,12 @@ Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
   for (const catalog::Holder& holder : view.record.holders) {
-    if (!view.Unseen(holder.host))
-      co_return NotYet("{} is erasing it{}", holder.host, BytesToGo(view));
+    if (view.Unseen(holder.host)) continue;
+    const auto replica = view.replicas.find(holder.host);
+    if (replica != view.replicas.end() && replica->second.record &&
+        !replica->second.record->dropped)
+      co_return NotYet("it is recorded, but {} has yet to hear of it from etcd", holder.host);
+    co_return NotYet("{} is erasing it{}", holder.host, BytesToGo(view));
   }
   co_return view;
 }
