@@ -15,4 +15,7 @@ machine follows its clock only while that stays within the reckoning. If the who
 
 **Cost.** A comparison of short strings for each backup, whenever a primary reads its time. Not measured. A machine that is named in two ways still counts twice.
 
+**A wrong guess (9.501).** At first only a primary's reckoning remembered a step. A tester of the fix stepped the clock of two replicas and then restarted the third, whose databases got new primaries that knew of no step.
+Now the host remembers, in `WaryClock::suspect`, and such a database goes on as if nothing decided between two clocks.
+
 **Rejected.** The kernel's boot id would catch those too, but it needs format 3, and is the same for containers that are given clocks of their own.

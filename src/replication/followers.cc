@@ -105,8 +105,10 @@ Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
   }
   if (!accompanied) return timekeeper.Hear(now, own.Read(), {});
   witnesses.Complete();
-  return witnesses.clocks().empty() ? timekeeper.HearAlone(now, own.Read())
-                                    : timekeeper.Hear(now, own.Read(), witnesses.clocks());
+  const Reading reading = own.Read();
+  return witnesses.clocks().empty() && !own.suspect()
+             ? timekeeper.HearAlone(now, reading)
+             : timekeeper.Hear(now, reading, witnesses.clocks());
 }
 
 // Its link may stay up though its folder has stuck, and its answer never come.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "replication/witnesses.h"
 
 namespace neap::replication {
 namespace {
@@ -96,8 +97,10 @@ void Links::Redial() {
 
 void Links::Tick() {
   ++ticks_;
-  clock_.Read();
   Locate();
+  Witnesses witnesses(*this, runtime_.Now());
+  witnesses.Complete();
+  clock_.Compare(witnesses.clocks());
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {

@@ -20,6 +20,7 @@ Reading WaryClock::Read() {
   const Instant boot_time = BootTime();
   const bool same_step = doubted_ && Agree(boot_time, doubted_->boot_time);
   if (Agree(boot_time, believed_) || (same_step && now - doubted_->seen >= kDoubt)) {
+    if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
     believed_ = boot_time;
     doubted_.reset();
   } else if (!same_step) {
@@ -29,5 +30,21 @@ Reading WaryClock::Read() {
   const auto [earliest, latest] = std::minmax(believed_, boot_time);
   return {earliest + now.time_since_epoch(), latest + now.time_since_epoch()};
 }
+
+void WaryClock::Compare(std::span<const Reading> others) {
+  const Instant own = Read().earliest;
+  if (doubted_ || others.empty()) return;
+  const auto agrees = [own](const Reading& other) {
+    return own >= other.earliest - kClockTolerance && own <= other.latest + kClockTolerance;
+  };
+  if (std::ranges::any_of(others, agrees)) {
+    seconded_ = true;
+    error_ = {};
+  } else if (!seconded_) {
+    error_ = own - others.front().earliest;
+  }
+}
+
+bool WaryClock::suspect() const { return std::chrono::abs(error_) > kClockTolerance; }
 
 }  // namespace neap::replication

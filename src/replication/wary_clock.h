@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "io/runtime.h"
 
@@ -31,6 +32,11 @@ class WaryClock {
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
   Reading Read();
 
+  // Call it with the clocks of other machines, for as long as any can be read.
+  void Compare(std::span<const Reading> others);
+  // It has stepped since another clock last agreed with it, or has only ever been contradicted.
+  [[nodiscard]] bool suspect() const;
+
  private:
   struct Step {
     Instant boot_time;
@@ -45,6 +51,8 @@ class WaryClock {
   const io::Runtime& runtime_;
   Instant believed_;
   std::optional<Step> doubted_;
+  bool seconded_ = false;
+  Duration error_{};  // How far ahead it is, if it was right when it was seconded, or the other is.
 };
 
 }  // namespace neap::replication

@@ -90,6 +90,21 @@ TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
   ExpectAKeyToOutlastAFastClock();
 }
 
+TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {
+  PutABackupBesideThePrimary();
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-2", "host-0", "host-1"}; });
+  ASSERT_TRUE(rig.Settle());
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
+  SetError(24h);
+  rig.world().RunFor(10s);
+  rig.machine(2).Kill();
+  rig.world().RunFor(10s);
+  EXPECT_THAT(rig.Do(0, {"GET", "k"}), testing::AnyOf("v", HasSubstr("TRYAGAIN")));
+  SetError(0s);
+  rig.world().RunFor(10s);
+  EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+}
+
 TEST_F(OneWrongClock, ThatIsSlowAndTheOperatorsTooSparesNoDeletion) {
   Rest();
   rig.world().RunFor(2h);
