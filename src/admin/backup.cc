@@ -315,6 +315,12 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
                                     [&] { return cluster.catalog().SourceOf(copy.record.id); }));
   const bool unused = copy.record.config.in_sync.empty() && noted == source;
   NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), passwords));
+  if (copy.resumed && copy.existed && noted != source) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}', whose files are not this backup's. The "
+                   "catalog has forgotten which one it came from. Drop it first",
+                   copy.record.name);
+  }
   // A second run may have taken this one for cut off, and finished first.
   if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
   restored.copy = std::move(copy);

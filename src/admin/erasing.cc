@@ -130,6 +130,12 @@ Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {
   co_return NotYetErased(view, "an earlier database named " + view.record.name);
 }
 
+// Its primary may change between tries.
+Task<Result<Instant>> TimeOfLatest(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(id));
+  co_return co_await TimeOf(cluster, record);
+}
+
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
   co_return co_await cluster.Persevere([&] { return cluster.catalog().List(); });
 }
@@ -159,6 +165,9 @@ Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
       if (report.database_time && report.last.epoch >= record.config.epoch) {
         co_return *report.database_time + replication::kInstant;
       }
+    }
+    if (record.wanted.size() == 1) {
+      co_return NotYet("{} has one replica, which must serve to tell its time", record.name);
     }
   }
   if (record.wanted.size() == 1) {
@@ -218,7 +227,8 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
   const Uptime began = cluster.runtime().Now();
-  NEAP_CO_LET(purge.target, co_await cluster.Persevere([&] { return TimeOf(cluster, found); }));
+  NEAP_CO_LET(purge.target,
+              co_await cluster.Persevere([&] { return TimeOfLatest(cluster, found.id); }));
   NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     // A request that was held up on its way must not undo a later one.
     Instant& before = record.settings.purge_before;

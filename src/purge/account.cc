@@ -9,6 +9,7 @@ namespace {
 
 // Clocks that differ by this much are not both right.
 constexpr Duration kSurely = 1s;
+constexpr Duration kLongestAsking = 1min;
 
 // The operator's and the hosts', earliest first.
 std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, Instant asked) {
@@ -33,6 +34,10 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   at_latest_ = clocks.rbegin()[static_cast<std::ptrdiff_t>(outvoted)];
   at_least_ = outvoted > 0 ? at_latest_ : now_;
   if (clocks.size() > 1) horizon_ = clocks.back() + kSurely;
+  // Nothing has checked the clock of a lone replica. Asking the hosts can take a while, though.
+  if (clocks.size() > 1 && record.wanted.size() == 1) {
+    horizon_ = std::min(horizon_, asked + kLongestAsking);
+  }
   if (Ahead(created_)) created_ = kUnknown;
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
@@ -85,7 +90,9 @@ Instant Account::Through(const NodeName& host) const {
 
 std::vector<Line> Account::Behind(Instant target) const {
   std::vector<Line> behind = lines_;
-  std::erase_if(behind, [target](const Line& line) { return line.through >= target; });
+  std::erase_if(behind, [&](const Line& line) {
+    return (Ahead(target) ? line.through : Proved(line)) >= target;
+  });
   return behind;
 }
 

@@ -163,7 +163,11 @@ Instant Primary::Now() {
   const Reading time = followers_.Time();
   time_ = std::max(time_, time.earliest);
   // A time that is ahead of the clocks stands still, and a purge must not wait for them.
-  if (store_.record().settings.purge_before == time_ + kInstant) time_ += kInstant;
+  // A restart may have lost the steps for a few earlier ones.
+  const Instant purge = store_.record().settings.purge_before;
+  if (purge > time_ && purge - time_ <= (time_ > time.latest + kClockSlack ? 1ms : kInstant)) {
+    time_ = purge;
+  }
   lag_ = LagOf(time_, time.latest);
   return time_;
 }
@@ -237,7 +241,13 @@ Task<Result<>> Primary::Commit(engine::Edit edit) {
 
 void Primary::OnRecord() {
   membership_.Wake();
-  if (started_) engine_.OnSettings();
+  if (!started_) return;
+  engine_.OnSettings();
+  // No other clock has checked the time that a purge goes by, so a restart must not go back on it.
+  const Instant purge = store_.record().settings.purge_before;
+  if (store_.record().wanted.size() == 1 && !paused_ && logged_time() < purge && purge <= Now()) {
+    Log(false, {});
+  }
 }
 
 void Primary::OnAck(const rpc::Channel& channel, const Ack& ack) {

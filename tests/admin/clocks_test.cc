@@ -214,6 +214,38 @@ TEST_F(TheOnlyClock, SparesNoDeletionFromAPurge) {
   ExpectIdle();
 }
 
+TEST_F(TheOnlyClock, NorFromOneThatIsAskedForWhileItsHostRestarts) {
+  rig.machine(0).Kill();
+  rig.desk().runtime().After(1s, [this] { rig.Start(0); });
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(TheOnlyClock, KeepsNoSliceDueAfterPurgesOfNothingAndARestart) {
+  ASSERT_EQ(rig.Do(0, {"FLUSHDB"}), "OK");
+  for (int i = 0; i < 4; ++i) rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  rig.machine(0).Kill();
+  rig.Start(0);
+  rig.world().RunFor(5s);
+  rig.Fill(0, 20, "value");
+  ExpectIdle();
+}
+
+TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
+  rig.machine(0).runtime().SetClockError(5min);
+  rig.world().RunFor(10s);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+}
+
+TEST_F(TheOnlyClock, StopsNoPeriodicPurge) {
+  rig.Change([](catalog::Database& record) { record.settings.interval = Rig::kInterval; });
+  ASSERT_EQ(rig.Do(0, {"SET", "later", "another-doomed-value"}), "OK");
+  rig.world().RunFor(Rig::kInterval);
+  ASSERT_EQ(rig.Do(0, {"DEL", "later"}), "1");
+  rig.world().RunFor(Rig::kPurgeBound + 5s);
+  EXPECT_THAT(rig.Search("another-doomed-value"), IsEmpty());
+}
+
 TEST_F(TheOnlyClock, ClaimsNothingUntilTheClocksCatchUp) {
   rig.world().RunFor(10s);
   const DatabaseView view = rig.Show("acme");

@@ -215,7 +215,9 @@ TEST_F(CopiesTest, ARestoreWhoseSourceIsForgottenIsNotTakenForAnotherBackups) {
   const std::string key = catalog::layout::SourceKey(record.id);
   rig_.world().consensus().Swap({key, rig_.world().consensus().Get(key)}, {{key, std::nullopt}});
   rig_.desk().runtime().After(3s, [this] { FailNewFiles(0); });
-  EXPECT_TRUE(rig_.Must(Restore(rig_.admin(), "back", tuesday, {})).copy.existed);
+  const auto restored = rig_.world().Run(Restore(rig_.admin(), "back", tuesday, {}));
+  ASSERT_FALSE(restored);
+  EXPECT_THAT(restored.error().message, testing::HasSubstr("not this backup's"));
 }
 
 TEST_F(CopiesTest, ARepeatedCloneHasItsSourcesPasswordOfToday) {
