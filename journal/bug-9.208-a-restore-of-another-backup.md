@@ -8,6 +8,8 @@
 
 **Fix.** The comparison is skipped only if the catalog names this very backup as the source.
 
+A tester of the fix saw that the error then still called the database a whole copy of this backup (9.503). It now says that the files differ.
+
 **Test.** `CopiesTest.ARestoreWhoseSourceIsForgottenIsNotTakenForAnotherBackups`.
 
 **Cost.** One more read of etcd for a restore. After a rebuild, a repeat from the right backup fails too if a rewrite has changed the files first; drop the copy and restore again.

@@ -121,6 +121,8 @@ void Agenda::ReviewAll() {
 void Agenda::OnSlice(const SliceRef& slice) {
   if (!started_) return;
   const SliceId id{slice->family, slice->state.number};
+  // A new slice must not take a step that came before it for one of its own.
+  if (!entries_.contains(id)) WatchClock(context_.journal.Now());
   Entry& entry = entries_
                      .try_emplace(id, Entry{.clock_offset = clock_offset_,
                                             .known_bytes = SizeBytes(slice->runs)})

@@ -186,6 +186,24 @@ TEST_F(OneWrongClock, NorDoesAPrimaryThatIsSlightlyAheadSpareTheLatestDeletion) 
   EXPECT_THAT(rig.Search("a-doomed-name"), IsEmpty());
 }
 
+TEST_F(OneWrongClock, ThatWasALoneReplicasBeforeItsFirstFlushStopsNoPeriodicPurge) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.world().RunFor(30s);
+  SetError(1h);
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  SetError(0s);
+  rig.Fill(0, 40, "value");
+  rig.world().RunFor(Rig::kInterval / 4);
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  const auto rewrites = [this] { return rig.Report(0).engines.rewrite_output_bytes; };
+  rig.world().RunFor(Rig::kPurgeBound + 5s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  const std::uint64_t before = rewrites();
+  rig.world().RunFor(Rig::kPurgeBound + 5s);
+  EXPECT_GT(rewrites(), before);
+}
+
 // The database has one replica, whose clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:
@@ -235,15 +253,6 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
   rig.machine(0).runtime().SetClockError(5min);
   rig.world().RunFor(10s);
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
-}
-
-TEST_F(TheOnlyClock, StopsNoPeriodicPurge) {
-  rig.Change([](catalog::Database& record) { record.settings.interval = Rig::kInterval; });
-  ASSERT_EQ(rig.Do(0, {"SET", "later", "another-doomed-value"}), "OK");
-  rig.world().RunFor(Rig::kInterval);
-  ASSERT_EQ(rig.Do(0, {"DEL", "later"}), "1");
-  rig.world().RunFor(Rig::kPurgeBound + 5s);
-  EXPECT_THAT(rig.Search("another-doomed-value"), IsEmpty());
 }
 
 TEST_F(TheOnlyClock, ClaimsNothingUntilTheClocksCatchUp) {
