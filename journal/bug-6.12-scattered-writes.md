@@ -24,14 +24,38 @@ Worst lateness on simulated hosts, with 400 slices and an interval of 8 s, seed 
 | 8 to 16 ms | 15.2, 16.2 | 4.8, 6.2 | 19.1, 6.0 |
 | 12 to 24 ms | 33.4, 27.5 | 23.9, 21.9 | 8.7, 13.3 |
 
+## On slower disks
+
+Timing each round of the editor showed five more causes there. None is the rate of writes, which is why slowing the writer to a fortieth had not helped.
+
+| cause | fix |
+| --- | --- |
+| Choosing the slices to drain read the top run anew for each, one after another. One step took 12 s | One cursor skips through it |
+| After a refusal, offers go without their inputs. Each small job then held a worker's slot while it read a slow disk, which caused more refusals | A small job is weighed after 10 ms, not after a second |
+| Flushes and drains wrote several files for each slice in an interval, and overwritten slices were cut in two | A [pressed](../docs/engine.md#the-top) database writes only what its rewrites need, and installs results twice in a round |
+| Backups fetched 16 small files at once, and four threads named them | 64, and 16 |
+| Old files stayed: two were removed at a time, and [the sampler held some](bug-9.41-sampler-held-old-files.md) | 16 at a time once they wait |
+
+Worst lateness over five or six intervals, as above. "Now" also counts old files that are still on a disk.
+
+| 30 keys are written after each | 50 ms | 0.5 s | 2 s |
+| --- | --- | --- | --- |
+| 12 to 24 ms: before, now | 24.3, 2.6 | 13.8, 2.2 | 11.9, 2.0 |
+| 24 to 48 ms | 37.6, 5.5 | 36.6, 4.3 | 23.1, 4.3 |
+
+On real processes whose every write, sync, rename and removal took 10 ms, the first load was 45 s late and growing, and is now 5.0 s. Those are single runs, at a load average of 60 to 80 on 32 cores.
+
 ## Still open
 
-On the slower disks a round of the editor takes seconds, and the bound is passed. `Crowded.Bug6_12IsOpen...` expects that. Slowing the writer does not cure it: the last column is a writer at a
-fortieth of its rate, and only one that is stopped was on time. Never sparing the disks for tenants changed nothing. Nor did a retry that skips the new run but still waits for a round.
+A slice that has been written takes two files in an interval, where an idle one takes one: its new writes must be in a file that all replicas have before its rewrite. So some disks bear an idle database and not a
+written one. `Crowded.Bug6_12IsOpen...` expects that at 50 to 100 ms, where an idle one is 3.6 s late.
+
+Slowing writers can't cure that. One `MSET` with a key for each slice incurs the whole cost, before anything is behind. Handing the writes to the job [from memory](unflushed-writes-in-rewrites.md) would, but
+backups could then not build the output themselves.
 
 ## The test
 
-`Crowded.WritesAllOverManySlicesMakeNoRewriteLate` and `NorDoFewerOfThem`.
+`Crowded.WritesAllOverManySlicesMakeNoRewriteLate`, `NorDoFewerOfThem`, `NorOnSlowerDisks` and `NorOnFarSlowerDisks`. The simulation's databases have too few slices.
 
 ## Cost
 
@@ -42,3 +66,5 @@ Tenants feel it while rewrites are behind. These are medians and ranges of three
 | the most that the purge was behind | 26.1 s (25.7 to 29.8) | 11.8 s (11.5 to 12.5) |
 | the second tenant's p50 | 6.3 ms (5.5 to 7.1) | 11.2 ms (9.9 to 11.2) |
 | its p99 | 27 ms (25 to 32) | 64 ms (62 to 75) |
+
+While a database is pressed, reads ask more top runs, and slices can stay at up to twice the slice size. A host may start 24 more threads.

@@ -25,15 +25,30 @@ One run of the benchmark, with jobs that end so but are still offered, was 1.9 s
 
 ## Cost
 
-Under a cap that is too low to cut it, such a slice always waits to be split, so its files are 1.8 times the live data and not 1.5. A rewrite that ended so is recorded with no bytes.
+A rewrite that ended so is recorded with no bytes.
 
 ## Wrong guesses
 
 A floor on the advice, so that one worker does the largest slice in time, was dropped on paper. Slices are cut to suit the cap, so each new advice would be half of the last. Ending jobs alone kept the pool full of
 splits that were thrown away, which `status` then counted as load.
 
+## Slices that need no rewrite
+
+With a retention of 0.4, a tenant of twenty slices was still 31 to 60 s late. But at their deadlines those slices held nothing that was an interval old: their runs had left whole, and only `purged_through` had stayed behind.
+
+The primary now remembers from when each short-lived run is clean. When a slice's oldest run leaves, `purged_through` [moves on](../docs/engine.md#dead-space) to the least of the others. Such a slice does not ask early, and is not split if the cap
+makes that a long job, since a job would keep its runs from leaving. Nothing is stored, so a new primary's slices begin to do this once the runs that it found have gone.
+
+| retention; the cap at first, over the bytes written | 0.4; 0.7 | 0.55; 0.7 | 0.7; 1 | 0.7; none |
+| --- | --- | --- | --- | --- |
+| worst lateness in four intervals on the advised pool: before | 61 s | 61 s | 53 s | 60 s |
+| now | 0 | 0 | 0 | 0 |
+
+The tests are `ShortRetention.TheAdvisedPoolIsOnTimeThoughItCouldNotCutTheSlices`, `AndWhenKeysLiveForMostOfAnInterval` and `RunsThatExpireClaimNoPurge...`.
+
+It costs a little compression: a flush onto short-lived runs does not borrow their symbols, which are scraps of older values. A least cut of 128 KiB, not 1 MiB, was tried first, and only halved the lateness.
+
 ## Still open
 
-With a retention of 0.4, slices are cut to the advised cap, which costs half a rewrite on a pool that has a fifth to spare. Rewrites were 16 and 15 s late in those two intervals, and 7 to 9 s afterwards.
-A quarter of that tenant, whose slices can't be cut under 1 MiB, was 31 to 60 s late.
+Keys that live for 0.85 of an interval or more need real rewrites. With only a few dozen slices, those come in lumps that a pool with a fifth to spare can't take, and slices grow while they wait. That was about 100 to 150 s late.
 `ShortRetention.Bug7_12IsOpen...` expects that failure.

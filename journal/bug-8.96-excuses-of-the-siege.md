@@ -27,9 +27,20 @@ files faster than that. In seed 292 of ba63e99 a file that was due in 30 ms was 
 
 **Wrong guesses.** Of the two seeds that were filed here, 2107 is [8.102](bug-8.102-replicas-on-a-full-disk.md), and 2317 was [the simulation's own fault](bug-8.99-seeds-of-the-last-sweep.md).
 
-## 8.98: format 1 (open)
+## 8.98: format 1 (narrowed)
 
-In format 1 no host steps aside, and no job leaves a crawling worker. Earlier builds showed it, but a short sweep without the excuse found no seed for it.
+**Cause.** In format 1 no host steps aside, and no job left a crawling worker, since workers of 0.1 tell neither their progress nor their speed.
+
+**Fix.** A job that has taken a third of the allowed lateness is offered to another worker with a free slot, and the first to finish counts. The siege's excuse is gone.
+
+**Tests.** `PlacementTest.InFormat1AJobIsRacedPastAWorkerThatCrawls`, `AndLosesNoTimeThereIfTheOtherCrawlsToo`, and `SlowBackup.*`.
+
+**Cost.** Until the upgrade is finished, such a job is done twice if the pool has room. At an interval of a week that is one of nearly three hours.
+
+**Wrong guesses.** Moving the job, as later formats do, was dropped on paper. With no speeds to compare it would be begun again and again where all workers are slow.
+
+**Still open.** A backup whose syncs take 0.9 s makes rewrites late at an interval of 20 s; at 0.3 s it does not. `SlowBackup.Bug8_98IsOpen...` expects that. A host judges itself against at least two peers, by a message that 0.1 does not
+answer, and a slow host may itself be of 0.1. So lifting the gate on stepping aside would help only once nearly all nodes are upgraded, when `upgrade --finish` can be run anyway.
 
 ## Two excuses that were too wide
 

@@ -199,7 +199,11 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
   const std::uint64_t limit =
       std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
   const std::uint64_t bytes = SizeBytes(slice.runs);
-  return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
+  const schedule::JobSize size = JobSizeOf(context_);
+  // A job that the cap makes long would only keep its runs from leaving.
+  if (size.Takes(bytes) > schedule::Allowance(context_.settings.interval) && PurgesItself(slice))
+    return false;
+  return bytes / 2 >= limit || size.Outgrown(bytes, oldest.size_bytes());
 }
 
 // It is better to learn now that a slice takes too long than at its deadline. One that was as large
@@ -215,8 +219,18 @@ Instant Agenda::Trigger(const LiveSlice& slice) const {
   const schedule::Steering steering = SteeringOf(context_, slice.family);
   const Instant trigger = steering.Trigger(slice.state);
   const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
-  if (head_start == 0s || steering.Missed(slice.state)) return trigger;
-  return std::min(trigger, steering.Deadline(slice.state) - head_start);
+  if (steering.Missed(slice.state)) return trigger;
+  const Instant deadline = steering.Deadline(slice.state);
+  return PurgesItself(slice) ? deadline : std::min(trigger, deadline - head_start);
+}
+
+// Whether its oldest run will expire in time, and so put its deadline off with no job.
+bool Agenda::PurgesItself(const LiveSlice& slice) const {
+  const RunSpan runs = slice.runs;
+  const Instant deadline = slice.state.purged_through + context_.settings.interval;
+  return runs.size() > 1 && slice.family != context_.settings.hidden_family() &&
+         GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
+         CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
 }
 
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {

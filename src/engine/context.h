@@ -26,6 +26,10 @@ struct Context {
   // them is logged later, so at this time or after, and counts only once it has committed.
   [[nodiscard]] Instant Horizon() const { return exclusive_since.value_or(journal.Now()); }
 
+  // Whether its rewrites have lately waited for the editor so long that they might be late. It then
+  // writes no file that can be put off.
+  [[nodiscard]] bool Pressed() const { return shared.runtime.Now() < pressed_until; }
+
   Shared& shared;
   DbId db;
   const Settings& settings;
@@ -40,6 +44,7 @@ struct Context {
   Instant in_service{};  // When the engine was started.
   // What slices are cut by. It is stored with the next edit.
   std::uint64_t job_bytes_per_s = manifest.schedule.job_bytes_per_s;
+  Uptime pressed_until = Uptime::min();
 };
 
 [[nodiscard]] inline schedule::Steering SteeringOf(const Context& context, FamilyIndex family) {

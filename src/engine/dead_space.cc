@@ -210,11 +210,13 @@ Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
     if (wasteful_.size() == kMostMarked || judged == kMostSlicesJudged) break;
     if (slice->gone || IsMarked(*slice) || slice->reserved()) continue;
     ++judged;
-    const RunRef oldest = slice->runs.back();
+    const FileId judged_file = slice->runs.back()->id();
     std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
     const Expiry now = ToExpiry(context_.Horizon());
     const double share = ShareDeadBy(own, now);
-    if (oldest->left || oldest->reserved || share < least_share) continue;
+    if (slice->gone || share < least_share) continue;
+    const RunRef oldest = slice->runs.back();
+    if (oldest->id() != judged_file || oldest->reserved) continue;
     Rare<"engine: a slice is mostly dead">();
     for (Fate& fate : own) fate.dies = fate.in_oldest ? fate.dies : Expiry::max();
     // Rewriting it all would tie new values to old ones, and so never let a run expire whole.

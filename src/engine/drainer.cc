@@ -19,6 +19,13 @@ constexpr std::size_t kFullHeight = 2 * kMostHeight;
 
 // The share of an interval that a write may stay in the top. It is purged like the log: by leaving.
 constexpr double kGreatestAge = 0.4;
+// By then nearly every slice has taken it in for its own rewrite.
+constexpr double kGreatestAgeWhenPressed = 0.95;
+
+Duration GreatestAge(const Context& context) {
+  return Scale(context.settings.interval,
+               context.Pressed() ? kGreatestAgeWhenPressed : kGreatestAge);
+}
 
 }  // namespace
 
@@ -56,7 +63,7 @@ void Drainer::DrainAll() {
 bool Drainer::Overdue(const LiveTopRun& run, std::size_t height) const {
   const Settings& settings = context_.settings;
   return height > kMostHeight || run.floor < settings.purge_before || run.floor <= aged_ ||
-         run.floor + Scale(settings.interval, kGreatestAge) <= context_.journal.Now();
+         run.floor + GreatestAge(context_) <= context_.journal.Now();
 }
 
 bool Drainer::AnyOverdue() const {
@@ -75,7 +82,7 @@ void Drainer::SetAgeTimer() {
     if (!tree_.top(family).empty()) oldest = std::min(oldest, tree_.top(family).back().floor);
   }
   if (oldest == Instant::max()) return;
-  const Duration age = Scale(context_.settings.interval, kGreatestAge);
+  const Duration age = GreatestAge(context_);
   timer_.Set(oldest + age - context_.journal.Now(), [this, oldest] {
     aged_ = std::max(aged_, oldest);
     Wake();
@@ -106,6 +113,7 @@ Task<Result<>> Drainer::Step() {
 
 Task<Result<>> Drainer::Drain(FamilyIndex family, Intake& intake) {
   const Top& top = tree_.top(family);
+  if (context_.Pressed()) owed_[family] = 0;
   const std::size_t owed = std::exchange(owed_[family], 0);
   std::map<std::uint32_t, SliceRef> chosen;
   std::size_t height = top.size();
@@ -128,12 +136,17 @@ Task<Result<bool>> Drainer::Choose(FamilyIndex family, const LiveTopRun& top, st
   const auto lacks = [&](const SliceRef& slice) {
     return slice->top_index < top.index && !chosen.contains(slice->position);
   };
+  std::unique_ptr<table::Cursor> cursor;
   for (auto next = slices.begin();
        (next = std::find_if(next, slices.end(), lacks)) != slices.end();) {
     NEAP_CO_TRY(co_await top.run->Open());
     NEAP_CO_LET(const Place from, co_await tree_.Locate(*next));
-    const std::unique_ptr<table::Cursor> cursor =
-        top.run->reader().Scan(from.bounds.start, table::Contents::kKeysAndValues, context_.chores);
+    if (!cursor) {
+      cursor = top.run->reader().Scan(from.bounds.start, table::Contents::kKeysAndValues,
+                                      context_.chores);
+    } else if (cursor->entry().key < from.bounds.start) {
+      cursor->SkipTo(from.bounds.start);
+    }
     if (cursor->blocked()) NEAP_CO_TRY(co_await cursor->Load());
     if (cursor->done()) break;
     NEAP_CO_LET(const Place place, co_await tree_.Locate(family, cursor->entry().key));

@@ -59,18 +59,21 @@ void Editor::Wake() {
 
 Task<> Editor::Work() {
   while (!installing_.empty() || !reserving_.empty() || !steps_.empty()) {
-    if (!installing_.empty()) {
-      const std::vector<Installing> batch = TakeResults();
-      const Result<> installed = co_await InstallAll(batch);
-      for (const Installing& each : batch) each.done.Set(installed);
-    }
+    if (!installing_.empty()) co_await InstallReady();
     if (!reserving_.empty()) co_await ReserveAll(std::exchange(reserving_, {}));
+    if (!installing_.empty() && context_.Pressed()) co_await InstallReady();
     if (!steps_.empty()) {
       const Running running = std::move(steps_.front());
       steps_.pop_front();
       running.done.Set(co_await running.step());
     }
   }
+}
+
+Task<> Editor::InstallReady() {
+  const std::vector<Installing> batch = TakeResults();
+  const Result<> installed = co_await InstallAll(batch);
+  for (const Installing& each : batch) each.done.Set(installed);
 }
 
 std::vector<Editor::Installing> Editor::TakeResults() {

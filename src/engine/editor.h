@@ -84,6 +84,7 @@ class Editor {
 
   void Wake();
   Task<> Work();
+  Task<> InstallReady();
   // Those that are waiting, except any that must see what another does to the same slice.
   std::vector<Installing> TakeResults();
   Task<Result<>> InstallAll(const std::vector<Installing>& batch);

@@ -26,6 +26,7 @@ constexpr Duration kClearDelay = 100ms;
 // A slice's part of a flush is small below this, or below a quarter of a very small memtable. If
 // enough small parts to fill half a memtable are written at once, they share one run in the top.
 constexpr std::size_t kSmallPartBytes = 512 * kKiB;
+constexpr std::size_t kManyWhenPressed = 4;
 
 }  // namespace
 
@@ -229,7 +230,9 @@ Task<Result<std::size_t>> Flusher::Distribute(FamilyIndex family,
     }
   }
 
-  if (!use_top || small.size() * small_bytes < flush_bytes / 2) {
+  const bool many = small.size() * small_bytes >= flush_bytes / 2 ||
+                    (context_.Pressed() && small.size() >= kManyWhenPressed);
+  if (!use_top || !many) {
     for (auto& [slice, part] : small) NEAP_CO_TRY(co_await intake.Add(slice, std::move(part)));
     co_return 0;
   }

@@ -18,7 +18,7 @@ bool DeleteRanges(const Runs& runs) {
                      [](const auto& run) { return run->record().counts.deleted_ranges > 0; });
 }
 
-Result<Change> PlanMerge(const Merged& merged) {
+Result<Change> PlanMerge(const Context& context, const Merged& merged) {
   Stack stack = static_cast<const Stack&>(*merged.slice);
   Runs& runs = stack.runs;
   const auto found = std::ranges::search(runs, merged.inputs);
@@ -26,7 +26,15 @@ Result<Change> PlanMerge(const Merged& merged) {
     Rare<"engine: merge overtaken">();
     return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the merge's inputs");
   }
+  const bool oldest_lapsed = merged.outputs.empty() && found.end() == runs.end();
   runs.insert(runs.erase(found.begin(), found.end()), merged.outputs.begin(), merged.outputs.end());
+  // The slice is as clean as what is left, since what it has yet to take in is newer still. But a
+  // member may be written to, or reaped, long after its collection was deleted.
+  if (oldest_lapsed && !runs.empty() && merged.slice->family != context.settings.hidden_family() &&
+      CleanFrom(runs) > stack.state.purged_through) {
+    Rare<"engine: a slice was purged by its runs expiring">();
+    stack.state.purged_through = CleanFrom(runs);
+  }
   return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
 }
 
@@ -118,7 +126,7 @@ std::vector<SliceRef> SlicesThatTradeKeys(const Tree& tree, const Finished& resu
 }
 
 Task<Result<Change>> Installer::Plan(const Finished& result) {
-  if (const auto* merged = std::get_if<Merged>(&result)) co_return PlanMerge(*merged);
+  if (const auto* merged = std::get_if<Merged>(&result)) co_return PlanMerge(context_, *merged);
   co_return co_await PlanRewrite(std::get<Rewritten>(result));
 }
 

@@ -120,6 +120,9 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   DropCovered(stack.runs, deleted, place.bounds);
 
   Newer newer{std::move(excerpt), {}, std::move(place.bounds), std::move(deleted)};
+  newer.clean_from = has_news ? options_.oldest_write : Instant::max();
+  for (const LiveTopRun& top : tree_.Above(slice))
+    newer.clean_from = std::min(newer.clean_from, top.floor);
   const bool owed = !tree_.Above(slice).empty();
   // Nothing in the top is left to take in then, and so it need not be readable.
   if (!CoversAll(newer.deleted, newer.bounds)) {
@@ -134,6 +137,9 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   }
   const auto end = stack.runs.begin() + static_cast<std::ptrdiff_t>(folded);
   newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);
+  // With nothing left below, the new run keeps no trace of what those that it folds had hidden.
+  if (end != stack.runs.end() || newer.clean_from == Instant::max())
+    newer.clean_from = std::min(newer.clean_from, CleanFrom({stack.runs.begin(), end}));
   stack.runs.erase(stack.runs.begin(), end);
   if (slice.forsaken) {
     stack.runs.clear();

@@ -29,6 +29,11 @@ constexpr int kLooksAtTheCap = 100;
 // A refused rewrite keeps its inputs for no longer, since erasures and merges wait for them.
 constexpr Duration kLongestInARush = 7s;
 
+// A database is pressed once a rewrite has spent this share of the allowed lateness outside the
+// pool. That outlasts a quiet moment, since what was put off has yet to be done.
+constexpr int kPressingShare = 8;
+constexpr int kPressedIntervals = 2;
+
 // Each change in the speed that slices are cut by has all of them looked at again.
 constexpr double kSpeedStep = 1.25;
 
@@ -84,6 +89,15 @@ Task<Result<pool::Outcome>> Offer(const Context& context, pool::Job job, bool ru
     ++context.shared.counters.jobs_refused;
     job.claim.due_in = due_in - (runtime.Now() - began);
   }
+}
+
+// Overwritten values make a slice seem larger than it will be. If it were cut for that, a database
+// that is pressed by its many files would get more of them.
+std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const Runs& inputs) {
+  const std::uint64_t cut = JobSizeOf(context).CutBytes();
+  const std::uint64_t bytes = SizeBytes(inputs);
+  const bool spared = context.Pressed() && cause == schedule::Cause::kPeriodic && bytes / 2 < cut;
+  return spared ? 2 * cut : cut;
 }
 
 pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
@@ -153,6 +167,8 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   }
   job.slices = {Inputs(inputs)};
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
+  for (const RunRef& run : done.outputs)
+    run->clean_from = oldest ? inputs.front()->clean_from : CleanFrom(inputs);
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
   if (done.tab) done.tab->Keep();
 
@@ -172,7 +188,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   const FamilyIndex family = slices.front()->family;
   pool::Job job{.plan = {table::Plan::Kind::kRewrite, ToExpiry(reservation->moment.time),
-                         context_.settings.compression, JobSizeOf(context_).CutBytes()},
+                         context_.settings.compression, CutBytesFor(context_, cause, inputs)},
                 .floor = reservation->moment.time};
   slices.clear();
   std::vector<schedule::SliceState> states;
@@ -219,6 +235,11 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
   NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
   if (done.tab) done.tab->Keep();
+  const Duration interval = context_.settings.interval;
+  if (runtime.Now() - began - in_pool > schedule::Allowance(interval) / kPressingShare) {
+    Rare<"engine: rewrites were pressed for time">();
+    context_.pressed_until = runtime.Now() + kPressedIntervals * interval;
+  }
   slowed_by_edits_ = runtime.Now() - began > 2 * in_pool;
 
   Counters& counters = context_.shared.counters;
@@ -314,7 +335,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   const std::uint64_t slice_bytes = context_.settings.slice_bytes;
   const bool notes_uncut =
       job.plan.slice_bytes <= slice_bytes && context_.shared.runtime.format() >= Format::kV3;
-  const bool rush = slowed_by_edits_ && job.reason.purpose == pool::Purpose::kPeriodic;
+  const bool rush = slowed_by_edits() && job.reason.purpose == pool::Purpose::kPeriodic;
   const std::uint64_t input_bytes = job.InputBytes();
   const std::uint64_t cap = context_.shared.worker_bytes_per_s;
   const Result<pool::Outcome> outcome = co_await Offer(context_, std::move(job), rush);

@@ -37,8 +37,9 @@ class Jobs {
 
   // When a slice that had been put off past its deadline was last rewritten.
   [[nodiscard]] std::optional<Instant> caught_up() const { return caught_up_; }
-  // Whether the last rewrite spent longer waiting for the editor than in the pool.
-  [[nodiscard]] bool slowed_by_edits() const { return slowed_by_edits_; }
+  // Whether the last rewrite spent longer waiting for the editor than in the pool, or any lately
+  // spent too long.
+  [[nodiscard]] bool slowed_by_edits() const { return slowed_by_edits_ || context_.Pressed(); }
 
  private:
   struct Done {

@@ -152,6 +152,12 @@ std::optional<table::Expiry> GoneBy(RunSpan runs) {
   return last;
 }
 
+Instant CleanFrom(RunSpan runs) {
+  Instant least = Instant::max();
+  for (const RunRef& run : runs) least = std::min(least, run->clean_from);
+  return least;
+}
+
 std::uint64_t SizeBytes(RunSpan runs) {
   std::uint64_t bytes = 0;
   for (const auto& run : runs) bytes += run->size_bytes();

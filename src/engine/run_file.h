@@ -56,6 +56,9 @@ class RunFile {
       false;          // It is its slice's oldest, and mostly expired. A job should sift it alone.
   bool left = false;  // It is no longer in the manifest.
   bool rewritten;     // A rewrite made it, so another would not split it further.
+  // Nothing that was deleted, overwritten or expired before this is in it. Known only for runs that
+  // this primary has put on short-lived ones.
+  Instant clean_from{};
 
  private:
   Task<Result<>> Read();
@@ -88,6 +91,8 @@ void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
 [[nodiscard]] std::string_view GreatestKey(RunSpan runs);
 // The time that none of their values outlives, if that is known and near enough to be an Instant.
 [[nodiscard]] std::optional<table::Expiry> GoneBy(RunSpan runs);
+// The least of theirs. Instant::max() if there are none.
+[[nodiscard]] Instant CleanFrom(RunSpan runs);
 [[nodiscard]] std::uint64_t SizeBytes(RunSpan runs);
 
 }  // namespace neap::engine

@@ -31,8 +31,10 @@ Task<Result<std::string>> DrawKey(table::Run& run, const table::BlockSpan& block
 
 Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::size_t count) {
   std::vector<Fate> fates;
-  for (const Byte& byte : Choose(slices, count)) {
-    Fate& fate = fates.emplace_back(byte.slice);
+  for (const Spot& spot : Choose(slices, count)) {
+    Fate& fate = fates.emplace_back(spot.slice);
+    if (spot.slice->gone) continue;
+    const Byte byte = Find(spot);
     if (!IsHidden(byte) && SurelyAlive(byte)) continue;
     fate = (co_await Judge(byte)).value_or(fate);
     co_await io::Yield(context_.shared.runtime);
@@ -41,27 +43,35 @@ Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::
 }
 
 // One from each of `count` equal parts, which errs less than independent draws.
-std::vector<Sampler::Byte> Sampler::Choose(const std::vector<SliceRef>& slices, std::size_t count) {
+std::vector<Sampler::Spot> Sampler::Choose(const std::vector<SliceRef>& slices, std::size_t count) {
   std::uint64_t total = 0;
   for (const SliceRef& slice : slices) total += SizeBytes(slice->runs);
   const std::uint64_t stride = total / count + 1;
   Random& random = context_.shared.runtime.random();
 
-  std::vector<Byte> bytes;
+  std::vector<Spot> spots;
   std::uint64_t start = 0;
   std::uint64_t next = random.Below(stride);
   for (const SliceRef& slice : slices) {
-    for (auto run = slice->runs.begin(); run != slice->runs.end();
-         start += (*run++)->size_bytes()) {
-      while (next < start + (*run)->size_bytes()) {
-        Runs layers = tree_.Layers(*slice);
-        layers.resize(layers.size() - (slice->runs.end() - run - 1));
-        bytes.push_back({slice, std::move(layers), next - start});
-        next = bytes.size() * stride + random.Below(stride);
-      }
+    const std::uint64_t bytes = SizeBytes(slice->runs);
+    while (next < start + bytes) {
+      spots.push_back(
+          {slice, (static_cast<double>(next - start) + 0.5) / static_cast<double>(bytes)});
+      next = spots.size() * stride + random.Below(stride);
     }
+    start += bytes;
   }
-  return bytes;
+  return spots;
+}
+
+Sampler::Byte Sampler::Find(const Spot& spot) const {
+  const Runs& runs = spot.slice->runs;
+  auto offset = static_cast<std::uint64_t>(spot.share * static_cast<double>(SizeBytes(runs)));
+  auto run = runs.begin();
+  while (offset >= (*run)->size_bytes() && run + 1 != runs.end()) offset -= (*run++)->size_bytes();
+  Runs layers = tree_.Layers(*spot.slice);
+  layers.resize(layers.size() - (runs.end() - run - 1));
+  return {spot.slice, std::move(layers), offset};
 }
 
 bool Sampler::SurelyAlive(const Byte& byte) const {

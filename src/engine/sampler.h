@@ -40,7 +40,15 @@ class Sampler {
     std::uint64_t offset = 0;
   };
 
-  [[nodiscard]] std::vector<Byte> Choose(const std::vector<SliceRef>& slices, std::size_t count);
+  // A draw may take long, and must not keep old files on disk meanwhile. So it notes only how far
+  // through its slice each byte lies.
+  struct Spot {
+    SliceRef slice;
+    double share = 0;
+  };
+
+  [[nodiscard]] std::vector<Spot> Choose(const std::vector<SliceRef>& slices, std::size_t count);
+  [[nodiscard]] Byte Find(const Spot& spot) const;
   [[nodiscard]] bool IsHidden(const Byte& byte) const {
     return byte.slice->family == context_.settings.hidden_family();
   }

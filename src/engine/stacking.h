@@ -16,6 +16,7 @@ struct Newer {
   Runs runs;
   table::KeyRange bounds;   // Entries of the runs that lie outside are left out.
   table::RangeSet deleted;  // The excerpt's, if they have been taken from it.
+  Instant clean_from{};     // Of all of that, if it is known.
 };
 
 // A flood of range deletes leaves more than the loop could copy in one turn.

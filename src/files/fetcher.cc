@@ -12,7 +12,7 @@ constexpr std::uint64_t kSmallFileBytes = 4 * kMiB;
 // An errand with longer than this can be expected to take its time.
 constexpr Duration kLeisure = 10s;
 // From one host at once.
-constexpr std::size_t kSmallTransfers = 16;
+constexpr std::size_t kSmallTransfers = 64;
 constexpr std::size_t kLargeTransfers = 4;
 constexpr std::size_t kChunksInFlight = 4;
 

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kIdleLimit = 5s;
 
 constexpr std::size_t kRemovalsAtOnce = 2;
+// A slow disk would otherwise keep old files for ever longer, and the deleted data in them.
+constexpr std::size_t kOverdueRemovalsAtOnce = 16;
+constexpr Duration kLongestRemovalWait = 250ms;
 
 // Nobody waits for a removal as they wait for a new file, so it waits for that one's folder sync.
 constexpr Duration kRemovalSyncDelay = 20ms;
@@ -149,7 +152,9 @@ Task<> FileFolder::RemoveDraft(std::shared_ptr<Draft> draft) {
 }
 
 Task<Result<>> FileFolder::RemoveSmall(std::string path) {
+  const Uptime due = runtime_.Now() + kLongestRemovalWait;
   Semaphore::Permit permit = co_await removing_.Acquire();
+  removing_.SetPermits(runtime_.Now() > due ? kOverdueRemovalsAtOnce : kRemovalsAtOnce);
   NEAP_CO_TRY(co_await RemoveIfThere(disk_, std::move(path)));
   permit.reset();
   const std::uint64_t needed = syncs_begun_ + 1;

@@ -23,8 +23,8 @@ struct Threads {
         read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
         bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16),
                              Urgency::kBackground)),
-        names(runtime.AddPool("names", 4, Urgency::kBackground)),
-        removals(runtime.AddPool("removals", 4, Urgency::kBackground)) {}
+        names(runtime.AddPool("names", 16, Urgency::kBackground)),
+        removals(runtime.AddPool("removals", 16, Urgency::kBackground)) {}
 
   [[nodiscard]] ThreadPool& For(io::Lane lane) const {
     if (lane == io::Lane::kCommit) return commit;

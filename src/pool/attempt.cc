@@ -10,8 +10,6 @@
 namespace neap::pool {
 namespace {
 
-// A job with no more input than this sends it with the offer, and so takes one round trip.
-constexpr std::size_t kSmallJobBytes = 256 * kKiB;
 // A window runs on to the end of a section, and should still fit a huge page.
 constexpr std::size_t kLargestPieceBytes = kHugePageBytes - (320 * kKiB);
 // The watchdog is what limits a job.

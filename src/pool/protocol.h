@@ -112,6 +112,8 @@ struct SkimInput {
   table::Stride stride;
 };
 
+// A job with no more input than this sends it with the offer, and so takes one round trip.
+inline constexpr std::size_t kSmallJobBytes = 256 * kKiB;
 inline constexpr std::size_t kWritesAhead = 4;
 inline constexpr std::size_t kMaxReadBytes = 4 * kMiB;
 

@@ -17,6 +17,9 @@ namespace {
 
 constexpr Duration kSpeedMemory = 1min;
 
+// A small job that has not ended by then is most likely waiting for its host's disk.
+constexpr Duration kSmallJobTime = 10ms;
+
 // Less than any core merges. It says how many slots a rate cap leaves work for.
 constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
 
@@ -74,6 +77,9 @@ class Worker::Job final : public Meter {
     while (state_ == State::kQueued) co_await decided_.Wait();
   }
 
+  // It would be over before its first pulse showed that it leaves its slot idle.
+  void WeighSoon() { scope_.Spawn(WeighAfter(kSmallJobTime)); }
+
   Task<> Pace(std::size_t input_bytes) override {
     const Stopwatch::Lap lap = capped_.Start();
     WorkerStats& stats = worker_.stats_;
@@ -90,12 +96,17 @@ class Worker::Job final : public Meter {
   void OnOutput(std::size_t bytes) override { worker_.stats_.output_bytes += bytes; }
 
  private:
-  void SendPing() { scope_.Spawn(Weigh(channel_.Call(Ping{input_bytes_}, kPulse))); }
+  void SendPing() { scope_.Spawn(Weigh(channel_.Call(Ping{input_bytes_}, kPulse), kPulse / 2)); }
 
-  Task<> Weigh(Task<Result<Pong>> call) {
+  Task<> WeighAfter(Duration span) {
+    co_await io::Sleep(worker_.runtime_, span);
+    co_await Weigh(channel_.Call(Ping{input_bytes_}, kPulse), span);
+  }
+
+  Task<> Weigh(Task<Result<Pong>> call, Duration least_span) {
     const Result<Pong> pong = co_await call;
     const Uptime now = worker_.runtime_.Now();
-    if (!pong || state_ != State::kRunning || now - weighed_ < kPulse / 2) co_return;
+    if (!pong || state_ != State::kRunning || now - weighed_ < least_span) co_return;
     held_ = pong->held;
     const Duration effort = Effort() - weighed_effort_;
     worker_.admission_.SetEffort(ticket_, ToSeconds(effort) / ToSeconds(now - weighed_));
@@ -191,6 +202,7 @@ Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
   }
 
   channel.Send(Started{});
+  if (bytes <= kSmallJobBytes && pacer_.rate() == 0) job.WeighSoon();
   const Uptime began = runtime_.Now();
   const Result<> done = co_await Execute(runtime_, channel, offer, job, memory_);
   if (!done) {

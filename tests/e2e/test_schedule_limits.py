@@ -11,14 +11,14 @@ def power_loss(at, down):
     return {"at": at, "kind": "power_loss", "down": down, "restart_within": 120 / 604800}
 
 
-def simulate(tmp_path, events, **changes):
+def simulate(tmp_path, events, *flags, **changes):
     scenario = tmp_path / "scenario.json"
     scenario.write_text(json.dumps({
         "interval_s": 604800, "intervals": 6, "events": events,
         "pool": {"workers": 10, "headroom": 2},
         "fleet": {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 1, "age": 0},
         **changes}))
-    done = subprocess.run([NEAP, "simulate", scenario, "--json"],
+    done = subprocess.run([NEAP, "simulate", scenario, "--json", *flags],
                           capture_output=True, check=True)
     return json.loads(done.stdout)
 
@@ -57,6 +57,16 @@ def test_a_job_that_takes_a_tenth_of_an_interval_is_on_time(tmp_path):
     run = simulate(tmp_path, [], slice_bytes="100GB",
                    pool={"workers": 100, "slots": 1, "headroom": 2})
     assert max(run["lateness"][3:]) <= 0.05
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 9.40: bursts on large tenants are not spread enough", strict=True)
+def test_daily_bursts_on_a_few_tenants_leave_the_load_flat(tmp_path):
+    daily = {"at": 6, "kind": "wave", "tenants": 0.09 / 7, "share": 1, "times": 56, "every": 1 / 7}
+    run = simulate(tmp_path, [daily], "--seed", "9403", intervals=14, slice_bytes="8GiB",
+                   pool={"workers": 300, "headroom": 2},
+                   fleet={"databases": 24000, "families": 3, "bytes": "2PB", "sigma": 2.5})
+    assert max(run["demand"][700:]) / (run["fleet_bytes"] / 100) <= 1.15
 
 
 @pytest.mark.xfail(reason="bug 7.13: repeated outages peak higher than their deadline needs",

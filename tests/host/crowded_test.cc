@@ -35,6 +35,11 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
     EXPECT_EQ(cluster.Do(0, words), "OK");
     world.RunFor(gap);
     worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - kN);
+    // This also counts old files that have yet to be removed.
+    for (std::size_t host = 0; host < 3; ++host) {
+      worst =
+          std::max(worst, world.WallTime() - *cluster.replica(host).store().PurgedThrough() - kN);
+    }
   }
   return worst;
 }
@@ -48,9 +53,48 @@ TEST(Crowded, NorDoFewerOfThem) {
   EXPECT_LT(LatenessUnderScatteredWrites(500ms, 4ms, 8), schedule::Allowance(kN));
 }
 
-TEST(Crowded, Bug6_12IsOpenOnFarSlowerDisks) {
-  const Duration late = LatenessUnderScatteredWrites(2s, 24ms, 4);
+TEST(Crowded, NorOnSlowerDisks) {
+  EXPECT_LT(LatenessUnderScatteredWrites(50ms, 12ms, 4), schedule::Allowance(kN));
+}
+
+TEST(Crowded, NorOnFarSlowerDisks) {
+  EXPECT_LT(LatenessUnderScatteredWrites(2s, 24ms, 4), schedule::Allowance(kN));
+}
+
+TEST(Crowded, Bug6_12IsOpenOnDisksThatOnlyAnIdleDatabaseCanBear) {
+  const Duration late = LatenessUnderScatteredWrites(2s, 50ms, 3);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+}
+
+// On the hosts that are well, while the third takes `sync` to make anything durable.
+Duration LatenessBesideASlowBackup(Format format, Duration sync) {
+  Cluster cluster(4);
+  sim::World& world = cluster.world();
+  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(format);
+  cluster.Fill(0, 200, "kept");
+  Duration worst{};
+  for (int second = 0; second < 120; ++second) {
+    if (second == 60) cluster.machine(2).disk().conditions().sync_latency = {sync, sync};
+    for (const Instant end = world.WallTime() + 1s; world.WallTime() < end; world.RunFor(100ms))
+      std::ignore = cluster.Do(0, {"SET", fmt::format("key-{}", world.random().Below(200)), "new"});
+    if (const std::optional<Instant> purged = cluster.replica(0).store().PurgedThrough())
+      worst = std::max(worst, world.WallTime() - *purged - Cluster::kInterval);
+  }
+  return worst;
+}
+
+TEST(SlowBackup, MakesNoRewriteLate) {
+  EXPECT_LT(LatenessBesideASlowBackup(kNewestFormat, 900ms),
+            schedule::Allowance(Cluster::kInterval));
+}
+
+TEST(SlowBackup, NorInFormat1IfItIsOnlyRatherSlow) {
+  EXPECT_LT(LatenessBesideASlowBackup(Format::kV1, 300ms), schedule::Allowance(Cluster::kInterval));
+}
+
+TEST(SlowBackup, Bug8_98IsOpenForASlowerOneInFormat1) {
+  const Duration late = LatenessBesideASlowBackup(Format::kV1, 900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(Cluster::kInterval)), "late");
 }
 
 }  // namespace

@@ -46,10 +46,11 @@ class ShortRetention : public testing::Test {
   }
 
   // Returns the worst lateness.
-  Duration Write(int intervals, double retention) {
+  Duration Write(int intervals, double retention) { return Write(intervals * kN, retention); }
+  Duration Write(Duration span, double retention) {
     const std::string life_ms = std::to_string(Scale(kN, retention) / 1ms);
     Duration worst{};
-    for (const Instant end = world_.WallTime() + intervals * kN; world_.WallTime() < end; ++tick_) {
+    for (const Instant end = world_.WallTime() + span; world_.WallTime() < end; ++tick_) {
       const Instant next = world_.WallTime() + 1s;
       for (std::size_t series = 0; series < kSeries; ++series) {
         const std::string key = fmt::format("{:03}:{:06}", series, tick_);
@@ -84,11 +85,38 @@ TEST_F(ShortRetention, NoRewriteOutlastsItsInputsHoweverSlowThePoolIs) {
     EXPECT_EQ(rig_.Do(0, {"STRLEN", fmt::format("007:{:06}", tick)}), std::to_string(kPointBytes));
 }
 
-TEST_F(ShortRetention, Bug7_12IsOpenWhileSlicesAreCutToTheAdvisedCap) {
+TEST_F(ShortRetention, TheAdvisedPoolIsOnTimeThoughItCouldNotCutTheSlices) {
   CapThePool(kWrittenBytesPerS * 7 / 10);
   Write(2, 0.4);
   TakeTheAdvice();
-  const Duration late = Write(1, 0.4);
+  EXPECT_LT(Write(2, 0.4), schedule::Allowance(kN));
+}
+
+TEST_F(ShortRetention, AndWhenKeysLiveForMostOfAnInterval) {
+  Write(2, 0.7);
+  TakeTheAdvice();
+  EXPECT_LT(Write(2, 0.7), schedule::Allowance(kN));
+}
+
+TEST_F(ShortRetention, RunsThatExpireClaimNoPurgeOfWhatLaterOnesStillHold) {
+  Write(1, 0.4);
+  for (int round = 0; round < 4; ++round) {
+    const std::string value = fmt::format("a-doomed-value-{}", round);
+    ASSERT_EQ(rig_.Do(0, {"SET", "007:doomed", value, "PX", "60000"}), "OK");
+    Write(kN / 10, 0.4);
+    ASSERT_EQ(rig_.Do(0, {"DEL", "007:doomed"}), "1");
+    const Instant deleted = world_.WallTime();
+    while (*rig_.replica(0).store().PurgedThrough() <= deleted) Write(1s, 0.4);
+    EXPECT_THAT(rig_.Search(value), testing::Not(testing::Contains(testing::HasSubstr("host-0"))));
+    EXPECT_THAT(rig_.Search(":doomed"),
+                testing::Not(testing::Contains(testing::HasSubstr("host-0"))));
+  }
+}
+
+TEST_F(ShortRetention, Bug7_12IsOpenWhenKeysLiveForAnInterval) {
+  Write(2, 1);
+  TakeTheAdvice();
+  const Duration late = Write(2, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
 }
 

@@ -116,9 +116,6 @@ Result<> Siege::CheckStaysUp() {
 // The time until a database's last failover is an outage, after which docs/promises.md allows for a
 // catch-up.
 Result<> Siege::CheckPurges(DbId database, Purges& purges) const {
-  // Bug 8.98: in format 1 no host steps aside, and no job leaves a worker that crawls.
-  const bool crawls = std::ranges::any_of(cluster_.workers(), &Node::crawling);
-  if ((plight_.harm == Plight::kSlow || crawls) && cluster_.format == Format::kV1) return {};
   const Duration interval = cluster_.setup().cluster.defaults.interval;
   const Duration since_return = runtime_.Now() - began_ - purges.outage;
   Duration lateness = schedule::Allowance(interval);

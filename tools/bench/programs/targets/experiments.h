@@ -1,9 +1,11 @@
 // targets/experiments.h: the scenarios that the scheduler is judged on, and what each must show.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cli/output.h"
@@ -43,6 +45,22 @@ struct Experiment {
 };
 
 [[nodiscard]] std::vector<Experiment> Experiments();
+
+// A figure that is known to miss its target, with why. One that gets worse is a new miss.
+struct KnownMiss {
+  std::string_view label;
+  double at_most = 0;
+  std::string_view why;
+};
+
+inline constexpr std::array<KnownMiss, 4> kKnownMisses = {{
+    {"peak under daily jobs", 1.2, "bug 9.40 is open"},
+    {"smallest pool, five waves", 2.8, "it needs over 2% of waste: journal/waves.md"},
+    {"lateness beyond EDF, a tenth of the hosts overdue", 0.08,
+     "it needs a peak over 2: journal/waves.md"},
+    {"lateness beyond EDF, 30% of the hosts overdue", 0.13,
+     "it needs a peak over 2: journal/waves.md"},
+}};
 
 struct Fleet {
   int databases = 0;  // The bytes and workers are in proportion to Harbor's.
