@@ -33,7 +33,7 @@ Timing each round of the editor showed five more causes there. None is the rate 
 | Choosing the slices to drain read the top run anew for each, one after another. One step took 12 s | One cursor skips through it |
 | After a refusal, offers go without their inputs. Each small job then held a worker's slot while it read a slow disk, which caused more refusals | A small job is weighed after 10 ms, not after a second |
 | Flushes and drains wrote several files for each slice in an interval, and overwritten slices were cut in two | A [pressed](../docs/engine.md#the-top) database writes only what its rewrites need, and installs results twice in a round |
-| Backups fetched 16 small files at once, and four threads named them | 64, and 16 |
+| Backups fetched 16 small files at once, and four threads named them | 64 while jobs are behind, and 16. With 64 always, a slow host's log waited behind them, and missed a purge in seed 68 |
 | Old files stayed: two were removed at a time, and [the sampler held some](bug-9.41-sampler-held-old-files.md) | 16 at a time once they wait |
 
 Worst lateness over five or six intervals, as above. "Now" also counts old files that are still on a disk.

@@ -12,7 +12,9 @@ constexpr std::uint64_t kSmallFileBytes = 4 * kMiB;
 // An errand with longer than this can be expected to take its time.
 constexpr Duration kLeisure = 10s;
 // From one host at once.
-constexpr std::size_t kSmallTransfers = 64;
+constexpr std::size_t kSmallTransfers = 16;
+// Only while the disk is not spared, or all else that changes it would wait in line behind them.
+constexpr std::size_t kSmallTransfersInAHurry = 64;
 constexpr std::size_t kLargeTransfers = 4;
 constexpr std::size_t kChunksInFlight = 4;
 
@@ -110,6 +112,8 @@ Task<Semaphore::Permit> Fetcher::AwaitSlot(const Transfer& transfer, Address sou
   if (transfer.supply.read) co_return nullptr;  // Its caller sets the limit.
   const std::size_t limit = transfer.kind.large ? kLargeTransfers : kSmallTransfers;
   Semaphore& slots = slots_.try_emplace({std::move(source), transfer.kind}, limit).first->second;
+  if (transfer.kind == Kind{})
+    slots.SetPermits(folder_.errands().pace().spares_disk() ? limit : kSmallTransfersInAHurry);
   co_return co_await slots.Acquire();
 }
 
