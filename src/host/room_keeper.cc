@@ -6,14 +6,13 @@
 
 #include "base/rare.h"
 #include "base/units.h"
+#include "files/headroom.h"
 #include "host/office.h"
 
 namespace neap::host {
 namespace {
 
 constexpr Duration kFlushEvery = 1s;
-// Replicas begin to move away before any write is refused.
-constexpr std::uint64_t kLeastSpareShare = 25;
 
 }  // namespace
 
@@ -28,7 +27,7 @@ void RoomKeeper::Start() {
 
 bool RoomKeeper::NearlyFull() const {
   const files::Space& space = context_.files.errands().space();
-  return space.low() || space.spare_bytes() < space.measured().total_bytes / kLeastSpareShare;
+  return space.low() || (space.measured().total_bytes > 0 && files::HeadroomBytes(space) == 0);
 }
 
 Duration RoomKeeper::LowFor() const {

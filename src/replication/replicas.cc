@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "catalog/layout.h"
+#include "files/headroom.h"
 #include "io/patience.h"
 
 namespace neap::replication {
@@ -183,7 +184,8 @@ Context& Replicas::ChooseFolder() {
     const Condition& condition = folder.condition;
     const bool ailing =
         folder.stalled() || condition.failing || condition.disk_low || condition.slow;
-    const double room = 1 + static_cast<double>(folder.files.errands().space().spare_bytes());
+    const double room =
+        1 + static_cast<double>(files::HeadroomBytes(folder.files.errands().space()));
     return std::tuple(!shelf.opened(), folder.takes_replicas, !ailing,
                       room / static_cast<double>(1 + folder.load.replicas));
   };

@@ -315,6 +315,21 @@ TEST_F(FoldersWithASpareHost, OneThatIsFullShedsItsReplicas) {
   EXPECT_LT(WriteFor("beta", 1s), 100ms);
 }
 
+TEST_F(Folders, OneThatIsNearlyFullIsGivenNoReplicaThoughItHasTheMostRoomForEach) {
+  const auto other = world.Run(disk(1).Create("another-programs")).value();
+  ASSERT_TRUE(world.Run(other->Write(0, Bytes(std::string(64 * kMiB, 'x')), io::Lane::kBulk)));
+  disk(1).conditions().capacity_bytes = disk(1).UsedBytes() + 9 * kMiB;
+  disk(0).conditions().capacity_bytes = disk(0).UsedBytes() + 1 * kMiB;
+  world.RunFor(2s);
+  ASSERT_FALSE(cluster.Report(0).condition.disk_low);
+  catalog::Database record = beta;
+  record.id = DbId{3};
+  record.name = "gamma";
+  ASSERT_TRUE(world.Run(catalog.Create(record)));
+  world.RunFor(2s);
+  EXPECT_EQ(cluster.Report(0).folders.at(0).replicas, 2);
+}
+
 // With no room for a segment, its log can't be rid of the first that leaves.
 TEST_F(FoldersWithASpareHost, OneThatIsFullShedsThemAllThoughItCanEraseNone) {
   for (std::uint64_t id = 3; id < 7; ++id) {
