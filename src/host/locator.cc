@@ -37,10 +37,15 @@ bool Route::Learn(const catalog::Database& heard) {
   return true;
 }
 
+const replication::Replica* Locator::Own(const std::string& name) const {
+  const replication::Replica* const replica = replicas_.Find(name);
+  return replica == nullptr || superseded_.contains(replica->record().id) ? nullptr : replica;
+}
+
 Effort Locator::FirstEffort(const std::string& name) const {
   const auto known = routes_.find(name);
   const bool used = known != routes_.end() && known->second->used;
-  return used || replicas_.Find(name) != nullptr ? Effort::kMember : Effort::kUsual;
+  return used || Own(name) != nullptr ? Effort::kMember : Effort::kUsual;
 }
 
 Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effort) {
@@ -54,7 +59,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effo
 // The primary that this host last knew of, over the link that forwarding will use. Even a backup
 // asks, since it may have lost the catalog, and nothing else would tell it of a new password.
 Task<Result<catalog::Database>> Locator::AskMember(std::string name) {
-  if (const replication::Replica* const replica = replicas_.Find(name)) {
+  if (const replication::Replica* const replica = Own(name)) {
     catalog::Database own = replica->record();
     if (replica->backup() == nullptr) co_return own;
     Result<catalog::Database> heard =
@@ -86,7 +91,7 @@ Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record
 
 Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
   const auto known = routes_.find(name);
-  if (const auto* replica = replicas_.Find(name)) co_return Remember(replica->record());
+  if (const auto* replica = Own(name)) co_return Remember(replica->record());
   if (known != routes_.end() && context_.runtime.Now() - known->second->looked_up < kLookupPause) {
     co_return known->second;
   }
@@ -113,7 +118,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
     if (!absent) look_after_ = runtime.Now() + kCatalogRest;
   }
 
-  if (const auto* replica = replicas_.Find(name)) co_return Remember(replica->record(), absent);
+  if (const auto* replica = Own(name)) co_return Remember(replica->record(), absent);
   const auto known = [&] {
     const auto route = routes_.find(name);
     return route == routes_.end() ? std::nullopt : std::optional(route->second->record);
@@ -189,8 +194,8 @@ Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::strin
     }
     for (Result<catalog::Database>& found : co_await WhenAll(std::move(calls))) {
       if (found || found.error().kind == ErrorKind::kNotFound) ++answers.answered;
-      if (found && wanted(*found) &&
-          (!answers.newest || found->version > answers.newest->version)) {
+      if (found && wanted(*found)) ++answers.holders;
+      if (found && wanted(*found) && (!answers.newest || Newer(*found, *answers.newest))) {
         answers.newest = std::move(*found);
       }
     }
@@ -247,8 +252,9 @@ Task<> Locator::Refresh(std::shared_ptr<Route> route) {
     }
     refresh_after_ = runtime.Now() + kCatalogRest;
   }
-  // A member is told of changes by the others.
-  if (replicas_.Find(route->record.name) == nullptr && !std::exchange(route->sought, true)) {
+  // A member is told of changes by the others, unless they have erased the database.
+  const replication::Replica* const own = Own(route->record.name);
+  if ((own == nullptr || !own->Obstacle().empty()) && !std::exchange(route->sought, true)) {
     scope_.Spawn(Seek(std::move(route)));
   }
 }
@@ -260,11 +266,20 @@ Task<> Locator::Seek(std::shared_ptr<Route> route) {
   const Answers of_members = co_await AskHosts(members, known.name, same);
   std::optional<catalog::Database> found = of_members.newest;
   if (!found) found = co_await AskAllHosts(known.name, same);
+  std::optional<catalog::Database> namesake;
   if (found) {
     route->Learn(*found);
-  } else if (of_members.answered == members.size() &&
-             co_await AskAllHosts(known.name, OtherThan(known.id))) {
+    // Those that still have it may have missed its drop.
+    const Wanted successor = [&known](const auto& record) { return Succeeds(record, known.id); };
+    if (of_members.newest && of_members.holders < of_members.answered) {
+      namesake = co_await AskAllHosts(known.name, successor);
+    }
+  } else if (of_members.answered == members.size()) {
+    namesake = co_await AskAllHosts(known.name, OtherThan(known.id));
+  }
+  if (namesake) {
     // Its name has gone to another. That ends its connections here, and erases nothing.
+    if (replicas_.Find(known.id) != nullptr && found) superseded_.insert(known.id);
     route->record.dropped = true;
     const auto listed = routes_.find(known.name);
     if (listed != routes_.end() && listed->second == route) routes_.erase(listed);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,14 +53,18 @@ class Locator {
   Task<Result<std::shared_ptr<Route>>> FindRecent(std::string name);
   // Asks the catalog, unless that was done a moment ago. If that fails it begins to ask the hosts.
   Task<> Refresh(std::shared_ptr<Route> route);
+  void RefreshSoon(std::shared_ptr<Route> route) { scope_.Spawn(Refresh(std::move(route))); }
 
  private:
   using Wanted = Search::Wanted;
   struct Answers {
     std::optional<catalog::Database> newest;
     std::size_t answered = 0;  // With any record, or with none.
+    std::size_t holders = 0;   // Of a record that was wanted.
   };
 
+  // This host's replica, unless its name is known to have gone to another database.
+  [[nodiscard]] const replication::Replica* Own(const std::string& name) const;
   Task<Result<catalog::Database>> AskMember(std::string name);
   Task<Result<std::shared_ptr<Route>>> Look(std::string name);
   Task<Result<std::shared_ptr<Route>>> FindNamesake(std::string name);
@@ -82,6 +87,7 @@ class Locator {
   catalog::Catalog catalog_{context_.runtime, relay_};
   Search search_{replicas_};
   std::map<std::string, std::shared_ptr<Route>> routes_;
+  std::set<DbId> superseded_;
   // After the catalog has failed one, requests do not wait for it for a while.
   Uptime look_after_{};
   Uptime refresh_after_{};

@@ -243,6 +243,11 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
                  : LackedPrimary(attempt.error(), context_.runtime.Now() - started))) {
       caller->OnHeldUp();
     }
+    // One try may take all of the time, as at a primary whose backups have erased the database.
+    if (!attempt && attempt.error().kind == ErrorKind::kUnavailable &&
+        LackedPrimary(attempt.error(), context_.runtime.Now() - started)) {
+      locator_.RefreshSoon(route);
+    }
     NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};

@@ -36,6 +36,16 @@ Task<Result<Sightings>> FirstToSucceed(std::vector<Task<Result<Sightings>>> task
 
 }  // namespace
 
+bool Succeeds(const catalog::Database& later, DbId earlier) {
+  return std::ranges::count(later.predecessors, earlier) > 0;
+}
+
+bool Newer(const catalog::Database& one, const catalog::Database& other) {
+  if (one.id == other.id) return one.version > other.version;
+  // Format 1 lists no predecessors, and later ones only the last few.
+  return !Succeeds(other, one.id) && (Succeeds(one, other.id) || one.created > other.created);
+}
+
 void Search::Serve(rpc::Handlers& handlers) {
   handlers.On<Scout>([this](rpc::Channel&, Scout request) { return Answer(std::move(request)); });
 }
@@ -52,7 +62,7 @@ Task<Search::Outcome> Search::Find(std::string name, Wanted wanted) {
     co_await sweep->advanced.Wait();
     for (const catalog::Database& record : sweep->seen.records) {
       if (record.name == name && wanted(record) &&
-          (!outcome.newest || record.version > outcome.newest->version)) {
+          (!outcome.newest || Newer(record, *outcome.newest))) {
         outcome.newest = record;
       }
     }

@@ -29,6 +29,11 @@ struct Scout {
   std::vector<NodeName> others;
 };
 
+// Whether `later` lists `earlier` as a database that had its name, which proves that one dropped.
+[[nodiscard]] bool Succeeds(const catalog::Database& later, DbId earlier);
+// Of two records with one name. Versions order only those of one database.
+[[nodiscard]] bool Newer(const catalog::Database& one, const catalog::Database& other);
+
 class Search {
  public:
   using Wanted = std::function<bool(const catalog::Database&)>;
