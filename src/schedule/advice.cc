@@ -15,7 +15,7 @@ namespace {
 
 // The waste that a worker may cause in each interval. It saves what it doesn't spend, up to a
 // point. With half of that saved, a displaced slice closes this share of its gap.
-constexpr double kBudget = 0.0178;
+constexpr double kBudget = 0.0188;
 constexpr double kMostSavings = 0.013;
 constexpr double kFromSavings = 0.4;
 constexpr double kLeastFraction = 0.02;

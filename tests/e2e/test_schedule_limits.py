@@ -60,7 +60,6 @@ def test_a_job_that_takes_a_tenth_of_an_interval_is_on_time(tmp_path):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 9.40: bursts on large tenants are not spread enough", strict=True)
 def test_daily_bursts_on_a_few_tenants_leave_the_load_flat(tmp_path):
     daily = {"at": 6, "kind": "wave", "tenants": 0.09 / 7, "share": 1, "times": 56, "every": 1 / 7}
     run = simulate(tmp_path, [daily], "--seed", "9403", intervals=14, slice_bytes="8GiB",

@@ -54,7 +54,8 @@ struct KnownMiss {
 };
 
 inline constexpr std::array<KnownMiss, 4> kKnownMisses = {{
-    {"peak under daily jobs", 1.2, "bug 9.40 is open"},
+    {"waste %, two waves on mixed intervals", 2.05,
+     "the span holds both waves and the way home: journal/waves.md"},
     {"smallest pool, five waves", 2.8, "it needs over 2% of waste: journal/waves.md"},
     {"lateness beyond EDF, a tenth of the hosts overdue", 0.08,
      "it needs a peak over 2: journal/waves.md"},
