@@ -17,6 +17,13 @@ constexpr Duration kSlowSector = 5s;
 constexpr int kMostTries = 1000;
 constexpr Duration kBadSectorMemory = 1min;
 
+// A process that is out of descriptors is told so before it is told that a name does not exist.
+// That is no fault of any file's.
+Task<bool> CanOpenAny(FileFolder& folder, DbId db, FileId id) {
+  const auto none = co_await folder.errands().disk().Open(folder.PathOf(db, id) + ".none");
+  co_return none || none.error().kind == ErrorKind::kNotFound;
+}
+
 }  // namespace
 
 StoredFile::StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
@@ -42,17 +49,23 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
   size = std::min(size, size_bytes_ - offset);
   if (lane == io::Lane::kCold && size_bytes_ < kLeastColdBytes) lane = io::Lane::kBulk;
 
-  const Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
-  if (!descriptor && descriptor.error().kind != ErrorKind::kNotFound) {
-    co_return Failure(descriptor.error());  // Out of descriptors, say: no fault of the file's.
+  Result<std::shared_ptr<io::File>> descriptor = co_await folder_->Descriptor(*this);
+  const auto unopened = [&] {
+    return !descriptor && descriptor.error().kind != ErrorKind::kNotFound;
+  };
+  if (unopened()) {
+    if (insistent_ || !co_await CanOpenAny(*folder_, db_, id_))
+      co_return Failure(descriptor.error());
+    descriptor = co_await folder_->Descriptor(*this);
   }
   Result<Bytes> bytes = Fail(ErrorKind::kNotFound, "it is missing");
+  if (unopened()) bytes = Failure(descriptor.error());
   if (descriptor) bytes = co_await (*descriptor)->Read(offset, size, lane);
   if (descriptor && !bytes && insistent_) co_return co_await ReadSectors(*descriptor, offset, size);
   if (bytes && bytes->size() == size) co_return bytes;
 
   Rare<"files: unreadable">();
-  if (bytes || !descriptor) set_ruined();
+  if (bytes || (!descriptor && !unopened())) set_ruined();
   folder_->ReportDamage(db_, id_);
   co_return Fail(ErrorKind::kDamaged, "cannot read {}: {}", folder_->PathOf(db_, id_),
                  bytes ? "it is too short" : bytes.error().message);

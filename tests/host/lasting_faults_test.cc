@@ -62,6 +62,21 @@ TEST(ALastingFault, ThatKeepsAnIdlePrimaryFromOpeningItsFilesHasItGiveWay) {
   EXPECT_NE(cluster.Record().config.primary, "host-0");
 }
 
+// As with a bad inode. Others open, and so would a new file under that name.
+TEST(ALastingFault, ThatKeepsOneOfAPrimarysFilesFromOpeningHasItRepaired) {
+  Cluster cluster(4);
+  cluster.Fill(0, 300, "value");
+  cluster.world().RunFor(Cluster::kPurgeBound + 12s);
+  sim::Disk& disk = cluster.machine(0).disk();
+  const std::string path = disk.Search("value-").at(0);
+  ASSERT_THAT(path, testing::StartsWith("files/"));
+  disk.conditions() = {.name_error_chance = 1, .failing_paths = path};
+  const auto repairing = [&] { return cluster.replica(0).store().holdings().missing_files() > 0; };
+  EXPECT_TRUE(cluster.world().RunUntil(repairing, Cluster::kPurgeBound));
+  disk.conditions() = {};
+  cluster.ExpectFilled(1, 300, "value");
+}
+
 // Some of its packets are held up for so long that its links are dropped, and dialled anew.
 TEST(ALastingFault, ThatKeepsSilencingAPrimarysLinksHasItStepAside) {
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
