@@ -10,3 +10,6 @@
 As with [the controller's notes](bug-4.1-old-disks.md), a host would now have to stop, go back, start and die within the seconds between a look and its swap, with no peer noticing.
 
 **Tests.** `AndIfOnlyItsOwnHostCanReachTheCatalog` and `AndIfACommandStallsBeforeItNotesWhatItSaw`, in `tests/admin/old_disk_claims_test.cc`.
+
+**9.704**, found by a tester of this fix: for a database that was both late and unknown, the dashboard gave an age that counted from 1970. It now gives none.
+The test is `test_the_dashboard_gives_no_age_for_a_figure_that_is_late_and_unknown`.

@@ -73,6 +73,20 @@ def test_without_etcd_a_host_that_is_away_makes_it_unknown(start_cluster):
 
 
 @pytest.mark.release_only
+def test_the_dashboard_gives_no_age_for_a_figure_that_is_late_and_unknown(start_cluster, port):
+    cluster = start_cluster("--hosts", 3, "--workers", 1, "--interval", "2s")
+    cluster.create("acme").set("key", "value")
+    cluster.run("db", "purge", "acme", "--wait")
+    cluster.kill("host-1")
+    wait_until(lambda: '"late"' in cluster.run("purges", "--json", check=False).stdout)
+    cluster.kill("etcd")
+    with in_background(cluster, "dashboard", "--listen", f"127.0.0.1:{port}", "--json") as process:
+        url = json.loads(process.stdout.readline())["url"]
+        with cluster.opener.open(url + "search", timeout=60) as response:
+            assert json.load(response)["databases"][0]["purge_age_s"] is None
+
+
+@pytest.mark.release_only
 @pytest.mark.xfail(reason="bug 4.10: it can't be upheld without etcd", strict=False)
 def test_nor_is_one_that_was_shown_while_etcd_was_down(start_cluster):
     cluster, requested = request_a_purge(start_cluster)

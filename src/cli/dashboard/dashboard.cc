@@ -237,13 +237,13 @@ class Dashboard {
     for (std::size_t i = 0; i < listed.size(); ++i) {
       const DatabaseView& view = listed[i];
       const purge::Account account = view.Account();
+      const bool unknown = account.InDoubt() || account.Through() == purge::kUnknown;
       json["databases"].push_back(
           {{"name", view.record.name},
            {"state", NameOf(states[i])},
            {"primary", view.record.config.primary},
            {"bytes", view.Measured() ? Json(view.Bytes()) : Json()},
-           {"purge_age_s",
-            account.InDoubt() ? Json() : Json(ToSeconds(view.asked - account.Through()))}});
+           {"purge_age_s", unknown ? Json() : Json(ToSeconds(view.asked - account.Through()))}});
     }
     co_return json;
   }
