@@ -12,5 +12,5 @@ and a script gives way as it calls each command. A command waits only for the re
 
 **The tests.** `RightAnswers.EveryBlockedReaderGetsAnEntryBeforeItCanBeRemoved`, `ACommandGivesWayToBlockedClientsAtKeysThatItDoesNotName` and `AFastReaderDoesNotEndASlowOnesPrecedence`.
 
-**The cost.** An `XADD` that trims, or a new blocking pop, may wait for one commit and a round trip while woken clients are served, or 0.5 s if one has just gone. A plain `XADD` and `XACK` never wait. Not measured.
+**The cost.** An `XADD` that may trim an unseen entry, or a new blocking pop, may wait for one commit and a round trip while woken clients are served, or 0.5 s if one has just gone. A plain `XADD` and `XACK` never wait. Not measured.
 One field of a forwarded batch changed, in format 3.

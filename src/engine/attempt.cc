@@ -340,13 +340,13 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   first_to_expire_ = Expiry::max();
 }
 
-bool Attempt::HasPutAwaited() {
-  for (std::string_view rest = writes().substr(unawaited_bytes_); !rest.empty();) {
+std::size_t Attempt::CountAwaitedPuts() {
+  for (std::string_view rest = writes().substr(counted_bytes_); !rest.empty();) {
     const Write write = TakeWrite(rest);
-    if (!write.entry.tombstone && Awaited(write.family, write.entry.key)) return true;
-    unawaited_bytes_ = writes_.size() - rest.size();
+    if (!write.entry.tombstone && Awaited(write.family, write.entry.key)) ++awaited_puts_;
   }
-  return false;
+  counted_bytes_ = writes_.size();
+  return awaited_puts_;
 }
 
 Uptime Attempt::GivingWaySince() {
@@ -452,7 +452,7 @@ void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
 void Attempt::Undo(std::size_t written_bytes) {
   NEAP_CHECK(written_bytes <= writes_.size());
   writes_.resize(written_bytes);
-  unawaited_bytes_ = std::min(unawaited_bytes_, written_bytes);
+  counted_bytes_ = std::min(counted_bytes_, written_bytes);
   if (own_bytes_ <= written_bytes) return;
   own_.reset();
   meter_.Give(std::exchange(own_bytes_, 0));

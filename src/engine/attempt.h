@@ -61,12 +61,15 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
     return sleepers_.Awaited(family, key);
   }
-  [[nodiscard]] bool HasPutAwaited() override;
+  [[nodiscard]] bool HasPutAwaited() override { return CountAwaitedPuts() > 0; }
+  [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) override {
+    return sleepers_.UnseenPuts(family, key) + CountAwaitedPuts();
+  }
   Task<> GiveWay(FamilyIndex family, std::string_view key) override;
   Task<> GiveWayEverywhere() override;
-  void EndPrecedence(FamilyIndex family, std::string_view key,
-                     std::optional<Instant> since) override {
-    sleepers_.EndPrecedence(family, key, since);
+  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
+                     bool waits_on) override {
+    sleepers_.EndPrecedence(family, key, since, waits_on);
   }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
@@ -124,6 +127,7 @@ class Attempt final : public Transaction {
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
+  std::size_t CountAwaitedPuts();
   [[nodiscard]] Uptime GivingWaySince();
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
@@ -172,7 +176,8 @@ class Attempt final : public Transaction {
   Expiries deadlines_;
   Mark start_;
   std::optional<Uptime> giving_way_since_;
-  std::size_t unawaited_bytes_ = 0;           // Its first writes, which are known to wake nobody.
+  std::size_t counted_bytes_ = 0;             // Of its writes.
+  std::size_t awaited_puts_ = 0;              // Among those, even if they were undone.
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
   std::uint64_t lapses_ = memtables_.lapses();

@@ -46,6 +46,7 @@ struct Sleepers::Sleeper {
   Places& places;
   std::vector<Places::iterator> taken;
   bool standing_by = false;
+  bool ahead = false;
   Signal woken;
   io::Timer timer;
 };
@@ -54,18 +55,27 @@ Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   Places& readers = precedes ? readers_ : listeners_;
   Sleeper sleeper(runtime_, vigil.takes ? takers_ : readers);
   for (const std::string& key : vigil.keys) {
+    EndPrecedence(vigil.family, key, vigil.since, false);
     sleeper.taken.push_back(
         sleeper.places.emplace(std::pair(Hash(vigil.family, key), vigil.since), &sleeper));
   }
   sleeper.WakeIn(vigil.most);
   co_await sleeper.woken.Wait();
+  const bool returns = sleeper.standing_by || vigil.most >= kWholeVigil;
+  if (!precedes || sleeper.ahead || !returns || runtime_.format() < Format::kV3) co_return;
+  for (const std::string& key : vigil.keys) {
+    Expect({Hash(vigil.family, key), vigil.since}, {runtime_.Now()});
+  }
 }
 
 void Sleepers::OnWrites(std::string_view writes) {
-  while (!(takers_.empty() && readers_.empty() && listeners_.empty()) && !writes.empty()) {
+  while ((has_waiters() || !listeners_.empty()) && !writes.empty()) {
     const Write write = TakeWrite(writes);
     if (write.entry.tombstone) continue;
     const std::uint64_t hash = Hash(write.family, write.entry.key);
+    for (auto& [place, precedence] : At(woken_, hash)) {
+      if (precedence.puts++ == 0) precedence.woken = runtime_.Now();
+    }
     while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
     while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
     if (const auto takers = At(takers_, hash)) WakeAhead(takers.begin(), true);
@@ -75,10 +85,21 @@ void Sleepers::OnWrites(std::string_view writes) {
   }
 }
 
-void Sleepers::WakeAhead(Places::iterator place, bool takes) {
-  woken_.emplace(place->first, Precedence{runtime_.Now(), takes});
+void Sleepers::Expect(Place place, Precedence precedence) {
+  woken_.emplace(place, precedence);
   if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
+}
+
+void Sleepers::WakeAhead(Places::iterator place, bool takes) {
+  Expect(place->first, {runtime_.Now(), takes, 1});
+  place->second->ahead = true;
   place->second->Wake();
+}
+
+std::size_t Sleepers::UnseenPuts(FamilyIndex family, std::string_view key) const {
+  std::size_t most = 0;
+  for (const auto& each : At(woken_, Hash(family, key))) most = std::max(most, each.second.puts);
+  return most;
 }
 
 bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
@@ -90,7 +111,7 @@ bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
 // woken later is no reason to wait on: at a busy stream there would always be one.
 bool Sleepers::Precedes(std::uint64_t hash, Uptime since) const {
   return std::ranges::any_of(At(woken_, hash), [since](const auto& each) {
-    return each.second.takes || each.second.woken <= since;
+    return each.second.puts > 0 && (each.second.takes || each.second.woken <= since);
   });
 }
 
@@ -112,12 +133,16 @@ Task<> Sleepers::GiveWayEverywhere(Uptime since) {
   }
 }
 
-void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key,
-                             std::optional<Instant> since) {
+void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
+                             bool waits_on) {
   const std::uint64_t hash = Hash(family, key);
   const auto own = woken_.lower_bound({hash, since.value_or(Instant::min())});
   if (own == woken_.end() || own->first != Place(hash, since.value_or(own->first.second))) return;
-  woken_.erase(own);
+  if (since && waits_on) {
+    own->second = {runtime_.Now()};
+  } else {
+    woken_.erase(own);
+  }
   precedence_ended_.NotifyAll();
 }
 

@@ -27,7 +27,9 @@ class Sleepers {
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
   Task<> GiveWay(FamilyIndex family, std::string_view key, Uptime since);
   Task<> GiveWayEverywhere(Uptime since);
-  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since);
+  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
+                     bool waits_on);
+  [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) const;
 
  private:
   struct Sleeper;
@@ -38,8 +40,11 @@ class Sleepers {
   struct Precedence {
     Uptime woken;
     bool takes = false;
+    // Since it last looked. With none it is only between two vigils, and nobody waits for it.
+    std::size_t puts = 0;
   };
 
+  void Expect(Place place, Precedence precedence);
   void WakeAhead(Places::iterator place, bool takes);
   [[nodiscard]] bool Precedes(std::uint64_t hash, Uptime since) const;
   Task<> GiveWay(std::uint64_t hash, Uptime since);

@@ -76,6 +76,9 @@ struct Vigil {
   Instant since{};
 };
 
+// A client whose vigil is this long has more time left, and will be back.
+inline constexpr Duration kWholeVigil = 2s;
+
 // While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.
 inline constexpr Duration kMostLag = 1min;
 
@@ -152,11 +155,17 @@ class Transaction {
   }
   // Whether it has itself put a key that is awaited.
   [[nodiscard]] virtual bool HasPutAwaited() { return false; }
+  // At least as many as there are puts of the key, its own too, that some blocked client has not
+  // seen.
+  [[nodiscard]] virtual std::size_t UnseenPuts(FamilyIndex /*family*/, std::string_view /*key*/) {
+    return 0;
+  }
   virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/) { co_return; }
   virtual Task<> GiveWayEverywhere() { co_return; }
-  // That of the client whose vigil had this `since`. Without one, that of any.
+  // That of the client whose vigil had this `since`. Without one, that of any. One that waits on
+  // keeps its place until its next vigil.
   virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/,
-                             std::optional<Instant> /*since*/) {}
+                             std::optional<Instant> /*since*/, bool /*waits_on*/) {}
 
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.

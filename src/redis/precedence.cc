@@ -1,9 +1,14 @@
 #include "redis/precedence.h"
 
+#include <utility>
+
 #include "base/rare.h"
+#include "redis/limits.h"
 
 namespace neap::redis {
 namespace {
+
+static_assert(kLongestVigil == engine::kWholeVigil);
 
 constexpr std::size_t kMostKeys = 256;
 constexpr std::size_t kMostXaddOptions = 8;  // With the words before them.
@@ -15,13 +20,21 @@ constexpr auto kHarmless =
 constexpr auto kSweeping =
     std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "copy", "sort"});
 
-bool MayTake(const Signature& signature, Args args) {
-  if (signature.name == "xadd") {
-    const auto trims = [](std::string_view word) {
-      return IsWord(word, "maxlen") || IsWord(word, "minid");
-    };
-    return std::ranges::any_of(args.first(std::min(args.size(), kMostXaddOptions)), trims);
+// A cap that is above the number of entries that anyone has yet to see removes only older ones.
+bool TrimsUnseen(Call& call) {
+  const Args options = call.args.first(std::min(call.args.size(), kMostXaddOptions)).subspan(2);
+  for (std::size_t i = 0; i + 1 < options.size(); ++i) {
+    if (IsWord(options[i], "minid")) return true;
+    if (!IsWord(options[i], "maxlen")) continue;
+    const bool marked = i + 2 < options.size() && (options[i + 1] == "~" || options[i + 1] == "=");
+    return std::cmp_less_equal(ParseInteger(options[i + (marked ? 2 : 1)]).value_or(0),
+                               call.transaction.UnseenPuts(call.family, call.key()));
   }
+  return false;
+}
+
+bool MayTake(Call& call, const Signature& signature) {
+  if (signature.name == "xadd" || signature.name == "xtrim") return TrimsUnseen(call);
   return signature.access >= Access::kShrink && std::ranges::count(kHarmless, signature.name) == 0;
 }
 
@@ -45,7 +58,7 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  if (WasBlocked(call) || !MayTake(signature, call.args)) co_return true;
+  if (WasBlocked(call) || !MayTake(call, signature)) co_return true;
   engine::Transaction& transaction = call.transaction;
   const std::vector<std::string_view> keys = KeysOf(signature, call.args, kMostKeys);
   const bool sweeps = keys.size() == kMostKeys || std::ranges::count(kSweeping, signature.name) > 0;
@@ -73,7 +86,7 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
 void EndPrecedence(Call& call, const Signature& signature) {
   if (!WasBlocked(call)) return;
   for (const std::string_view key : KeysOf(signature, call.args, SIZE_MAX)) {
-    call.transaction.EndPrecedence(call.family, key, call.resumed);
+    call.transaction.EndPrecedence(call.family, key, call.resumed, call.footer.blocked.has_value());
   }
 }
 

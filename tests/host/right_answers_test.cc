@@ -126,6 +126,39 @@ TEST_F(RightAnswers, AFastReaderDoesNotEndASlowOnesPrecedence) {
   EXPECT_EQ(slow.Receive(), "[[s [[1-1 [f v]]]]]");
 }
 
+TEST_F(RightAnswers, AReaderThatFoundNothingAndWaitsOnGetsTheNextEntry) {
+  ASSERT_EQ(client_.Do({"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}), "OK");
+  std::vector<Tenant*> readers;
+  std::vector<Command> adds;
+  for (const std::string id : {"1-1", "2-1", "3-1"}) {
+    readers.push_back(&Block(
+        {"XREADGROUP", "GROUP", "g", id, "COUNT", "1", "BLOCK", "1000", "STREAMS", "s", ">"}));
+    adds.push_back({"XADD", "s", "MAXLEN", "1", id, "f", "v"});
+  }
+  Pipeline(client_, adds);
+  for (Tenant* reader : readers) EXPECT_THAT(reader->Receive(), StartsWith("[[s"));
+}
+
+TEST_F(RightAnswers, AClientBetweenTwoVigilsGetsAPush) {
+  cluster_.machine(3).network().conditions().latency = {5ms, 5ms};
+  for (Duration waited = 1890ms; waited < 1950ms; waited += 2ms) {
+    Tenant& waiter = Block({"BLPOP", "l", "5"});
+    world_.RunFor(waited);
+    EXPECT_EQ(Pipeline(client_, {{"RPUSH", "l", "a"}, {"DEL", "l"}}), "1, 0");
+    ASSERT_EQ(waiter.Receive(), "[l a]") << ToSeconds(waited);
+  }
+}
+
+TEST_F(RightAnswers, AReaderThatHasGoneDoesNotHoldUpAStreamWithRoom) {
+  Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "$"});
+  clients_.pop_back();
+  world_.RunFor(10ms);
+  const Duration began = world_.elapsed();
+  Pipeline(client_, std::vector<Command>(15, {"XADD", "s", "MAXLEN", "~", "100", "*", "f", "v"}));
+  EXPECT_EQ(client_.Do({"XTRIM", "s", "MAXLEN", "50"}), "0");
+  EXPECT_LT(world_.elapsed() - began, 100ms);
+}
+
 TEST_F(RightAnswers, ABlockedClientThatHasGoneHoldsNobodyUpForLong) {
   Block({"BLPOP", "signal", "0"});
   clients_.pop_back();
