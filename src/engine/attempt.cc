@@ -354,13 +354,20 @@ Uptime Attempt::GivingWaySince() {
   return *giving_way_since_;
 }
 
-// In these two, it may be the one that is holding writers off.
+Task<> Attempt::AwaitWay(Task<> way) {
+  // It may be the one that is holding writers off.
+  if (context_.exclusive_since) co_return;
+  const Uptime began = context_.shared.runtime.Now();
+  co_await way;
+  gave_way_for_ += context_.shared.runtime.Now() - began;
+}
+
 Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key) {
-  if (!context_.exclusive_since) co_await sleepers_.GiveWay(family, key, GivingWaySince());
+  return AwaitWay(sleepers_.GiveWay(family, key, GivingWaySince()));
 }
 
 Task<> Attempt::GiveWayEverywhere() {
-  if (!context_.exclusive_since) co_await sleepers_.GiveWayEverywhere(GivingWaySince());
+  return AwaitWay(sleepers_.GiveWayEverywhere(GivingWaySince()));
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
@@ -500,6 +507,10 @@ bool Attempt::Backdated() const {
 
 bool Attempt::Stale() const {
   return timed_ && has_writes() && context_.shared.runtime.Now() - began_ > kStaleAfter;
+}
+
+bool Attempt::Quick() const {
+  return context_.shared.runtime.Now() - began_ - gave_way_for_ <= kStaleAfter;
 }
 
 void Attempt::RestartLives() {

@@ -91,6 +91,9 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool Backdated() const;
   // Whether it has writes that may depend on its time, and that time is well past.
   [[nodiscard]] bool Stale() const;
+  // Whether it has taken next to no time so far, apart from giving way.
+  [[nodiscard]] bool Quick() const;
+  [[nodiscard]] bool gave_way() const { return gave_way_for_ > 0s; }
   // Makes each time to live that it has set start now. Readers have not seen those keys yet.
   void RestartLives();
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
@@ -129,6 +132,7 @@ class Attempt final : public Transaction {
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
   std::size_t CountAwaitedPuts();
   [[nodiscard]] Uptime GivingWaySince();
+  Task<> AwaitWay(Task<> way);
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -176,6 +180,7 @@ class Attempt final : public Transaction {
   Expiries deadlines_;
   Mark start_;
   std::optional<Uptime> giving_way_since_;
+  Duration gave_way_for_{};
   std::size_t counted_bytes_ = 0;             // Of its writes.
   std::size_t awaited_puts_ = 0;              // Among those, even if they were undone.
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.

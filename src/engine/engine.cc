@@ -166,7 +166,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
     NEAP_CO_TRY(ran);
     NEAP_CO_TRY(attempt.CheckSizes());
-    const bool quick = !attempt.Stale();
+    const bool quick = attempt.has_writes() && attempt.Quick();
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
@@ -177,7 +177,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     }
     // Any time that it stores or tells would be from before its wait, and it costs little to redo.
-    const bool kept_waiting = turn.held() && quick && attempt.Stale();
+    const bool kept_waiting = (turn.held() || attempt.gave_way()) && quick && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.
     if (again || !(kept_waiting || attempt.Outdated())) co_return Log(attempt, intent.fence);
     Rare<"engine: transaction run again">();

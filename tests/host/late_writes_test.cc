@@ -92,6 +92,25 @@ TEST_F(LateWrites, ASlowTransactionsKeysLastTheirTime) {
   for (const char* key : {"set", "hash", "renamed"}) ExpectASecondLeft(key);
 }
 
+TEST_F(LateWrites, OneThatOnlyGaveWayTellsATimeFromAfterItsWait) {
+  DoSlowly({{"SET", "lock", "me", "PX", "1000"}, {"PEXPIRETIME", "lock"}});
+  ExpectASecondLeft("lock");
+}
+
+TEST_F(LateWrites, OneThatIsSlowByItselfHasItsExpiriesPutOff) {
+  const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
+    transaction.NoteExpiry(start + 1s, /*from_life_start=*/true);
+    transaction.Put(0, "life", "v", start + 1s);
+    transaction.Put(0, "deadline", "v", start + 1500ms);
+    co_await io::Sleep(cluster.machine(0).runtime(), 500ms);
+    co_return {};
+  };
+  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
+  ExpectASecondLeft("life");
+  ExpectASecondLeft("deadline");
+}
+
 TEST_F(LateWrites, SoDoThoseThatHaveTheirFamilysTime) {
   cluster.Change([](catalog::Database& record) {
     record.settings.retention = {engine::Retention{.default_ttl = 1s}};
