@@ -103,13 +103,15 @@ TEST_F(ShortRetention, RunsThatExpireClaimNoPurgeOfWhatLaterOnesStillHold) {
   for (int round = 0; round < 4; ++round) {
     const std::string value = fmt::format("a-doomed-value-{}", round);
     ASSERT_EQ(rig_.Do(0, {"SET", "007:doomed", value, "PX", "60000"}), "OK");
-    Write(kN / 10, 0.4);
+    Write(35s, 0.4);
     ASSERT_EQ(rig_.Do(0, {"DEL", "007:doomed"}), "1");
     const Instant deleted = world_.WallTime();
-    while (*rig_.replica(0).store().PurgedThrough() <= deleted) Write(1s, 0.4);
-    EXPECT_THAT(rig_.Search(value), testing::Not(testing::Contains(testing::HasSubstr("host-0"))));
-    EXPECT_THAT(rig_.Search(":doomed"),
-                testing::Not(testing::Contains(testing::HasSubstr("host-0"))));
+    const auto& history = rig_.replica(0).store().history();
+    while (*engine::PurgedThrough(history.manifest()) <= deleted) Write(1s, 0.4);
+    world_.RunFor(1s);
+    const auto none = testing::Not(testing::Contains(testing::HasSubstr("/files/")));
+    EXPECT_THAT(rig_.Search(value), none);
+    EXPECT_THAT(rig_.Search(":doomed"), none);
   }
 }
 
