@@ -227,6 +227,21 @@ TEST(EngineTest, ARangeDeletedDuringAJoinSparesTheOtherSlice) {
   }
 }
 
+TEST(EngineTest, AJobIsGivenUpIfARangeDeleteTakesItsInputs) {
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 100s, .slice_bytes = 64 * kKiB});
+  Load(rig, db, 2000);
+  for (const std::size_t worker : {0, 1}) rig.StartWorker(worker, kKiB);
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.engine(db).Report().rewrites_running > 0; }));
+  const std::uint64_t given_up = RarePaths().at("engine: job given up");
+  ASSERT_TRUE(rig.Write(db, [](Transaction& transaction) { transaction.DeleteRange(0, {}); }));
+  rig.Flush(db);
+  rig.world.RunFor(1s);
+  EXPECT_GT(RarePaths().at("engine: job given up"), given_up);
+  rig.world.RunFor(200s);
+  EXPECT_EQ(rig.Get(db, Key(0)).value(), std::nullopt);
+}
+
 TEST(EngineTest, AJoinIsGivenUpIfAFlushBeginsASliceInItsMidst) {
   Rig rig({});
   Stored& db = rig.Create({.interval = 100s, .slice_bytes = 64 * kKiB});
