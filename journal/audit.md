@@ -666,3 +666,19 @@ Of 159 cases, run once and five at a time, with 4.7 and 6.7 mended as above, 156
 | 6.12, scattered writes | **broken:** the purge was 19 s behind, where 13.4 s is promised | **broken:** 28 s behind, at a load of 55. The bug is still open |
 | 4.5, a slow backup | not ready: the backup finished too soon. No node held the value | held |
 | 6.7, a large tenant on a busy host | Not finished: stopped after several minutes, with no verdict | |
+
+## The tenth audit
+
+Three testers who had not written the code tried to break ba63e99, and five more tried the fixes. One of them repeated the audit first, on a machine with two or three runnable threads for each core. No seed was run twice.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10100 | saved check | 140,422 | 69 | 68 | 11 | none |
+| 10101 | | 221,849 | 73 | 67 | 12 | none |
+| 10102 | `--crowded` | 231,485 | 88 | 62 | 15 | P3, P8: bug 9.307 |
+| 10103 | from 0.2 | 385,952 | 83 | 65 | 12 | W21: bug 2.4. S9 |
+
+S9 broke at format 2, on a file that was damaged in a different place on each of three replicas. That is beyond the listed faults, and `db salvage` said that it needs format 3, as the manual does. The drill was left as it is.
+The checker's crash of the ninth audit is mended: a flood now follows a primary to the spare machine.
+
+The testers' own finds have ids from 9.101 on. They came from reading the code behind a promise. Their random faults under load lost no write and gave no wrong answer.
