@@ -11,7 +11,8 @@ The simulation lets no database have a wrong clock as its only one.
 
 **More ways in,** which a tester of the fix found:
 
-- 9.502: a purge during the host's restart fell back on the wall clock. A lone replica must now serve first, and no figure that is ahead satisfies a request that is not. While the clock was still fast it vouched for its own figures; the operator's now bounds them, to within a minute.
+- 9.502: a purge during the host's restart fell back on the wall clock. With `--wait` it now asks again once the replica serves, and no figure that is ahead satisfies a request that is not. While the clock was still fast it vouched for its own figures; the operator's now bounds them, to within a minute.
+- 9.801: the first fix of that refused to record a purge while the replica was away, against the manual. It is recorded by the clocks again, which does too little if the time is also ahead.
 - 9.504, which the fix had caused: the steps for purges of an empty database were not logged, so after a restart the time could never reach the request, and every slice stayed due. They are logged now.
 - 9.506: periodic rewrites stopped for a slice that was made after the step, since it was given the clock's offset from before.
 
@@ -20,6 +21,6 @@ The simulation lets no database have a wrong clock as its only one.
 **What is left.** Once the clock has caught up, a slice that was stamped while the time stood still looks like any other. Its figure is then too high by up to the clock's error, until its next rewrite.
 While the only clock is still wrong, nothing can know that. Once it has been set back the host could, and would have to store which stamps are too high. That has not been tried.
 
-**Cost.** With one replica, `db purge` needs the database to serve, and logs one entry.
+**Cost.** With one replica, `db purge` logs one entry.
 
 **Rejected.** Letting such a time run on keeps deadlines no better, since rewrites already go on by the time since boot. Setting it back would revive expired keys.

@@ -65,7 +65,8 @@ Task<Result<Instant>> CommonTime(Cluster& cluster, std::vector<NodeName> first) 
   }
   const std::vector<Duration> sorted = leads.Sorted();
   if (sorted.size() < (hosts.size() == 1 ? 1 : 2)) {
-    co_return NotYet("cannot tell the time: too few machines' hosts answer");
+    co_return NotYet(
+        "cannot tell the time: too few machines' hosts answer, so nothing is recorded");
   }
   if (sorted.size() == 2 && sorted[1] - sorted[0] >= replication::kClockSlack) {
     co_return NotYet("cannot tell the time: only two clocks can be read, and they differ");

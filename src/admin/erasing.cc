@@ -136,6 +136,17 @@ Task<Result<Instant>> TimeOfLatest(Cluster& cluster, DbId id) {
   co_return co_await TimeOf(cluster, record);
 }
 
+// Stores a request to purge what has been deleted so far, and sets `target` to its time.
+Task<Result<Database>> Request(Cluster& cluster, DbId id, Instant& target) {
+  NEAP_CO_LET(target, co_await cluster.Persevere([&] { return TimeOfLatest(cluster, id); }));
+  co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    // A request that was held up on its way must not undo a later one.
+    Instant& before = record.settings.purge_before;
+    if (!record.dropped) before = std::max(before, target);
+    return {};
+  });
+}
+
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
   co_return co_await cluster.Persevere([&] { return cluster.catalog().List(); });
 }
@@ -165,9 +176,6 @@ Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
       if (report.database_time && report.last.epoch >= record.config.epoch) {
         co_return *report.database_time + replication::kInstant;
       }
-    }
-    if (record.wanted.size() == 1) {
-      co_return NotYet("{} has one replica, which must serve to tell its time", record.name);
     }
   }
   if (record.wanted.size() == 1) {
@@ -227,14 +235,14 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
   const Uptime began = cluster.runtime().Now();
-  NEAP_CO_LET(purge.target,
-              co_await cluster.Persevere([&] { return TimeOfLatest(cluster, found.id); }));
-  NEAP_CO_LET(Database marked, co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
-    // A request that was held up on its way must not undo a later one.
-    Instant& before = record.settings.purge_before;
-    if (!record.dropped) before = std::max(before, purge.target);
-    return {};
-  }));
+  // Only a lone replica itself knows whether its time is ahead of the clocks.
+  const bool ask_again = wait && !found.dropped && found.wanted.size() == 1 &&
+                         !(co_await View(cluster, found)).serving();
+  NEAP_CO_LET(Database marked, co_await Request(cluster, found.id, purge.target));
+  if (ask_again) {
+    NEAP_CO_TRY(co_await AwaitServing(cluster, found.id));
+    NEAP_CO_TRY(co_await Request(cluster, found.id, purge.target));
+  }
   if (wait) {
     std::string stage;
     const auto check = [&] { return CheckPurged(cluster, found.id, purge.target, stage); };

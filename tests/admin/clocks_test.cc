@@ -199,6 +199,19 @@ TEST_F(OneWrongClock, ThatWasALoneReplicasBeforeItsFirstFlushStopsNoPeriodicPurg
   EXPECT_GT(rig.Report(0).engines.rewrite_output_bytes, before);
 }
 
+TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfALoneReplicaThatIsAway) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.world().RunFor(30s);
+  Rest();
+  DeleteASecret();
+  rig.machine(0).Kill();
+  EXPECT_FALSE(rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)));
+  rig.Start(0);
+  rig.world().RunFor(20s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
 // The database has one replica, whose clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:
