@@ -106,9 +106,10 @@ Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
   if (!accompanied) return timekeeper.Hear(now, own.Read(), {});
   witnesses.Complete();
   const Reading reading = own.Read();
-  return witnesses.clocks().empty() && !own.suspect()
-             ? timekeeper.HearAlone(now, reading)
-             : timekeeper.Hear(now, reading, witnesses.clocks());
+  if (!witnesses.clocks().empty()) return timekeeper.Hear(now, reading, witnesses.clocks());
+  // Left on one machine, it has that one's clock, and what that would read without its error.
+  const Reading other{reading.earliest - own.error(), reading.latest - own.error()};
+  return timekeeper.Hear(now, reading, {&other, 1});
 }
 
 // Its link may stay up though its folder has stuck, and its answer never come.

@@ -48,11 +48,6 @@ Reading Timekeeper::Hear(Uptime now, const Reading& own, std::span<const Reading
   return {earliest_, *latest_};
 }
 
-Reading Timekeeper::HearAlone(Uptime now, const Reading& own) {
-  const Reading reckoned = Hear(now, own, {});
-  return Ahead(own) || Behind(own) ? reckoned : Hear(now, own, {&own, 1});
-}
-
 bool Timekeeper::Behind(const Reading& clock) const {
   return clock.latest + kClockSlack < earliest_;
 }

@@ -23,8 +23,6 @@ class Timekeeper {
 
   // The true time lies between the two that it returns. The first may fall, if two clocks do.
   Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
-  // For a database that must serve from one machine. That one's clock counts unless it has stepped.
-  Reading HearAlone(Uptime now, const Reading& own);
 
  private:
   [[nodiscard]] bool Behind(const Reading& clock) const;

@@ -45,6 +45,4 @@ void WaryClock::Compare(std::span<const Reading> others) {
   }
 }
 
-bool WaryClock::suspect() const { return std::chrono::abs(error_) > kClockTolerance; }
-
 }  // namespace neap::replication

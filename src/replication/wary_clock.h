@@ -34,8 +34,9 @@ class WaryClock {
 
   // Call it with the clocks of other machines, for as long as any can be read.
   void Compare(std::span<const Reading> others);
-  // It has stepped since another clock last agreed with it, or has only ever been contradicted.
-  [[nodiscard]] bool suspect() const;
+  // How far ahead it may be: by its steps since another clock last agreed with it, or if none ever
+  // has, by the one that contradicted it.
+  [[nodiscard]] Duration error() const { return error_; }
 
  private:
   struct Step {
@@ -52,7 +53,7 @@ class WaryClock {
   Instant believed_;
   std::optional<Step> doubted_;
   bool seconded_ = false;
-  Duration error_{};  // How far ahead it is, if it was right when it was seconded, or the other is.
+  Duration error_{};
 };
 
 }  // namespace neap::replication

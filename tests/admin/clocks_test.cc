@@ -105,6 +105,19 @@ TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
 }
 
+TEST_F(OneWrongClock, ThatHasGoneLeavesNoMoreDoubtThanItsError) {
+  rig.machine(2).runtime().SetClockError(1s);
+  PutABackupBesideThePrimary();
+  rig.machine(0).Kill();
+  rig.Start(0);
+  rig.world().RunFor(2min);
+  rig.machine(2).Kill();
+  rig.world().RunFor(10min);
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "10"}), "OK");
+  rig.world().RunFor(13s);
+  EXPECT_EQ(rig.Do(0, {"GET", "k"}), "(nil)");
+}
+
 TEST_F(OneWrongClock, ThatIsSlowAndTheOperatorsTooSparesNoDeletion) {
   Rest();
   rig.world().RunFor(2h);
