@@ -28,7 +28,14 @@ refuses all changes, and leaves a note that keeps the next start out. Tests: `Cu
 It costs one cached read of 40 bytes for each commit, an open for each segment each second, and about 150 bytes of memory for each file. A log file or a label that is
 cut to nothing under a running host now needs an operator. The simulated disks have no such check.
 
-**What can't be fixed.** No call writes to a file, or removes it, only if it is unchanged, and locks bind only those who ask for them. So a file can arrive
-between the check and the change. Nor can a host that starts in the middle of a copy know that what it finds is not its own.
+**A file that was moved in just after a check** was still removed or replaced. That was thought beyond a fix, until a review of the argument. Such a name is now first renamed aside, or exchanged with its successor, and
+the file that was displaced is checked again, and put back if it is a stranger. Tests: `CustodyTest.NorOneThatIsMovedInJustAfterTheCheck` and the three after it. It costs one more call and one more check for each
+segment or checkpoint that goes; not measured. A file system without `RENAME_EXCHANGE` keeps the race for replacements.
+
+**What can't be fixed.** Neither of these touches the source of a copy.
+
+- `cp` writes into the file that is there, and may do so between the host's check and its own write. No call writes to a file only if it is unchanged, and locks bind only those who ask for them.
+  A lease does hold back whoever opens the file, but the kernel takes it away after 45 s, so not for a host that is frozen. The host sees the mixture at its next check, and leaves its note.
+- A host that starts in the middle of a copy finds just what it would in its own folder after some files were lost, and must then go on without an operator. It leaves its note once a file arrives that it did not write.
 
 **A wrong guess.** Treating every folder that was not the latest as no witness would have made this case need `accept-loss`. See 1.3.

@@ -11,6 +11,9 @@ namespace neap::os {
 namespace {
 
 constexpr const char* kNote = "files-were-copied-in";
+// The user clears away such files at its next start.
+constexpr const char* kDraftSuffix = ".part";
+constexpr const char* kAsideSuffix = "-0.part";
 constexpr std::string_view kAdvice =
     "It may now be a mixture of two. Empty it, and copy again while the host is stopped; or delete "
     "the file files-were-copied-in there, to start on it as it is";
@@ -114,17 +117,21 @@ std::shared_ptr<Custody::Signature> Custody::SignatureOf(const Lock& /*lock*/,
   return found == own_.end() ? nullptr : found->second;
 }
 
+bool Custody::Contested(const std::string& name) const {
+  return SignatureBytes(name).value_or(0) > 0 && !name.ends_with(kDraftSuffix);
+}
+
 // The caller has claimed the name.
-Result<> Custody::CheckOwn(const std::string& name) {
+Result<> Custody::CheckOwn(const std::string& name, const std::string& place) {
   NEAP_TRY(CheckUnmixed());
   if (!SignatureBytes(name)) return {};
   Lock lock(mutex_);
   const std::shared_ptr<Signature> signature = SignatureOf(lock, name);
   const bool known = own_.contains(name) || !listed_.contains(FolderOf(name));
   lock.unlock();
-  if (!known) return folder_.Has(name) ? Result<>(Mix(Lock(mutex_), name)) : Result<>();
+  if (!known) return folder_.Has(place) ? Result<>(Mix(Lock(mutex_), name)) : Result<>();
   if (!signature) return {};
-  Result<Descriptor> file = folder_.Open(name, O_RDONLY);
+  Result<Descriptor> file = folder_.Open(place, O_RDONLY);
   if (!file) return {};
   return CheckMayWrite(name, {*std::move(file), signature});
 }
@@ -146,17 +153,43 @@ void Custody::NoteHead(const Opened& file, std::string_view bytes) {
   file.signature->head = bytes.substr(0, file.signature->most_bytes);
 }
 
+// A file may be moved in just after a check. So these two take whichever has the name out of the
+// way, and check that one before they remove it.
+Result<> Custody::Unlink(const std::string& name) {
+  if (!Contested(name)) return folder_.Remove(name);
+  const std::string aside = name + kAsideSuffix;
+  if (const Result<> moved = folder_.Rename(name, aside); !moved) {
+    // An earlier call may have got only that far.
+    return moved.error().kind == ErrorKind::kNotFound ? folder_.Remove(aside) : moved;
+  }
+  Result<> own = CheckOwn(name, aside);
+  if (own) return folder_.Remove(aside);
+  std::ignore = folder_.Rename(aside, name);
+  return own;
+}
+
+Result<> Custody::Replace(const std::string& from, const std::string& to) {
+  if (!Contested(to) || from == to) return folder_.Rename(from, to);
+  NEAP_LET(const bool displaced, folder_.Exchange(from, to));
+  if (!displaced) return {};
+  Result<> own = CheckOwn(to, from);
+  if (own) return folder_.Remove(from);
+  std::ignore = folder_.Exchange(from, to);
+  return own;
+}
+
 Result<Custody::Opened> Custody::Create(const std::string& name, int flags) {
   const Claim claim(*this, {name});
   NEAP_TRY(CheckOwn(name));
+  Result<Descriptor> file = folder_.Open(name, flags, [&] { return Unlink(name); });
   std::shared_ptr<Signature> signature;
   if (const std::optional<std::size_t> bytes = SignatureBytes(name)) {
     if (*bytes > 0) signature = std::make_shared<Signature>(*bytes);
     const Lock lock(mutex_);
     own_[name] = signature;  // Even a call that fails may have made it.
   }
-  NEAP_LET(Descriptor file, folder_.Open(name, flags));
-  return Opened{std::move(file), std::move(signature)};
+  if (!file) return Failure(file.error());
+  return Opened{*std::move(file), std::move(signature)};
 }
 
 Result<Custody::Opened> Custody::Open(const std::string& name, int flags) {
@@ -195,18 +228,19 @@ Result<> Custody::Rename(const std::string& from, const std::string& to) {
   const Claim claim(*this, {from, to});
   NEAP_TRY(CheckOwn(from));
   NEAP_TRY(CheckOwn(to));
-  const Result<> renamed = folder_.Rename(from, to);
+  const Result<> renamed = Replace(from, to);
   const Lock lock(mutex_);
   // One that failed may have taken effect.
   if (SignatureBytes(to)) own_[to] = renamed ? SignatureOf(lock, from) : nullptr;
   if (renamed && from != to) own_.erase(from);
+  if (!renamed && own_.contains(from)) own_[from] = nullptr;
   return renamed;
 }
 
 Result<> Custody::Remove(const std::string& name) {
   const Claim claim(*this, {name});
   NEAP_TRY(CheckOwn(name));
-  const Result<> removed = folder_.Remove(name);
+  const Result<> removed = Unlink(name);
   const Lock lock(mutex_);
   if (removed || removed.error().kind == ErrorKind::kNotFound) own_.erase(name);
   return removed;

@@ -65,7 +65,13 @@ class Custody {
 
   [[nodiscard]] std::optional<std::size_t> SignatureBytes(std::string_view name) const;
   [[nodiscard]] Result<Opened> Create(const std::string& name, int flags);
-  [[nodiscard]] Result<> CheckOwn(const std::string& name);
+  // Whether a file of that name may be another folder's, and worth keeping.
+  [[nodiscard]] bool Contested(const std::string& name) const;
+  [[nodiscard]] Result<> CheckOwn(const std::string& name) { return CheckOwn(name, name); }
+  // For a file that had that name, and now lies at `place`.
+  [[nodiscard]] Result<> CheckOwn(const std::string& name, const std::string& place);
+  [[nodiscard]] Result<> Unlink(const std::string& name);
+  [[nodiscard]] Result<> Replace(const std::string& from, const std::string& to);
   [[nodiscard]] Result<> CheckKnown(const Lock& lock, const std::string& name);
   [[nodiscard]] std::shared_ptr<Signature> SignatureOf(const Lock& lock, const std::string& name);
   Failure Mix(const Lock& lock, const std::string& name);

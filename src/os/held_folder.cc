@@ -29,11 +29,13 @@ Descriptor HeldFolder::Below(const std::string& name) const {
   return Descriptor(openat(folder_.get(), name.empty() ? "." : name.c_str(), kFolderFlags));
 }
 
-Result<Descriptor> HeldFolder::Open(const std::string& name, int flags) const {
+Result<Descriptor> HeldFolder::Open(const std::string& name, int flags,
+                                    const std::function<Result<>()>& make_way) const {
   const auto attempt = [&] { return openat(folder_.get(), name.c_str(), flags | O_CLOEXEC, 0600); };
   int number = attempt();
   // Not O_TRUNC, which would empty the old file under those who are reading it.
-  if (number < 0 && errno == EEXIST && unlinkat(folder_.get(), name.c_str(), 0) == 0) {
+  if (number < 0 && errno == EEXIST && make_way) {
+    NEAP_TRY(make_way());
     number = attempt();
   }
   if (number < 0) return Refused("open", Full(name));
@@ -48,6 +50,16 @@ bool HeldFolder::Has(const std::string& name) const {
 Result<> HeldFolder::Rename(const std::string& from, const std::string& to) const {
   if (renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()) == 0) return {};
   return Refused("rename", Full(from));
+}
+
+Result<bool> HeldFolder::Exchange(const std::string& from, const std::string& to) const {
+  const auto attempt = [&](unsigned flags) {
+    return renameat2(folder_.get(), from.c_str(), folder_.get(), to.c_str(), flags) == 0;
+  };
+  if (attempt(RENAME_EXCHANGE)) return true;
+  if (errno == ENOENT && attempt(RENAME_NOREPLACE)) return false;
+  if (errno != EINVAL) return Refused("rename", Full(from));
+  return Rename(from, to).map([] { return false; });
 }
 
 Result<> HeldFolder::Remove(const std::string& name) const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -23,10 +24,15 @@ class HeldFolder {
   // For errors.
   [[nodiscard]] std::string Full(std::string_view name) const;
 
-  [[nodiscard]] Result<Descriptor> Open(const std::string& name, int flags) const;
+  // With O_EXCL, `make_way` is called to remove a file that has the name.
+  [[nodiscard]] Result<Descriptor> Open(const std::string& name, int flags,
+                                        const std::function<Result<>()>& make_way = nullptr) const;
   // False too if that can't be told.
   [[nodiscard]] bool Has(const std::string& name) const;
   [[nodiscard]] Result<> Rename(const std::string& from, const std::string& to) const;
+  // The same, but a file that had the name `to` takes the name `from`. Returns whether one did. On
+  // a file system that can't do that, it is removed instead.
+  [[nodiscard]] Result<bool> Exchange(const std::string& from, const std::string& to) const;
   [[nodiscard]] Result<> Remove(const std::string& name) const;
   // These three take the name of a folder below, or none for this one.
   [[nodiscard]] Result<> Create(const std::string& name) const;

@@ -1,5 +1,8 @@
 #include "os/disk.h"
 
+#include <fcntl.h>
+
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -58,6 +61,23 @@ struct CustodyTest : DiskTest {
     std::filesystem::remove(node / "files-were-copied-in");
     EXPECT_TRUE(Reopen());
   }
+  // A lease holds up the check as it opens the old file, and the stranger takes its name meanwhile.
+  void ExpectKeptIfMovedInDuring(Task<Result<>> change) {
+    segment.reset();
+    CopyIn("arriving", kOther);
+    const Descriptor leased(open((node / "segment-1").c_str(), O_RDONLY | O_CLOEXEC));
+    ASSERT_EQ(fcntl(leased.get(), F_SETSIG, SIGURG), 0);
+    ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_WRLCK), 0);
+    const std::jthread mover([&](const std::stop_token& stop) {
+      while (fcntl(leased.get(), F_GETLEASE) == F_WRLCK && !stop.stop_requested()) {
+        std::this_thread::sleep_for(1ms);
+      }
+      std::filesystem::rename(node / "arriving", node / "segment-1");
+      fcntl(leased.get(), F_SETLEASE, F_UNLCK);
+    });
+    EXPECT_THAT(runtime.Run(std::move(change)), FailsWith(ErrorKind::kSystem, "segment-1"));
+    EXPECT_EQ(ReadFile(node / "segment-1").value_or("nothing"), kOther);
+  }
   // The disk's calls begin when they are made.
   template <class Call>
   static std::invoke_result_t<Call> Later(Call call) {
@@ -82,6 +102,29 @@ TEST_F(CustodyTest, NoneIsRenamedOverOne) {
 
 TEST_F(CustodyTest, AStrangerIsNotRemoved) {
   ExpectRefused(Later([&] { return disk->Remove("segment-1"); }), "segment-1", kOther);
+}
+
+TEST_F(CustodyTest, NorOneThatIsMovedInJustAfterTheCheck) {
+  ExpectKeptIfMovedInDuring(Later([&] { return disk->Remove("segment-1"); }));
+}
+
+TEST_F(CustodyTest, NorIsAnyRenamedOverSuchAOne) {
+  Put("segment-1.part", kOwn);
+  ExpectKeptIfMovedInDuring(Later([&] { return disk->Rename("segment-1.part", "segment-1"); }));
+}
+
+TEST_F(CustodyTest, NorCreatedOverIt) {
+  const auto create = [&]() -> Task<Result<>> {
+    NEAP_CO_TRY(co_await disk->Create("segment-1"));
+    co_return {};
+  };
+  ExpectKeptIfMovedInDuring(create());
+}
+
+TEST_F(CustodyTest, ARemovalThatGotHalfwayIsFinishedByTheNext) {
+  std::filesystem::rename(node / "segment-1", node / "segment-1-0.part");
+  Do(disk->Remove("segment-1"));
+  EXPECT_FALSE(std::filesystem::exists(node / "segment-1-0.part"));
 }
 
 TEST_F(CustodyTest, NorWrittenToThroughAFileThatWasOpen) {
