@@ -18,7 +18,4 @@ controller forgets what it had seen of a host once it may have restarted.
 dialled, and its eviction raised the figure to what its earlier start had said. `AndIfItDiesAgainBeforeItsPrimaryHasNoticedTheStart` shows that. An eviction now raises no figure,
 so a host that dies together with the controller counts with the last that was noted, which may be an interval old.
 
-**The controller raised it from memory too,** if the host died again before it had answered a ping: 5 s after its first death (8.93), or from a report that was used late (8.94). It now
-reads a host's start from the catalog before it asks for figures, and again before it notes one, and notes nothing if they differ. Watching for a lowered figure would have missed a disk that
-is older than the controller's memory, but not than the catalog's figure. The tests are `AndIfTheControllerMissesTheStart` and `AndIfItsLastReportIsUsedLate`. It costs a read of etcd for each
-host of a database that is noted. A host would now have to start and die between that read and the swap.
+The controller could still raise the figure: see [8.93](bug-8.93-a-start-that-the-controller-missed.md) and [8.94](bug-8.94-a-report-that-was-used-late.md).

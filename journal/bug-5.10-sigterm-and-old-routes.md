@@ -6,7 +6,7 @@
 
 **Fix.** Heartbeats already say that a host is leaving. A write to such a host is preceded by a read, which can be sent again. A host stays for at least 0.4 s after SIGTERM, so that every link has carried the news.
 
-**Test.** `OldRoute.AWriteThatMeetsTheOldPrimarysExitIsSentOn`. It fails without the read. No test fails without the 0.4 s.
+**Test.** `OldRoute.AWriteThatMeetsTheOldPrimarysExitIsSentOn`. It fails without the read, and `EvenIfItHadNothingLeftToHandOver` without the 0.4 s.
 
 **Cost.** One more round trip for each write that is forwarded to a host that is stopping, failing or slow.
 

@@ -12,7 +12,7 @@ An eighth of such a family is always newborn, so every slice counted as part of 
 
 A new slice whose keys will all be gone within an interval drifts from birth.
 
-One lasting key among a split's inputs hid that from all of its outputs (8.74). The engine then goes by the expiry of the entries at which they were cut.
+One lasting key could still hide that: see [8.74](bug-8.74-a-series-beside-a-lasting-key.md).
 
 ## The test
 

@@ -1,5 +1,7 @@
 # 8.100: an expiry of millions of years overflowed
 
+**Found by** the tests, under the sanitizers.
+
 **How it showed.** Under the sanitizers, the comparison with Redis stopped a host with a signed overflow, in one run of several.
 
 **Cause.** An expiry is in milliseconds, with Redis's whole range, and the scheduler's times are in microseconds. The fixes of 6.9 and 7.12 took the one for the other when every

@@ -23,8 +23,7 @@ Of 300 random sequences of one to three outages, pauses and changes, on 500 data
 | before | 125 | 100 | 54 | 28 | 16 |
 | now | 31 | 14 | 3 | 0 | 0 |
 
-That first made a fleet late that had only just begun to steer, with ages spread (8.82): by 0.29 after a cut of 1%. Slices with any amount of time left all went early at random, which crowds the start, and a catch-up
-that had nothing left in it went on. A change now stores for how long the phases had stood (format 3), and spreads only loads that began since.
+That first made a fleet late whose ages were spread: see [8.82](bug-8.82-spread-ages-and-a-change-of-interval.md).
 
 ## The test
 

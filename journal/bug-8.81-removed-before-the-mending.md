@@ -15,5 +15,4 @@ The key is stored from format 3.
 
 **Rejected.** Dropping each member that the index has lost needs no mark, but gives up members that can be read.
 
-**Two more ways.** At format 2 there was no mark, so a removed member still came back (8.91). A salvage now refuses to give up members until the upgrade is finished. And `XGROUP DELCONSUMER` missed
-a pending entry whose consumer's record was lost, from which mending made the consumer again (8.92). It now fails meanwhile too. The tests are those of `UnfinishedSalvage`.
+[8.91](bug-8.91-a-salvage-at-format-2.md) and [8.92](bug-8.92-a-deleted-consumer-came-back.md) were two more ways.
