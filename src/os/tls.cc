@@ -1,5 +1,7 @@
 #include "os/tls.h"
 
+#include <mutex>
+
 #include "base/check.h"
 #include "os/credentials.h"
 
@@ -48,6 +50,24 @@ Instant EndOf(const X509* certificate) {
   return Instant(std::chrono::seconds(timegm(&end)));
 }
 
+// The time by which to judge certificates. A clock that has leapt past `own_end` would refuse every
+// new connection while the open ones kept the node in office. So this counts on from the last
+// reading that was before it, and comes to that end only as time really passes.
+Instant JudgingTime(Instant own_end) {
+  struct Reading {
+    Instant wall;
+    std::chrono::steady_clock::time_point at;
+  };
+  static std::mutex mutex;
+  static std::optional<Reading> believed;  // It outlasts a change of credentials.
+  const std::scoped_lock lock(mutex);
+  const Reading now{std::chrono::floor<Duration>(std::chrono::system_clock::now()),
+                    std::chrono::steady_clock::now()};
+  if (now.wall <= own_end) believed = now;
+  if (!believed) return now.wall;
+  return std::min(now.wall, believed->wall + std::chrono::floor<Duration>(now.at - believed->at));
+}
+
 std::string Fingerprint(const X509* certificate) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   NEAP_CHECK(X509_digest(certificate, EVP_sha256(), reinterpret_cast<unsigned char*>(digest.data()),
@@ -57,13 +77,15 @@ std::string Fingerprint(const X509* certificate) {
 
 class TlsGuard final : public Guard {
  public:
-  TlsGuard(SSL_CTX* context, Side side, int verify) : session_(SSL_new(context)) {
+  TlsGuard(SSL_CTX* context, Side side, int verify, Instant time) : session_(SSL_new(context)) {
     BIO* bio = BIO_new(Wire::Method());
     NEAP_CHECK(session_ && bio != nullptr);
     BIO_set_data(bio, &wire_);
     BIO_set_init(bio, 1);
     SSL_set_bio(session_.get(), bio, bio);
     SSL_set_verify(session_.get(), verify, nullptr);
+    X509_VERIFY_PARAM_set_time(SSL_get0_param(session_.get()),
+                               std::chrono::system_clock::to_time_t(time));
     SSL_set_msg_callback(session_.get(), OnMessage);
     SSL_set_msg_callback_arg(session_.get(), this);
     (side == Side::kDialer ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
@@ -210,9 +232,10 @@ Instant Tls::ends() const { return EndOf(SSL_CTX_get0_certificate(context_.get()
 
 std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {
   const bool anyone = side == Side::kListener && audience == io::Audience::kTenants;
+  // Tenants may be shown a certificate that ends later, and they are asked for none.
+  if (anyone) return std::make_unique<TlsGuard>(context_.get(), side, SSL_VERIFY_NONE, Instant{});
   return std::make_unique<TlsGuard>(
-      context_.get(), side,
-      anyone ? SSL_VERIFY_NONE : SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT);
+      context_.get(), side, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, JudgingTime(ends()));
 }
 
 }  // namespace neap::os

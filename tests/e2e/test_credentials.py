@@ -1,10 +1,12 @@
 """Credentials that are replaced while the cluster serves."""
 
 import contextlib
+import os
 import shutil
 import socket
 import ssl
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -33,16 +35,16 @@ class Deployment:
             self.start(name)
         wait_until(lambda: all_ready(self.cluster))
 
-    def start(self, name, *flags):
+    def start(self, name, *flags, **options):
         log = self.running.enter_context(self.configs[name].with_suffix(".log").open("a"))
         flags = [] if name.startswith("etcd") else [*self.flags, *flags]
         self.nodes[name] = self.running.enter_context(
-            serving(self.configs[name], *flags, stderr=log))
+            serving(self.configs[name], *flags, stderr=log, **options))
 
-    def restart(self, name, *flags):
+    def restart(self, name, *flags, **options):
         self.nodes[name].terminate()
         self.nodes[name].wait()
-        self.start(name, *flags)
+        self.start(name, *flags, **options)
 
     def said(self, name, words):
         return self.configs[name].with_suffix(".log").read_text().count(words)
@@ -119,6 +121,23 @@ def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):
     wait_until(lambda: "host-1 can't use its credentials" in fleet.doctor())
     fleet.copy_out(MACHINES[1])
     assert "certificate" not in fleet.doctor() and "credentials" not in fleet.doctor()
+
+
+@pytest.mark.release_only  # A sanitizer's runtime must come before any preloaded library.
+def test_one_clock_that_leaps_past_the_end_of_the_certificates_stops_nothing(deploy, tmp_path):
+    library, leap = tmp_path / "leap.so", tmp_path / "leap"
+    source = Path(__file__).with_name("leap.c")
+    subprocess.run(["clang-19", "-shared", "-fPIC", "-o", library, source], check=True)
+    fleet = deploy(True)
+    fleet.restart("host-1", env={**os.environ, "LD_PRELOAD": str(library), "LEAP": str(leap)})
+    wait_until(lambda: all_ready(fleet.cluster))
+    fleet.cluster.create("acme").set("key", "value")
+    fleet.cluster.run("db", "move", "acme", "--to", "host-1")
+
+    leap.touch()
+    fleet.cluster.run("db", "purge", "acme", "--wait")
+    assert fleet.cluster.json("db", "show", "acme")["primary"] == "host-1"
+    assert "clock of host-1" in fleet.doctor()
 
 
 def test_tenants_are_shown_the_operators_own_certificate_which_makes_no_member(deploy):

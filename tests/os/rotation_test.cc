@@ -56,6 +56,24 @@ TEST_F(RotationTest, TakesNothingFromWhatIsLeftOfAFormerAuthority) {
   EXPECT_THAT(Must(ReadSecrets(authority)), testing::Not(testing::Contains(leaked)));
 }
 
+TEST_F(RotationTest, ACertificateEndsForANodeThatWasRunningBeforeItDid) {
+  Runtime runtime;
+  Must(IssueCredentials(authority, folder() / "node", {}, 2s));
+  const auto node = Must(Network::Open(runtime, {.credentials = folder() / "node", .tls = true}));
+  const Address address = FreeAddress();
+  std::list<End> accepted;
+  const auto listener =
+      Must(node->Listen(address, io::Audience::kMembers, [&](std::unique_ptr<io::Stream> stream) {
+        accepted.emplace_back(std::move(stream));
+      }));
+  const End early(node->Dial(address, io::Audience::kMembers));
+  runtime.Run(io::Sleep(runtime, 3s));
+  End late(node->Dial(address, io::Audience::kMembers));
+  late.Write("a");
+  RunUntil(runtime, [&] { return late.closed.has_value(); });
+  for (const End& end : accepted) EXPECT_EQ(end.received, "");
+}
+
 TEST_F(RotationTest, EndsOnlyTheConnectionsThatWereMadeWithWhatIsNoLongerAccepted) {
   struct Pair {
     Address address;
