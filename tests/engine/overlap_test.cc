@@ -153,6 +153,7 @@ TEST_F(HiddenOverlap, NorIsAWriteLostInTheFirst) {
   std::ignore = rig_.world.Run(rig_.engine(db_).Flush());
   Repair(file);
   rig_.Flush(db_);
+  ASSERT_TRUE(rig_.Get(db_, Key(first_keys_)));  // This opens the file.
   ExpectModel();
 }
 
@@ -164,6 +165,7 @@ TEST_F(HiddenOverlap, TheSecondKeepsItsBoundWhileTheFirstIsUnreadable) {
   rig_.StartHost();
   ASSERT_TRUE(rig_.Write(db_, [&](Transaction& transaction) { transaction.Delete(0, deleted_); }));
   model_.erase(deleted_);
+  std::ignore = rig_.world.Run(rig_.engine(db_).Flush());
   db_.settings.purge_before = purged - 1min;
   rig_.engine(db_).OnSettings();
   rig_.world.RunFor(1min);

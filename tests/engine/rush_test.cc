@@ -11,8 +11,8 @@ class Rush : public testing::Test {
   // At an interval of a week, the wait after a refusal is ten minutes or more.
   Rush() {
     EXPECT_TRUE(rig_.Write(db_, [&](Transaction& transaction) {
-      for (int key = 0; key < 4000; ++key) {
-        transaction.Put(0, fmt::format("key{:06}", key), Noise(rig_.world.random(), 100), {});
+      for (int key = 0; key < 5000; ++key) {
+        transaction.Put(0, fmt::format("key{:06}", key), Noise(rig_.world.random(), 1000), {});
       }
     }));
     rig_.Flush(db_);
@@ -27,7 +27,7 @@ class Rush : public testing::Test {
     hold.reset();
     RunUntil([&] { return counters.rewrites > rewrites; });
 
-    // The next ones fill the worker.
+    // The next ones fill the worker, which finishes none for hours.
     const std::uint64_t refused = counters.jobs_refused;
     RestartWorker(1);
     RunUntil([&] { return counters.jobs_refused > refused; });
