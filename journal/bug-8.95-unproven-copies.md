@@ -14,7 +14,7 @@ A drop or a recall ends the wait at once. [The manual](../docs/disks.md#before-a
 **Tests.** `MendingFromAReplicaThatStayedUp`, `MendingBeforeALeave`, and `test_last_sound_copy.py` on real processes. The simulation missed it since it damages one replica at a time.
 
 **Cost.** Every move and drain ends one reading of the database later. On a host with active tenants that is paced at 96 MB a second, three times as fast as the copy was written, and is due within 1% of an interval. Not measured.
-The list is a new field, sent from format 3. Before that the member reads all of the database and its host's log.
+The list is a new field, sent from format 3. Before that the files [cross the network](bug-9.601-a-whole-log-for-each-database.md).
 
 **What can't be closed.** A copy can be damaged just after it was read. That is no different from damage just after the erasure.
 

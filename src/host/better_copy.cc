@@ -1,7 +1,9 @@
 #include "host/better_copy.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/checksum.h"
 #include "base/rare.h"
 #include "control/messages.h"
 #include "host/api.h"
@@ -32,25 +34,83 @@ Task<bool> AskIfBetter(replication::Context& context, NodeName host,
 }
 
 // A connection to a machine that has lost power shows that only once something is sent over it.
-Task<Result<Verified>> FailOnceSilent(replication::Context& context, NodeName host) {
+Task<Result<>> FailOnceSilent(replication::Context& context, NodeName host) {
   while (true) {
     co_await io::Sleep(context.runtime, replication::kSilence);
     NEAP_CO_TRY(co_await context.Call(host, control::Ping{}, replication::kCatchUp));
   }
 }
 
+Task<Result<>> HaveItRead(replication::Context& context, NodeName host,
+                          const replication::Stake& stake) {
+  const Verify request{stake.record.id, stake.files};
+  NEAP_CO_LET(const Verified verified, co_await context.Call(host, request, stake.reading_limit));
+  if (verified.problems.empty()) co_return {};
+  co_return Fail(ErrorKind::kDamaged, "{}", verified.problems.front());
+}
+
+// A file that the host does not have passes. If it needs that one, its next report says so.
+Task<Result<>> ReadFileOf(replication::Context& context, NodeName host, DbId db, FileInfo file,
+                          files::Errand& errand) {
+  RunningChecksum checksum;
+  for (std::uint64_t offset = 0; offset < file.size_bytes;) {
+    const Duration within =
+        Scale(errand.terms().within,
+              static_cast<double>(files::kChunkBytes) /
+                  static_cast<double>(errand.terms().read_bytes + files::kChunkBytes));
+    const Result<Bytes> chunk = co_await context.Call(
+        host, files::ReadChunk{db, file.id, offset, within}, replication::kCatchUp);
+    if (!chunk && chunk.error().kind == ErrorKind::kNotFound) co_return {};
+    NEAP_CO_TRY(chunk);
+    if (chunk->empty()) break;
+    checksum.Add(chunk->view());
+    offset += chunk->size();
+    co_await errand.TurnToRead(chunk->size());
+  }
+  if (checksum.value() == file.checksum) co_return {};
+  std::ignore = co_await context.Call(host, files::DoubtFile{db, file}, replication::kSilence);
+  co_return Fail(ErrorKind::kDamaged, "{} has a damaged copy", host);
+}
+
+// Before format 3 a host that is asked to verify reads all of its log, again for each database. So
+// its files are read from here, unless it has one whose checksum is unknown here.
+Task<Result<>> ReadFromHere(replication::Context& context, NodeName host,
+                            const replication::Stake& stake, std::vector<FileInfo> known) {
+  const DbId db = stake.record.id;
+  std::set<FileId> unknown(stake.files.begin(), stake.files.end());
+  std::erase_if(known, [&](const FileInfo& file) { return unknown.erase(file.id) == 0; });
+  for (const FileId id : unknown) {
+    const Result<Bytes> chunk =
+        co_await context.Call(host, files::ReadChunk{db, id}, replication::kCatchUp);
+    if (chunk) co_return co_await HaveItRead(context, host, stake);
+    if (chunk.error().kind != ErrorKind::kNotFound) NEAP_CO_TRY(chunk);
+  }
+  files::Terms terms{.within = files::Unhurried(stake.record.settings.interval).copy, .db = db};
+  for (const FileInfo& file : known) terms.read_bytes += file.size_bytes;
+  const files::ErrandRef errand = context.files.errands().Begin(terms);
+  for (const FileInfo& file : known) {
+    NEAP_CO_TRY(co_await ReadFileOf(context, host, db, file, *errand));
+  }
+  co_return {};
+}
+
 }  // namespace
 
-Task<bool> HasBetterCopy(replication::Context& context, NodeName host, replication::Stake stake) {
+Task<bool> HasBetterCopy(const replication::Replica& leaver, NodeName host,
+                         replication::Stake stake) {
+  replication::Context& context = leaver.context();
   if (!co_await AskIfBetter(context, host, stake)) co_return false;
   if (stake.files.empty()) co_return true;
   // It knows only of the damage that it has met. To have fetched a file proves no more: that checks
   // the bytes that came, not those that the disk has kept.
   Rare<"host: a leaving replica had a member check its files">();
-  const Verify request{stake.record.id, std::move(stake.files)};
-  const Result<Verified> verified = co_await WhenEither(
-      context.Call(host, request, stake.reading_limit), FailOnceSilent(context, host));
-  co_return verified && verified->problems.empty() && co_await AskIfBetter(context, host, stake);
+  Task<Result<>> reading =
+      context.runtime.format() >= Format::kV3
+          ? HaveItRead(context, host, stake)
+          : io::WithTimeout(context.runtime, stake.reading_limit,
+                            ReadFromHere(context, host, stake, leaver.store().NeededFiles()));
+  co_return co_await WhenEither(std::move(reading), FailOnceSilent(context, host)) &&
+      co_await AskIfBetter(context, host, stake);
 }
 
 }  // namespace neap::host

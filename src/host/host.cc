@@ -93,7 +93,8 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
           {options_.self.name, runtime, network, catalog_, directory_, enlistment_.incarnation(),
            [this](catalog::Database record) { return CopySource(std::move(record)); },
            [this](NodeName host, replication::Stake stake) {
-             return HasBetterCopy(replicas_.context(), std::move(host), std::move(stake));
+             const replication::Replica& leaver = *replicas_.all().at(stake.record.id);
+             return HasBetterCopy(leaver, std::move(host), std::move(stake));
            }},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),

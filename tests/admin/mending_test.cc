@@ -359,5 +359,34 @@ TEST_F(MendingBeforeALeave, ADrainReadsTheFilesOnceAndEndsPromptly) {
   EXPECT_EQ(read_bytes, size_);
 }
 
+class MendingBeforeFormat3 : public MendingBeforeALeave {
+ protected:
+  MendingBeforeFormat3() { SetFormat(Format::kV2); }
+  void SetFormat(Format format) {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig_.machine(host).runtime().set_format(format);
+    }
+  }
+};
+
+TEST_F(MendingBeforeFormat3, ALeaverHasNoMemberReadItsWholeLog) {
+  for (const std::size_t host : {0, 1}) {
+    disk(host).conditions().failing_paths = "log/";
+    disk(host).conditions().read_error_chance = 1;
+  }
+  Want({"host-0", "host-1"});
+  rig_.world().RunFor(3s);
+  EXPECT_FALSE(Has(2));
+}
+
+TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersCanMendFromIt) {
+  for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
+  Want({"host-0", "host-1"});
+  rig_.world().RunFor(1min);
+  EXPECT_TRUE(Has(2));
+  SetFormat(Format::kV3);
+  ExpectAllKeptAndHost2Erased();
+}
+
 }  // namespace
 }  // namespace neap::admin
