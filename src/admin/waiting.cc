@@ -54,6 +54,7 @@ std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
   const replication::Condition& condition = replica->second.condition;
   if (condition.failing) return "has a disk that keeps failing";
   if (condition.slow) return "has stepped aside for being slow";
+  if (condition.stranded) return "can't reach the pool";
   return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
 }
 

@@ -68,10 +68,12 @@ enum class Mending : std::uint8_t {
 
 // Where a file can be had.
 struct Supply {
+  using Read = std::function<Task<Result<Bytes>>(ReadChunk request, Duration limit)>;
+
   DbId db{};  // Whose it is there.
   std::vector<Address> peers;
   // If set, this is the way to the only peer.
-  std::function<Task<Result<Bytes>>(ReadChunk request, Duration limit)> read;
+  Read read;
   bool patient = true;      // If not, a silent peer is asked only once.
   bool try_recipe = false;  // The first peer may have just made it from files that are here.
 };

@@ -10,6 +10,7 @@
 #include "host/descriptors.h"
 #include "host/figures.h"
 #include "host/images.h"
+#include "host/stranding.h"
 #include "io/patience.h"
 #include "replication/timing.h"
 
@@ -179,6 +180,7 @@ Task<Result<>> Host::Serve() {
   scope_.Spawn(directory_copy_.Keep());
   wardens_.Start();
   scope_.Spawn(Scrub());
+  scope_.Spawn(WatchForStranding(replicas_));
   gait_.Start(handlers_);
   co_return Failure(co_await WhenEither(
       WhenEither(replicas_.Run(handlers_), volumes_.Keep(replicas_)), StopForMendedFolder()));
@@ -201,7 +203,9 @@ files::FileStore& Host::FilesOf(DbId db) {
 
 void Host::ServePeers() {
   handlers_.AnswerAs(options_.self.name);
-  files::FileStore::Serve(handlers_, [this](DbId db) -> auto& { return FilesOf(db); });
+  for (rpc::Handlers* either : {&handlers_, &replicas_.context().links.handlers()}) {
+    files::FileStore::Serve(*either, [this](DbId db) -> auto& { return FilesOf(db); });
+  }
   office_.Serve(handlers_);
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(

@@ -8,11 +8,9 @@ namespace {
 // The first may go over a connection that has died unnoticed.
 constexpr int kTries = 2;
 
-// An error that the other side chose to send is an answer too.
 template <class T>
 bool Answered(const Result<T>& reply) {
-  return reply || (reply.error().kind != ErrorKind::kUnknown &&
-                   reply.error().kind != ErrorKind::kUnavailable);
+  return reply || replication::WasAnswered(reply.error());
 }
 
 Task<Result<>> TryCatalog(replication::Context& context, Reach& reach) {
@@ -24,7 +22,8 @@ Task<Result<>> TryCatalog(replication::Context& context, Reach& reach) {
   co_return {};
 }
 
-Task<Result<>> TryPeer(replication::Context& context, NodeName peer, Reach& reach) {
+Task<Result<>> TryPeer(replication::Context& context, NodeName peer,
+                       std::vector<NodeName>& silent) {
   // One that has not read the catalog has no address to try.
   if (context.directory.Find(peer) == nullptr) co_return {};
   for (int tries = 0; tries < kTries; ++tries) {
@@ -32,19 +31,32 @@ Task<Result<>> TryPeer(replication::Context& context, NodeName peer, Reach& reac
       co_return {};
     }
   }
-  reach.silent_peers.push_back(std::move(peer));
+  silent.push_back(std::move(peer));
   co_return {};
 }
 
 }  // namespace
 
+Task<std::vector<NodeName>> FindSilent(replication::Context& context, std::vector<NodeName> peers) {
+  std::vector<NodeName> silent;
+  std::vector<Task<Result<>>> tries;
+  tries.reserve(peers.size());
+  for (NodeName& peer : peers) tries.push_back(TryPeer(context, std::move(peer), silent));
+  std::ignore = co_await WhenAll(std::move(tries));
+  std::ranges::sort(silent);
+  co_return silent;
+}
+
 Task<Result<Reach>> TryReach(replication::Context& context, CheckReach request) {
   Reach reach;
+  const auto try_peers = [&]() -> Task<Result<>> {
+    reach.silent_peers = co_await FindSilent(context, std::move(request.peers));
+    co_return {};
+  };
   std::vector<Task<Result<>>> tries;
   tries.push_back(TryCatalog(context, reach));
-  for (NodeName& peer : request.peers) tries.push_back(TryPeer(context, std::move(peer), reach));
+  tries.push_back(try_peers());
   NEAP_CO_TRY(co_await AllSucceed(std::move(tries)));
-  std::ranges::sort(reach.silent_peers);
   co_return reach;
 }
 

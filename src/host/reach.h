@@ -1,4 +1,4 @@
-// host/reach.h: tries the catalog and some peers, for an operator who is looking for a fault.
+// host/reach.h: tries the catalog and some peers, to find where a fault lies.
 #pragma once
 
 #include "host/api.h"
@@ -6,6 +6,8 @@
 
 namespace neap::host {
 
+// Those of the nodes that don't answer within CheckReach::kLimit, in order.
+Task<std::vector<NodeName>> FindSilent(replication::Context& context, std::vector<NodeName> peers);
 Task<Result<Reach>> TryReach(replication::Context& context, CheckReach request);
 
 }  // namespace neap::host

@@ -88,6 +88,11 @@ struct Storage {
 // Whether a folder that gave this error is to be done without. Any other stops the host.
 [[nodiscard]] bool IsDisksFault(const Error& error);
 
+// Whether a call's error is one that the other side chose to send.
+[[nodiscard]] inline bool WasAnswered(const Error& error) {
+  return error.kind != ErrorKind::kUnknown && error.kind != ErrorKind::kUnavailable;
+}
+
 // All that a replica has to hand. There is one for each data folder.
 struct Context : Services, Storage {
   Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number);

@@ -185,11 +185,12 @@ std::optional<NodeName> Membership::Heir() const {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
       const Condition& theirs = follower->condition();
-      const bool better =
-          cramped ? !theirs.disk_low : !theirs.unproven && (own.unproven || Settled(*follower));
+      const bool better = cramped
+                              ? !theirs.disk_low
+                              : !theirs.last_resort() && (own.last_resort() || Settled(*follower));
       if (!theirs.leaving && (must_go || better)) return host;
     }
-    if (!must_go && !own.unproven && !cramped) break;
+    if (!must_go && !own.last_resort() && !cramped) break;
   }
   return std::nullopt;
 }

@@ -20,14 +20,18 @@ struct Condition {
   bool leaving = false;   // It is about to stop, so should neither lead nor be waited for.
   bool disk_low = false;  // It should be given nothing more to store.
   bool failing = false;   // Its disk keeps failing. Peers are told that it is leaving, too.
-  bool unproven = false;  // It keeps dying, so should lead only where no other host can.
+  bool unproven = false;  // It keeps dying.
   bool slow = false;  // It is much slower than its peers. They are told that it is leaving, too.
   bool disk_spent = false;  // Beside `disk_low`: it has room only for removals.
+  bool stranded = false;    // It can't reach the pool, though its peers can.
 
   static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr std::size_t kFieldsInV2 = 5;
   static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
+
+  // It should lead only where no other host can.
+  [[nodiscard]] bool last_resort() const { return unproven || stranded; }
 };
 
 struct Ping {

@@ -294,7 +294,7 @@ bool Primary::Lighten() {
 
 bool Primary::FinishJobs() {
   const Condition& own = context_.condition;
-  const bool suffering = own.leaving || own.failing || own.slow || own.unproven ||
+  const bool suffering = own.leaving || own.failing || own.slow || own.last_resort() ||
                          store_.stripped() || !serving() || engine_.throttled() || Cramped();
   const Uptime now = context_.runtime.Now();
   if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();

@@ -305,13 +305,16 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
       relief_.Set(kTick, [this] { RelieveMemory(); });
     }
   });
-  handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
+  handlers.On<Stock>([this](rpc::Channel& channel, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
     // It may have told the catalog already that it has nothing.
     if (!replica->store().member() || replica->context().failure) {
       co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
     }
-    NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock)));
+    const auto fetch = [&](files::Supply::Read read) {
+      return replica->store().holdings().Stock(stock, std::move(read));
+    };
+    NEAP_CO_TRY(co_await detours_.Run(replica->record().config.primary, channel, fetch));
     co_return Stocked{replica->store().PurgedThrough()};
   });
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {

@@ -122,7 +122,8 @@ void Network::Socket::Later(Duration delay, std::function<void(Socket&)> action)
 void Network::Socket::Connect(const Address& address, io::Audience audience, Duration deadline) {
   if (broken_) return;
   const Fabric::Port& port = home_.fabric_.ports[address];
-  if (port.machine != nullptr && !(home_.Reaches(*port.machine) && port.machine->Reaches(home_))) {
+  if (port.machine != nullptr && (!home_.Reaches(*port.machine) || !port.machine->Reaches(home_) ||
+                                  home_.barred_from_.contains(port.machine))) {
     if (closed_ || timeline().now() > deadline) return Break(0us, "Connection timed out");
     return Later(kRedialGap, [=](Socket& self) { self.Connect(address, audience, deadline); });
   }
@@ -354,6 +355,7 @@ void Network::Heal(const Network& to) {
 }
 
 void Network::HealAll() {
+  barred_from_.clear();
   // Not by walking `cut_to_`: the order of pointers differs from run to run.
   for (const Network* machine : fabric_.machines) {
     if (cut_to_.contains(machine)) Heal(*machine);

@@ -58,6 +58,8 @@ class Network final : public io::Network {
   // Holds up what this machine sends to `to`, and new connections between them in both directions.
   void Cut(const Network& to) { cut_to_.insert(&to); }
   [[nodiscard]] bool cut_from(const Network& to) const { return cut_to_.contains(&to); }
+  // Drops only this machine's dials to `to`, as a firewall may, until HealAll.
+  void Bar(const Network& to) { barred_from_.insert(&to); }
   void Heal(const Network& to);
   void HealAll();
 
@@ -90,6 +92,7 @@ class Network final : public io::Network {
   Conditions conditions_;
   bool powered_ = true;
   std::set<const Network*> cut_to_;
+  std::set<const Network*> barred_from_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::vector<Annex*> annexes_;
 };

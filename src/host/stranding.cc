@@ -1,0 +1,109 @@
+#include "host/stranding.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "host/reach.h"
+#include "replication/timing.h"
+
+namespace neap::host {
+namespace {
+
+using replication::Context;
+using replication::kSilence;
+
+constexpr std::size_t kWorkersTried = 4;
+constexpr std::size_t kPeersAsked = 3;
+// While the pool is gone for everyone.
+constexpr Duration kLongestPause = 30s;
+
+std::vector<NodeName> Sample(Context& context, std::vector<NodeName> names, std::size_t count) {
+  while (names.size() > count) {
+    std::swap(names[context.runtime.random().Below(names.size())], names.back());
+    names.pop_back();
+  }
+  return names;
+}
+
+std::vector<NodeName> SomeWorkers(Context& context) {
+  std::vector<NodeName> workers;
+  for (const auto& [name, node] : context.directory.nodes()) {
+    if (node.role == catalog::Role::kWorker && !node.draining) workers.push_back(name);
+  }
+  return Sample(context, std::move(workers), kWorkersTried);
+}
+
+Task<bool> ReachesAny(Context& context, std::vector<NodeName> workers) {
+  const std::size_t count = workers.size();
+  co_return (co_await FindSilent(context, std::move(workers))).size() < count;
+}
+
+Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
+  std::vector<NodeName> peers;
+  for (const auto& [peer, link] : context.links.all()) {
+    if (peer != context.self && link->channel() != nullptr) peers.push_back(peer);
+  }
+  // Over its links, since it may be unable to make any new connection.
+  std::vector<Task<Result<Reach>>> calls;
+  for (const NodeName& peer : Sample(context, std::move(peers), kPeersAsked)) {
+    calls.push_back(context.links.Call(peer, CheckReach{workers}, CheckReach::kLimit + kSilence));
+  }
+  co_return std::ranges::any_of(co_await WhenAll(std::move(calls)), [&](const auto& reach) {
+    return reach && reach->silent_peers.size() < workers.size();
+  });
+}
+
+struct Tally {
+  std::uint64_t failed = 0;
+  std::uint64_t answered = 0;
+};
+
+Tally CountJobs(replication::Replicas& replicas) {
+  Tally tally;
+  for (const Context& folder : replicas.contexts()) {
+    const engine::Counters& counters = folder.engines.counters;
+    tally.failed += counters.jobs_failed;
+    tally.answered += counters.merges + counters.rewrites + counters.jobs_refused;
+  }
+  return tally;
+}
+
+// Returns once it has been shown to be.
+Task<> AwaitStranding(replication::Replicas& replicas) {
+  Context& context = replicas.context();
+  Duration pause = kSilence;
+  for (Tally before = CountJobs(replicas);;) {
+    co_await io::Sleep(context.runtime, pause);
+    const Tally now = CountJobs(replicas);
+    const bool answered = now.answered > before.answered;
+    const bool failed = now.failed > std::exchange(before, now).failed;
+    if (answered) pause = kSilence;
+    // Earlier formats can't tell its peers, which would hand its databases straight back.
+    if (answered || !failed || context.runtime.format() < Format::kV3) continue;
+    const std::vector<NodeName> workers = SomeWorkers(context);
+    if (workers.empty() || co_await ReachesAny(context, workers)) continue;
+    // A worker may have started between the first try and the peer's.
+    if (co_await APeerReachesAny(context, workers) && !co_await ReachesAny(context, workers))
+      co_return;
+    pause = std::min(2 * pause, kLongestPause);
+  }
+}
+
+}  // namespace
+
+Task<> WatchForStranding(replication::Replicas& replicas) {
+  Context& context = replicas.context();
+  while (true) {
+    co_await AwaitStranding(replicas);
+    Rare<"host: it was cut off from the pool">();
+    spdlog::warn("others lead for now, since this host can't reach the workers that they can");
+    replicas.SetCondition(&replication::Condition::stranded, true);
+    do {
+      co_await io::Sleep(context.runtime, kSilence);
+    } while (!co_await ReachesAny(context, SomeWorkers(context)));
+    spdlog::info("this host reaches the pool again");
+    replicas.SetCondition(&replication::Condition::stranded, false);
+  }
+}
+
+}  // namespace neap::host
