@@ -7,7 +7,7 @@
 **Cause.** A certificate's end was judged by the local clock, at each handshake. That host could make and take no new connection, while its open links kept it in sync or in office. The simulation has no TLS.
 
 **Fix.** While its clock is past the end of its own certificate, a node judges by the last reading that was not, plus the time that has passed since. A real end is still met on time.
-A clock that was wrong all along, and reaches the end early, leaves the host unable to dial.
+A clock that was wrong all along, and reaches the end early, leaves the host unable to dial. The fixes of [9.304](bug-9.304-a-backup-that-cannot-dial.md) and [9.305](bug-9.305-a-primary-cut-off-from-the-pool.md) then keep its databases going.
 
 **Test.** `test_one_clock_that_leaps_past_the_end_of_the_certificates_stops_nothing`.
 
