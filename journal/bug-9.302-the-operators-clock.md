@@ -9,7 +9,7 @@
 - 9.204: a database that was created from a fast clock read `on time` however late it was.
 
 **Cause.** The command's clock had a vote beside the hosts', although it is often one of theirs, and it decided alone when they were silent. Nothing checked the time of a creation.
-In the simulation the operator has a machine of their own.
+In the simulation the operator's clock was always right. It now shares half of the clock steps of the storm, and 2 of 200 seeds failed without the fix.
 
 **Fix.** A purge goes by the database's own time, which its primary reports. Otherwise `admin::CommonTime` gives each machine's clock one vote, and the command's none; creations and overlaps use it too.
 `purge::Account` lets the primary's time overrule the clocks, and ignores a creation that lies ahead of all of them.

@@ -4,7 +4,7 @@
 
 **How it showed.** A firewall dropped one backup's connections to its primary, whose link to it still worked. A minute after a delete, where 15.5 s is allowed, the value was on all three hosts. After 25 MB every write was held back.
 
-**Cause.** The log goes over the primary's link, but a backup dials for new files. So it looked sound, and no flush or job could commit. The simulation's cuts stop new connections both ways.
+**Cause.** The log goes over the primary's link, but a backup dials for new files. So it looked sound, and no flush or job could commit. The simulation's cuts stopped new connections both ways; it now has this fault too.
 
 **Fix.** While it fetches, a backup now and then checks that its primary answers a call. If two in a row fail, it asks for the files over the primary's link instead (`replication/detours.h`).
 

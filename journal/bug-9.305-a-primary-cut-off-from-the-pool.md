@@ -4,7 +4,7 @@
 
 **How it showed.** A firewall kept one host from the workers, which all the others reached. The databases that it led were never purged, and their writes were slowed.
 
-**Cause.** A primary handed over for failing jobs only if its disk was full. The simulation's partitions all heal before a deadline is checked.
+**Cause.** A primary handed over for failing jobs only if its disk was full. No lasting fault of the simulation cut a host from the pool alone. One now does, from format 3: in earlier formats the bug remains, and it fails.
 
 **Fix.** A host whose jobs fail, and none of which is answered, tries a few workers itself and has a few peers try the same. If only a peer gets through, the host says in its heartbeats that it is `stranded`.
 It then leads only where no other replica can, as one that keeps dying does, until it reaches a worker again (`host/stranding.h`).

@@ -40,7 +40,8 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::FailEveryDisk,  &Nemesis::EmptyFolder,
                             &Nemesis::GarblePatches,  &Nemesis::Limp,
                             &Nemesis::FeignDeath,     &Nemesis::OverloadPool,
-                            &Nemesis::LoseDisk}) {
+                            &Nemesis::LoseDisk,       &Nemesis::BarDials,
+                            &Nemesis::CutFromPool}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -71,7 +72,7 @@ void Nemesis::Strike() {
 
 Plight Nemesis::Afflict() {
   using enum Plight::Harm;
-  constexpr std::array<std::pair<Fault, Plight::Harm>, 26> kFaults = {
+  constexpr std::array<std::pair<Fault, Plight::Harm>, 28> kFaults = {
       {{&Nemesis::Kill, kAway},           {&Nemesis::CutPower, kAway},
        {&Nemesis::StopGracefully, kAway}, {&Nemesis::Pause, kAway},
        {&Nemesis::Isolate, kAway},        {&Nemesis::CutFromHosts, kAway},
@@ -84,7 +85,8 @@ Plight Nemesis::Afflict() {
        {&Nemesis::EmptyFolder, kDisk},    {&Nemesis::FillDisk, kFull},
        {&Nemesis::UseUpInodes, kFull},    {&Nemesis::StepClock, kNone},
        {&Nemesis::StopConsensus, kNone},  {&Nemesis::CutFromConsensus, kNone},
-       {&Nemesis::UpsetConsensus, kNone}, {&Nemesis::HarmSpareWorker, kNone}}};
+       {&Nemesis::UpsetConsensus, kNone}, {&Nemesis::HarmSpareWorker, kNone},
+       {&Nemesis::BarDials, kAway},       {&Nemesis::CutFromPool, kNone}}};
   alone_ = true;
   // Some do not apply to every host.
   for (const std::uint64_t before = faults_;;) {
@@ -93,7 +95,9 @@ Plight Nemesis::Afflict() {
     const auto [fault, harm] = kFaults[random_.Below(kFaults.size())];
     AwaitMoment(host);
     std::invoke(fault, this, host);
-    if (faults_ > before) return {harm, &host, harm == kDisk || harm == kFull ? chosen_ : nullptr};
+    if (faults_ == before) continue;
+    return {harm, &host, harm == kDisk || harm == kFull ? chosen_ : nullptr,
+            fault == &Nemesis::BarDials ? barred_ : nullptr};
   }
 }
 
@@ -260,6 +264,29 @@ void Nemesis::CutOneWay(Node& host) {
           [from, to] { from->machine.network().Heal(to->machine.network()); });
 }
 
+// As a firewall may. The other can still call it, and is answered.
+void Nemesis::BarDials(Node& host) {
+  barred_ = &Target();
+  if (barred_ == &host || (persistent_ && !alone_)) return;  // No inquest knows of it.
+  sim::Network& network = host.machine.network();
+  network.Bar(barred_->machine.network());
+  if (random_.Chance(0.5)) network.OrphanConnectionsWith(barred_->machine.network());
+  Inflict(fmt::format("{} cannot dial {}", host.name(), barred_->name()),
+          [&network] { network.HealAll(); });
+}
+
+void Nemesis::CutFromPool(Node& host) {
+  // No inquest knows of it, and before format 3 such a host can't say that others should lead.
+  if (persistent_ && (!alone_ || cluster_.format < Format::kV3)) return;
+  for (Node* worker : cluster_.workers()) sim::World::Cut(host.machine, worker->machine);
+  Inflict(host.name() + " is cut off from the pool", [this, &host] {
+    for (Node* worker : cluster_.workers()) {
+      host.machine.network().Heal(worker->machine.network());
+      worker->machine.network().Heal(host.machine.network());
+    }
+  });
+}
+
 // Clients still reach it, so a deposed primary gets every chance to answer them.
 void Nemesis::CutFromHosts(Node& host) {
   for (Node* other : cluster_.hosts()) {
@@ -354,8 +381,15 @@ void Nemesis::StepClock(Node& host) {
   const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.5) ? 1 : -1);
   cluster_.clock_has_stepped = true;
   wrong_clock_->machine.runtime().SetClockError(step);
-  Inflict(fmt::format("{} has its clock step {} s", wrong_clock_->name(), ToSeconds(step)),
-          [this] { std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s); });
+  // Commands are often run on a node's machine.
+  const bool shared = !persistent_ && random_.Chance(0.5);
+  if (shared) cluster_.outside().runtime().SetClockError(step);
+  Inflict(fmt::format("{} has its clock step {} s{}", wrong_clock_->name(), ToSeconds(step),
+                      shared ? ", with the operator's" : ""),
+          [this] {
+            std::exchange(wrong_clock_, nullptr)->machine.runtime().SetClockError(0s);
+            cluster_.outside().runtime().SetClockError(0s);
+          });
   // Then no third clock decides.
   if (Node& other = cluster_.AnyHost(); !alone_ && &other != &host && random_.Chance(0.5))
     Kill(other);

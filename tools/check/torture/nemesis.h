@@ -28,6 +28,7 @@ struct Plight {
   Harm harm = kNone;
   Node* host = nullptr;
   const sim::Disk* disk = nullptr;
+  const Node* barred = nullptr;  // Whom the host can't dial.
 };
 
 class Nemesis {
@@ -71,7 +72,9 @@ class Nemesis {
   void OverloadPool(Node& host);
 
   void CutOneWay(Node& host);
+  void BarDials(Node& host);
   void CutFromHosts(Node& host);
+  void CutFromPool(Node& host);
   void FeignDeath(Node& host);
   void Isolate(Node& host);
   void Delay(Node& host);
@@ -129,6 +132,7 @@ class Nemesis {
   std::optional<Duration> persistent_;
   bool alone_ = false;           // No fault brings another with it.
   sim::Disk* chosen_ = nullptr;  // By AnyDisk, last.
+  Node* barred_ = nullptr;       // By BarDials, last.
   std::map<std::uint64_t, std::function<void()>> undos_;
 
   bool established_ = false;  // Every database has reached all of its replicas.

@@ -26,7 +26,8 @@ bool Siege::CutOff(const Node& host) const {
   if (plight_.harm != Plight::kAway) return false;
   const sim::Network& own = host.machine.network();
   const sim::Network& struck = plight_.host->machine.network();
-  return &host == plight_.host || own.cut_from(struck) != struck.cut_from(own);
+  return &host == plight_.host || &host == plight_.barred ||
+         own.cut_from(struck) != struck.cut_from(own);
 }
 
 bool Siege::Sound(const Node& host, const sim::Disk& disk) const {
