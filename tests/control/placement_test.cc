@@ -168,5 +168,22 @@ TEST_F(PlacementTest, APinnedPrimaryLeavesAFullDiskToo) {
   EXPECT_TRUE(PlaceOffFullHost(map, DbId{2}));
 }
 
+TEST_F(PlacementTest, APurgeFigureIsForgottenWhenAHostThatReportedItIsReplaced) {
+  AddHosts(4, 0);
+  constexpr DbId kId{1};
+  const Instant reached = Instant{} + 1h;
+  catalog::Database record{.id = kId, .wanted = {"host-0", "host-1", "host-2"}};
+  record.config = {.epoch = 1, .primary = "host-0", .in_sync = record.wanted};
+  map.Set(record);
+  map.BeginRound();
+  for (const NodeName& host : record.wanted) {
+    map.SetUsage(host, {.replicas = {{.id = kId, .purged_through = reached}}});
+  }
+  ASSERT_EQ(map.databases().at(kId).purged_through, reached);
+  record.wanted.back() = "host-3";
+  map.Set(record);
+  EXPECT_EQ(map.databases().at(kId).purged_through, Instant{});
+}
+
 }  // namespace
 }  // namespace neap::control
