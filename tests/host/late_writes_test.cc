@@ -1,5 +1,6 @@
 // Expiries, and writes that are logged long after their transactions began.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -109,6 +110,20 @@ TEST_F(LateWrites, OneThatIsSlowByItselfHasItsExpiriesPutOff) {
   ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
   ExpectASecondLeft("life");
   ExpectASecondLeft("deadline");
+}
+
+TEST_F(LateWrites, SoShouldOneThatAlsoTellsItsExpiry) {
+  const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
+    transaction.NoteExpiry(start + 1s, /*from_life_start=*/true);
+    transaction.Put(0, "life", "v", start + 1s);
+    transaction.NoteExpiry(start + 1s, /*from_life_start=*/false);
+    co_await io::Sleep(cluster.machine(0).runtime(), 500ms);
+    co_return {};
+  };
+  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
+  const int left = std::stoi(client.Do({"PTTL", "life"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(left, 800) << "bug 9.101", "bug 9.101");
 }
 
 TEST_F(LateWrites, SoDoThoseThatHaveTheirFamilysTime) {

@@ -1,5 +1,6 @@
 // One host can't call some other nodes, which can call it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/cluster.h"
 
@@ -66,6 +67,17 @@ TEST_F(OneWay, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
   world.Heal();
   world.RunFor(10s);
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
+}
+
+TEST(OneWayBeforeFormat3, APrimaryThatCannotReachThePoolShouldHandOver) {
+  Cluster cluster(4);
+  for (sim::Machine& machine : cluster.world().machines())
+    machine.runtime().set_format(Format::kV2);
+  cluster.Fill(0, kKeys, "secret");
+  cluster.machine(0).network().Bar(cluster.worker().network());
+  cluster.world().RunFor(3 * Cluster::kInterval);
+  const NodeName primary = cluster.Record().config.primary;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 9.305", "bug 9.305");
 }
 
 TEST_F(OneWay, AndSoDoesItsHeir) {

@@ -1,5 +1,6 @@
 // Answers that depend on more than one command, client or clock.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -137,6 +138,23 @@ TEST_F(RightAnswers, AReaderThatFoundNothingAndWaitsOnGetsTheNextEntry) {
   }
   Pipeline(client_, adds);
   for (Tenant* reader : readers) EXPECT_THAT(reader->Receive(), StartsWith("[[s"));
+}
+
+TEST_F(RightAnswers, SoShouldOneThatWaitsAtTwoStreams) {
+  for (const char* key : {"a", "b"}) {
+    ASSERT_EQ(client_.Do({"XGROUP", "CREATE", key, "g", "$", "MKSTREAM"}), "OK");
+  }
+  std::vector<Tenant*> readers;
+  std::vector<Command> adds;
+  for (const std::string id : {"1-1", "2-1", "3-1"}) {
+    readers.push_back(&Block({"XREADGROUP", "GROUP", "g", id, "COUNT", "1", "BLOCK", "1000",
+                              "STREAMS", "a", "b", ">", ">"}));
+    adds.push_back({"XADD", adds.empty() ? "a" : "b", "MAXLEN", "1", id, "f", "v"});
+  }
+  Pipeline(client_, adds);
+  const auto served = std::ranges::count_if(
+      readers, [](Tenant* reader) { return reader->Receive().starts_with("[["); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, 3) << "bug 9.951", "bug 9.951");
 }
 
 TEST_F(RightAnswers, AClientBetweenTwoVigilsGetsAPush) {
