@@ -5,6 +5,7 @@
 #include "base/rare.h"
 #include "base/units.h"
 #include "engine/joining.h"
+#include "engine/lapsed.h"
 #include "engine/merge_policy.h"
 
 namespace neap::engine {
@@ -221,14 +222,17 @@ Instant Agenda::Trigger(const LiveSlice& slice) const {
   const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
   if (steering.Missed(slice.state)) return trigger;
   const Instant deadline = steering.Deadline(slice.state);
-  return PurgesItself(slice) ? deadline : std::min(trigger, deadline - head_start);
+  // Under office hours the pool may be closed by then, and by the deadline that follows.
+  if (!pool_clock_ && PurgesItself(slice)) return deadline;
+  return std::min(trigger, deadline - head_start);
 }
 
 // Whether its oldest run will expire in time, and so put its deadline off with no job.
 bool Agenda::PurgesItself(const LiveSlice& slice) const {
   const RunSpan runs = slice.runs;
   const Instant deadline = slice.state.purged_through + context_.settings.interval;
-  return runs.size() > 1 && slice.family != context_.settings.hidden_family() &&
+  return runs.size() > 1 && tree_.size_bytes() >= LeastBytesToSearch(context_) &&
+         slice.family != context_.settings.hidden_family() &&
          GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
          CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
 }

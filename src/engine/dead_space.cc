@@ -27,9 +27,6 @@ constexpr Policy kPressed{0.02, 0.05, 256, 1s};
 constexpr std::size_t kGlanceSamples = 40;
 constexpr std::size_t kGlanceMortals = 2;
 
-// Less dead data than this share of a memtable is not worth a job.
-constexpr std::size_t kLeastDeadShareOfMemtable = 8;
-
 // A database that has been emptied must not take over the pool.
 constexpr std::size_t kMostMarked = 4;
 constexpr std::size_t kMostSlicesJudged = 2 * kMostMarked;
@@ -122,8 +119,7 @@ bool DeadSpace::Pressed() const {
 }
 
 bool DeadSpace::WorthLooking() const {
-  const std::size_t least_bytes =
-      context_.shared.memory.limits().flush_bytes / kLeastDeadShareOfMemtable;
+  const std::size_t least_bytes = LeastBytesToSearch(context_);
   return started_ && (tree_.size_bytes() >= least_bytes || (tree_.size_bytes() > 0 && Pressed()));
 }
 

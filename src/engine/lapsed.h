@@ -7,6 +7,11 @@
 
 namespace neap::engine {
 
+// A smaller database is not searched for them or for dead space, unless it is short of room.
+[[nodiscard]] inline std::size_t LeastBytesToSearch(const Context& context) {
+  return context.shared.memory.limits().flush_bytes / 8;
+}
+
 // Drops those that can go now. Returns when the next run lapses, or Expiry::max() if none will.
 Task<Expiry> DropLapsedRuns(const Context& context, const Tree& tree, Editor& editor);
 

@@ -24,6 +24,7 @@ struct Run {
   std::optional<table::Expiry> gone_by;  // If set, none of its values outlives this.
   // From format 3: a rewrite at this slice size left it larger, for the sake of a large value.
   std::uint64_t uncut_at_bytes = 0;
+  Instant clean_from{};  // From format 3, if it has `gone_by`: see RunFile.
 
   bool operator==(const Run&) const = default;
 };

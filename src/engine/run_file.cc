@@ -24,6 +24,7 @@ constexpr std::size_t kReaderBytes = sizeof(table::Run) + sizeof(pool::StoredSou
 
 RunFile::RunFile(const Context& context, const Run& record)
     : rewritten(record.uncut_at_bytes == context.settings.slice_bytes),
+      clean_from(record.clean_from),
       context_(context),
       record_(record),
       file_(context.shared.store.FindEvenIfDamaged(context.db, id())),

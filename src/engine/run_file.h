@@ -57,8 +57,8 @@ class RunFile {
   bool left = false;  // It is no longer in the manifest.
   bool rewritten;     // A rewrite made it, so another would not split it further.
   // Nothing that was deleted, overwritten or expired before this is in it. Known only for runs that
-  // this primary has put on short-lived ones.
-  Instant clean_from{};
+  // were put on short-lived ones, and before format 3 only to the primary that made them.
+  Instant clean_from;
 
  private:
   Task<Result<>> Read();

@@ -26,7 +26,7 @@ bool ReachesInto(RunSpan left, RunSpan right) {
   return least && LeastKey(left) && GreatestKey(left) >= *least;
 }
 
-Splice Describe(const Change& change, bool apart) {
+Splice Describe(Format written, const Change& change, bool apart) {
   CheckOrder(change.after);
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
@@ -40,7 +40,10 @@ Splice Describe(const Change& change, bool apart) {
                 .ahead_index = stack.ahead_index,
                 .top_index = stack.top_index,
                 .apart = apart};
-    for (const RunRef& run : stack.runs) slice.runs.push_back(run->record());
+    for (const RunRef& run : stack.runs) {
+      Run& record = slice.runs.emplace_back(run->record());
+      if (written >= Format::kV3 && record.gone_by) record.clean_from = run->clean_from;
+    }
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
     if (!slice.runs.empty()) splice.after.push_back(std::move(slice));
   }
@@ -159,7 +162,7 @@ Task<Result<>> Tree::Commit(Draft draft) {
   NEAP_CHECK(!std::exchange(committing_, true));
   Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
   for (const Change& change : draft.changes) {
-    Splice splice = Describe(change, LeavesApart(change));
+    Splice splice = Describe(context_.shared.runtime.format(), change, LeavesApart(change));
     if (splice.before.empty() && splice.after.empty()) continue;
     edit.splices.push_back(std::move(splice));
     for (const Stack& stack : change.after) {

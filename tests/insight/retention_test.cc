@@ -98,6 +98,14 @@ TEST_F(ShortRetention, AndWhenKeysLiveForMostOfAnInterval) {
   EXPECT_LT(Write(2, 0.7), schedule::Allowance(kN));
 }
 
+TEST_F(ShortRetention, AndThroughAHandover) {
+  Write(2, 0.7);
+  TakeTheAdvice();
+  rig_.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+  EXPECT_LT(Write(1, 0.7), schedule::Allowance(kN));
+  EXPECT_EQ(rig_.Record().config.primary, "host-1");
+}
+
 TEST_F(ShortRetention, RunsThatExpireClaimNoPurgeOfWhatLaterOnesStillHold) {
   Write(1, 0.4);
   for (int round = 0; round < 4; ++round) {
