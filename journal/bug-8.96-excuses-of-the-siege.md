@@ -45,3 +45,8 @@ answer, and a slow host may itself be of 0.1. So lifting the gate on stepping as
 ## Two excuses that were too wide
 
 One database's failover excused the lateness of all; it now excuses only that database's. And a host could exit for one of its two folders; from format 2 that now fails the trial.
+
+## What is left of 8.96
+
+A later sweep, on e56a0c5, failed in seed 920574: beside a host whose disk stayed slow, a deleted key was on a disk past its deadline. It has not been traced.
+`Trial.AHostWithASlowDiskShouldPurgeInTime` is expected to fail, for as long as that seed meets it.

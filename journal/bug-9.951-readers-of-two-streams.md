@@ -6,4 +6,6 @@
 
 **The likely cause.** `Sleepers::WakeAhead` takes a reader out of line at all of its keys, but expects it back only at the key that woke it. Until its next vigil, nobody is known to wait at the others.
 
+It also shows at one stream that has had 300 entries, in over 90 rounds of 100 on a busy machine. There a try yields, and may give up its place before it is known to commit.
+
 **Test.** `RightAnswers.SoShouldOneThatWaitsAtTwoStreams`, which is expected to fail.

@@ -137,7 +137,14 @@ Task<> RunBlocking(Session& session, Access access, Args args) {
       co_await io::Sleep(runtime, kLeastWait);
     }
     waited_from = runtime.Now();
-    if (*waited_from >= deadline) co_return session.reply().NullArray();
+    if (*waited_from >= deadline) {
+      // The primary keeps its place for a next vigil, and would have others give way to it.
+      if (again && runtime.format() >= Format::kV3) {
+        blocked.vigil.most = 1us;
+        std::ignore = co_await AwaitChange(*session.tenant, blocked);
+      }
+      co_return session.reply().NullArray();
+    }
     for (;;) {
       blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
       const Result<> changed =

@@ -167,6 +167,14 @@ TEST_F(RightAnswers, AClientBetweenTwoVigilsGetsAPush) {
   }
 }
 
+TEST_F(RightAnswers, AClientWhoseWaitHasEndedHoldsNobodyUp) {
+  Tenant& waiter = Block({"BLPOP", "l", "1"});
+  waiter.Receive();
+  const Duration began = world_.elapsed();
+  EXPECT_EQ(Pipeline(client_, {{"RPUSH", "l", "a"}, {"DEL", "l"}}), "1, 1");
+  EXPECT_LT(world_.elapsed() - began, 100ms);
+}
+
 TEST_F(RightAnswers, AReaderThatHasGoneDoesNotHoldUpAStreamWithRoom) {
   Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "$"});
   clients_.pop_back();
