@@ -682,3 +682,30 @@ S9 broke at format 2, on a file that was damaged in a different place on each of
 The checker's crash of the ninth audit is mended: a flood now follows a primary to the spare machine.
 
 The testers' own finds have ids from 9.101 on. They came from reading the code behind a promise. Their random faults under load lost no write and gave no wrong answer.
+
+### After the fixes
+
+The whole check again, on e56a0c5. The four seeds and the cases ran side by side, on 32 cores with a load average of 15 to 161. Each seed ran once.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10200 | saved check, whose shim now knows `openat`, `renameat` and `unlinkat` | 132,736 | 71 | 68 | 11 | none |
+| 10201 | | 213,196 | 83 | 62 | 17 | none |
+| 10202 | `--crowded` | 208,325 | 70 | 68 | 11 | none |
+| 10203 | from 0.2 | 319,078 | 58 | 62 | 16 | **S9** |
+
+No write was lost, no answer was wrong, and no purge claimed too much. No run checked B6, B11, S17, P11, C5, T2, T5 or T6.
+S9 broke as in seed 10103: at format 2, on a file that was damaged in a different block on each replica. Set up by itself, such a file failed reads until `upgrade --finish`, and then served.
+
+Of 159 cases, run once and five at a time, with 4.7 and 6.7 mended, 156 held. The reruns were for diagnosis, and change no verdict.
+
+| bug | first run | rerun |
+| --- | --- | --- |
+| 2.2, a family's TTL while a clock is behind | **broken** before its check of the TTL: with two of three hosts restarted, the database asked for the third for 40 s | held 3 times of 3 |
+| 4.5, a slow backup | not ready: the backup ended too soon. No node held the value | held |
+| 6.7, a large tenant on a busy host | **broken:** 142 files were left after 47 s beside a tenant, and none without one, while the machine's load was falling | |
+
+In 2.2, one of the two was probably out of sync when all were killed, though no log was kept to show it. Evicting one first gives the same refusal.
+That is the safe answer, but S9 promises service once two replicas have "restarted with their disks", and doesn't say that they must have been in sync.
+
+Those are bugs 9.13 and 9.14 in the README, and 6.7 is open again. The fixes of 9.11, 9.304, 9.305, 9.901, 9.902 and 9.952 came after this audit.
