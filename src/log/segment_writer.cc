@@ -125,9 +125,13 @@ Task<> SegmentWriter::Commit() {
       co_await queued_.Wait();
       co_await io::EndOfTurn(runtime_);  // Lets the rest of this turn's records join the batch.
     }
-    while (held_until_ - runtime_.Now() > kShortestHold && fullness() > kCrowdedShare) {
+    // Batches that stand in line share their wait. The round that makes room needs them too.
+    const Uptime until = std::min(held_until_, queue_.front().since + kLongestHold);
+    while (until - runtime_.Now() > kShortestHold && fullness() > kCrowdedShare) {
       Rare<"log: a commit was held back">();
-      co_await io::WaitAtMost(runtime_, held_until_ - runtime_.Now(), freed_);
+      let_go_ = until;
+      co_await io::WaitAtMost(runtime_, until - runtime_.Now(), freed_);
+      let_go_ = runtime_.Now();
     }
     // The tasks that this wakes run only once the next write is under way.
     const Result<> committed = co_await CommitNext();
@@ -157,7 +161,9 @@ Task<Result<>> SegmentWriter::CommitNext() {
     if (!co_await WaitsForRoom(written.error(), bytes.size(), warned)) co_return written;
   }
   sync_times_.Add(runtime_.Now() - began);
-  held_until_ = std::clamp(held_until_, began, runtime_.Now()) + HoldAfter(bytes.size());
+  // What is owed for a hold that was cut short falls to the batches that come next.
+  held_until_ =
+      std::clamp(held_until_, began, runtime_.Now() + kLongestHold) + HoldAfter(bytes.size());
   committing_since_.reset();
   durable_ = last_lsn;
   co_return {};
@@ -186,8 +192,9 @@ Task<bool> SegmentWriter::WaitsForRoom(Error error, std::size_t wanted_bytes, bo
 }
 
 Duration SegmentWriter::stalled_for() const {
-  if (committing_since_) return runtime_.Now() - *committing_since_;
-  return queue_.empty() ? Duration::zero() : runtime_.Now() - queue_.front().since;
+  if (!committing_since_ && queue_.empty()) return {};
+  const Uptime since = committing_since_ ? *committing_since_ : queue_.front().since;
+  return std::max(runtime_.Now() - std::max(since, let_go_), Duration::zero());
 }
 
 // ---- Freeing

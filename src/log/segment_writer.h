@@ -76,6 +76,7 @@ class SegmentWriter {
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
   // Notified when durable() or failure() changes.
   [[nodiscard]] Signal& progress() { return progress_; }
+  // How long the oldest record has waited for the disk. Being held back does not count.
   [[nodiscard]] Duration stalled_for() const;
   [[nodiscard]] const SyncTimes& sync_times() const { return sync_times_; }
 
@@ -128,6 +129,7 @@ class SegmentWriter {
   double batch_bytes_ = 0;  // A running mean.
   std::optional<std::uint64_t> limit_bytes_;
   Uptime held_until_;
+  Uptime let_go_;  // When the last hold ended, or is to.
   Signal queued_;
   Signal freed_;
   Signal progress_;

@@ -131,6 +131,33 @@ TEST(Log, AFloodIsSlowedBeforeTheSegmentsPassTheirLimit) {
   EXPECT_LT(host.world.elapsed(), 1min);
 }
 
+// Each burst fills several segments, and so makes several batches that stand in line.
+TEST(Log, ARecordIsHeldBackForASecondInAllAndThatIsNoStall) {
+  LoggedHost host(1, {.max_bytes = 8 * kMiB, .least_firm_bytes = 0});
+  ASSERT_TRUE(host.Open());
+  host.disk.conditions().latency = {2ms, 5ms};
+  Duration longest_wait{};
+  Duration longest_stall{};
+  for (int burst = 0; burst < 30; ++burst) {
+    Lsn last = 0;
+    for (std::uint64_t i = 0; i < 12; ++i) {
+      const DbId db{1 + i};
+      host.records[db].resize(1);
+      last = host.Append(db, std::string(128 * kKiB, 'x'));
+      host.world.RunFor(25ms);
+    }
+    const Duration sent = host.world.elapsed();
+    while (host.log->durable() < last) {
+      longest_stall = std::max(longest_stall, host.log->stalled_for());
+      host.world.RunFor(1ms);
+    }
+    longest_wait = std::max(longest_wait, host.world.elapsed() - sent);
+  }
+  EXPECT_GT(longest_wait, 500ms) << "the log was never crowded";
+  EXPECT_LT(longest_wait, 1100ms);
+  EXPECT_LT(longest_stall, 100ms);
+}
+
 TEST(Log, CommitsAreNotSlowedForRoomThatCannotBeMade) {
   LoggedHost host(1, {.max_bytes = kMiB, .least_firm_bytes = 0});
   ASSERT_TRUE(host.Open());
