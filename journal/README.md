@@ -88,7 +88,7 @@ Each `bug-ID-*.md` tells how one bug showed, what caused it, how it was fixed, w
 | 5.x | a database stayed down, or refused writes |
 | 6.x | rewrites came late, or in herds |
 | 7.x | first seen once, or only suspected |
-| 8.x, 9.x | found while those were being fixed |
+| 8.x to 10.x | found while those were being fixed |
 
 ## Checking
 
