@@ -1,5 +1,6 @@
 // Hosts die, freeze, are cut off and come back with the wrong disks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/rare.h"
@@ -191,6 +192,40 @@ TEST_F(Failover, TwoReplicasRecoverEvenIfOneHasAnOldDisk) {
   cluster_.Start(1);
   world_.RunFor(3s);
   EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "second");
+}
+
+// Hosts 0 and 2 can't tell these two stories apart, so they must not serve in either.
+class FailoverWithoutASecondWitness : public Failover {
+ protected:
+  FailoverWithoutASecondWitness() {
+    LosePower({2});
+    world_.RunFor(5s);
+    EXPECT_THAT(cluster_.InSync(), ElementsAre("host-0", "host-1"));
+  }
+  std::string ReadOnceTwoAreBack() {
+    for (const std::size_t host : {0, 2}) cluster_.Start(host);
+    world_.RunFor(20s);
+    return cluster_.Do(0, {"GET", "k"});
+  }
+};
+
+TEST_F(FailoverWithoutASecondWitness, AnOldDiskLosesNoWrite) {
+  const sim::Disk::Image old = cluster_.machine(0).disk().TakeImage();
+  const std::uint64_t version = cluster_.Record().version;
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
+  LosePower({0, 1});
+  EXPECT_EQ(cluster_.Record().version, version);  // The catalog has no trace of that write.
+  cluster_.machine(0).disk().Restore(old);
+  EXPECT_THAT(ReadOnceTwoAreBack(), AllOf(StartsWith("-TRYAGAIN"), HasSubstr("bring back host-1")));
+  cluster_.Start(1);
+  world_.RunFor(3s);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "second");
+}
+
+TEST_F(FailoverWithoutASecondWitness, ASoundDiskShouldServe) {
+  LosePower({0, 1});
+  const std::string read = ReadOnceTwoAreBack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read, "first") << "bug 9.14", "bug 9.14");
 }
 
 TEST_F(Failover, AnEmptyDiskIsNoWitnessAndCatchesUpByFiles) {
