@@ -12,7 +12,7 @@ only if it fails 32 times while others can be read.
 
 **Test.** `tests/admin/mending_test.cc`, and `SalvageTest.AFileThatHasBeenRepairedIsNotGivenUp`.
 
-**Cost.** A new message, so format 3. Until `upgrade --finish`, salvage refuses to give up a file of a database that has other copies. A file that can't be mended is read again
+**Cost.** A new message, which [earlier releases refuse](bug-9.13-mending-before-format-3.md). Until `upgrade --finish`, salvage refuses to give up a file of a database that has other copies. A file that can't be mended is read again
 every 5 s, plus four times as long as the try took.
 
 **Rejected.** A vote on each byte alone: it can't decide between two copies, nor say which blocks are sound when one is lost everywhere.

@@ -379,13 +379,23 @@ TEST_F(MendingBeforeFormat3, ALeaverHasNoMemberReadItsWholeLog) {
   EXPECT_FALSE(Has(2));
 }
 
-TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersCanMendFromIt) {
+TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersHaveMendedFromIt) {
+  const std::string sound = disk(0).Contents(path_);
   for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
   Want({"host-0", "host-1"});
-  rig_.world().RunFor(1min);
-  EXPECT_TRUE(Has(2));
-  SetFormat(Format::kV3);
+  RunUntil([&] { return !Has(2); });
+  EXPECT_TRUE(disk(0).Contents(path_) == sound || disk(1).Contents(path_) == sound);
   ExpectAllKeptAndHost2Erased();
+}
+
+TEST_F(MendingBeforeFormat3, AFileIsPutTogetherAsItWasWritten) {
+  const std::string sound = disk(0).Contents(path_);
+  for (std::size_t host = 0; host < 3; ++host) Spoil(host, 100 + (host * size_ / 4));
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::SizeIs(3));
+  rig_.world().RunFor(20s);
+  EXPECT_EQ(CountKept(), kKeys);
+  EXPECT_EQ(rig_.machine(0).runtime().format(), Format::kV2);
+  for (std::size_t host = 0; host < 3; ++host) EXPECT_TRUE(disk(host).Contents(path_) == sound);
 }
 
 }  // namespace
