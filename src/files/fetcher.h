@@ -42,8 +42,8 @@ struct DoubtFile {
   FileInfo info;
 };
 
-// From format 3. Asks for up to kChunkBytes of a copy that may be damaged. The reply is short if
-// the copy is, and empty if there is none.
+// Asks for up to kChunkBytes of a copy that may be damaged. The reply is short if the copy is, and
+// empty if there is none. Versions 0.1 and 0.2 refuse it.
 struct ReadRemains {
   static constexpr rpc::Type kType = 23;
   using Reply = Bytes;
@@ -81,6 +81,10 @@ struct Supply {
 class Fetcher {
  public:
   Fetcher(io::Runtime& runtime, io::Network& network, FileFolder& folder);
+
+  void set_detour(const rpc::Dialer::Detour& detour) {
+    for (rpc::Dialer* dialer : {&prompt_, &bulk_}) dialer->set_detour(detour);
+  }
 
   // Makes `file` sound, unless another call has by then.
   Task<Result<>> Fetch(FileRef file, FileInfo info, Supply supply, ErrandRef errand);

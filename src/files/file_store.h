@@ -45,6 +45,8 @@ class FileStore {
   // The same for a host with several.
   static void Serve(rpc::Handlers& handlers, const std::function<FileStore&(DbId)>& store_of);
   Task<Result<Bytes>> ServeChunk(ReadChunk request);
+  // For peers that it can't dial.
+  void set_detour(const rpc::Dialer::Detour& detour) { fetcher_.set_detour(detour); }
 
   // Null unless the file is complete, durable and not known to be damaged.
   [[nodiscard]] FileRef Find(DbId db, FileId id);
@@ -68,9 +70,9 @@ class FileStore {
   // The same, perhaps from another database, or over a channel that outlives the call.
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
-  // For a file that no peer has a sound copy of. Before format 3 it asks no peer. Returns this
-  // host's copy, which may still be damaged, or null if it has none. With Mending::kWhole it rests
-  // between tries.
+  // For a file that no peer has a sound copy of. Returns this host's copy, which may still be
+  // damaged, or null if it has none. With Mending::kWhole it rests between tries. With kBest it
+  // asks no peer before format 3.
   Task<Result<FileRef>> Mend(DbId db, FileInfo info, std::vector<Address> peers, Mending mending,
                              Mender mender, ErrandRef errand = nullptr);
 

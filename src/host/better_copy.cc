@@ -14,6 +14,18 @@ namespace {
 
 using replication::Standing;
 
+// A host that is replaced for its slow network may need over a second for one round trip.
+constexpr Duration kAskLimit = 3s;
+
+template <class Message>
+Task<Result<typename Message::Reply>> Call(replication::Context& context, NodeName host,
+                                           Message message, Duration limit) {
+  const catalog::Node* const node = context.directory.Find(host);
+  if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "{} is not registered", host);
+  co_return co_await context.commons.detouring.Call(rpc::Peer{node->peer, host}, std::move(message),
+                                                    limit);
+}
+
 // Its own record must count it in, or it may be about to erase itself too. And a rebuild from an
 // earlier record would take the empty place of the one that left for a drop.
 bool IsBetter(const NodeName& host, const ReplicaReport& copy, std::uint64_t version,
@@ -28,7 +40,7 @@ bool IsBetter(const NodeName& host, const ReplicaReport& copy, std::uint64_t ver
 Task<bool> AskIfBetter(replication::Context& context, NodeName host,
                        const replication::Stake& stake) {
   const DescribeReplicas request{{stake.record.id}, true};
-  const auto copies = co_await context.Call(host, request, replication::kSilence);
+  const auto copies = co_await Call(context, host, request, kAskLimit);
   co_return copies && !copies->empty() &&
       IsBetter(host, copies->front(), stake.record.version, stake.last);
 }
@@ -37,14 +49,14 @@ Task<bool> AskIfBetter(replication::Context& context, NodeName host,
 Task<Result<>> FailOnceSilent(replication::Context& context, NodeName host) {
   while (true) {
     co_await io::Sleep(context.runtime, replication::kSilence);
-    NEAP_CO_TRY(co_await context.Call(host, control::Ping{}, replication::kCatchUp));
+    NEAP_CO_TRY(co_await Call(context, host, control::Ping{}, replication::kCatchUp));
   }
 }
 
 Task<Result<>> HaveItRead(replication::Context& context, NodeName host,
                           const replication::Stake& stake) {
   const Verify request{stake.record.id, stake.files};
-  NEAP_CO_LET(const Verified verified, co_await context.Call(host, request, stake.reading_limit));
+  NEAP_CO_LET(const Verified verified, co_await Call(context, host, request, stake.reading_limit));
   if (verified.problems.empty()) co_return {};
   co_return Fail(ErrorKind::kDamaged, "{}", verified.problems.front());
 }
@@ -58,8 +70,8 @@ Task<Result<>> ReadFileOf(replication::Context& context, NodeName host, DbId db,
         Scale(errand.terms().within,
               static_cast<double>(files::kChunkBytes) /
                   static_cast<double>(errand.terms().read_bytes + files::kChunkBytes));
-    const Result<Bytes> chunk = co_await context.Call(
-        host, files::ReadChunk{db, file.id, offset, within}, replication::kCatchUp);
+    const Result<Bytes> chunk = co_await Call(
+        context, host, files::ReadChunk{db, file.id, offset, within}, replication::kCatchUp);
     if (!chunk && chunk.error().kind == ErrorKind::kNotFound) co_return {};
     NEAP_CO_TRY(chunk);
     if (chunk->empty()) break;
@@ -68,7 +80,7 @@ Task<Result<>> ReadFileOf(replication::Context& context, NodeName host, DbId db,
     co_await errand.TurnToRead(chunk->size());
   }
   if (checksum.value() == file.checksum) co_return {};
-  std::ignore = co_await context.Call(host, files::DoubtFile{db, file}, replication::kSilence);
+  std::ignore = co_await Call(context, host, files::DoubtFile{db, file}, replication::kSilence);
   co_return Fail(ErrorKind::kDamaged, "{} has a damaged copy", host);
 }
 
@@ -81,7 +93,7 @@ Task<Result<>> ReadFromHere(replication::Context& context, NodeName host,
   std::erase_if(known, [&](const FileInfo& file) { return unknown.erase(file.id) == 0; });
   for (const FileId id : unknown) {
     const Result<Bytes> chunk =
-        co_await context.Call(host, files::ReadChunk{db, id}, replication::kCatchUp);
+        co_await Call(context, host, files::ReadChunk{db, id}, replication::kCatchUp);
     if (chunk) co_return co_await HaveItRead(context, host, stake);
     if (chunk.error().kind != ErrorKind::kNotFound) NEAP_CO_TRY(chunk);
   }

@@ -203,10 +203,14 @@ files::FileStore& Host::FilesOf(DbId db) {
 
 void Host::ServePeers() {
   handlers_.AnswerAs(options_.self.name);
+  // A peer that can't dial this host calls back over its link.
   for (rpc::Handlers* either : {&handlers_, &replicas_.context().links.handlers()}) {
     files::FileStore::Serve(*either, [this](DbId db) -> auto& { return FilesOf(db); });
+    office_.Serve(*either);
+    control::Controller::Serve(
+        *either, [this] { return wardens_.Usage(); },
+        [this] { return wardens_.CheckWorthKeeping(); });
   }
-  office_.Serve(handlers_);
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
@@ -225,9 +229,6 @@ void Host::ServePeers() {
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   handlers_.On<ReviewRewrites>(
       [this](rpc::Channel&, ReviewRewrites request) { return LookBack(rewrites_, request); });
-  control::Controller::Serve(
-      handlers_, [this] { return wardens_.Usage(); },
-      [this] { return wardens_.CheckWorthKeeping(); });
 }
 
 // Returns whether the clock changed. Without one, rewrites are asked for at all hours.

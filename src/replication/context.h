@@ -61,6 +61,9 @@ struct Commons {
   Counters counters;
   Links links;
   rpc::Dialer dialer;
+  // For what a purge waits on. It takes the peer's own link if it must, and so proves nothing about
+  // the network.
+  rpc::Dialer detouring{services.runtime, services.network};
   Reclaimer reclaimer{services.runtime};
   Vigil vigil{services.runtime, services.incarnation};
 

@@ -40,6 +40,10 @@ void Followers::Adopt(const catalog::Database& record) {
     if (std::ranges::count(in_sync_, follower.name()) > 0) follower.required = false;
     if (std::ranges::count(record.config.in_sync, follower.name()) > 0) follower.required = true;
   }
+  leavers_.clear();
+  for (const catalog::Holder& holder : record.holders) {
+    if (!IsMember(record, holder.host)) leavers_.push_back(context_.links.To(holder.host));
+  }
   in_sync_ = record.config.in_sync;
   quorum_ = Quorum(record);
 }

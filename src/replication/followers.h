@@ -64,6 +64,9 @@ class Followers {
   const Store& store_;
   Follower::Leader& leader_;
   std::list<Follower> followers_;
+  // To former members that have yet to erase their copies. One that can't dial has no other way to
+  // learn that it may.
+  std::vector<std::shared_ptr<Link>> leavers_;
   std::vector<NodeName> in_sync_;
   std::size_t quorum_ = 0;
   Timekeeper timekeeper_;

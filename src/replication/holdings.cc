@@ -320,7 +320,7 @@ Task<Result<>> Holdings::FetchRemains(FileInfo info, files::ErrandRef errand) {
 
 // Only from the primary, which holds up its flushes and jobs meanwhile. If it can't read a new file
 // it had better make another, than wait while a dead member is asked for it again and again.
-Task<Result<>> Holdings::Stock(replication::Stock stock, files::Supply::Read read) {
+Task<Result<>> Holdings::Stock(replication::Stock stock) {
   const catalog::Node* const primary = context_.directory.Find(record_.config.primary);
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "{} has no address for its primary", context_.self);
@@ -331,20 +331,15 @@ Task<Result<>> Holdings::Stock(replication::Stock stock, files::Supply::Read rea
   for (const FileInfo& info : stock.files) {
     if (!context_.files.Find(record_.id, info.id)) terms.write_bytes += info.size_bytes;
   }
-  const files::Supply supply{.db = record_.id,
-                             .peers = {primary->peer},
-                             .read = read,
-                             .try_recipe = stock.of_job && !read};
+  const files::Supply supply{
+      .db = record_.id, .peers = {primary->peer}, .try_recipe = stock.of_job};
   const files::ErrandRef errand = context_.files.errands().Begin(terms);
   if (terms.write_bytes > 0) NEAP_CO_TRY(co_await errand->Reserve());
   std::vector<Task<Result<files::FileRef>>> fetches;
   fetches.reserve(stock.files.size());
-  Semaphore turns(read ? kFetchesAtOnce : stock.files.size());
-  const auto fetch = [&](FileInfo info) -> Task<Result<files::FileRef>> {
-    const Semaphore::Permit turn = co_await turns.Acquire();
-    co_return co_await context_.files.FetchFrom(record_.id, info, supply, stock.floor, errand);
-  };
-  for (const FileInfo& info : stock.files) fetches.push_back(fetch(info));
+  for (const FileInfo& info : stock.files) {
+    fetches.push_back(context_.files.FetchFrom(record_.id, info, supply, stock.floor, errand));
+  }
   // A replica that has left would keep them past its erasure, which waits for them.
   using Fetched = std::vector<Result<files::FileRef>>;
   const auto left = [](Holdings& self) -> Task<Fetched> {

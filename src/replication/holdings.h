@@ -51,9 +51,8 @@ class Holdings {
   [[nodiscard]] const std::string& lack_of_room() const { return lack_of_room_; }
   void OnDamage(FileId id);
 
-  // Fetches files that an edit may soon need, and keeps them for a while. `read`, if set, is the
-  // way to the primary.
-  Task<Result<>> Stock(replication::Stock stock, files::Supply::Read read = nullptr);
+  // Fetches files that an edit may soon need, and keeps them for a while.
+  Task<Result<>> Stock(replication::Stock stock);
   [[nodiscard]] bool has_spares() const { return !spares_.empty(); }
   // For an erasure request, which must not wait for the output of a job that was overtaken.
   void DropSpares() { spares_ = {}; }

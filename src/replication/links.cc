@@ -157,6 +157,7 @@ void Links::Dial(const NodeName& peer, Link& link) {
     if (by_channel_.contains(channel)) OnClosed(peer, link);
   });
   link.SendPing(runtime_.Now());
+  std::ignore = link.channel_->Call(Introduce{self_}, kSilence);  // The reply says nothing.
 }
 
 // Whether the peer takes another call tells a broken connection from a dead host.

@@ -103,6 +103,8 @@ bool Membership::Wanted(const NodeName& host) const {
 // For long enough to be given back a database that it prefers to lead. One with a full disk may
 // have just had to give it up.
 bool Membership::Settled(const Follower& follower) const {
+  const auto rebuff = rebuffs_.find(follower.name());
+  if (rebuff != rebuffs_.end() && context_.runtime.Now() < rebuff->second.until) return false;
   const bool fuller = follower.condition().disk_low && !context_.condition.disk_low;
   return context_.runtime.Now() - follower.since() >= (fuller ? kLongestProbation : kHeirSettled);
 }
@@ -304,6 +306,14 @@ Task<bool> Membership::CatalogAnswers() {
 Task<bool> Membership::Sounded(NodeName heir) {
   const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
   if (able || able.error().kind == ErrorKind::kInvalid) co_return true;
+  if (able.error().kind == ErrorKind::kSystem) {
+    // It might reach no backup, lose the database within seconds, and be given it again.
+    Rare<"replication: an heir could not dial its primary">();
+    Rebuff& rebuff = rebuffs_[heir];
+    rebuff.length = std::clamp(2 * rebuff.length, kFirstProbation, kLongestProbation);
+    rebuff.until = context_.runtime.Now() + rebuff.length;
+    co_return Heir() == heir;  // It still is, if this host has to give the database up.
+  }
   obstacle_ = able.error().message;
   co_await io::WaitAtMost(context_.runtime, kCatalogPause, changed_);
   co_return false;

@@ -90,6 +90,12 @@ class Membership {
     Uptime evicted{};
   };
   std::map<NodeName, Probation> probation_;
+  // Heirs that could not dial this host are asked less and less often.
+  struct Rebuff {
+    Duration length{};
+    Uptime until{};
+  };
+  std::map<NodeName, Rebuff> rebuffs_;
   std::optional<Uptime> edit_lost_since_;
   std::string obstacle_;
   Semaphore::Permit turn_;  // For the next step.

@@ -177,8 +177,17 @@ struct FlushSoon {
   DbId db{};
 };
 
+// Follows a link's first Ping, so that a peer that can't dial this host can call back over the
+// link. It is a call only so that versions 0.1 and 0.2 refuse it without hanging up.
+struct Introduce {
+  static constexpr rpc::Type kType = 18;
+  using Reply = rpc::Done;
+  NodeName name;
+};
+
 // Before a handover, since the heir will have to ask the catalog whether it is its host's latest
-// start. A host of version 0.1 does not ask, and refuses this with kInvalid.
+// start. A host of version 0.1 does not ask, and refuses this with kInvalid. It fails with kSystem
+// if the heir can reach the catalog, but can't dial the caller.
 struct CouldLead {
   static constexpr rpc::Type kType = 19;
   using Reply = rpc::Done;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/rare.h"
 #include "io/patience.h"
@@ -49,23 +50,45 @@ Task<bool> Replica::Dispensable(catalog::Database record) {
   co_return co_await FindBetterCopy(std::move(record));
 }
 
+// One member is asked at a time, until one is slow. The next is then asked too, but the first is
+// still heard out: it may be this host's own network that is slow.
 Task<bool> Replica::FindBetterCopy(catalog::Database record) {
-  // A slow member is soon left for the next. If none does better, they all get longer.
-  const Duration limit =
-      (2 * files::Unhurried(record.settings.interval).copy + kSilence) * (1 << reading_overruns_);
+  io::Runtime& runtime = context_.runtime;
+  const Duration slow = 2 * files::Unhurried(record.settings.interval).copy + kSilence;
+  // If none of them finishes, they all get longer.
+  const Duration limit = (slow + kCatchUp) * (1 << reading_overruns_);
+  std::vector<NodeName> members = record.config.in_sync;
+  std::erase(members, context_.self);
+  std::set<NodeName> unheard(members.begin(), members.end());
+  std::set<NodeName> busy;
+  bool shown = false;
   bool overran = false;
-  for (const NodeName& member : record.config.in_sync) {
-    if (member == context_.self) continue;
-    const Uptime began = context_.runtime.Now();
+  Signal ended;
+  const auto ask = [&](NodeName member) -> Task<> {
+    const Uptime began = runtime.Now();
     const Stake stake{record, store_.history().last(), store_.holdings().OnDisk(), limit};
-    if (co_await WhenEither(context_.has_better_copy(member, stake), FailOnceMoot(member))) {
-      reading_overruns_ = 0;
-      co_return true;
+    if (co_await WhenEither(context_.has_better_copy(member, stake), FailOnceMoot(member)))
+      shown = true;
+    overran |= runtime.Now() - began >= limit;
+    unheard.erase(member);
+    busy.erase(member);
+    ended.NotifyAll();
+  };
+  const auto undecided = [&] { return !shown && !unheard.empty(); };
+  Scope asking;
+  for (io::Patience patience(runtime, kTick, kLongestWait); undecided();) {
+    for (const NodeName& member : members) {
+      if (!undecided() || !busy.insert(member).second) continue;
+      asking.Spawn(ask(member));
+      for (const Uptime until = runtime.Now() + slow;
+           !shown && busy.contains(member) && runtime.Now() < until;) {
+        co_await io::WaitAtMost(runtime, until - runtime.Now(), ended);
+      }
     }
-    overran |= context_.runtime.Now() - began >= limit;
+    if (undecided()) co_await io::WaitAtMost(runtime, patience.Next(), ended);
   }
-  if (overran) reading_overruns_ = std::min(reading_overruns_ + 1, kMostDoublings);
-  co_return false;
+  reading_overruns_ = shown ? 0 : std::min(reading_overruns_ + (overran ? 1 : 0), kMostDoublings);
+  co_return shown;
 }
 
 // The reading may take hours. Neither a drop nor a recall waits for it, and a member that has been

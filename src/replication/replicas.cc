@@ -59,7 +59,13 @@ Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limit
       context_(Furnish(shelves_, *this, commons_, folders, limits.log_bytes)),
       sessions_(context_.runtime, context_.links.clock(), ConditionsOf(shelves_),
                 [this] { return AllStalled(); }),
-      relief_(context_.runtime) {}
+      relief_(context_.runtime) {
+  const rpc::Dialer::Detour detour = [this](const rpc::Peer& peer) {
+    return sessions_.From(peer, context_.directory);
+  };
+  commons_.detouring.set_detour(detour);
+  for (const Storage& folder : folders) folder.files.set_detour(detour);
+}
 
 void Replicas::FollowCatalog() {
   scope_.Spawn(context_.catalog.Follow(
@@ -286,6 +292,10 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
     if (sessions_.Find(channel) == nullptr) context_.links.Redial();
     sessions_.OnPing(channel, ping);
   });
+  handlers.On<Introduce>([this](rpc::Channel& channel, Introduce told) -> Task<Result<rpc::Done>> {
+    if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
+    co_return rpc::Done{};
+  });
   handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
     Session* const session = sessions_.Find(channel);
     if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
@@ -305,25 +315,33 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
       relief_.Set(kTick, [this] { RelieveMemory(); });
     }
   });
-  handlers.On<Stock>([this](rpc::Channel& channel, Stock stock) -> Task<Result<Stocked>> {
+  handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
     // It may have told the catalog already that it has nothing.
     if (!replica->store().member() || replica->context().failure) {
       co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
     }
-    const auto fetch = [&](files::Supply::Read read) {
-      return replica->store().holdings().Stock(stock, std::move(read));
-    };
-    NEAP_CO_TRY(co_await detours_.Run(replica->record().config.primary, channel, fetch));
+    NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock)));
     co_return Stocked{replica->store().PurgedThrough()};
   });
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
     NEAP_CO_LET(const auto replica, Require(poll.record.id));
     co_return co_await replica->OnPoll(std::move(poll));
   });
-  handlers.On<CouldLead>([this](rpc::Channel&, CouldLead) -> Task<Result<rpc::Done>> {
-    if (co_await context_.incarnation.Confirm()) co_return rpc::Done{};
-    co_return Fail(ErrorKind::kUnavailable, "{} cannot reach the catalog", context_.self);
+  handlers.On<CouldLead>([this](rpc::Channel& channel, CouldLead) -> Task<Result<rpc::Done>> {
+    const Session* const session = sessions_.Find(channel);
+    const NodeName caller = session != nullptr ? session->peer() : "";
+    const std::shared_ptr<Link> link = caller.empty() ? nullptr : context_.links.To(caller);
+    const Uptime until = context_.runtime.Now() + kTick;
+    if (!co_await context_.incarnation.Confirm()) {
+      co_return Fail(ErrorKind::kUnavailable, "{} cannot reach the catalog", context_.self);
+    }
+    if (!link) co_return rpc::Done{};
+    if (link->channel() == nullptr && context_.runtime.Now() < until) {
+      co_await io::WaitAtMost(context_.runtime, until - context_.runtime.Now(), link->renewed());
+    }
+    if (link->channel() != nullptr) co_return rpc::Done{};
+    co_return Fail(ErrorKind::kSystem, "{} cannot dial {}", context_.self, caller);
   });
   handlers.On<TakeOver>([this](rpc::Channel& channel, TakeOver asked) {
     if (Replica* replica = Find(asked.db)) replica->OnTakeOver(channel);

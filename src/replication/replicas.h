@@ -13,7 +13,6 @@
 #include <ranges>
 #include <set>
 
-#include "replication/detours.h"
 #include "replication/replica.h"
 #include "replication/sessions.h"
 #include "replication/shelf.h"
@@ -113,7 +112,6 @@ class Replicas {
   std::deque<Shelf> shelves_;
   Context& context_;  // See context().
   Sessions sessions_;
-  Detours detours_{context_};
   Map replicas_;
   Doubles doubles_;
   std::map<std::string, DbId> by_name_;

@@ -43,6 +43,16 @@ Session* Sessions::Find(const rpc::Channel& channel) const {
   return found == by_channel_.end() ? nullptr : found->second;
 }
 
+std::shared_ptr<rpc::Channel> Sessions::From(const rpc::Peer& peer,
+                                             const catalog::Directory& directory) const {
+  for (const Session& session : sessions_ | std::views::reverse) {
+    if (session.channel_->closed() || (!peer.name.empty() && peer.name != session.peer_)) continue;
+    const catalog::Node* const node = directory.Find(session.peer_);
+    if (node != nullptr && node->peer == peer.address) return session.channel_;
+  }
+  return nullptr;
+}
+
 void Sessions::Tick() {
   for (auto session = sessions_.begin(); session != sessions_.end();) {
     const std::uint64_t received = session->channel().received_bytes();

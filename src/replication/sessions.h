@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "catalog/directory.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
 #include "replication/wary_clock.h"
@@ -33,12 +34,17 @@ class Session {
   // When this host sent the last Pong that the peer is known to have had.
   [[nodiscard]] std::optional<Uptime> heard() const { return heard_; }
 
+  // Empty until it has said.
+  [[nodiscard]] const NodeName& peer() const { return peer_; }
+
+  void set_peer(NodeName name) { peer_ = std::move(name); }
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
 
  private:
   friend class Sessions;
 
   std::shared_ptr<rpc::Channel> channel_;
+  NodeName peer_;
   Uptime granted_until_{};
   std::optional<Uptime> heard_;
   std::uint64_t received_bytes_ = 0;
@@ -60,6 +66,9 @@ class Sessions {
   void OnPing(rpc::Channel& channel, const Ping& ping);
   // Null unless a Ping has come over the channel.
   [[nodiscard]] Session* Find(const rpc::Channel& channel) const;
+  // The latest link from that host, or null.
+  [[nodiscard]] std::shared_ptr<rpc::Channel> From(const rpc::Peer& peer,
+                                                   const catalog::Directory& directory) const;
 
  private:
   Session& Open(rpc::Channel& channel);

@@ -1,9 +1,17 @@
 #include "rpc/dialer.h"
 
+#include <algorithm>
+
+#include "base/rare.h"
+
 namespace neap::rpc {
 namespace {
 
 constexpr Duration kIdleLimit = 30s;
+// TCP sends a lost first packet again after a second.
+constexpr Duration kDetourAfter = 1500ms;
+// The peer's own channel may have yet to come.
+constexpr Duration kDetourPause = 250ms;
 
 }  // namespace
 
@@ -13,22 +21,38 @@ bool Dialer::IsOpen(const Peer& peer) const {
          found->second.channel->received_bytes() > 0;
 }
 
-Task<Result<std::shared_ptr<Channel>>> Dialer::Reach(const Peer& peer, Duration limit) {
+Task<Result<Dialer::Way>> Dialer::Reach(const Peer& peer, Duration limit) {
+  const Uptime deadline = runtime_.Now() + limit;
   Line& line = lines_[peer];
   line.used = true;
   if (!line.channel || line.channel->closed() ||
       (line.channel->received_bytes() == 0 && runtime_.Now() - line.dialled >= kDialPatience)) {
     line.dialled = runtime_.Now();
+    if (!line.channel || line.channel->received_bytes() > 0) line.first_dialled = line.dialled;
     line.channel = Channel::Dial(runtime_, network_, peer, nullptr);
   }
   if (!sweep_.pending()) sweep_.Set(kIdleLimit, [this] { Sweep(); });
 
   std::shared_ptr<Channel> channel = line.channel;
-  if (const Result<> greeted = co_await channel->Greeted(limit); !greeted) {
-    co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: {}", peer.address,
-                   greeted.error().message);
+  for (Uptime look = detour_ ? line.first_dialled + kDetourAfter : deadline;;
+       look = runtime_.Now() + kDetourPause) {
+    const Result<> greeted = co_await channel->Greeted(std::min(look, deadline) - runtime_.Now());
+    if (greeted) co_return Way{std::move(channel)};
+    if (detour_ && (channel->closed() || runtime_.Now() >= look)) {
+      if (std::shared_ptr<Channel> theirs = detour_(peer)) {
+        Rare<"rpc: a call went back over its peer's own channel">();
+        co_return Way{std::move(theirs), true};
+      }
+    }
+    if (channel->closed()) {
+      co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: {}", peer.address,
+                     greeted.error().message);
+    }
+    if (runtime_.Now() >= deadline) {
+      co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: no answer in {:.3g} s",
+                     peer.address, ToSeconds(limit));
+    }
   }
-  co_return channel;
 }
 
 void Dialer::Forget(const Peer& peer, const Channel& channel) {

@@ -56,6 +56,89 @@ TEST_F(OneWay, NorIfItsDialsAreRefused) {
   ExpectPurgesOnTime();
 }
 
+// Host 2 can dial no other host.
+class OneWayFromAll : public OneWay {
+ protected:
+  OneWayFromAll() {
+    for (const std::size_t other : {0, 1, 3}) Bar(2, cluster.machine(other));
+  }
+};
+
+TEST_F(OneWayFromAll, ABackupCatchesUpAndPurgesWhenItReturns) {
+  cluster.machine(2).Kill();
+  cluster.Fill(0, kKeys, "later");
+  world.RunFor(Cluster::kPurgeBound);
+  cluster.Start(2);
+  world.RunFor(5s);
+  EXPECT_THAT(cluster.Search("secret-"), IsEmpty());
+  EXPECT_THAT(cluster.InSync(), SizeIs(3));
+}
+
+TEST_F(OneWayFromAll, ABackupRepairsADamagedFile) {
+  cluster.worker().LosePower();  // So that no rewrite replaces it.
+  world.RunFor(5s);
+  sim::Disk& disk = cluster.machine(2).disk();
+  for (const std::string& path : disk.Paths()) {
+    if (path.starts_with("files/")) disk.FlipBit(path, 20);
+  }
+  world.RunFor(2 * Cluster::kInterval);
+  EXPECT_GT(cluster.Report(2).replication.files_repaired, 0);
+  EXPECT_EQ(cluster.replica(2).store().holdings().missing_files(), 0);
+}
+
+TEST_F(OneWayFromAll, AReplicaThatHasMovedAwayErasesItself) {
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  world.RunFor(5s);
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), IsEmpty());
+}
+
+TEST_F(OneWayFromAll, AlsoBeforeFormat3) {
+  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  world.RunFor(5s);
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), IsEmpty());
+}
+
+TEST_F(OneWayFromAll, AndSoDoesOneThatWasReplacedWhileItWasAway) {
+  cluster.machine(2).Kill();
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  world.RunFor(1min);
+  cluster.Start(2);
+  world.RunFor(5s);
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), IsEmpty());
+}
+
+TEST_F(OneWay, APrimaryThatCanDialNobodyGivesWayUntilItCan) {
+  for (const std::size_t other : {1, 2, 3}) {
+    cluster.machine(0).network().Bar(cluster.machine(other).network());
+  }
+  Bar(0, cluster.worker());
+  int refusals = 0;
+  const std::uint64_t epoch = cluster.Record().config.epoch;
+  for (int i = 0; i < 600; ++i) {
+    refusals += cluster.Do(1, {"SET", "k", "v"}) == "OK" ? 0 : 1;
+    world.RunFor(100ms);
+  }
+  EXPECT_EQ(refusals, 0);
+  EXPECT_LE(cluster.Record().config.epoch, epoch + 1);
+  EXPECT_THAT(cluster.InSync(), SizeIs(3));
+  cluster.Fill(1, kKeys, "later");
+  world.RunFor(Cluster::kPurgeBound + 5s);
+  EXPECT_THAT(cluster.Search("secret-"), IsEmpty());
+
+  world.Heal();
+  world.RunFor(40s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-0");
+}
+
+TEST_F(OneWay, APrimaryThatMustGoHandsOverToAHostThatCannotDialIt) {
+  Bar(1, cluster.machine(0));
+  cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-2", "host-3"}; });
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
+  EXPECT_THAT(cluster.InSync(), testing::ElementsAre("host-1", "host-2", "host-3"));
+}
+
 TEST_F(OneWay, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
   Bar(0, cluster.worker());
   world.RunFor(Cluster::kInterval + 15s);

@@ -1,6 +1,7 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
 
+#include "base/rare.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -269,6 +270,21 @@ TEST_F(ReplacedSlowHostTest, IsNotTakenBackWhileItsNetworkIsSlow) {
 TEST_F(ReplacedSlowHostTest, NorWhileItsDiskIs) {
   SlowDisk(2);
   ExpectItIsSlowUntilCured("disk");
+}
+
+// No rewrite reaches a replica that has left, so it has only the lateness in which to erase itself.
+TEST_F(SlowHostTest, OneThatSendsSlowlyErasesWhatHasMovedAwayInTime) {
+  constexpr Duration kInterval = 8s;
+  cluster.Fill(0, 200, "secret");
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
+  world.RunFor(2 * kInterval);
+  const auto& readings = RarePaths().at("host: a leaving replica had a member check its files");
+  const std::uint64_t before = readings;
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  ASSERT_TRUE(world.RunUntil([&] { return readings > before; }));
+  cluster.machine(2).network().conditions().latency = {1500ms, 1500ms};
+  world.RunFor(schedule::Allowance(kInterval));
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
 TEST_F(SlowHostTest, NobodyIsEvictedIfAllAreSlowOrForAHiccup) {

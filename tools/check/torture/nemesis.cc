@@ -271,7 +271,11 @@ void Nemesis::BarDials(Node& host) {
   sim::Network& network = host.machine.network();
   network.Bar(barred_->machine.network());
   if (random_.Chance(0.5)) network.OrphanConnectionsWith(barred_->machine.network());
-  Inflict(fmt::format("{} cannot dial {}", host.name(), barred_->name()),
+  const bool all = !persistent_ && random_.Chance(0.5);
+  for (Node* other : cluster_.hosts()) {
+    if (all && other != &host) network.Bar(other->machine.network());
+  }
+  Inflict(fmt::format("{} cannot dial {}", host.name(), all ? "any host" : barred_->name()),
           [&network] { network.HealAll(); });
 }
 
