@@ -12,4 +12,4 @@ And a reader that has hung up at another host stays for up to 2 s, while any `XA
 
 **The tests.** `RightAnswers.AReaderThatFoundNothingAndWaitsOnGetsTheNextEntry`, `AClientBetweenTwoVigilsGetsAPush` and `AReaderThatHasGoneDoesNotHoldUpAStreamWithRoom`.
 
-**The cost.** A reader that has gone still holds up `MINID`, or a cap that is smaller than the burst, for 0.5 s. Ending its vigil at the hang-up would take a new message.
+**The cost.** A reader that had gone still held up `MINID`, or a cap that was smaller than the burst, for 0.5 s. [The fix of 9.952](bug-9.952-a-wait-that-had-ended.md) ended that.

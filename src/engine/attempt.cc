@@ -44,7 +44,7 @@ Task<> PayForOrdering(Meter& meter) {
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
                  Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Sleepers& sleepers,
-                 Meter& meter)
+                 Meter& meter, Series& series)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
@@ -53,6 +53,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       listings_(listings),
       sleepers_(sleepers),
       meter_(meter),
+      series_(series),
       now_(context.journal.Now()),
       lag_(context.journal.Lag()),
       began_(context.shared.runtime.Now()),
@@ -350,24 +351,33 @@ std::size_t Attempt::CountAwaitedPuts() {
 }
 
 Uptime Attempt::GivingWaySince() {
-  if (!giving_way_since_) giving_way_since_ = context_.shared.runtime.Now();
-  return *giving_way_since_;
+  if (!series_.giving_way_since) series_.giving_way_since = context_.shared.runtime.Now();
+  return *series_.giving_way_since;
 }
 
-Task<> Attempt::AwaitWay(Task<> way) {
-  // It may be the one that is holding writers off.
-  if (context_.exclusive_since) co_return;
+Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
   const Uptime began = context_.shared.runtime.Now();
-  co_await way;
+  if (series_.exclusive) {
+    // A slow one has kept them waiting for all of their time already.
+    barged_ = barged_ || began - began_ < kPrecedence;
+    co_return;
+  }
+  co_await sleepers_.GiveWay(hash, removal, GivingWaySince());
   gave_way_for_ += context_.shared.runtime.Now() - began;
 }
 
-Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key) {
-  return AwaitWay(sleepers_.GiveWay(family, key, GivingWaySince()));
+Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, Removal removal) {
+  removal.spared_puts -= std::min(removal.spared_puts, CountAwaitedPuts());
+  if (const auto hash = sleepers_.Ahead(family, key, removal, GivingWaySince())) {
+    co_await AwaitWay(*hash, removal);
+  }
 }
 
-Task<> Attempt::GiveWayEverywhere() {
-  return AwaitWay(sleepers_.GiveWayEverywhere(GivingWaySince()));
+Task<> Attempt::GiveWayEverywhere(Removal removal) {
+  std::optional<std::uint64_t> hash;
+  while ((hash = sleepers_.NextAhead(hash, removal, GivingWaySince()))) {
+    co_await AwaitWay(*hash, removal);
+  }
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {

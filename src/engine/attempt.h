@@ -26,8 +26,14 @@ namespace neap::engine {
 
 class Attempt final : public Transaction {
  public:
+  // What all the attempts at one transaction share.
+  struct Series {
+    std::optional<Uptime> giving_way_since;
+    bool exclusive = false;  // This one holds writers off.
+  };
+
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
-          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter);
+          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter, Series& series);
 
   [[nodiscard]] Instant now() const override {
     timed_ = true;
@@ -65,11 +71,12 @@ class Attempt final : public Transaction {
   [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) override {
     return sleepers_.UnseenPuts(family, key) + CountAwaitedPuts();
   }
-  Task<> GiveWay(FamilyIndex family, std::string_view key) override;
-  Task<> GiveWayEverywhere() override;
-  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
-                     bool waits_on) override {
-    sleepers_.EndPrecedence(family, key, since, waits_on);
+  Task<> GiveWay(FamilyIndex family, std::string_view key, Removal removal) override;
+  Task<> GiveWayEverywhere(Removal removal) override;
+  Instant NewWait() override { return sleepers_.NewWait(now_); }
+  void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
+                     const TryOutcome& outcome) override {
+    visit_.emplace(family, keys, outcome);
   }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
@@ -94,6 +101,9 @@ class Attempt final : public Transaction {
   // Whether it has taken next to no time so far, apart from giving way.
   [[nodiscard]] bool Quick() const;
   [[nodiscard]] bool gave_way() const { return gave_way_for_ > 0s; }
+  // Whether it went ahead of a blocked client, which can't be served while writers are held off.
+  [[nodiscard]] bool barged() const { return barged_; }
+  [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
   // Makes each time to live that it has set start now. Readers have not seen those keys yet.
   void RestartLives();
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
@@ -132,7 +142,7 @@ class Attempt final : public Transaction {
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
   std::size_t CountAwaitedPuts();
   [[nodiscard]] Uptime GivingWaySince();
-  Task<> AwaitWay(Task<> way);
+  Task<> AwaitWay(std::uint64_t hash, Removal removal);
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -171,6 +181,7 @@ class Attempt final : public Transaction {
   Changes::List& listings_;
   Sleepers& sleepers_;
   Meter& meter_;
+  Series& series_;
   Meter::Loan held_value_{meter_};
   Instant now_;
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
@@ -179,8 +190,9 @@ class Attempt final : public Transaction {
   Expiries lives_;
   Expiries deadlines_;
   Mark start_;
-  std::optional<Uptime> giving_way_since_;
   Duration gave_way_for_{};
+  bool barged_ = false;
+  std::optional<Sleepers::Visit> visit_;
   std::size_t counted_bytes_ = 0;             // Of its writes.
   std::size_t awaited_puts_ = 0;              // Among those, even if they were undone.
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.

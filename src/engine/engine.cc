@@ -33,12 +33,14 @@ class Turn {
   explicit Turn(Context& context) : context_(context) {}
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
-  ~Turn() {
-    if (held()) context_.exclusive_since.reset();
-  }
+  ~Turn() { Give(); }
 
   [[nodiscard]] bool held() const { return permit_ != nullptr; }
   Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(); }
+  void Give() {
+    if (held()) context_.exclusive_since.reset();
+    permit_.reset();
+  }
 
  private:
   Context& context_;
@@ -154,14 +156,20 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   Turn turn(context);
-  for (bool again = false;; again = true) {
+  for (Attempt::Series series;;) {
+    const bool again = series.exclusive = turn.held();
     while (memtables.behind()) co_await memtables.CaughtUp();
-    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter);
+    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter, series);
     if (again) context.exclusive_since = attempt.now();
     const Result<> ran = co_await body(attempt);
     if (attempt.torn() && !meter.starved()) {
       Rare<"engine: a very large entry came during a transaction">();
       if (!turn.held()) co_await turn.Take(writers);
+      continue;
+    }
+    if (attempt.barged() && !meter.starved()) {
+      Rare<"engine: a transaction gives up its turn for a blocked client">();
+      turn.Give();
       continue;
     }
     NEAP_CO_TRY(ran);
@@ -179,7 +187,11 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     // Any time that it stores or tells would be from before its wait, and it costs little to redo.
     const bool kept_waiting = (turn.held() || attempt.gave_way()) && quick && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.
-    if (again || !(kept_waiting || attempt.Outdated())) co_return Log(attempt, intent.fence);
+    if (again || !(kept_waiting || attempt.Outdated())) {
+      Result<LogIndex> logged = Log(attempt, intent.fence);
+      if (logged && attempt.visit()) sleepers.OnVisit(*attempt.visit());
+      co_return logged;
+    }
     Rare<"engine: transaction run again">();
     ++context.shared.counters.transactions_rerun;
     if (!turn.held()) co_await turn.Take(writers);

@@ -13,8 +13,6 @@ namespace {
 // The first in line may have gone, or may take from another key. Then the second has this long to
 // wait. Whoever takes something and leaves more puts the key again, and so wakes the next.
 constexpr Duration kStandby = 10ms;
-// For a commit and a round trip to a client's host. All of it passes only if the client has gone.
-constexpr Duration kPrecedence = 500ms;
 
 std::uint64_t Hash(FamilyIndex family, std::string_view key) { return Checksum(key, family); }
 
@@ -27,7 +25,7 @@ auto At(auto& places, std::uint64_t hash) {
 }  // namespace
 
 struct Sleepers::Sleeper {
-  Sleeper(io::Runtime& runtime, Places& line) : places(line), timer(runtime) {}
+  Sleeper(Sleepers& all, Places& line) : sleepers(all), places(line), timer(all.runtime_) {}
   Sleeper(const Sleeper&) = delete;
   Sleeper& operator=(const Sleeper&) = delete;
   ~Sleeper() { Leave(); }
@@ -36,6 +34,10 @@ struct Sleepers::Sleeper {
     for (const auto place : std::exchange(taken, {})) places.erase(place);
   }
   void Wake() {
+    if (returns) {
+      const Precedence unhurried{sleepers.runtime_.Now(), &places == &sleepers.takers_};
+      for (const auto place : taken) sleepers.Expect(place->first, unhurried);
+    }
     Leave();
     woken.NotifyAll();
   }
@@ -43,57 +45,103 @@ struct Sleepers::Sleeper {
     timer.Set(delay, [this] { Wake(); });
   }
 
+  Sleepers& sleepers;
   Places& places;
   std::vector<Places::iterator> taken;
   bool standing_by = false;
-  bool ahead = false;
+  bool returns = false;  // Its host will send a try that says whose it is.
   Signal woken;
   io::Timer timer;
 };
 
+Sleepers::Visit::Visit(FamilyIndex family, std::span<const std::string_view> keys,
+                       const TryOutcome& ending)
+    : outcome(ending) {
+  for (const std::string_view key : keys) hashes.push_back(Hash(family, key));
+}
+
 Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   Places& readers = precedes ? readers_ : listeners_;
-  Sleeper sleeper(runtime_, vigil.takes ? takers_ : readers);
+  Sleeper sleeper(*this, vigil.takes ? takers_ : readers);
+  sleeper.returns = precedes && runtime_.format() >= Format::kV3;
+  // A put may leave a large stream's head as it was, so only its place tells what it has missed.
+  const auto current = [&](const std::string& key) {
+    const auto own = woken_.find({Hash(vigil.family, key), vigil.since});
+    return own != woken_.end() && own->second.puts == 0;
+  };
+  if (sleeper.returns && !std::ranges::all_of(vigil.keys, current)) co_return;
   for (const std::string& key : vigil.keys) {
-    EndPrecedence(vigil.family, key, vigil.since, false);
-    sleeper.taken.push_back(
-        sleeper.places.emplace(std::pair(Hash(vigil.family, key), vigil.since), &sleeper));
+    const Place place(Hash(vigil.family, key), vigil.since);
+    woken_.erase(place);
+    sleeper.taken.push_back(sleeper.places.emplace(place, &sleeper));
   }
   sleeper.WakeIn(vigil.most);
   co_await sleeper.woken.Wait();
-  const bool returns = sleeper.standing_by || vigil.most >= kWholeVigil;
-  if (!precedes || sleeper.ahead || !returns || runtime_.format() < Format::kV3) co_return;
-  for (const std::string& key : vigil.keys) {
-    Expect({Hash(vigil.family, key), vigil.since}, {runtime_.Now()});
-  }
 }
 
 void Sleepers::OnWrites(std::string_view writes) {
   while ((has_waiters() || !listeners_.empty()) && !writes.empty()) {
     const Write write = TakeWrite(writes);
-    if (write.entry.tombstone) continue;
     const std::uint64_t hash = Hash(write.family, write.entry.key);
     for (auto& [place, precedence] : At(woken_, hash)) {
-      if (precedence.puts++ == 0) precedence.woken = runtime_.Now();
+      if (!write.entry.tombstone) {
+        if (precedence.puts++ == 0) precedence.woken = runtime_.Now();
+      } else if (precedence.takes) {
+        precedence.puts = 0;
+      }
     }
+    if (write.entry.tombstone) continue;
     while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
     while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
-    if (const auto takers = At(takers_, hash)) WakeAhead(takers.begin(), true);
-    const auto others = At(takers_, hash);
-    Sleeper* const next = others ? others.front().second : nullptr;
-    if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
+    WakeNextTaker(hash);
   }
 }
 
+void Sleepers::WakeNextTaker(std::uint64_t hash) {
+  if (const auto takers = At(takers_, hash)) WakeAhead(takers.begin(), true);
+  const auto others = At(takers_, hash);
+  Sleeper* const next = others ? others.front().second : nullptr;
+  if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
+}
+
 void Sleepers::Expect(Place place, Precedence precedence) {
-  woken_.emplace(place, precedence);
+  woken_.insert_or_assign(place, precedence);
   if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
 }
 
 void Sleepers::WakeAhead(Places::iterator place, bool takes) {
-  Expect(place->first, {runtime_.Now(), takes, 1});
-  place->second->ahead = true;
-  place->second->Wake();
+  const auto [at, sleeper] = *place;
+  sleeper->Wake();
+  Expect(at, {runtime_.Now(), takes, 1});
+}
+
+void Sleepers::OnVisit(const Visit& visit) {
+  const auto& [since, waits_on, takes] = visit.outcome;
+  for (const std::uint64_t hash : visit.hashes) {
+    if (!since) {
+      if (const auto any = At(woken_, hash)) woken_.erase(any.begin());
+    } else if (waits_on) {
+      Expect({hash, *since}, {runtime_.Now(), takes});
+    } else {
+      GiveUp({hash, *since});
+    }
+  }
+  precedence_ended_.NotifyAll();
+}
+
+void Sleepers::GiveUp(Place place) {
+  // A forwarded vigil goes on though its client has hung up.
+  for (Places* line : {&takers_, &readers_}) {
+    for (auto own = line->find(place); own != line->end(); own = line->find(place)) {
+      own->second->returns = false;
+      own->second->Wake();
+    }
+  }
+  const auto own = woken_.extract(place);
+  if (!own || !own.mapped().takes || own.mapped().puts == 0) return;
+  // It took from another key, or has gone, and so what woke it is for the next in line.
+  const auto hurries = [](const auto& each) { return each.second.takes && each.second.puts > 0; };
+  if (std::ranges::none_of(At(woken_, place.first), hurries)) WakeNextTaker(place.first);
 }
 
 std::size_t Sleepers::UnseenPuts(FamilyIndex family, std::string_view key) const {
@@ -107,43 +155,36 @@ bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
   return At(woken_, hash) || At(takers_, hash) || At(readers_, hash);
 }
 
-// Takers wake each other in turn, for one push. Readers are woken all at once, so one that was
-// woken later is no reason to wait on: at a busy stream there would always be one.
-bool Sleepers::Precedes(std::uint64_t hash, Uptime since) const {
-  return std::ranges::any_of(At(woken_, hash), [since](const auto& each) {
-    return each.second.puts > 0 && (each.second.takes || each.second.woken <= since);
+// Takers wake each other in turn, for one push. Readers are woken all at once, and at a busy stream
+// some always have been. So a later one counts only if the command could remove what woke it.
+bool Sleepers::Precedes(std::uint64_t hash, Removal removal, Uptime since) const {
+  if (runtime_.Now() >= since + kPrecedence) return false;
+  return std::ranges::any_of(At(woken_, hash), [&](const auto& each) {
+    const auto& [woken, takes, puts] = each.second;
+    return puts > removal.spared_puts && (takes || removal.later_puts || woken <= since);
   });
 }
 
-Task<> Sleepers::GiveWay(FamilyIndex family, std::string_view key, Uptime since) {
-  return GiveWay(Hash(family, key), since);
+std::optional<std::uint64_t> Sleepers::Ahead(FamilyIndex family, std::string_view key,
+                                             Removal removal, Uptime since) const {
+  const std::uint64_t hash = Hash(family, key);
+  return Precedes(hash, removal, since) ? std::optional(hash) : std::nullopt;
 }
 
-Task<> Sleepers::GiveWay(std::uint64_t hash, Uptime since) {
-  while (Precedes(hash, since) && runtime_.Now() < since + kPrecedence) {
+std::optional<std::uint64_t> Sleepers::NextAhead(std::optional<std::uint64_t> after,
+                                                 Removal removal, Uptime since) const {
+  for (;;) {
+    const auto next = after ? woken_.upper_bound({*after, Instant::max()}) : woken_.begin();
+    if (next == woken_.end()) return std::nullopt;
+    after = next->first.first;
+    if (Precedes(*after, removal, since)) return after;
+  }
+}
+
+Task<> Sleepers::GiveWay(std::uint64_t hash, Removal removal, Uptime since) {
+  while (Precedes(hash, removal, since)) {
     co_await io::WaitAtMost(runtime_, since + kPrecedence - runtime_.Now(), precedence_ended_);
   }
-}
-
-Task<> Sleepers::GiveWayEverywhere(Uptime since) {
-  for (auto next = woken_.begin(); next != woken_.end() && runtime_.Now() < since + kPrecedence;) {
-    const std::uint64_t hash = next->first.first;
-    co_await GiveWay(hash, since);
-    next = woken_.upper_bound({hash, Instant::max()});
-  }
-}
-
-void Sleepers::EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
-                             bool waits_on) {
-  const std::uint64_t hash = Hash(family, key);
-  const auto own = woken_.lower_bound({hash, since.value_or(Instant::min())});
-  if (own == woken_.end() || own->first != Place(hash, since.value_or(own->first.second))) return;
-  if (since && waits_on) {
-    own->second = {runtime_.Now()};
-  } else {
-    woken_.erase(own);
-  }
-  precedence_ended_.NotifyAll();
 }
 
 void Sleepers::Sweep() {

@@ -1,35 +1,61 @@
-// engine/sleepers.h: the transactions that are waiting for a key to be put.
+// engine/sleepers.h: the clients that are waiting for a key to be put.
+//
+// From its first try until its answer, a client has a place at each of its keys: in line while a
+// vigil lasts, and among the woken otherwise. A place is given up only by a try that has taken
+// effect, or by the client's host as the wait ends in any other way. One whose host falls silent
+// lapses. Before format 3 a try can't say whose it is, so only a taker that a put woke keeps one.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "engine/transaction.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
 
+// For a commit and a round trip to a client's host. All of it passes only if that host has gone.
+inline constexpr Duration kPrecedence = 500ms;
+
 class Sleepers {
  public:
+  // What a blocked client's try does to its places.
+  struct Visit {
+    Visit(FamilyIndex family, std::span<const std::string_view> keys, const TryOutcome& ending);
+
+    std::vector<std::uint64_t> hashes;
+    TryOutcome outcome;
+  };
+
   explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime) {}
 
+  // Each is later than the last, so that it names one client.
+  [[nodiscard]] Instant NewWait(Instant now) {
+    return last_wait_ = std::max(now, last_wait_ + 1us);
+  }
   // One that `precedes` has precedence once it is woken.
   Task<> Await(const Vigil& vigil, bool precedes);
   // Call with each entry of writes as it is logged.
   void OnWrites(std::string_view writes);
+  // Call once the try has taken effect, and after OnWrites.
+  void OnVisit(const Visit& visit);
 
-  // See Transaction. One that has been giving way since then waits no longer than any precedence.
+  // See Transaction. One that has been giving way since then waits no longer than kPrecedence.
   [[nodiscard]] bool has_waiters() const {
     return !takers_.empty() || !readers_.empty() || !woken_.empty();
   }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
-  Task<> GiveWay(FamilyIndex family, std::string_view key, Uptime since);
-  Task<> GiveWayEverywhere(Uptime since);
-  void EndPrecedence(FamilyIndex family, std::string_view key, std::optional<Instant> since,
-                     bool waits_on);
   [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) const;
+  // These give the hash of a key at which a command must give way now: this key, or the first past
+  // `after`.
+  [[nodiscard]] std::optional<std::uint64_t> Ahead(FamilyIndex family, std::string_view key,
+                                                   Removal removal, Uptime since) const;
+  [[nodiscard]] std::optional<std::uint64_t> NextAhead(std::optional<std::uint64_t> after,
+                                                       Removal removal, Uptime since) const;
+  Task<> GiveWay(std::uint64_t hash, Removal removal, Uptime since);
 
  private:
   struct Sleeper;
@@ -46,15 +72,17 @@ class Sleepers {
 
   void Expect(Place place, Precedence precedence);
   void WakeAhead(Places::iterator place, bool takes);
-  [[nodiscard]] bool Precedes(std::uint64_t hash, Uptime since) const;
-  Task<> GiveWay(std::uint64_t hash, Uptime since);
+  void WakeNextTaker(std::uint64_t hash);
+  void GiveUp(Place place);
+  [[nodiscard]] bool Precedes(std::uint64_t hash, Removal removal, Uptime since) const;
   void Sweep();
 
   io::Runtime& runtime_;
   Places takers_;
   Places readers_;
   Places listeners_;  // Readers that get no precedence.
-  std::multimap<Place, Precedence> woken_;
+  std::map<Place, Precedence> woken_;
+  Instant last_wait_{};
   Signal precedence_ended_;
   io::Timer sweep_;
 };

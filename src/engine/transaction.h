@@ -76,8 +76,18 @@ struct Vigil {
   Instant since{};
 };
 
-// A client whose vigil is this long has more time left, and will be back.
-inline constexpr Duration kWholeVigil = 2s;
+// How a blocked client's try has ended.
+struct TryOutcome {
+  std::optional<Instant> since;  // As in its Vigil. Before format 3 nobody knows whose try it is.
+  bool waits_on = false;
+  bool takes = false;
+};
+
+// Which of the puts that blocked clients have yet to see a command could undo.
+struct Removal {
+  std::size_t spared_puts = 0;  // It leaves this many of the latest alone.
+  bool later_puts = false;      // Also those that come while it gives way.
+};
 
 // While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.
 inline constexpr Duration kMostLag = 1min;
@@ -160,12 +170,16 @@ class Transaction {
   [[nodiscard]] virtual std::size_t UnseenPuts(FamilyIndex /*family*/, std::string_view /*key*/) {
     return 0;
   }
-  virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/) { co_return; }
-  virtual Task<> GiveWayEverywhere() { co_return; }
-  // That of the client whose vigil had this `since`. Without one, that of any. One that waits on
-  // keeps its place until its next vigil.
-  virtual void EndPrecedence(FamilyIndex /*family*/, std::string_view /*key*/,
-                             std::optional<Instant> /*since*/, bool /*waits_on*/) {}
+  virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/, Removal /*removal*/) {
+    co_return;
+  }
+  virtual Task<> GiveWayEverywhere(Removal /*removal*/) { co_return; }
+  // A Vigil::since that no other client has.
+  virtual Instant NewWait() { return {}; }
+  // Ends a client's precedence at these keys, if and when the transaction takes effect. One that
+  // waits on keeps its place until its next vigil.
+  virtual void EndPrecedence(FamilyIndex /*family*/, std::span<const std::string_view> /*keys*/,
+                             const TryOutcome& /*outcome*/) {}
 
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.

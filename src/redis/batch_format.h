@@ -33,8 +33,9 @@ struct Header {
   // The number of steps, if they are a MULTI block. That runs whole or not at all, with one reply.
   std::optional<std::uint64_t> block_steps;
   std::vector<WatchedKey> watched;
-  bool may_wait = false;           // Its one step may set Footer::blocked.
-  std::optional<Instant> resumed;  // It has done so before, with this Vigil::since.
+  bool may_wait = false;  // Its one step may set Footer::blocked.
+  // It has done so before, with this Vigil::since. Without `may_wait`, this is its last try.
+  std::optional<Instant> resumed;
 };
 
 // Execute fails with this if the first step, or the block, needs more room and could have it.

@@ -1,7 +1,5 @@
 #include "redis/blocking.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <cmath>
 
 #include "base/codec.h"
@@ -17,6 +15,8 @@ namespace {
 constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 // Between tries, while the database has no primary.
 constexpr Duration kPause = 100ms;
+// For giving a place back. It would lapse by itself, so no answer is held up for long.
+constexpr Duration kFarewellLimit = 100ms;
 
 // What a wait keeps for each key, beside its name: on the client's host, and on the primary.
 constexpr std::size_t kKeptForKeyBytes = 160;
@@ -33,6 +33,98 @@ Task<Result<>> AwaitHangUp(Session& session) {
   co_await session.pipe.AwaitHangUp();
   session.quitting = true;
   co_return Fail(ErrorKind::kUnavailable, "the connection is closing");
+}
+
+// One command's wait, from its first try to its answer. It owns the client's place on the primary.
+class Wait {
+ public:
+  explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {}
+  Wait(const Wait&) = delete;
+  Wait& operator=(const Wait&) = delete;
+  ~Wait() { session_.waiting_bytes = 0; }
+
+  Task<> Answer(Access access, Args args);
+  // Needed unless a try gave the answer, for that gives the place up by itself.
+  Task<> GivePlaceBack();
+
+ private:
+  [[nodiscard]] bool has_place() const { return seen_ && runtime_.format() >= Format::kV3; }
+  // Returns false if it has answered with an error.
+  Task<bool> KeepVigil();
+
+  Session& session_;
+  io::Runtime& runtime_;
+  Uptime deadline_ = Uptime::max();
+  std::optional<Blocked> seen_;  // By its latest try.
+};
+
+Task<> Wait::Answer(Access access, Args args) {
+  const Uptime began = runtime_.Now();
+  std::vector<std::string> resolved;
+  std::optional<Uptime> waited_from;
+  for (std::vector<std::string_view> words(args.begin(), args.end());;) {
+    session_.batch.Add(access, session_.profile.family, words);
+    Header header{.may_wait = !has_place() || runtime_.Now() < deadline_};
+    if (has_place()) header.resumed = seen_->vigil.since;
+    std::optional<Footer> footer =
+        co_await RunAlone(session_, std::move(header), seen_.has_value());
+    if (!footer) co_return;
+    if (!footer->blocked) co_return seen_.reset();
+
+    const Instant since = seen_ ? seen_->vigil.since : runtime_.WallTime();
+    Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
+    // Before format 3 the primary gives none.
+    if (blocked.vigil.since == Instant{}) blocked.vigil.since = since;
+    session_.waiting_bytes = KeptBytes(blocked, words);
+    if (const Result<> held = session_.TryHold(); !held) {
+      co_return session_.reply().Error(held.error().message);
+    }
+    if (!blocked.last_words.empty() && blocked.last_words.size() < words.size()) {
+      resolved = std::exchange(blocked.last_words, {});
+      std::ranges::copy(resolved, words.end() - std::ssize(resolved));
+    }
+    if (blocked.vigil.most > 0s) deadline_ = began + blocked.vigil.most;
+    if (waited_from && runtime_.Now() - *waited_from < kLeastWait) {
+      co_await io::Sleep(runtime_, kLeastWait);
+    }
+    waited_from = runtime_.Now();
+    if (*waited_from >= deadline_) {
+      if (has_place()) continue;
+      co_return session_.reply().NullArray();
+    }
+    if (!co_await KeepVigil()) co_return;
+  }
+}
+
+Task<bool> Wait::KeepVigil() {
+  for (;;) {
+    seen_->vigil.most = std::clamp<Duration>(deadline_ - runtime_.Now(), 1us, kLongestVigil);
+    const Result<> changed =
+        co_await WhenEither(AwaitChange(*session_.tenant, *seen_), AwaitHangUp(session_));
+    // A connection with much unread input is not told of its end.
+    if (const Result<> present = session_.pipe.attendance().Verify(); !present) {
+      session_.quitting = true;
+      session_.reply().Error(NotDone(present.error()));
+      co_return false;
+    }
+    if (changed) co_return true;
+    const ErrorKind kind = changed.error().kind;
+    if (!session_.quitting && (kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown)) {
+      Rare<"redis: a blocked client waits for a primary">();
+      co_await io::Sleep(runtime_, kPause);
+      if (runtime_.Now() < deadline_) continue;
+    }
+    // Even at the deadline, since a null would say that nothing came.
+    session_.reply().Error(NotDone(changed.error()));
+    co_return false;
+  }
+}
+
+Task<> Wait::GivePlaceBack() {
+  if (!has_place()) co_return;
+  seen_->vigil.most = 0s;
+  std::ignore =
+      co_await io::WithTimeout(runtime_, kFarewellLimit, AwaitChange(*session_.tenant, *seen_));
 }
 
 }  // namespace
@@ -54,8 +146,18 @@ Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit) {
 }
 
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
-  if (!call.may_wait) co_return {};
+  if (!call.may_wait) {
+    // The last try of a wait whose time is up.
+    if (call.resumed) {
+      call.reply.Rewind(call.reply_start);
+      call.reply.NullArray();
+    }
+    co_return {};
+  }
   Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
+  if (call.transaction.format() >= Format::kV3) {
+    blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
+  }
   std::size_t bytes = 0;
   for (const std::string_view key : keys) {
     bytes += sizeof(WatchedKey) + key.size();
@@ -81,6 +183,11 @@ Task<Result<>> AwaitChange(Call& call) {
   }
   if (vigil.family >= call.transaction.all_families() || seen.digests.size() != vigil.keys.size()) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
+  }
+  if (vigil.most == 0s && call.transaction.format() >= Format::kV3) {
+    const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
+    call.transaction.EndPrecedence(vigil.family, keys, {vigil.since});
+    co_return {};
   }
   for (std::size_t i = 0; i < vigil.keys.size(); ++i) {
     NEAP_CO_LET(const auto value, co_await call.transaction.Get(vigil.family, vigil.keys[i]));
@@ -109,62 +216,9 @@ Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {
 }
 
 Task<> RunBlocking(Session& session, Access access, Args args) {
-  io::Runtime& runtime = session.commons.runtime;
-  const Instant since = runtime.WallTime();
-  const Uptime began = runtime.Now();
-  std::vector<std::string> resolved;
-  std::optional<Uptime> waited_from;
-  for (std::vector<std::string_view> words(args.begin(), args.end());;) {
-    session.batch.Add(access, session.profile.family, words);
-    const bool again = waited_from.has_value();
-    Header header{.may_wait = true};
-    if (again && runtime.format() >= Format::kV3) header.resumed = since;
-    std::optional<Footer> footer = co_await RunAlone(session, std::move(header), again);
-    if (!footer || !footer->blocked) co_return;
-
-    Blocked& blocked = *footer->blocked;
-    session.waiting_bytes = KeptBytes(blocked, words);
-    const absl::Cleanup release = [&session] { session.waiting_bytes = 0; };
-    if (const Result<> held = session.TryHold(); !held)
-      co_return session.reply().Error(held.error().message);
-    if (!blocked.last_words.empty() && blocked.last_words.size() < words.size()) {
-      resolved = std::exchange(blocked.last_words, {});
-      std::ranges::copy(resolved, words.end() - std::ssize(resolved));
-    }
-    const Uptime deadline = blocked.vigil.most > 0s ? began + blocked.vigil.most : Uptime::max();
-    blocked.vigil.since = since;
-    if (waited_from && runtime.Now() - *waited_from < kLeastWait) {
-      co_await io::Sleep(runtime, kLeastWait);
-    }
-    waited_from = runtime.Now();
-    if (*waited_from >= deadline) {
-      // The primary keeps its place for a next vigil, and would have others give way to it.
-      if (again && runtime.format() >= Format::kV3) {
-        blocked.vigil.most = 1us;
-        std::ignore = co_await AwaitChange(*session.tenant, blocked);
-      }
-      co_return session.reply().NullArray();
-    }
-    for (;;) {
-      blocked.vigil.most = std::min(deadline - runtime.Now(), kLongestVigil);
-      const Result<> changed =
-          co_await WhenEither(AwaitChange(*session.tenant, blocked), AwaitHangUp(session));
-      // A connection with much unread input is not told of its end.
-      if (const Result<> present = session.pipe.attendance().Verify(); !present) {
-        session.quitting = true;
-        co_return session.reply().Error(NotDone(present.error()));
-      }
-      if (changed) break;
-      const ErrorKind kind = changed.error().kind;
-      if (session.quitting || (kind != ErrorKind::kUnavailable && kind != ErrorKind::kUnknown)) {
-        co_return session.reply().Error(NotDone(changed.error()));
-      }
-      Rare<"redis: a blocked client waits for a primary">();
-      co_await io::Sleep(runtime, kPause);
-      // A null would say that nothing came.
-      if (runtime.Now() >= deadline) co_return session.reply().Error(NotDone(changed.error()));
-    }
-  }
+  Wait wait(session);
+  co_await wait.Answer(access, args);
+  co_await wait.GivePlaceBack();
 }
 
 }  // namespace neap::redis

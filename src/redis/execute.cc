@@ -109,14 +109,14 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    const bool others_wait = call.transaction.has_waiters();
-    if (others_wait && !co_await GiveWayToBlocked(call, command->signature)) break;
+    if (call.transaction.has_waiters() && !co_await GiveWayToBlocked(call, command->signature))
+      break;
     // A script is judged by the commands that it calls.
     if (command->signature.access == Access::kGrow) {
       call.transaction.NoteStep((command->flags & DataCommand::kNotInScript) == 0);
     }
     Result<> ran = co_await command->run(call);
-    if (others_wait) EndPrecedence(call, command->signature);
+    EndPrecedence(call, command->signature);
     NEAP_CO_TRY(call.Conclude(std::move(ran)));
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 

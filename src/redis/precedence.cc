@@ -1,17 +1,12 @@
 #include "redis/precedence.h"
 
-#include <utility>
-
 #include "base/rare.h"
-#include "redis/limits.h"
+#include "redis/types/streams.h"
 
 namespace neap::redis {
 namespace {
 
-static_assert(kLongestVigil == engine::kWholeVigil);
-
 constexpr std::size_t kMostKeys = 256;
-constexpr std::size_t kMostXaddOptions = 8;  // With the words before them.
 // These take nothing away from a list, a sorted set or a stream.
 constexpr auto kHarmless =
     std::to_array<std::string_view>({"lpush", "rpush", "lpushx", "rpushx", "linsert", "zadd",
@@ -19,23 +14,24 @@ constexpr auto kHarmless =
 // These change keys that their signatures don't show.
 constexpr auto kSweeping =
     std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "copy", "sort"});
+// These remove even an entry that came after they were sent.
+constexpr auto kErasing =
+    std::to_array<std::string_view>({"del", "unlink", "rename", "flushdb", "flushall"});
 
-// A cap that is above the number of entries that anyone has yet to see removes only older ones.
-bool TrimsUnseen(Call& call) {
-  const Args options = call.args.first(std::min(call.args.size(), kMostXaddOptions)).subspan(2);
-  for (std::size_t i = 0; i + 1 < options.size(); ++i) {
-    if (IsWord(options[i], "minid")) return true;
-    if (!IsWord(options[i], "maxlen")) continue;
-    const bool marked = i + 2 < options.size() && (options[i + 1] == "~" || options[i + 1] == "=");
-    return std::cmp_less_equal(ParseInteger(options[i + (marked ? 2 : 1)]).value_or(0),
-                               call.transaction.UnseenPuts(call.family, call.key()));
+// Absent if it can take nothing that anyone has yet to see.
+Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& signature) {
+  if (signature.name == "xadd" || signature.name == "xtrim") {
+    const std::size_t unseen = call.transaction.UnseenPuts(call.family, call.key());
+    if (unseen == 0) co_return std::nullopt;
+    // The command itself will tell what is wrong.
+    const Result<std::uint64_t> spared = co_await CountSpared(call, signature.name == "xadd");
+    if (!spared || *spared >= unseen) co_return std::nullopt;
+    co_return engine::Removal{.spared_puts = *spared, .later_puts = true};
   }
-  return false;
-}
-
-bool MayTake(Call& call, const Signature& signature) {
-  if (signature.name == "xadd" || signature.name == "xtrim") return TrimsUnseen(call);
-  return signature.access >= Access::kShrink && std::ranges::count(kHarmless, signature.name) == 0;
+  if (signature.access < Access::kShrink || std::ranges::count(kHarmless, signature.name) > 0) {
+    co_return std::nullopt;
+  }
+  co_return engine::Removal{.later_puts = std::ranges::count(kErasing, signature.name) > 0};
 }
 
 // Before format 3 a further try looks like a first.
@@ -58,7 +54,9 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  if (WasBlocked(call) || !MayTake(call, signature)) co_return true;
+  if (WasBlocked(call)) co_return true;
+  const std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
+  if (!removal) co_return true;
   engine::Transaction& transaction = call.transaction;
   const std::vector<std::string_view> keys = KeysOf(signature, call.args, kMostKeys);
   const bool sweeps = keys.size() == kMostKeys || std::ranges::count(kSweeping, signature.name) > 0;
@@ -74,19 +72,23 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
     co_return false;
   }
   if (sweeps) {
-    co_await transaction.GiveWayEverywhere();
+    co_await transaction.GiveWayEverywhere(*removal);
     co_return true;
   }
   for (const std::string_view key : keys) {
-    if (awaited(key)) co_await transaction.GiveWay(call.family, key);
+    if (awaited(key)) co_await transaction.GiveWay(call.family, key, *removal);
   }
   co_return true;
 }
 
 void EndPrecedence(Call& call, const Signature& signature) {
-  if (!WasBlocked(call)) return;
-  for (const std::string_view key : KeysOf(signature, call.args, SIZE_MAX)) {
-    call.transaction.EndPrecedence(call.family, key, call.resumed, call.footer.blocked.has_value());
+  if (call.footer.blocked && call.transaction.format() >= Format::kV3) {
+    const engine::Vigil& vigil = call.footer.blocked->vigil;
+    const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
+    call.transaction.EndPrecedence(call.family, keys, {vigil.since, true, vigil.takes});
+  } else if (WasBlocked(call) && call.transaction.has_waiters()) {
+    call.transaction.EndPrecedence(call.family, KeysOf(signature, call.args, SIZE_MAX),
+                                   {call.resumed});
   }
 }
 

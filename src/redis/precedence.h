@@ -11,7 +11,7 @@ namespace neap::redis {
 // Before a step, or a command that a script calls.
 // Returns false if it must be left for the next batch, so that this one is logged.
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature);
-// After a step, in case it is that of a client which was blocked.
+// After a step, in case it is that of a client which is or was blocked.
 void EndPrecedence(Call& call, const Signature& signature);
 
 }  // namespace neap::redis

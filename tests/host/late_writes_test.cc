@@ -37,14 +37,13 @@ class LateWrites : public testing::Test {
     EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, renew));
   }
 
-  // In a transaction whose last step waits half a second, for a blocked client that has gone.
+  // In a transaction whose last step waits half a second, for a blocked client whose host is
+  // frozen.
   std::string DoSlowly(std::vector<Command> commands) {
-    {
-      Tenant waiter(cluster, laptop, 1);
-      waiter.Send({"BLPOP", "signal", "0"});
-      world.RunFor(100ms);
-    }
-    world.RunFor(10ms);
+    Tenant waiter(cluster, laptop, 3);
+    waiter.Send({"BLPOP", "signal", "0"});
+    world.RunFor(100ms);
+    cluster.machine(3).runtime().Pause();
     EXPECT_EQ(client.Do({"RPUSH", "signal", "a"}), "1");
     commands.insert(commands.begin(), {"MULTI"});
     commands.push_back({"DEL", "signal"});
@@ -59,7 +58,7 @@ class LateWrites : public testing::Test {
     EXPECT_NEAR(std::stod(client.Do({"PTTL", key})), 1000, 60) << key;
   }
 
-  Cluster cluster;
+  Cluster cluster{4};
   sim::World& world = cluster.world();
   sim::Machine& laptop = world.AddMachine("laptop");
   Tenant client{cluster, laptop, 0};

@@ -1,6 +1,6 @@
 // Answers that depend on more than one command, client or clock.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <list>
 
@@ -140,7 +140,7 @@ TEST_F(RightAnswers, AReaderThatFoundNothingAndWaitsOnGetsTheNextEntry) {
   for (Tenant* reader : readers) EXPECT_THAT(reader->Receive(), StartsWith("[[s"));
 }
 
-TEST_F(RightAnswers, SoShouldOneThatWaitsAtTwoStreams) {
+TEST_F(RightAnswers, SoDoesOneThatWaitsAtTwoStreams) {
   for (const char* key : {"a", "b"}) {
     ASSERT_EQ(client_.Do({"XGROUP", "CREATE", key, "g", "$", "MKSTREAM"}), "OK");
   }
@@ -154,7 +154,7 @@ TEST_F(RightAnswers, SoShouldOneThatWaitsAtTwoStreams) {
   Pipeline(client_, adds);
   const auto served = std::ranges::count_if(
       readers, [](Tenant* reader) { return reader->Receive().starts_with("[["); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served, 3) << "bug 9.951", "bug 9.951");
+  EXPECT_EQ(served, 3);
 }
 
 TEST_F(RightAnswers, AClientBetweenTwoVigilsGetsAPush) {

@@ -1,0 +1,160 @@
+// The places of blocked clients: none is lost while its client waits, and none is left afterwards.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+using Command = std::vector<std::string>;
+using ::testing::HasSubstr;
+
+class Precedence : public ::testing::Test {
+ protected:
+  Tenant& Connect(std::size_t host) { return clients_.emplace_back(cluster_, laptop_, host); }
+  Tenant& Block(const Command& command) {
+    Tenant& waiter = Connect(3);
+    waiter.Send(command);
+    world_.RunFor(20ms);
+    return waiter;
+  }
+  // Returns how long it took.
+  Duration Pipeline(const std::vector<Command>& commands) {
+    const Duration began = world_.elapsed();
+    for (const Command& command : commands) client_.Send(command);
+    for (std::size_t i = 0; i < commands.size(); ++i) client_.Receive();
+    return world_.elapsed() - began;
+  }
+  // Of a new group, at the end of the stream "s".
+  std::vector<Tenant*> BlockConsumers(int count) {
+    EXPECT_EQ(client_.Do({"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}), "OK");
+    std::vector<Tenant*> consumers(count);
+    for (Tenant*& consumer : consumers) {
+      consumer = &Block(
+          {"XREADGROUP", "GROUP", "g", "c", "COUNT", "1", "BLOCK", "1500", "STREAMS", "s", ">"});
+    }
+    return consumers;
+  }
+  static void ExpectAllServed(const std::vector<Tenant*>& consumers) {
+    for (Tenant* consumer : consumers) EXPECT_THAT(consumer->Receive(), HasSubstr("[[s"));
+  }
+  // A read is outdated, and holds writers off from 200 to 400 ms from now while it is run again.
+  Task<> ReadSlowly() {
+    const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_TRY(co_await transaction.Get(0, "hot"));
+      co_await io::Sleep(cluster_.machine(0).runtime(), 200ms);
+      co_return {};
+    };
+    EXPECT_TRUE(co_await cluster_.replica(0).primary()->Serve({}, body));
+  }
+
+  Cluster cluster_{4};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  std::list<Tenant> clients_;
+  Tenant& client_ = Connect(0);
+  Scope reading_;
+};
+
+// Once it is trimmed to one page, an XADD leaves its head as it was.
+TEST_F(Precedence, ConsumersOfALargeStreamEachGetAnEntryBeforeItIsTrimmed) {
+  std::vector<Command> adds;
+  for (int i = 1; i <= 300; ++i) {
+    adds.push_back({"XADD", "s", fmt::format("0-{}", i), "f", std::string(30, 'v')});
+  }
+  Pipeline(adds);
+  const std::vector<Tenant*> consumers = BlockConsumers(5);
+  EXPECT_LT(Pipeline(std::vector<Command>(5, {"XADD", "s", "MAXLEN", "1", "*", "f", "v"})), 300ms);
+  ExpectAllServed(consumers);
+}
+
+TEST_F(Precedence, SoDoTheyIfSeveralProducersTrim) {
+  const std::vector<Tenant*> consumers = BlockConsumers(4);
+  for (Tenant* producer : {&Connect(0), &Connect(0), &Connect(0), &Connect(0)}) {
+    producer->Send({"XADD", "s", "MAXLEN", "1", "*", "f", "v"});
+  }
+  ExpectAllServed(consumers);
+}
+
+TEST_F(Precedence, OrIfTheyTrimByAge) {
+  const std::vector<Tenant*> consumers = BlockConsumers(4);
+  for (Tenant* producer : {&Connect(0), &Connect(0), &Connect(0), &Connect(0)}) {
+    producer->Send({"XTRIM", "s", "MINID", "9999999999999"});
+    producer->Send({"XADD", "s", "*", "f", "v"});
+  }
+  ExpectAllServed(consumers);
+}
+
+TEST_F(Precedence, ItHoldsWhileAnotherTransactionHoldsWritersOff) {
+  Tenant& waiter = Block({"BLPOP", "l", "1.5"});
+  Tenant& pusher = Connect(0);
+  reading_.Spawn(ReadSlowly());
+  world_.RunFor(10ms);
+  ASSERT_EQ(client_.Do({"SET", "hot", "v"}), "OK");
+  world_.RunFor(250ms);
+  pusher.Send({"RPUSH", "l", "a"});
+  world_.RunFor(10ms);
+  Pipeline({{"MULTI"}, {"DEL", "l"}, {"SET", "k", "v"}, {"EXEC"}});
+  EXPECT_EQ(waiter.Receive(), "[l a]");
+}
+
+TEST_F(Precedence, ItOutlastsATryWhoseReplyNeededMoreRoom) {
+  Tenant& reader = Block({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"});
+  cluster_.machine(3).network().conditions().latency = {20ms, 20ms};
+  Pipeline({{"XADD", "s", "1-1", "f", std::string(200 * kKiB, 'v')}, {"DEL", "s"}});
+  EXPECT_TRUE(reader.Receive().starts_with("[[s [[1-1"));
+}
+
+TEST_F(Precedence, ItPassesOnFromATakerThatTookFromAnotherKey) {
+  Tenant& first = Block({"BLPOP", "b", "a", "1"});
+  Tenant& second = Block({"BLPOP", "a", "1"});
+  Pipeline({{"MULTI"}, {"RPUSH", "a", "y"}, {"RPUSH", "b", "x"}, {"EXEC"}, {"DEL", "a"}});
+  EXPECT_THAT(first.Receive() + second.Receive(), HasSubstr("[a y]"));
+}
+
+// The second in line stands by for the first job, finds nothing, and may be out of time by then.
+TEST_F(Precedence, AWaitLeavesNoPlaceWhereverAPushFallsInItsEnd) {
+  cluster_.machine(3).network().conditions().latency = {2ms, 2ms};
+  Tenant& first = Connect(3);
+  Tenant& second = Connect(3);
+  for (Duration pause = 60ms; pause < 110ms; pause += 2ms) {
+    for (Duration between = 10ms; between < 40ms; between += 2ms) {
+      first.Send({"BLPOP", "l", "1"});
+      world_.RunFor(5ms);
+      second.Send({"BLPOP", "l", "0.1"});
+      world_.RunFor(pause);
+      Pipeline({{"RPUSH", "l", "a"}});
+      world_.RunFor(between);
+      ASSERT_LT(Pipeline({{"RPUSH", "l", "b"}, {"DEL", "l"}}), 100ms)
+          << ToSeconds(pause) << " " << ToSeconds(between);
+      first.Receive();
+      second.Receive();
+    }
+  }
+}
+
+TEST_F(Precedence, NorDoesAClientThatHangsUp) {
+  Block({"BLPOP", "l", "0"});
+  Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "$"});
+  clients_.pop_back();
+  clients_.pop_back();
+  world_.RunFor(10ms);
+  EXPECT_LT(Pipeline({{"RPUSH", "l", "a"}, {"XADD", "s", "*", "f", "v"}, {"DEL", "l", "s"}}),
+            100ms);
+}
+
+TEST_F(Precedence, ThePlaceOfAClientWhoseHostIsFrozenLapses) {
+  Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "t", "$", "$"});
+  cluster_.machine(3).runtime().Pause();
+  const std::vector<Command> churn{
+      {"XADD", "s", "*", "f", "v"}, {"DEL", "s"}, {"XADD", "t", "*", "f", "v"}, {"DEL", "t"}};
+  for (const Command& command : churn) EXPECT_LT(Pipeline({command}), 600ms);
+  world_.RunFor(200ms);
+  EXPECT_LT(Pipeline(churn), 100ms);
+}
+
+}  // namespace
+}  // namespace neap::host
