@@ -13,9 +13,13 @@ for its turn, is run again instead. That also renews what it made of `TIME`, and
 **What lost.** Always running it again: the second run of a slow transaction is as slow. Holding readers off meanwhile, as Redis does, would double the cost of every slow write in a family that has a TTL,
 and take some past the 4 s that a request may last.
 
-**What is left.** An expiry that the same slow transaction tells its client, by `EXPIRETIME`, is kept as told. Expiries are matched by value, so that they follow a `RENAME`. An older one of the very same millisecond
-that the transaction stores again is therefore put off too.
+**An expiry that is told.** One that the same slow transaction reads back, by `EXPIRETIME`, can't be put off: a script may have stored it. At first that key was left to expire early. Now such a transaction is run again, and readers
+wait for it as well as writers. Nobody then finds the key absent after its life has begun, so the transaction takes effect at the start of that run. This is what Redis does: there too, a script that sets `PX 1000` and
+then works for 500 ms leaves 500. Guessing how long the second run will take, and starting the life that much later, lost because it is only as right as the guess.
+
+**What is left.** Expiries are matched by value, so that they follow a `RENAME`. An older one of the very same millisecond that the transaction stores again is therefore put off too.
 
 **The tests.** `LateWrites`, in `tests/host/late_writes_test.cc`.
 
-**The cost.** A reading of the clock for each transaction, and one more run of some that have waited. Not measured.
+**The cost.** A reading of the clock for each transaction, and one more run of some that have waited. One that takes over 25 ms, and sets an expiry and reads it back, runs twice, and its database's reads wait for the second run.
+If it takes over 2 s, it then passes the 4 s that a request may last, and is refused. Not measured.

@@ -523,6 +523,13 @@ bool Attempt::Quick() const {
   return context_.shared.runtime.Now() - began_ - gave_way_for_ <= kStaleAfter;
 }
 
+bool Attempt::FixesALife() {
+  if (deadlines_.all.empty() || !has_writes()) return false;
+  std::ranges::sort(deadlines_.all);
+  return std::ranges::any_of(
+      lives_.all, [this](Expiry each) { return std::ranges::binary_search(deadlines_.all, each); });
+}
+
 void Attempt::RestartLives() {
   if (lives_.all.empty() || !Stale()) return;
   const Instant now = context_.journal.Now();

@@ -104,6 +104,8 @@ class Attempt final : public Transaction {
   // Whether it went ahead of a blocked client, which can't be served while writers are held off.
   [[nodiscard]] bool barged() const { return barged_; }
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
+  // Whether it has set a time to live whose end a client will know, so that it can't be put off.
+  [[nodiscard]] bool FixesALife();
   // Makes each time to live that it has set start now. Readers have not seen those keys yet.
   void RestartLives();
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one

@@ -38,6 +38,7 @@ struct Context {
   Meter& chores;  // For every scan that is no tenant's.
   // The time of the transaction that is holding off writers. Nothing may expire under it either.
   std::optional<Instant> exclusive_since;
+  bool readers_held_off = false;  // By that transaction too, so that it takes effect at that time.
   // The latest entry whose transaction found a key alive that had expired by the time it was
   // logged.
   LogIndex backdated_index = 0;

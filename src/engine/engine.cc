@@ -38,7 +38,9 @@ class Turn {
   [[nodiscard]] bool held() const { return permit_ != nullptr; }
   Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(); }
   void Give() {
-    if (held()) context_.exclusive_since.reset();
+    if (!held()) return;
+    context_.exclusive_since.reset();
+    context_.readers_held_off = false;
     permit_.reset();
   }
 
@@ -156,11 +158,17 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   Turn turn(context);
+  bool fixes_a_life = false;
   for (Attempt::Series series;;) {
     const bool again = series.exclusive = turn.held();
+    while (!again && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter, series);
-    if (again) context.exclusive_since = attempt.now();
+    const bool alone = again && fixes_a_life;
+    if (again) {
+      context.exclusive_since = attempt.now();
+      context.readers_held_off = alone;
+    }
     const Result<> ran = co_await body(attempt);
     if (attempt.torn() && !meter.starved()) {
       Rare<"engine: a very large entry came during a transaction">();
@@ -186,8 +194,11 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
     // Any time that it stores or tells would be from before its wait, and it costs little to redo.
     const bool kept_waiting = (turn.held() || attempt.gave_way()) && quick && attempt.Stale();
+    // Readers have found the key absent for a part of its life, which is now too late to put off.
+    fixes_a_life = attempt.FixesALife();
+    const bool passed = fixes_a_life && !alone && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.
-    if (again || !(kept_waiting || attempt.Outdated())) {
+    if (!passed && (again || !(kept_waiting || attempt.Outdated()))) {
       Result<LogIndex> logged = Log(attempt, intent.fence);
       if (logged && attempt.visit()) sleepers.OnVisit(*attempt.visit());
       co_return logged;
@@ -275,7 +286,7 @@ Task<> Engine::Parts::AbsorbGradually(LogIndex index, Instant time, Bytes writes
 
 std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock clock,
                                        Body body) const {
-  if (parts_->memtables.behind()) return std::nullopt;
+  if (parts_->memtables.behind() || parts_->context.readers_held_off) return std::nullopt;
   engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, depth, clock);
   const std::optional<Result<>> ran = body(glance).RunAtOnce();
   if (!ran || !*ran || glance.gave_up()) return std::nullopt;

@@ -1,6 +1,6 @@
 // Expiries, and writes that are logged long after their transactions began.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/host/tenant.h"
 
@@ -111,21 +111,34 @@ TEST_F(LateWrites, OneThatIsSlowByItselfHasItsExpiriesPutOff) {
   ExpectASecondLeft("deadline");
 }
 
-TEST_F(LateWrites, SoShouldOneThatAlsoTellsItsExpiry) {
-  const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+// As in Redis, where nobody can read meanwhile.
+TEST_F(LateWrites, OneThatAlsoTellsItsExpiryIsNotPassedByReaders) {
+  engine::Expiry told;
+  const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
     NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
-    transaction.NoteExpiry(start + 1s, /*from_life_start=*/true);
-    transaction.Put(0, "life", "v", start + 1s);
-    transaction.NoteExpiry(start + 1s, /*from_life_start=*/false);
+    transaction.NoteExpiry(told = start + 1s, /*from_life_start=*/true);
+    transaction.Put(0, "life", "v", told);
+    transaction.NoteExpiry(told, /*from_life_start=*/false);
     co_await io::Sleep(cluster.machine(0).runtime(), 500ms);
     co_return {};
   };
-  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
-  const int left = std::stoi(client.Do({"PTTL", "life"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(left, 800) << "bug 9.101", "bug 9.101");
+  const auto write = [&]() -> Task<> {
+    EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, body));
+  };
+  Scope writing;
+  writing.Spawn(write());
+  Instant last_absent;
+  for (Instant asked = world.WallTime(); client.Do({"GET", "life"}) != "v";
+       asked = world.WallTime()) {
+    ASSERT_TRUE(last_absent == Instant{} || asked < told);
+    last_absent = asked;
+    world.RunFor(5ms);
+  }
+  EXPECT_GT(told - last_absent, 950ms);
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "life"}), std::to_string(told.time_since_epoch().count()));
 }
 
-TEST_F(LateWrites, SoDoThoseThatHaveTheirFamilysTime) {
+TEST_F(LateWrites, KeysThatHaveTheirFamilysTimeLastItToo) {
   cluster.Change([](catalog::Database& record) {
     record.settings.retention = {engine::Retention{.default_ttl = 1s}};
   });
