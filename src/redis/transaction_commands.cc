@@ -24,11 +24,8 @@ Task<> Exec(Session& session, Args /*args*/) {
     }
     const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
     if (!footer) session.reply().Error(footer.error().message);
-    // Nobody can tell which family the client's later commands are for.
-    if (!footer && footer.error().message.starts_with(kOutcomeUnknown) &&
-        session.profile.family != session.block->before.family) {
-      session.quitting = true;
-    }
+    // What the client has sent after this would go to the wrong family.
+    if (!footer && session.profile.family != session.block->before.family) session.quitting = true;
     if (footer && !footer->aborted) session.block.reset();
   }
   session.Discard();

@@ -261,6 +261,40 @@ TEST_F(RightAnswers, NorDoThoseBehindASelectOfUnknownOutcomeGoToTheOldFamily) {
   EXPECT_EQ(Connect(1).Do({"GET", "k"}), "(nil)");
 }
 
+TEST_F(RightAnswers, NorThoseBehindASelectInABlockThatWasRefused) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+  });
+  world_.RunFor(2s);
+  const std::string greedy = "local t = {} for i = 1, 1e9 do t[i] = i end";
+  EXPECT_THAT(Pipeline(client_, {{"MULTI"},
+                                 {"SELECT", "1"},
+                                 {"EVAL", greedy, "0"},
+                                 {"EXEC"},
+                                 {"SET", "k", "second family's"}}),
+              HasSubstr("-ERR transaction changed nothing"));
+  EXPECT_EQ(Connect(0).Do({"GET", "k"}), "(nil)");
+}
+
+TEST_F(RightAnswers, OrInOneThatFoundNoPrimary) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+  });
+  world_.RunFor(2s);
+  Tenant& client = Connect(3);
+  ASSERT_EQ(Pipeline(client, {{"GET", "k"}, {"MULTI"}, {"SELECT", "1"}, {"SET", "a", "1"}}),
+            "(nil), OK, QUEUED, QUEUED");
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).Kill();
+  world_.RunFor(2s);
+  client.Send({"EXEC"});
+  client.Send({"SET", "k", "second family's"});
+  EXPECT_THAT(client.Receive(), StartsWith("-TRYAGAIN"));
+  for (const std::size_t host : {0, 1, 2}) cluster_.Start(host);
+  EXPECT_EQ(client.Receive(), "(closed)");
+  world_.RunFor(10s);
+  EXPECT_EQ(Connect(0).Do({"GET", "k"}), "(nil)");
+}
+
 TEST_F(RightAnswers, InfoCountsTheKeysWhileAFamilyIsBeingAdded) {
   ASSERT_EQ(client_.Do({"SET", "k", "v"}), "OK");
   catalog::Database record = cluster_.Record();
