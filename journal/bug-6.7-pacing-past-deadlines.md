@@ -23,3 +23,26 @@ Rewrites that are over 0.01 N behind run flat out, also when it was the pool tha
 ## Wrong guesses
 
 Ordering the gate is not enough: the jobs that are already in may hold it for 0.004 of their own interval.
+
+## A new primary's files
+
+The audit found 7,000 slices late again, on a saturated machine and beside a tenant. That looked like a mere lack of processor. On simulated hosts the tenant made no difference, and a slow disk made
+far more than it should: no rewrite ended for 24 s. There were two causes.
+
+1. A new primary has no file open, and the editor opened them one after another: for each rewrite that it readied, and for each slice that a flush or a drain reached. A slow round left more
+   waiting for the next. A flush that took so long also had writes refused.
+2. A host looked at all of a database's files, several times for each edit, to find the oldest data outside the manifest. At 7,000 slices that was about 30% of its processor time.
+
+A round now opens its slices side by side. A flush or a drain opens the whole family once it has reached 16 slices, and one in 256. Files that are known to be damaged are left out, so nothing waits for a repair
+that it does not need. The times of files outside the manifest are kept in order.
+
+| 1,500 slices, an interval of 30 s, and a bound of 23 s | idle | written all over |
+| --- | --- | --- |
+| simulated disks that take 12 to 24 ms: before | 56 s | not measured |
+| with only the rewrites' files opened side by side | 20.5 s | 35.5 s |
+| now | 20.5 s | 12.8 s |
+
+The tests are `Crowded.ManySlicesCatchUpInTimeOnSlowDisks` and `AndWhileTheyAreWrittenAllOver`. The second cause has none that fails without its fix, since simulated work takes no time.
+The simulation missed the first because its databases have few slices, and `Crowded.*` because they never restarted one.
+
+It costs memory sooner: one scattered flush can open files that would have stayed closed until their rewrites.

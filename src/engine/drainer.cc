@@ -137,9 +137,11 @@ Task<Result<bool>> Drainer::Choose(FamilyIndex family, const LiveTopRun& top, st
     return slice->top_index < top.index && !chosen.contains(slice->position);
   };
   std::unique_ptr<table::Cursor> cursor;
+  std::size_t found = 0;
   for (auto next = slices.begin();
        (next = std::find_if(next, slices.end(), lacks)) != slices.end();) {
     NEAP_CO_TRY(co_await top.run->Open());
+    co_await tree_.OpenAheadAfter(family, ++found);
     NEAP_CO_LET(const Place from, co_await tree_.Locate(*next));
     if (!cursor) {
       cursor = top.run->reader().Scan(from.bounds.start, table::Contents::kKeysAndValues,

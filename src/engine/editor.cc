@@ -120,6 +120,11 @@ Task<Result<>> Editor::InstallAll(const std::vector<Installing>& batch) {
 }
 
 Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
+  std::vector<SliceRef> wanted;
+  for (const Reserving& request : batch)
+    wanted.insert(wanted.end(), request.slices.begin(), request.slices.end());
+  co_await tree_.OpenAhead(std::move(wanted));
+
   std::vector<Reserving> ready;
   for (Reserving& request : batch) {
     const std::optional<Moment> earlier = request.slices.front()->readied;

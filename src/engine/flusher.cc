@@ -209,6 +209,7 @@ Task<Result<std::size_t>> Flusher::Distribute(FamilyIndex family,
   std::size_t parts = 0;
   for (std::optional<std::string> key = all->FirstKeyFrom(""); key;) {
     if (++parts % 64 == 0) co_await io::Yield(runtime);
+    co_await tree_.OpenAheadAfter(family, parts);
     NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *key));
     key = place.bounds.end ? all->FirstKeyFrom(*place.bounds.end) : std::nullopt;
     const auto cut = [all, bounds = place.bounds] { return all->Within(bounds); };

@@ -1,12 +1,19 @@
 // The half of Tree that finds a key's slice and reads its runs.
 #include <algorithm>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/rare.h"
+#include "engine/stacking.h"
 #include "engine/tree.h"
 
 namespace neap::engine {
 namespace {
+
+// A search by key opens a few slices in turn. This many are opened side by side in that time.
+constexpr std::size_t kOpenedForEachFound = 256;
+constexpr std::size_t kFewFound = 16;
 
 // Whether all its runs are open, in which case it has its bound.
 bool IsOpen(LiveSlice& slice) {
@@ -164,6 +171,25 @@ Task<Result<Place>> Tree::Locate(SliceRef slice) {
     }
   }
   co_return PlaceOf(slice);
+}
+
+Task<> Tree::OpenAhead(std::vector<SliceRef> slices) {
+  std::set<const LiveSlice*> seen;
+  std::vector<Task<Result<>>> opens;
+  for (const SliceRef& slice : slices) {
+    if (slice->gone) continue;
+    for (const SliceRef& each : {slice, After(*slice)}) {
+      if (!each || IsTried(*each) || !seen.insert(each.get()).second) continue;
+      if (std::ranges::none_of(each->runs, &RunFile::damaged))
+        opens.push_back(OpenAllReadable(each->runs));
+    }
+  }
+  if (!opens.empty()) std::ignore = co_await RunSideBySide(opens);
+}
+
+Task<> Tree::OpenAheadAfter(FamilyIndex family, std::size_t found) {
+  if (found == std::max(kFewFound, slices(family).size() / kOpenedForEachFound))
+    co_await OpenAhead(slices(family));
 }
 
 }  // namespace neap::engine

@@ -132,8 +132,13 @@ class Tree {
   // `key` must stay valid until the task ends.
   Task<Result<Place>> Locate(FamilyIndex family, std::string_view key,
                              Guess guess = Guess::kIfSafe);
-  // These two are for the Editor's steps. The place's bounds are fit to take in the top by.
+  // These four are for the Editor's steps. The place's bounds are fit to take in the top by.
   Task<Result<Place>> Locate(SliceRef slice);
+  // A new primary has no file open. This opens what Locate needs for these slices side by side, so
+  // that a step does not wait for thousands in turn. Damage and errors are left for Locate to meet.
+  Task<> OpenAhead(std::vector<SliceRef> slices);
+  // For a step that finds slices by key, and has found so many. Once they are many, it opens all.
+  Task<> OpenAheadAfter(FamilyIndex family, std::size_t found);
   // Fails if the draft would make a slice reach into its neighbour, or lay strays bare.
   Task<Result<>> Commit(Draft draft);
   // Once Locate has returned for the slice, and until the next edit. A guessed bound may move up

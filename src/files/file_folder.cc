@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "files/common.h"
 
@@ -82,6 +83,7 @@ Task<FileRef> FileFolder::Claim(DbId db, FileId id, Instant floor) {
 FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
   auto file = std::make_shared<StoredFile>(*this, db, id, floor);
   files_.emplace(Key(db, id), file);
+  MoveFloor(db, std::nullopt, floor);
   FileRef ref(file.get(), [owned = file](StoredFile* released) mutable {
     if (released->folder_ != nullptr) released->folder_->Release(*released);
     owned.reset();  // The file's weak pointer keeps this deleter alive.
@@ -91,21 +93,22 @@ FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
 }
 
 std::optional<Instant> FileFolder::Floor(DbId db) const {
-  std::optional<Instant> floor;
-  for (auto at = files_.lower_bound({db, FileId{}}); at != files_.end() && at->first.first == db;
-       ++at) {
-    floor = Earlier(floor, at->second->floor_);
-  }
-  return floor;
+  const auto least = floors_.lower_bound({db, Instant::min()});
+  if (least == floors_.end() || least->first != db) return std::nullopt;
+  return least->second;
 }
 
 std::optional<Instant> FileFolder::KnownFloor(DbId db) const {
-  std::optional<Instant> floor;
-  for (auto at = files_.lower_bound({db, FileId{}}); at != files_.end() && at->first.first == db;
-       ++at) {
-    if (at->second->floor_ != Instant{}) floor = Earlier(floor, at->second->floor_);
-  }
-  return floor;
+  auto least = floors_.lower_bound({db, Instant::min()});
+  if (least != floors_.end() && *least == std::pair(db, Instant{}))
+    least = floors_.upper_bound(*least);
+  if (least == floors_.end() || least->first != db) return std::nullopt;
+  return least->second;
+}
+
+void FileFolder::MoveFloor(DbId db, std::optional<Instant> from, std::optional<Instant> to) {
+  if (from) NEAP_CHECK(!floors_.extract({db, *from}).empty());
+  if (to) floors_.emplace(db, *to);
 }
 
 std::size_t FileFolder::CountSound(DbId db) const {
@@ -129,6 +132,7 @@ Task<> FileFolder::RemoveFile(Key key) {
   if (file.copies_ > 0)
     co_await RemoveDurably(PathOf(key.first, key.second), file.size_bytes_, file);
   file.passage_.Set(0);
+  file.set_floor(std::nullopt);
   files_.erase(key);
   EndRemoval(key.first);
 }

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -50,6 +51,8 @@ class FileFolder {
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
   [[nodiscard]] std::optional<Instant> KnownFloor(DbId db) const;
+  // For a file, whenever its floor changes.
+  void MoveFloor(DbId db, std::optional<Instant> from, std::optional<Instant> to);
   [[nodiscard]] std::size_t CountSound(DbId db) const;
   void Hasten(DbId db, Duration within);
   Task<> WaitRemoved(DbId db);
@@ -100,6 +103,8 @@ class FileFolder {
   std::size_t max_open_files_;
 
   std::map<Key, std::shared_ptr<StoredFile>> files_;
+  // Of those that have one. Every edit asks for the least, and a database may have many thousands.
+  std::multiset<std::pair<DbId, Instant>> floors_;
   std::function<void(DbId, FileId)> on_damage_;
   Signal repaired_;
   std::uint64_t mishaps_ = 0;

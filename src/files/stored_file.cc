@@ -33,6 +33,11 @@ StoredFile::StoredFile(FileFolder& folder, DbId db, FileId id, Instant floor)
       floor_(floor),
       passage_(folder.errands().space().NewPassage()) {}
 
+void StoredFile::set_floor(std::optional<Instant> floor) {
+  if (folder_ != nullptr) folder_->MoveFloor(db_, floor_, floor);
+  floor_ = floor;
+}
+
 void StoredFile::Settle() {
   passage_.Set(0);
   retired_ = false;

@@ -45,11 +45,11 @@ class StoredFile : public internal::Linked {
   }
 
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
-  void set_floor(std::optional<Instant> floor) { floor_ = floor; }
+  void set_floor(std::optional<Instant> floor);
   [[nodiscard]] std::optional<Instant> floor() const { return floor_; }
 
   void RaiseFloor(Instant floor) {
-    if (floor_) floor_ = std::max(*floor_, floor);
+    if (floor_ && *floor_ < floor) set_floor(floor);
   }
   // A manifest names it now, so its space is taken for good.
   void Settle();

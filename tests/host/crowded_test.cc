@@ -66,6 +66,55 @@ TEST(Crowded, Bug6_12IsOpenOnDisksThatOnlyAnIdleDatabaseCanBear) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
 }
 
+// How long 600 slices take to catch up after an outage of two intervals, on disks that take 30 to
+// 60 ms. The primary comes back with none of their files open.
+Duration TimeToCatchUp(Duration interval, bool written) {
+  constexpr std::size_t kKeys = 1200;
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  const auto write = [&](std::size_t keys, std::size_t bytes, auto next_key) {
+    std::vector<std::string> words = {"MSET"};
+    while (words.size() <= 2 * keys) {
+      words.push_back(fmt::format("key-{:04}", next_key()));
+      words.emplace_back(bytes, 'v');
+    }
+    EXPECT_EQ(cluster.Do(0, words), "OK");
+  };
+  cluster.Change([&](catalog::Database& record) {
+    record.settings.slice_bytes = kKiB;
+    record.settings.interval = interval;
+  });
+  for (std::size_t key = 0; key < kKeys;) write(100, 900, [&] { return key++; });
+  world.RunFor(interval);
+  EXPECT_GE(cluster.replica(0).store().history().manifest().families[0].slices.size(), 500);
+
+  for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).Kill();
+  world.RunFor(2 * interval);
+  const Instant started = world.WallTime();
+  for (std::size_t host = 0; host < 3; ++host) {
+    cluster.machine(host).disk().conditions().latency = {30ms, 60ms};
+    cluster.Start(host);
+  }
+  EXPECT_TRUE(cluster.Settle());
+  const Instant returned = world.WallTime();
+  for (std::size_t host = 0; host < 3; ++host) {
+    while (cluster.replica(host).store().PurgedThrough().value_or(Instant{}) < started &&
+           world.WallTime() < returned + interval) {
+      if (written) write(20, 100, [&] { return world.random().Below(kKeys); });
+      world.RunFor(100ms);
+    }
+  }
+  return world.WallTime() - returned;
+}
+
+TEST(Crowded, ManySlicesCatchUpInTimeOnSlowDisks) {
+  EXPECT_LT(TimeToCatchUp(40s, false), Scale(40s, 0.6) + 5s);
+}
+
+TEST(Crowded, AndWhileTheyAreWrittenAllOver) {
+  EXPECT_LT(TimeToCatchUp(40s, true), Scale(40s, 0.6) + 5s);
+}
+
 // On the hosts that are well, while the third takes `sync` to make anything durable.
 Duration LatenessBesideASlowBackup(Format format, Duration sync) {
   Cluster cluster(4);
