@@ -39,7 +39,7 @@ With a retention of 0.4, a tenant of twenty slices was still 31 to 60 s late. Bu
 The primary now remembers from when each short-lived run is clean. When a slice's oldest run leaves, `purged_through` [moves on](../docs/engine.md#dead-space) to the least of the others. Such a slice does not ask early, and is not split if the cap
 makes that a long job, since a job would keep its runs from leaving.
 
-A tester of this fix found two faults in it. Not asking early ignored office hours, and small databases, whose runs never leave so (9.901). Neither now waits. And the times were only in memory, so after a failover all of a
+A tester of this fix found two faults in it. Not asking early ignored office hours, and small databases, whose runs never leave so (9.901). Neither now waits, which `ExpiringRuns.*` tests: without that, 19 of 20 small databases ask at one moment, and a purge is 0.32 of an interval late. And the times were only in memory, so after a failover all of a
 tenant's slices came due together (9.902). From format 3 the manifest has them; `ShortRetention.AndThroughAHandover` tests that.
 
 | retention; the cap at first, over the bytes written | 0.4; 0.7 | 0.55; 0.7 | 0.7; 1 | 0.7; none |

@@ -242,6 +242,61 @@ TEST(EngineTest, AJobIsGivenUpIfARangeDeleteTakesItsInputs) {
   EXPECT_EQ(rig.Get(db, Key(0)).value(), std::nullopt);
 }
 
+TEST(EngineTest, WhatIsWrittenDuringASplitIsCutAheadOfItsEdit) {
+  constexpr std::uint64_t kKeys = 2000;
+  Rig rig({});
+  Stored& db = rig.Create({.slice_bytes = kMiB});
+  Load(rig, db, kKeys);
+  for (const std::size_t worker : {0, 1}) rig.StartWorker(worker, 20 * kKiB);
+  db.settings.slice_bytes = 64 * kKiB;
+  rig.engine(db).OnSettings();
+  rig.world.RunFor(1s);
+  ASSERT_EQ(Slices(db).size(), 1);
+
+  const auto value = [](std::uint64_t key) { return fmt::format("{:0100}", key); };
+  const auto deleted = [](std::uint64_t key) { return key >= 500 && key < 1500; };
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (std::uint64_t key = 0; key < kKeys; key += 2) {
+      transaction.Put(0, Key(key), value(key) + Noise(rig.world.random(), 100), {});
+    }
+    transaction.DeleteRange(0, {Key(500), Key(1500)});
+  }));
+  rig.Flush(db);
+  const std::uint64_t cuts = RarePaths().at("engine: cut runs ahead of a rewrite's edit");
+  ASSERT_TRUE(rig.world.RunUntil([&] { return Slices(db).size() > 1; }));
+  EXPECT_GT(RarePaths().at("engine: cut runs ahead of a rewrite's edit"), cuts);
+
+  rig.StopHost();
+  rig.StartHost();
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    const std::optional<std::string> found = rig.Get(db, Key(key)).value();
+    ASSERT_EQ(found.has_value(), !deleted(key)) << key;
+    if (found) ASSERT_EQ(found->starts_with(value(key)), key % 2 == 0) << key;
+  }
+}
+
+TEST(EngineTest, ARunThatHasExpiredLeavesWithNoJob) {
+  Rig rig({.memory = {.flush_bytes = 64 * kKiB}});
+  Stored& db = rig.Create({});
+  rig.StopPool();
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (std::uint64_t key = 0; key < 200; ++key) {
+      transaction.Put(0, Key(key), Noise(rig.world.random(), 1000),
+                      std::chrono::floor<Expiry::duration>(transaction.now() + 30s));
+    }
+  }));
+  rig.Flush(db);
+  ASSERT_TRUE(rig.world.Run(rig.Put(db, Key(7), "lasting")));
+  rig.Flush(db);
+  ASSERT_EQ(Files(db.manifest).size(), 2);
+  const std::uint64_t drops = RarePaths().at("engine: expired runs were dropped");
+  rig.world.RunFor(31s);
+  EXPECT_GT(RarePaths().at("engine: expired runs were dropped"), drops);
+  EXPECT_EQ(Files(db.manifest).size(), 1);
+  EXPECT_EQ(rig.Get(db, Key(7)).value(), "lasting");
+  EXPECT_EQ(rig.Get(db, Key(8)).value(), std::nullopt);
+}
+
 TEST(EngineTest, AJoinIsGivenUpIfAFlushBeginsASliceInItsMidst) {
   Rig rig({});
   Stored& db = rig.Create({.interval = 100s, .slice_bytes = 64 * kKiB});

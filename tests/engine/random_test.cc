@@ -355,31 +355,28 @@ std::uint64_t FromEnvironment(const char* name, std::uint64_t otherwise) {
 TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
   const std::uint64_t first = FromEnvironment("NEAP_FIRST_SEED", 1);
   const std::uint64_t seeds = FromEnvironment("NEAP_SEEDS", 30);
-  const std::vector<std::string_view> paths{"engine: transaction run again",
-                                            "engine: flush failed",
-                                            "engine: cut runs again after a rewrite",
-                                            "engine: job given up",
-                                            "engine: a flush wrote to the top",
-                                            "engine: a slice took in the top for its neighbour",
-                                            "engine: a slice is mostly dead",
-                                            "engine: job failed",
-                                            "engine: slices joined",
-                                            "engine: a scan stepped over dead keys",
-                                            "engine: expired runs were dropped",
-                                            "engine: idle tombstones were left out",
-                                            "engine: cut runs ahead of a rewrite's edit"};
-  const auto reached = [](std::string_view path) { return RarePaths().at(path) > 0; };
-  // Some are met once in dozens of seeds, and any change to the order of events changes which.
-  const auto wanted = [&](std::uint64_t done) {
-    return done < seeds ||
-           (seeds >= 30 && done < 10 * seeds && !std::ranges::all_of(paths, reached));
-  };
-  for (std::uint64_t seed = first; wanted(seed - first) && !HasFailure(); ++seed) {
+  std::uint64_t seed = first;
+  const auto run_next = [&seed] {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Trial(seed).Run();
-  }
+    Trial(seed++).Run();
+  };
+  while (seed < first + seeds && !HasFailure()) run_next();
   if (seeds < 30 || HasFailure()) return;
-  for (const std::string_view path : paths) EXPECT_TRUE(reached(path)) << path;
+  // Thirty seeds meet each of these many times.
+  for (const std::string_view path :
+       {"engine: transaction run again", "engine: flush failed",
+        "engine: cut runs again after a rewrite", "engine: a flush wrote to the top",
+        "engine: a slice took in the top for its neighbour", "engine: a slice is mostly dead",
+        "engine: job failed", "engine: slices joined", "engine: a scan stepped over dead keys",
+        "engine: idle tombstones were left out"}) {
+    EXPECT_GT(RarePaths().at(path), 0) << path;
+  }
+  // They can miss one of these, so engine_test.cc forces each. The model is to see them as well.
+  for (const std::string_view path : {"engine: job given up", "engine: expired runs were dropped",
+                                      "engine: cut runs ahead of a rewrite's edit"}) {
+    while (RarePaths().at(path) == 0 && seed < first + (10 * seeds) && !HasFailure()) run_next();
+    EXPECT_GT(RarePaths().at(path), 0) << path;
+  }
 }
 
 }  // namespace

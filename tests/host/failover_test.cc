@@ -447,6 +447,32 @@ TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
   EXPECT_EQ(searches_, before);
 }
 
+// From format 3 scouts set out meanwhile. They settle nothing for a name that no host has.
+TEST_F(LargeFleet, ASlowCatalogIsWaitedForThoughScoutsAreOut) {
+  MakeController("spare-0");
+  cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
+  const std::uint64_t before = searches_;
+  EXPECT_EQ(Refusals(), 0);
+  cluster_.Use("elsewhere");
+  MakeController("spare-0");
+  EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("WRONGPASS"));
+  EXPECT_EQ(searches_, before);
+}
+
+TEST_F(LargeFleet, AnAnswerThatComesWhileScoutsAreOutShowsThatTheCatalogIsThere) {
+  cluster_.machine(3).consensus().conditions().latency = {1100ms, 1200ms};
+  const std::uint64_t before = searches_;
+  cluster_.Use("elsewhere");
+  for (int login = 0; login < 10; ++login) {
+    MakeController("spare-0");
+    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("WRONGPASS"));
+    world_.RunFor(1s);
+  }
+  cluster_.Use("acme");
+  EXPECT_EQ(Refusals(), 0);
+  EXPECT_EQ(searches_, before);
+}
+
 // The risk is a login just after the host has listed the nodes, so the outage's length varies.
 TEST_F(LargeFleet, HostsAreNotAskedJustAfterTheCatalogReturns) {
   for (int outage_s = 20; outage_s < 30; ++outage_s) {
