@@ -1,6 +1,7 @@
 """Where the scheduler still passes its bounds, and where it no longer does, by `neap simulate`."""
 
 import json
+import statistics
 import subprocess
 
 import pytest
@@ -74,3 +75,31 @@ def test_twelve_long_outages_in_a_catch_up_peak_little_higher_than_they_must(tmp
     """The bound leaves the pool 0.49 intervals for the whole fleet."""
     outages = [power_loss(4 + 0.05 * number, 0.03) for number in range(1, 13)]
     assert peak(tmp_path, [power_loss(3, 1), *outages]) <= 2.5
+
+
+# The known misses of `targets`, on a smaller fleet.
+def waves(first, times):
+    return {"at": first, "kind": "wave", "tenants": 0.3, "share": 1, "times": times, "every": 1.5}
+
+
+@pytest.mark.xfail(reason="bug 10.60: two waves on mixed intervals waste over 2%", strict=True)
+def test_two_waves_on_tenants_with_different_intervals_waste_under_two_percent(tmp_path):
+    fleet = {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 1, "age": 0,
+             "intervals": [1, 1, 1, 0.5, 0.25]}
+    run = simulate(tmp_path, [waves(6, 2)], intervals=10, fleet=fleet, hosts={"count": 500})
+    assert statistics.mean(run["waste"][6:]) < 0.02
+
+
+@pytest.mark.xfail(reason="bug 10.61: five waves need a pool of over twice the load", strict=True)
+def test_five_waves_are_on_time(tmp_path):
+    assert max(simulate(tmp_path, [waves(4.5, 5)], intervals=12)["lateness"][6:]) <= 0.05
+
+
+@pytest.mark.xfail(reason="bug 10.62: part of a fleet gets only what the pool has to spare",
+                   strict=True)
+@pytest.mark.parametrize("share", [0.1, 0.3])
+def test_part_of_a_fleet_catches_up_nearly_as_fast_as_the_pool_could(tmp_path, share):
+    fleet = {"databases": 500, "families": 3, "bytes": "50TB", "sigma": 0, "age": 0}
+    run = simulate(tmp_path, [{**power_loss(3, 1), "hosts": share}], intervals=5, fleet=fleet,
+                   hosts={"count": 500})
+    assert run["lateness"][4] <= share / 2 + 0.05

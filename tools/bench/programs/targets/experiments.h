@@ -47,6 +47,7 @@ struct Experiment {
 [[nodiscard]] std::vector<Experiment> Experiments();
 
 // A figure that is known to miss its target, with why. One that gets worse is a new miss.
+// Each is a known issue in the README, with an expected failure in test_schedule_limits.py.
 struct KnownMiss {
   std::string_view label;
   double at_most = 0;
@@ -55,12 +56,11 @@ struct KnownMiss {
 
 inline constexpr std::array<KnownMiss, 4> kKnownMisses = {{
     {"waste %, two waves on mixed intervals", 2.05,
-     "the span holds both waves and the way home: journal/waves.md"},
-    {"smallest pool, five waves", 2.8, "it needs over 2% of waste: journal/waves.md"},
+     "bug 10.60: the span holds both waves and the way home"},
+    {"smallest pool, five waves", 2.8, "bug 10.61: it needs over 2% of waste"},
     {"lateness beyond EDF, a tenth of the hosts overdue", 0.08,
-     "it needs a peak over 2: journal/waves.md"},
-    {"lateness beyond EDF, 30% of the hosts overdue", 0.13,
-     "it needs a peak over 2: journal/waves.md"},
+     "bug 10.62: it needs a peak over 2"},
+    {"lateness beyond EDF, 30% of the hosts overdue", 0.13, "bug 10.62: it needs a peak over 2"},
 }};
 
 struct Fleet {
