@@ -6,7 +6,7 @@
 
 **Cause.** The controller never saw that start, and noted what the earlier one had reported.
 
-**Fix.** It reads a host's start from the catalog before it asks for figures, and again before it notes one, and notes nothing if they differ. A host would now have to start and die between that read and the swap.
+**Fix.** It reads a host's start from the catalog before it asks for figures, and the swap that notes one is [conditional on it](bug-9.21-figures-without-the-catalog.md).
 
 **Test.** `AndIfTheControllerMissesTheStart`, in `tests/admin/old_disk_claims_test.cc`.
 

@@ -16,11 +16,26 @@ The simulation lets no database have a wrong clock as its only one.
 - 9.504, which the fix had caused: the steps for purges of an empty database were not logged, so after a restart the time could never reach the request, and every slice stayed due. They are logged now.
 - 9.506: periodic rewrites stopped for a slice that was made after the step, since it was given the clock's offset from before.
 
-**Tests.** `TheOnlyClock` in `tests/admin/clocks_test.cc`. `ShouldClaimNothingFalseAfterwards` is expected to fail.
+**Once the clock had caught up,** a slice that was stamped while the time was ahead looked like any other, and its figure was too high by up to the error.
+The primary now stores a `schedule::Setback` in the manifest: times up to D may be too late by X. The account, the controller's notes and the catalog's figure take X off those.
+A lone replica looks at its clock twice a second, so it knows X. A primary that only finds its time ahead, as after a restart, does not, and those times then read as unknown.
+A request for a purge still goes by the database's own times, or it could never be met while the time stands still.
 
-**What is left.** Once the clock has caught up, a slice that was stamped while the time stood still looks like any other. Its figure is then too high by up to the clock's error, until its next rewrite.
-While the only clock is still wrong, nothing can know that. Once it has been set back the host could, and would have to store which stamps are too high. That has not been tried.
+| where to keep it | why not |
+| --- | --- |
+| in the catalog's record | It needs etcd at the moment of the step, and would not reach a backup. |
+| in each slice's own time | The log and loose files have times too, and a slice that is stamped before a request stays due. |
+| **in the manifest** | Chosen. |
 
-**Cost.** With one replica, `db purge` logs one entry.
+**Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/clocks_test.cc`.
+
+**Cost.** With one replica, `db purge` logs one entry, and each database has a timer. A step back costs each such database an edit and perhaps a swap. A right clock that is wrongly set back looks the same,
+so it lowers true figures. Errors add up over a database's life, and once one is unknown, so is each later one. The manifest and a replica's report have a new field in format 3.
 
 **Rejected.** Letting such a time run on keeps deadlines no better, since rewrites already go on by the time since boot. Setting it back would revive expired keys.
+
+## What is left
+
+While the only clock is still wrong, nothing can know that. Nor can a host that is stopped from before the step until the clock has caught up. Say that the clock is 5 minutes fast, and the
+machine is off for 6. It then finds the same disk, catalog and clock as one whose clock was right, and that was off for 1. Only calling every figure unknown after every start would be right in both.
+`ShouldClaimNothingFalseIfTheStopOutlastsTheError` shows it, and is expected to fail. Before format 3 there is nowhere to store the step.

@@ -17,12 +17,12 @@ constexpr Duration kLongestPause = 500ms;
 // A node that is there has answered by then, unless this machine is busy with other handshakes.
 constexpr Duration kSuspicion = 200ms;
 
-Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
-  // The directory keeps its troubles to itself, and would stay ready after etcd had gone.
-  const Result<catalog::Database> probe = co_await catalog.Get(DbId{});
-  if (!probe && probe.error().kind != ErrorKind::kNotFound) co_return Failure(probe.error());
+Task<Result<catalog::Starts>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
+  // First, since the directory keeps its troubles to itself, and stays ready after etcd has gone.
+  Result<catalog::Starts> starts = co_await catalog.ListStarts();
+  if (!starts && starts.error().kind != ErrorKind::kDamaged) co_return starts;
   co_await directory.WaitReady();
-  co_return {};
+  co_return std::move(starts).value_or(catalog::Starts{});
 }
 
 }  // namespace
@@ -41,9 +41,12 @@ Cluster::Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& cons
 Task<Result<>> Cluster::Connect(Duration keep_trying) {
   const Uptime deadline = runtime_.Now() + keep_trying;
   while (true) {
-    const Result<> read =
+    Result<catalog::Starts> read =
         co_await io::WithTimeout(runtime_, kConnectLimit, Read(catalog_, directory_));
-    if (read) break;
+    if (read) {
+      starts_ = std::make_shared<catalog::Starts>(*std::move(read));
+      break;
+    }
     if (runtime_.Now() >= deadline) {
       co_return Fail(ErrorKind::kUnavailable, "cannot read the catalog: {}", read.error().message);
     }

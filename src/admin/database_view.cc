@@ -12,7 +12,7 @@ bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
 }
 
 purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
-  purge::Testimony testimony{report.places, report.wall_time, report.database_time};
+  purge::Testimony testimony{report.places, report.wall_time, report.database_time, report.setback};
   // In format 1 a host tells only the least.
   if (report.places.empty())
     purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);
@@ -149,6 +149,16 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
   }
   reasons.insert(reasons.end(), lasting.begin(), lasting.end());
   return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+std::string DatabaseView::WhyOverdue() const {
+  const purge::Account account = Account();
+  std::string why = WhyNotPurged(account.Due());
+  if (!account.AnyDiscounted()) return why;
+  return why + (why.empty() ? "" : "; ") +
+         "its clock was set back, which puts the times of earlier rewrites in doubt until the "
+         "next, "
+         "or a `neap db purge`";
 }
 
 }  // namespace neap::admin

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "catalog/records.h"
+#include "catalog/catalog.h"
 #include "host/api.h"
 #include "purge/account.h"
 
@@ -17,6 +18,7 @@ struct DatabaseView {
   // False if only hosts know of it.
   bool in_catalog = false;
   Instant asked{};
+  std::shared_ptr<const catalog::Starts> starts;  // Read before the hosts were asked.
   std::map<NodeName, host::ReplicaReport> replicas;
   // Holders that did not answer. One that is in neither list has nothing of it.
   std::vector<NodeName> away;
@@ -49,7 +51,7 @@ struct DatabaseView {
   [[nodiscard]] Duration Overdue() const { return Account().Overdue(); }
   // What keeps deletions before `target` on some disk. Empty if nothing does.
   [[nodiscard]] std::string WhyNotPurged(Instant target) const;
-  [[nodiscard]] std::string WhyOverdue() const { return WhyNotPurged(Account().Due()); }
+  [[nodiscard]] std::string WhyOverdue() const;
 };
 
 }  // namespace neap::admin

@@ -14,8 +14,6 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kNotesAtOnce = 32;
-// Given time, a host may start on an older disk and die again, and leave no sign in the record.
-constexpr Duration kViewLife = 5s;
 
 // If it has changed in any other way, a host may have joined it, or found its disk gone back.
 bool AtMostRaised(const Database& seen, Database record) {
@@ -32,6 +30,17 @@ bool Noted(const Database& record, Instant reached) {
                              [reached](const auto& one) { return one.purged_through >= reached; });
 }
 
+Task<Result<std::optional<Database>>> Raise(Cluster& cluster, const DatabaseView& seen,
+                                            catalog::Starts starts, Instant reached) {
+  const auto raise = [&](Database& record) -> Result<> {
+    if (AtMostRaised(seen.record, record)) purge::NoteReached(record, reached);
+    return {};
+  };
+  co_return co_await io::WithTimeout(
+      cluster.runtime(), kQuickCall,
+      cluster.catalog().UpdateUnlessRestarted(seen.record.id, std::move(starts), raise));
+}
+
 // Whether the view's figure now stands. Fails only if the catalog does not answer.
 Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
   const purge::Account account = view.Account();
@@ -39,23 +48,25 @@ Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
   // An empty database is always purged through now, by clocks that may be wrong.
   if (!view.in_catalog || account.Behind(shown + 1us).empty() || Noted(view.record, shown))
     co_return true;
-  const auto current = [&](const DatabaseView& seen) {
-    return abs(cluster.runtime().WallTime() - seen.asked) < kViewLife;
-  };
-  std::optional<DatabaseView> again;
-  if (!current(view)) {
-    NEAP_CO_LET(again, co_await ViewNow(cluster, view.record.id));
+  catalog::Starts starts;
+  for (const catalog::Holder& holder : view.record.holders) {
+    const bool known = view.starts && view.starts->contains(holder.host);
+    starts[holder.host] = known ? view.starts->at(holder.host) : catalog::Start{};
   }
-  const DatabaseView& seen = again ? *again : view;
-  const Instant reached = std::min(shown, seen.PurgedThrough());
-  const auto raise = [&](Database& record) -> Result<> {
-    if (current(seen) && AtMostRaised(seen.record, record)) purge::NoteReached(record, reached);
-    return {};
-  };
-  NEAP_CO_LET(const Database record,
-              co_await io::WithTimeout(cluster.runtime(), kQuickCall,
-                                       cluster.catalog().Update(view.record.id, raise)));
-  co_return Noted(record, shown);
+  NEAP_CO_LET(std::optional<Database> record, co_await Raise(cluster, view, starts, shown));
+  if (!record) {
+    // A host has started since the command began, so what it said may be out of date.
+    for (auto& [host, start] : starts) {
+      NEAP_CO_LET(const auto latest, co_await cluster.catalog().LatestStart(host));
+      start = latest.value_or(catalog::Start{});
+    }
+    NEAP_CO_LET(const DatabaseView again, co_await ViewNow(cluster, view.record.id));
+    const auto covered = [&](const catalog::Holder& one) { return starts.contains(one.host); };
+    if (!std::ranges::all_of(again.record.holders, covered)) co_return false;
+    NEAP_CO_LET(record,
+                co_await Raise(cluster, again, starts, std::min(shown, again.PurgedThrough())));
+  }
+  co_return record&& Noted(*record, shown);
 }
 
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {

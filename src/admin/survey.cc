@@ -223,6 +223,7 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
 
 Task<Survey> SurveyFleet(Cluster& cluster) {
   Survey survey = co_await SurveyNodes(cluster);
+  const auto starts = cluster.starts();
   Views views;
   if (survey.catalog) survey.catalog = co_await ReadCatalog(cluster, survey, views);
   survey.taken = cluster.runtime().WallTime();
@@ -239,6 +240,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   for (auto& [id, view] : views) {
     if (view.record.version == 0) continue;
     view.asked = survey.taken;
+    view.starts = starts;
     for (const catalog::Holder& holder : view.record.holders) {
       const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
       if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
@@ -308,8 +310,10 @@ Result<> CheckAnyAnswer(const Survey& survey) {
 }
 
 Task<DatabaseView> View(Cluster& cluster, Database record) {
-  DatabaseView view{
-      .record = std::move(record), .in_catalog = true, .asked = cluster.runtime().WallTime()};
+  DatabaseView view{.record = std::move(record),
+                    .in_catalog = true,
+                    .asked = cluster.runtime().WallTime(),
+                    .starts = cluster.starts()};
   std::set<NodeName> asked;
   // An answer may bring a newer record, with a holder that has yet to be asked.
   while (true) {

@@ -163,16 +163,19 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
   }
 }
 
-Task<Result<Catalog::Swapped>> Catalog::Swap(Database current, Database next) {
+Task<Result<Catalog::Swapped>> Catalog::Swap(Database current, Database next,
+                                             std::vector<Item> conditions) {
   next.version = std::max(next.version, current.version + 1);
   AddMissingHolders(next);
   Item guard{layout::DatabaseKey(current.id), layout::ToValue(current)};
   while (true) {
-    NEAP_CO_LET(auto swapped, co_await consensus_.Swap(guard, Writes(next, current.holders)));
+    NEAP_CO_LET(auto swapped,
+                co_await consensus_.SwapIf(conditions, guard, Writes(next, current.holders)));
     if (swapped.applied) co_return Swapped{true, std::move(next)};
     if (!swapped.found) co_return NoRecord(current.id);
     NEAP_CO_LET(Database found, layout::FromValue<Database>(guard.key, *swapped.found));
-    if (found != current) co_return Swapped{false, std::move(found)};
+    if (found != current || (!conditions.empty() && swapped.found == guard.value))
+      co_return Swapped{false, std::move(found)};
     // The same record in other bytes: an earlier version of Neap wrote it, with fewer fields.
     guard.value = std::move(swapped.found);
   }
@@ -188,6 +191,29 @@ Task<Result<Database>> Catalog::Update(DbId id, Change<Database> change) {
     if (swapped.applied) co_return std::move(swapped.record);
     Rare<"catalog: update lost a race">();
     current = std::move(swapped.record);
+  }
+}
+
+Task<Result<std::optional<Database>>> Catalog::UpdateUnlessRestarted(DbId id, Starts starts,
+                                                                     Change<Database> change) {
+  while (true) {
+    std::vector<Item> conditions;
+    for (const auto& [host, start] : starts) {
+      Item& note = conditions.emplace_back(layout::kStarts + host);
+      NEAP_CO_LET(note.value, co_await consensus_.Get(note.key));
+      Start latest;
+      if (note.value) {
+        NEAP_CO_LET(latest, layout::FromValue<Start>(note.key, *note.value));
+      }
+      if (latest.series != start.series || latest.number != start.number) co_return std::nullopt;
+    }
+    NEAP_CO_LET(Database current, co_await Get(id));
+    Database next = current;
+    NEAP_CO_TRY(change(next));
+    if (next == current) co_return current;
+    NEAP_CO_LET(Swapped swapped,
+                co_await Swap(std::move(current), std::move(next), std::move(conditions)));
+    if (swapped.applied) co_return std::move(swapped.record);
   }
 }
 
@@ -325,6 +351,17 @@ Task<Result<>> Catalog::RaiseFormat(Format format) {
 
 Task<Result<std::optional<Start>>> Catalog::LatestStart(NodeName host) {
   return Read<Start>(layout::kStarts + host);
+}
+
+Task<Result<Starts>> Catalog::ListStarts() {
+  const std::string prefix = layout::kStarts;
+  NEAP_CO_LET(const auto listing, co_await consensus_.List(prefix));
+  Starts starts;
+  for (const auto& [key, value] : listing.items) {
+    NEAP_CO_LET(starts[key.substr(prefix.size())],
+                layout::FromValue<Start>(key, value.value_or("")));
+  }
+  co_return starts;
 }
 
 Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next,

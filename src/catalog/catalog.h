@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -26,6 +27,9 @@ struct Marks {
   std::set<NodeName> unheard;       // A rebuild was told to do without what these hosts may have.
   std::optional<Instant> upgraded;  // To format 3. No database that it had then is newer.
 };
+
+// The latest start of each host, at some moment. One that has had none may be left out.
+using Starts = std::map<NodeName, Start>;
 
 class Catalog {
  public:
@@ -63,9 +67,15 @@ class Catalog {
   // One compare-and-swap from `current` to `next`. It raises the version past the current one, and
   // adds members that are not yet holders. Repeating a call that failed with kUnknown settles it:
   // once the repeat has an answer the first can no longer apply, and `record` shows whether it did.
-  Task<Result<Swapped>> Swap(Database current, Database next);
+  Task<Result<Swapped>> Swap(Database current, Database next,
+                             std::vector<io::Consensus::Item> conditions = {});
   // Reads, changes and swaps, until that applies or the change changes nothing.
   Task<Result<Database>> Update(DbId id, Change<Database> change);
+  // The same, for a change that rests on what hosts have said of their disks since these `starts`
+  // were read. One that has started again may be on an older disk, and has compared that only with
+  // the record as it was. So then nothing changes, however late the swap comes, and this is absent.
+  Task<Result<std::optional<Database>>> UpdateUnlessRestarted(DbId id, Starts starts,
+                                                              Change<Database> change);
 
   // Reports the databases that `host` holds, calls `listed`, and then reports changes for ever. It
   // rides out the store's absence, and may list again, so a record may be reported twice. Only a
@@ -95,6 +105,7 @@ class Catalog {
   Task<Result<>> RaiseFormat(Format format);
 
   Task<Result<std::optional<Start>>> LatestStart(NodeName host);
+  Task<Result<Starts>> ListStarts();
   // Fails unless this very call replaced `current`, and with that made the other `writes`.
   Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next,
                               std::vector<io::Consensus::Item> writes = {});

@@ -112,20 +112,22 @@ Task<> Registrar::NoteFigures() {
 
 Task<> Registrar::NoteFigure(DbId id) {
   const FleetMap::Database seen = map_.databases().at(id);
-  std::map<NodeName, std::optional<catalog::Start>> starts;
-  for (const HostIndex host : seen.wanted)
-    starts[map_.hosts()[host].name] = map_.hosts()[host].start;
-  for (const auto& [host, start] : starts) {
-    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
-    if (!latest) co_return;
-    if (latest == start) continue;
-    map_.ForgetPurges(host);
-    co_return;
+  catalog::Starts starts;
+  for (const HostIndex index : seen.wanted) {
+    const auto& host = map_.hosts()[index];
+    if (!host.start) co_return map_.ForgetPurges(host.name);
+    starts[host.name] = *host.start;
   }
-  (void)co_await catalog_.Update(id, [&seen](Database& record) -> Result<> {
+  const auto raise = [&seen](Database& record) -> Result<> {
     if (record.version == seen.version) purge::NoteReached(record, seen.purged_through);
     return {};
-  });
+  };
+  const auto noted = co_await catalog_.UpdateUnlessRestarted(id, starts, raise);
+  if (!noted || *noted) co_return;
+  for (const auto& [host, start] : starts) {
+    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
+    if (latest && latest != start) map_.ForgetPurges(host);
+  }
 }
 
 }  // namespace neap::control

@@ -193,15 +193,15 @@ Task<> Steward::RecordLastPurges(NodeName host) {
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
     if (!start || !away_since_.contains(host)) break;
-    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
-    if (!latest) continue;
-    if (latest != start) break;
-    (void)co_await catalog_.Update(id, [&](catalog::Database& record) -> Result<> {
+    const auto raise = [&](catalog::Database& record) -> Result<> {
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
       }
       return {};
-    });
+    };
+    const catalog::Starts starts{{host, *start}};
+    const auto noted = co_await catalog_.UpdateUnlessRestarted(id, starts, raise);
+    if (noted && !*noted) break;
   }
 }
 

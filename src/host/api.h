@@ -144,6 +144,7 @@ struct ReplicaReport {
   replication::Condition condition;             // Of its host.
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
   std::optional<Instant> database_time;         // From a primary that serves.
+  schedule::Setback setback;  // The times above go by the database's, and do not allow for it.
 
   // It needs the record. Before format 3, one that is on its way to the disk counts.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

@@ -59,6 +59,7 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
     if (report.serving) report.database_time = primary->Now();
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
+  report.setback = store.setback();  // Last, since asking the time may bring one to light.
   return report;
 }
 

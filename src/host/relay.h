@@ -23,8 +23,9 @@ class Relay final : public io::Consensus {
 
   Task<Result<Value>> Get(std::string key) override;
   Task<Result<Listing>> List(std::string prefix) override { return store_.List(std::move(prefix)); }
-  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override {
-    return store_.Swap(std::move(guard), std::move(changes));
+  Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
+                               std::vector<Item> changes) override {
+    return store_.SwapIf(std::move(conditions), std::move(guard), std::move(changes));
   }
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override {

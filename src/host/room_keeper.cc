@@ -47,7 +47,8 @@ control::Usage RoomKeeper::Usage() const {
         {.id = id,
          .bytes = FileBytes(*replica),
          .stayed_up = current && !context_.failure && !replica->Obstacle().empty(),
-         .purged_through = store.PurgedThrough().value_or(context_.runtime.WallTime()),
+         .purged_through =
+             store.setback().Discount(store.PurgedThrough().value_or(context_.runtime.WallTime())),
          .lacks_room = !store.holdings().lack_of_room().empty() ||
                        ((context_.condition.disk_low || shunned) && !in_sync),
          .unsound = store.standing() == replication::Standing::kUnsound});

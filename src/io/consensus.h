@@ -55,7 +55,12 @@ class Consensus {
   virtual Task<Result<Listing>> List(std::string prefix) = 0;
 
   // Makes all of `changes` atomically if `guard` is the case.
-  virtual Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) = 0;
+  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) {
+    return SwapIf({}, std::move(guard), std::move(changes));
+  }
+  // The same, if all of `conditions` are the case too.
+  virtual Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
+                                       std::vector<Item> changes) = 0;
 
   // Reports each change under `prefix` later than `after`, in order, perhaps late. It rides out
   // lost connections, and returns only when the caller must List again.

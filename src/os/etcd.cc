@@ -115,9 +115,10 @@ Task<Result<Etcd::Listing>> Etcd::List(std::string prefix) {
   co_return listing;
 }
 
-Task<Result<Etcd::Swapped>> Etcd::Swap(Item guard, std::vector<Item> changes) {
+Task<Result<Etcd::Swapped>> Etcd::SwapIf(std::vector<Item> conditions, Item guard,
+                                         std::vector<Item> changes) {
   Operation operation{
-      .width = std::max<std::size_t>(changes.size(), 1),
+      .width = std::max(changes.size(), conditions.size() + 1),
       .size_bytes = SizeOf(guard),
       .only_deletes = !changes.empty() && std::ranges::none_of(changes, [](const Item& change) {
         return change.value.has_value();
@@ -132,13 +133,18 @@ Task<Result<Etcd::Swapped>> Etcd::Swap(Item guard, std::vector<Item> changes) {
     success.push_back(Change(change));
     operation.size_bytes += SizeOf(change);
   }
+  Json compare = Json::array({Comparison(guard)});
+  for (const Item& condition : conditions) {
+    compare.push_back(Comparison(condition));
+    operation.size_bytes += SizeOf(condition);
+  }
   if (operation.width + (operation.only_deletes ? 1 : 0) >= kMaxOperations ||
       operation.size_bytes > kMaxBatchBytes) {
     co_return Fail(ErrorKind::kInvalid, "a change to {} is too large for etcd", guard.key);
   }
   keys.insert(guard.key);
   operation.keys.assign(keys.begin(), keys.end());
-  operation.request["request_txn"] = {{"compare", Json::array({Comparison(guard)})},
+  operation.request["request_txn"] = {{"compare", std::move(compare)},
                                       {"success", std::move(success)},
                                       {"failure", Json::array({RangeOf(guard.key)})}};
 

@@ -41,6 +41,7 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   if (Ahead(created_)) created_ = kUnknown;
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
+    setback_ = std::max(setback_, testimony.setback);
     const std::optional<Instant> time = testimony.database_time;
     if (!time) continue;
     if (now_ > *time + kSurely) now_ = *time;
@@ -74,6 +75,12 @@ bool Account::AnyAhead() const {
   return std::ranges::any_of(lines_, [this](const Line& line) { return Ahead(line.through); });
 }
 
+bool Account::AnyDiscounted() const {
+  return std::ranges::any_of(lines_, [this](const Line& line) {
+    return !Ahead(line.through) && Proved(line) < line.through;
+  });
+}
+
 Instant Account::Through() const {
   Instant least = now_;
   for (const Line& line : lines_) least = std::min(least, Proved(line));
@@ -91,7 +98,7 @@ Instant Account::Through(const NodeName& host) const {
 std::vector<Line> Account::Behind(Instant target) const {
   std::vector<Line> behind = lines_;
   std::erase_if(behind, [&](const Line& line) {
-    return (Ahead(target) ? line.through : Proved(line)) >= target;
+    return (Ahead(line.through) && !Ahead(target) ? kUnknown : line.through) >= target;
   });
   return behind;
 }
@@ -104,7 +111,7 @@ Duration Account::Overdue() const {
 
 bool Account::InDoubt() const {
   return Overdue() == Duration::zero() && std::ranges::any_of(lines_, [this](const Line& line) {
-           return Proved(line) == kUnknown || Lateness(line.through, at_latest_) > 0s;
+           return Proved(line) == kUnknown || Lateness(Proved(line), at_latest_) > 0s;
          });
 }
 

@@ -10,6 +10,7 @@
 
 #include "catalog/records.h"
 #include "purge/places.h"
+#include "schedule/setback.h"
 
 namespace neap::purge {
 
@@ -18,6 +19,7 @@ struct Testimony {
   Places places;
   std::optional<Instant> clock;
   std::optional<Instant> database_time;  // If it is the primary.
+  schedule::Setback setback;
 };
 
 // One place on one host.
@@ -45,11 +47,14 @@ class Account {
   // fast for a while. Such a time says nothing of when a place was purged.
   [[nodiscard]] bool Ahead(Instant time) const { return time > horizon_; }
   [[nodiscard]] bool AnyAhead() const;
+  // Whether a figure counts for less than it says, because a clock was fast and has been set back.
+  [[nodiscard]] bool AnyDiscounted() const;
 
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
   [[nodiscard]] Instant Through() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;
-  // The places that may still hold something that was deleted before `target`.
+  // The places that may still hold something that was deleted before `target`, by the database's
+  // time.
   [[nodiscard]] std::vector<Line> Behind(Instant target) const;
 
   // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
@@ -61,7 +66,7 @@ class Account {
 
  private:
   [[nodiscard]] Instant Proved(const Line& line) const {
-    return Ahead(line.through) ? kUnknown : line.through;
+    return Ahead(line.through) ? kUnknown : setback_.Discount(line.through);
   }
   [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
 
@@ -71,6 +76,7 @@ class Account {
   Instant at_least_;
   Instant at_latest_;
   Instant horizon_ = Instant::max();
+  schedule::Setback setback_;
   Instant created_;
   Duration interval_;
 };

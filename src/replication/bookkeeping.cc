@@ -38,11 +38,15 @@ Result<> Replica::CheckFolderIsNoted() {
 std::optional<Instant> Replica::Shortfall() const {
   if (estranged_) return std::nullopt;
   const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
-  if (holder == record().holders.end())
-    return context_.opened ? store_.VouchedThrough() : std::nullopt;
+  const schedule::Setback setback = store_.setback();
+  std::optional<Instant> reached = context_.opened ? store_.VouchedThrough() : std::nullopt;
+  if (reached) reached = setback.Discount(*reached);
+  if (holder == record().holders.end()) return reached;
   // A folder that could not be read may have gone back to any time.
-  const std::optional<Instant> reached =
-      context_.opened ? store_.VouchedThrough() : purge::kUnknown;
+  if (!context_.opened) reached = purge::kUnknown;
+  // An empty replica may have been noted by the clock that was fast.
+  if (!reached && holder->purged_through <= setback.until)
+    reached = setback.Discount(setback.until);
   return reached && *reached < holder->purged_through ? reached : std::nullopt;
 }
 

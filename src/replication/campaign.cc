@@ -340,11 +340,13 @@ void Replica::Lead() {
   store_.MarkCurrent();
   // Nobody has served a database that has no in-sync set.
   if (config.in_sync.empty()) granted_until_ = {};
-  primary_ = std::make_unique<Primary>(context_, store_, granted_until_, [this](auto heard) {
+  const auto learn = [this](auto heard) {
     scope_.Spawn([](Replica& self, catalog::Database newer) -> Task<> {
       co_return self.Learn(std::move(newer));
     }(*this, std::move(heard)));
-  });
+  };
+  primary_ = std::make_unique<Primary>(context_, store_, granted_until_, learn,
+                                       [this] { ReviewRecord(); });
   Enter(State::kLeading);
   led_.NotifyAll();
 }

@@ -32,7 +32,7 @@ Duration FinishLimit(Duration interval) {
 }  // namespace
 
 Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
-                 std::function<void(catalog::Database)> heard)
+                 std::function<void(catalog::Database)> heard, std::function<void()> set_back)
     : context_(context),
       store_(store),
       heard_(std::move(heard)),
@@ -46,6 +46,8 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       membership_(context, store, followers_, *this, lease_over),
       engine_(context.engines, store.id(), store.record().settings, store.history().manifest(),
               *this),
+      setback_watch_(
+          context.runtime, store, [this] { std::ignore = Now(); }, std::move(set_back)),
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);
@@ -63,6 +65,7 @@ Task<> Primary::Start(const Uptime& lease_over) {
   }
   started_ = true;
   engine_.Start();
+  setback_watch_.Start(engine_);
   readiness_.NotifyAll();
   // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
   if (had_parts) std::ignore = co_await engine_.Flush();
@@ -169,6 +172,7 @@ Instant Primary::Now() {
     time_ = purge;
   }
   lag_ = LagOf(time_, time.latest);
+  setback_watch_.OnTime(time_, time);
   return time_;
 }
 

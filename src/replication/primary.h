@@ -12,6 +12,7 @@
 #include "replication/membership.h"
 #include "replication/parts.h"
 #include "replication/requests.h"
+#include "replication/setback_watch.h"
 
 namespace neap::replication {
 
@@ -20,8 +21,9 @@ class Primary final : engine::Journal, Membership::Leader {
   // The store must have every committed entry, and a record that names this host for a new epoch.
   // An earlier primary may serve reads until `lease_over`; if that changes, call OnLeaseOver.
   // `heard` is given any record that may be newer. It must not destroy the primary from inside.
+  // `set_back` is called when the store's setback has grown.
   Primary(Context& context, Store& store, const Uptime& lease_over,
-          std::function<void(catalog::Database)> heard);
+          std::function<void(catalog::Database)> heard, std::function<void()> set_back);
 
   // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
   // failure but kUnknown, its writes never take effect.
@@ -120,6 +122,7 @@ class Primary final : engine::Journal, Membership::Leader {
   Followers followers_;
   Membership membership_;
   engine::Engine engine_;
+  SetbackWatch setback_watch_;
   Requests requests_;
   Requests chores_;
   Scope scope_;

@@ -65,12 +65,18 @@ class Store {
   [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
   // The most that the catalog may say for this host, going by what is known of this disk alone.
   [[nodiscard]] std::optional<Instant> VouchedThrough() const;
+  // The two above go by the database's time. A claim must allow for this.
+  [[nodiscard]] schedule::Setback setback() const {
+    return std::max(setback_, history_.manifest().schedule.setback);
+  }
   // The time of the first write that no file has yet.
   [[nodiscard]] std::optional<Instant> OldestUnflushed() const;
   // Keeps what `next` says of its holders' purging true. See purge/holders.h.
   void NoteHolders(catalog::Database& next) const;
 
   void SetRecord(catalog::Database record);
+  // It is in memory only, until the primary has put it into the manifest.
+  void AddSetback(schedule::Setback later) { setback_ = setback().With(later); }
   // These two are written by the next Persist, so that many entries make one record.
   void Append(Entry entry);
   void TruncateAfter(LogIndex index);
@@ -145,6 +151,7 @@ class Store {
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;
   Instant noted_on_disk_{};  // This host's figure in the record that it found at the start.
+  schedule::Setback setback_;
 
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.

@@ -76,10 +76,11 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
                                 now);
   const Duration outage = time.In(now) - time.In(left - std::max(absence.cut, Duration{}));
 
-  DatabaseState next{stored.resumed, stored.catch_ups, absence.basis, stored.job_bytes_per_s};
+  DatabaseState next{stored.resumed, stored.catch_ups, absence.basis, stored.job_bytes_per_s,
+                     stored.setback};
   CatchUps current(stored.current().begin(), stored.current().end());
   const bool moved = absence.cut != 0s || (absence.new_phases && outage > negligible);
-  if (moved) next = {now, {}, absence.basis, stored.job_bytes_per_s};
+  if (moved) next = {now, {}, absence.basis, stored.job_bytes_per_s, stored.setback};
   if (absence.cut != 0s && (absence.witnessed || absence.basis)) {
     next.catch_ups = {BeginChange(time, now, absence.cut)};
     if (absence.basis) next.catch_ups[0].attended = SteeredFor(stored, time, now);

@@ -229,6 +229,13 @@ TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfALoneReplicaThatIsAway) {
 class TheOnlyClock : public OneWrongClock {
  protected:
   void SetUp() override {
+    PurgeByAFastClock();
+    SetError(0s);
+    rig.world().RunFor(5s);
+    DeleteASecret();
+    deleted_ = rig.world().WallTime();
+  }
+  void PurgeByAFastClock() {
     rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
     ASSERT_TRUE(rig.Settle());
     rig.world().RunFor(30s);
@@ -236,10 +243,9 @@ class TheOnlyClock : public OneWrongClock {
     SetError(5min);
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-    SetError(0s);
-    rig.world().RunFor(5s);
-    DeleteASecret();
-    deleted_ = rig.world().WallTime();
+  }
+  bool Sound() {
+    return rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
   }
 
   Instant deleted_;
@@ -284,10 +290,79 @@ TEST_F(TheOnlyClock, ClaimsNothingUntilTheClocksCatchUp) {
   EXPECT_THAT(view.WhyOverdue(), HasSubstr("ahead of every clock"));
 }
 
-TEST_F(TheOnlyClock, ShouldClaimNothingFalseAfterwards) {
+TEST_F(TheOnlyClock, ClaimsNothingFalseAfterwards) {
   rig.world().RunFor(6min);
-  const bool sound =
-      rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
+  EXPECT_TRUE(Sound());
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+  EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+  rig.machine(0).Kill();
+  EXPECT_TRUE(Sound());
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GE(rig.Show("acme").PurgedThrough(), purge.requested);
+}
+
+TEST_F(TheOnlyClock, NorDoesItsFigureInTheCatalog) {
+  rig.machine(0).Kill();
+  rig.world().RunFor(6min);
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClock, NorDoesItsClone) {
+  rig.world().RunFor(6min);
+  rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
+  EXPECT_LE(rig.Show("copy").PurgedThrough(), deleted_);
+}
+
+TEST_F(TheOnlyClock, NorAfterASecondStep) {
+  SetError(-1min);
+  rig.world().RunFor(8min);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ - 1min);
+}
+
+TEST_F(TheOnlyClock, HoldsUpNoPurgeThatEndsAfterItHasCaughtUp) {
+  rig.worker().runtime().Pause();
+  const Instant target = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).target;
+  rig.world().RunFor(6min);
+  rig.worker().runtime().Resume();
+  rig.world().RunFor(2min);
+  EXPECT_THAT(rig.Show("acme").Account().Behind(target), IsEmpty());
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+// Its host is stopped while the clock is set back. The secret was deleted after the last rewrite.
+class TheOnlyClockUnseen : public TheOnlyClock {
+ protected:
+  void SetUp() override {
+    PurgeByAFastClock();
+    DeleteASecret();
+    deleted_ = rig.world().WallTime();
+    rig.machine(0).Kill();
+    SetError(0s);
+  }
+};
+
+TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
+  rig.world().RunFor(3min);
+  rig.Start(0);
+  rig.world().RunFor(3min);
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_EQ(view.PurgedThrough(), purge::kUnknown);
+  EXPECT_THAT(view.WhyOverdue(), HasSubstr("set back"));
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+}
+
+// Its disk and its clock are then just what a right clock and a shorter stop would have left.
+TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseIfTheStopOutlastsTheError) {
+  rig.world().RunFor(6min);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  const bool sound = Sound();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
 }
 

@@ -48,6 +48,20 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
     rig.machine(2).Kill();
     ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
   }
+  // The catalog has yet to hear of it.
+  DatabaseView SeeAPurgeThatTheOldDiskLacks() {
+    rig.Fill(0, Rig::kKeys, "latest-secret");
+    Purge();
+    old = disk.TakeImage();
+    rig.Fill(0, Rig::kKeys, "fourth");
+    deleted = world.WallTime();
+    world.RunFor(1s);
+    rig.Change([&](catalog::Database& record) { record.settings.purge_before = deleted + 1ms; });
+    world.RunFor(5s);
+    DatabaseView seen = rig.Show("acme");
+    EXPECT_GT(seen.PurgedThrough(), deleted);
+    return seen;
+  }
   void ExpectNoFalseClaimFor(Duration length) {
     for (const Duration end = world.elapsed() + length; world.elapsed() < end; world.RunFor(50ms)) {
       const Instant claimed = Claimed();
@@ -159,23 +173,33 @@ TEST_P(OldDiskClaims, AndIfOnlyItsOwnHostCanReachTheCatalog) {
 
 // Nobody is left to evict it, so the record shows no sign of the start.
 TEST_P(OldDiskClaims, AndIfACommandStallsBeforeItNotesWhatItSaw) {
-  rig.Fill(0, Rig::kKeys, "latest-secret");
-  Purge();
-  old = disk.TakeImage();
-  rig.Fill(0, Rig::kKeys, "fourth");
-  deleted = world.WallTime();
-  world.RunFor(1s);
-  rig.Change([&](catalog::Database& record) { record.settings.purge_before = deleted + 1ms; });
-  world.RunFor(5s);
-  const DatabaseView seen = rig.Show("acme");
-  ASSERT_GT(seen.PurgedThrough(), deleted);
-
+  const DatabaseView seen = SeeAPurgeThatTheOldDiskLacks();
   for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
   world.RunFor(10s);
   StartOnTheOldDisk();
   KillOnceReady();
   world.Run(RecordPurgedThrough(rig.admin(), seen));
   EXPECT_LT(Claimed(), deleted);
+}
+
+TEST_P(OldDiskClaims, AndIfAllOfThatTakesOnlyAMoment) {
+  const DatabaseView seen = SeeAPurgeThatTheOldDiskLacks();
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  StartOnTheOldDisk();
+  KillOnceReady();
+  ASSERT_LT(world.WallTime(), seen.asked + 4s);
+  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  EXPECT_LT(Claimed(), deleted);
+}
+
+TEST_P(OldDiskClaims, ButAHostThatOnlyRestartsMeanwhileKeepsNoFigureFromBeingNoted) {
+  const DatabaseView seen = SeeAPurgeThatTheOldDiskLacks();
+  rig.machine(2).Kill();
+  rig.Start(2);
+  world.RunFor(15s);
+  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  EXPECT_GE(Claimed(), seen.PurgedThrough());
 }
 
 TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) {

@@ -64,6 +64,25 @@ TEST_F(CatalogTest, ARepeatedCreateDoesNotReviveADroppedDatabase) {
   EXPECT_TRUE(Create(1, "acme").dropped);
 }
 
+TEST_F(CatalogTest, AHostThatStartsJustBeforeASwapVoidsWhatRestsOnItsEarlierStart) {
+  const Database record = Create(1, "acme");
+  const Start first{7, 1, "a:1"};
+  const auto pin_while_noting = [&](const Start& before, const Start& after) {
+    const auto pin = [&](Database& next) -> Result<> {
+      const std::string key = std::string(layout::kStarts) + "a";
+      world.consensus().Swap({key, layout::ToValue(before)}, {{key, layout::ToValue(after)}});
+      next.pinned = !next.pinned;
+      return {};
+    };
+    return world.Run(catalog.UpdateUnlessRestarted(record.id, {{"a", first}, {"b", {}}}, pin));
+  };
+  ASSERT_TRUE(world.Run(catalog.ReplaceStart("a", std::nullopt, first)));
+  const Start stopped{7, 1};
+  EXPECT_TRUE(pin_while_noting(first, stopped).value());
+  EXPECT_FALSE(pin_while_noting(stopped, {7, 2, "a:1"}).value());
+  EXPECT_TRUE(world.Run(catalog.Get(record.id)).value().pinned);
+}
+
 TEST_F(CatalogTest, OnlyOneOfTwoSwapsApplies) {
   const Database current = Create(1, "acme");
   Database next = current;

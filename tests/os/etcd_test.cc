@@ -125,6 +125,16 @@ TEST_F(EtcdTest, SwapsOnlyIfTheGuardHolds) {
               FailsWith(ErrorKind::kInvalid, "too large"));
 }
 
+TEST_F(EtcdTest, AndOnlyIfEveryConditionDoes) {
+  StartCluster(1);
+  Settle("a");
+  const Item guard{"b", std::nullopt};
+  EXPECT_FALSE(Do(etcd().SwapIf({{"a", "v"}, {"c", "v"}}, guard, {{"b", "1"}})).applied);
+  EXPECT_FALSE(Do(etcd().SwapIf({{"a", std::nullopt}}, guard, {{"b", "1"}})).applied);
+  EXPECT_TRUE(Do(etcd().SwapIf({{"a", "v"}, {"c", std::nullopt}}, guard, {{"b", "1"}})).applied);
+  EXPECT_EQ(Do(etcd().SwapIf({{"a", "v"}}, guard, {{"b", "2"}})).found, "1");
+}
+
 TEST_F(EtcdTest, OneOfManySwapsOfAKeyWins) {
   StartCluster(1);
   std::vector<Task<Result<Swapped>>> swaps;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <algorithm>
+
 #include "base/rare.h"
 
 namespace neap::sim {
@@ -83,15 +85,18 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
   });
 }
 
-Task<Result<io::Consensus::Swapped>> Consensus::Swap(Item guard, std::vector<Item> changes) {
+Task<Result<io::Consensus::Swapped>> Consensus::SwapIf(std::vector<Item> conditions, Item guard,
+                                                       std::vector<Item> changes) {
   if (store_.swap_cost_ > 0us) {
     const Duration now = runtime_.timeline().now();
     store_.busy_until_ = std::max(store_.busy_until_, now) + store_.swap_cost_;
     co_await io::Sleep(runtime_, store_.busy_until_ - now);
   }
-  auto swap = [this, guard = std::move(guard), changes = std::move(changes),
-               wipes = store_.wipes()] {
-    if (store_.wipes() != wipes) return Swapped{false, store_.Get(guard.key)};
+  auto swap = [this, conditions = std::move(conditions), guard = std::move(guard),
+               changes = std::move(changes), wipes = store_.wipes()] {
+    const auto holds = [this](const Item& item) { return store_.Get(item.key) == item.value; };
+    if (store_.wipes() != wipes || !std::ranges::all_of(conditions, holds))
+      return Swapped{false, store_.Get(guard.key)};
     return store_.Swap(guard, changes);
   };
   if (!Connected() || !random_.Chance(conditions_.late_swap_chance)) {

@@ -66,7 +66,8 @@ class Consensus final : public io::Consensus {
 
   Task<Result<Value>> Get(std::string key) override;
   Task<Result<Listing>> List(std::string prefix) override;
-  Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) override;
+  Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
+                               std::vector<Item> changes) override;
   Task<Error> Watch(std::string prefix, Revision after,
                     std::function<void(const Item&)> changed) override;
 

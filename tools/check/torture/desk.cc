@@ -11,7 +11,8 @@ WaryConsensus::WaryConsensus(Cluster& cluster, double stall_chance)
       wipes_(store_.wipes()),
       stall_chance_(stall_chance) {}
 
-Task<Result<io::Consensus::Swapped>> WaryConsensus::Swap(Item guard, std::vector<Item> changes) {
+Task<Result<io::Consensus::Swapped>> WaryConsensus::SwapIf(std::vector<Item> conditions, Item guard,
+                                                           std::vector<Item> changes) {
   if (stall_chance_ > 0 && runtime_.random().Chance(stall_chance_)) {
     co_await io::Sleep(runtime_, runtime_.random().Between(0s, 4s));
   }
@@ -19,7 +20,7 @@ Task<Result<io::Consensus::Swapped>> WaryConsensus::Swap(Item guard, std::vector
     Rare<"torture: a command outlived its etcd">();
     co_return Fail(ErrorKind::kUnavailable, "etcd was replaced");
   }
-  co_return co_await inner_.Swap(std::move(guard), std::move(changes));
+  co_return co_await inner_.SwapIf(std::move(conditions), std::move(guard), std::move(changes));
 }
 
 Session::Options Desk::Options() const {

@@ -1,0 +1,71 @@
+#include "replication/setback_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare.h"
+#include "base/units.h"
+#include "replication/followers.h"
+
+namespace neap::replication {
+namespace {
+
+constexpr Duration kLookEvery = 500ms;
+constexpr Duration kRetry = 1s;
+
+}  // namespace
+
+void SetbackWatch::Start(engine::Engine& engine) {
+  engine_ = &engine;
+  Keep();
+}
+
+void SetbackWatch::OnTime(Instant time, const Reading& clocks) {
+  if (Quorum(store_.record()) == 1) {
+    const Instant boot_time = clocks.latest - runtime_.Now().time_since_epoch();
+    const Instant earlier = std::exchange(boot_time_, boot_time).value_or(boot_time);
+    if (earlier - boot_time > kClockTolerance) {
+      // A pause between those two readings looks like a step. In this order it does not.
+      const Instant unstepped = earlier + runtime_.Now().time_since_epoch();
+      const Duration step = unstepped - runtime_.WallTime();
+      if (step > kClockTolerance) Notice({std::max(time, unstepped), step});
+    }
+    // An idle database must see a step too, before a restart makes it forget.
+    if (!timer_.pending()) timer_.Set(kLookEvery, [this] { look_(); });
+  } else {
+    boot_time_.reset();
+  }
+  // Nobody saw the step, so the clocks may have made up any part of it since.
+  if (time > noticed_until_ && time > clocks.latest + kClockSlack) {
+    Notice({time, time.time_since_epoch() + kClockTolerance});
+  }
+}
+
+void SetbackWatch::Notice(schedule::Setback setback) {
+  Rare<"replication: a database's time was found to have been ahead">();
+  spdlog::warn("{}: the clock has been set back, so times of purges up to {} may be too late",
+               store_.record().name, FormatTime(setback.until));
+  // A time that stands still moves on a little for each purge.
+  setback.until += kClockTolerance;
+  noticed_until_ = std::max(noticed_until_, setback.until);
+  store_.AddSetback(setback);
+  noticed_();
+  Keep();
+}
+
+void SetbackWatch::Keep() {
+  if (engine_ == nullptr || !storing_.empty()) return;
+  if (store_.setback() != store_.history().manifest().schedule.setback) {
+    storing_.Spawn(StoreSetback());
+  }
+}
+
+Task<> SetbackWatch::StoreSetback() {
+  co_await io::Yield(runtime_);  // It may have been the engine that asked for the time.
+  while (store_.setback() != store_.history().manifest().schedule.setback) {
+    if (runtime_.format() < Format::kV3 || !co_await engine_->StoreSetback(store_.setback())) {
+      co_await io::Sleep(runtime_, kRetry);
+    }
+  }
+}
+
+}  // namespace neap::replication
