@@ -32,7 +32,7 @@ cut to nothing under a running host now needs an operator. The simulated disks h
 the file that was displaced is checked again, and put back if it is a stranger. Tests: `CustodyTest.NorOneThatIsMovedInJustAfterTheCheck` and the three after it. It costs one more call and one more check for each
 segment or checkpoint that goes; not measured. A file system without `RENAME_EXCHANGE` keeps the race for replacements.
 
-**What can't be fixed.** Neither of these touches the source of a copy.
+**What can't be fixed.** Neither of these touches the source of a copy. Each has a test in `tests/e2e/test_own_folder.py` that is expected to fail.
 
 - `cp` writes into the file that is there, and may do so between the host's check and its own write. No call writes to a file only if it is unchanged, and locks bind only those who ask for them.
   A lease does hold back whoever opens the file, but the kernel takes it away after 45 s, so not for a host that is frozen. The host sees the mixture at its next check, and leaves its note.

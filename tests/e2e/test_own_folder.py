@@ -3,12 +3,14 @@
 import contextlib
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 import redis
 
 from harness import neap, refusal
+from test_serve import all_ready, serving
 from tools.local_cluster import is_running, wait_until
 
 
@@ -79,6 +81,53 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
     shutil.copytree(late, folder)
     cluster.run("up", "--dir", cluster.dir, "--detach", check=False)  # `busy` has gone for good.
     assert cluster.redis("acme").get("key") == b"value"
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 1.1: no call writes to a file only if it is unchanged", strict=False)
+def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
+        start_cluster, tmp_path):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
+    client = cluster.create("acme")
+    shim, hold, held = tmp_path / "write.so", tmp_path / "hold", tmp_path / "held"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim,
+                    Path(__file__).with_name("held_write.c")], check=True)
+    cluster.kill("host-0")
+    env = os.environ | {"LD_PRELOAD": str(shim), "HOLD": str(hold), "HELD": str(held)}
+    with serving(cluster.dir / "config/host-0.toml", env=env) as host:
+        wait_until(lambda: all_ready(cluster))
+        client.set("key", "value")
+        hold.touch()
+        writer = client.connection_pool.get_connection("SET")
+        writer.send_command("SET", "key", "another")
+        wait_until(held.exists)
+        own = held.read_bytes()
+        stranger = own[:8] + os.urandom(len(own) - 8)
+        held.write_bytes(stranger)
+        hold.unlink()
+        host.wait(timeout=60)
+    assert "this host did not write" in (held.resolve().parents[1] /
+                                         "files-were-copied-in").read_text()
+    spoiled = held.read_bytes() != stranger
+    assert not spoiled
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 1.1: files that have yet to come look lost", strict=False)
+def test_a_host_that_starts_in_the_middle_of_a_copy_changes_none_of_it(start_cluster):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster.create("acme").set("key", "value")
+    cluster.run("db", "purge", "acme", "--wait")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    source = shutil.move(folder, folder.with_name("source"))
+    shutil.copytree(source, folder, ignore=shutil.ignore_patterns("log"))
+    arrived = {path: content for path, content in contents(folder).items()
+               if path.parent.name in ("checkpoints", "files")}
+    cluster.run("up", "--dir", cluster.dir, "--detach", check=False)
+    cluster.run("db", "purge", "acme", "--wait", "--timeout", "5s", check=False)
+    changed = [path.name for path, _ in arrived.items() - contents(folder).items()]
+    assert not changed
 
 
 def test_two_folders_joined_by_a_comma_are_refused(tmp_path, port):
