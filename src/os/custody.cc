@@ -159,6 +159,11 @@ Result<> Custody::Unlink(const std::string& name) {
   if (!Contested(name)) return folder_.Remove(name);
   const std::string aside = name + kAsideSuffix;
   if (const Result<> moved = folder_.Rename(name, aside); !moved) {
+    // A full disk may have no room for the new name, and removing files is how it gets room.
+    if (folder_.Has(name)) {
+      NEAP_TRY(CheckOwn(name));
+      return folder_.Remove(name);
+    }
     // An earlier call may have got only that far.
     return moved.error().kind == ErrorKind::kNotFound ? folder_.Remove(aside) : moved;
   }

@@ -127,6 +127,13 @@ TEST_F(CustodyTest, ARemovalThatGotHalfwayIsFinishedByTheNext) {
   EXPECT_FALSE(std::filesystem::exists(node / "segment-1-0.part"));
 }
 
+// On a full disk, a new name may not fit into the folder. Here it is taken.
+TEST_F(CustodyTest, AFileThatCannotBeMovedAsideIsRemovedAllTheSame) {
+  std::filesystem::create_directory(node / "segment-1-0.part");
+  Do(disk->Remove("segment-1"));
+  EXPECT_FALSE(std::filesystem::exists(node / "segment-1"));
+}
+
 TEST_F(CustodyTest, NorWrittenToThroughAFileThatWasOpen) {
   ExpectRefused(Later([&] { return segment->WriteAndSync(20, Bytes("more"), Lane::kCommit); }),
                 "segment-1", kOther);
