@@ -54,11 +54,8 @@ bool HasLetGo(const Cluster& cluster, const DatabaseView& view, const NodeName& 
 
 // Hosts serve on without the catalog, so a database that was dropped may still answer to its name.
 // It needs every in-sync replica for a write, and a lease from each for a read.
-Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name) {
-  Result<Database> last = co_await cluster.catalog().FindLatest(name);
-  if (!last && last.error().kind != ErrorKind::kNotFound) co_return Failure(last.error());
-  if (!last || !last->dropped) co_return {};
-  const DatabaseView view = co_await View(cluster, *std::move(last));
+Task<Result<>> CheckIsSilent(Cluster& cluster, Database dropped) {
+  const DatabaseView view = co_await View(cluster, std::move(dropped));
   const catalog::Config& config = view.record.config;
   std::vector<NodeName> holders = config.in_sync;
   std::erase_if(holders, [&](const NodeName& host) { return !Holds(view.record, host); });
@@ -67,10 +64,23 @@ Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name) {
     co_return NotYet(
         "an earlier database named '{}' was dropped, but may still be serving until {} hears of "
         "that. If those hosts are gone for good, `neap host remove` them",
-        name, fmt::join(holders, " or "));
+        view.record.name, fmt::join(holders, " or "));
   }
   if (!config.in_sync.empty() && !has_let_go(config.primary))
     co_await io::Sleep(cluster.runtime(), replication::kGrant);
+  co_return {};
+}
+
+// A rebuild puts a dropped database back without its name, so `dropped` must list those.
+Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name, std::vector<DbId> dropped) {
+  Result<Database> last = co_await cluster.catalog().FindLatest(name);
+  if (last && last->dropped) co_return co_await CheckIsSilent(cluster, *std::move(last));
+  if (last) co_return {};
+  if (last.error().kind != ErrorKind::kNotFound) co_return Failure(last.error());
+  for (const DbId id : dropped) {
+    NEAP_CO_LET(Database record, co_await cluster.catalog().Get(id));
+    NEAP_CO_TRY(co_await CheckIsSilent(cluster, std::move(record)));
+  }
   co_return {};
 }
 
@@ -90,8 +100,19 @@ Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
   NEAP_CO_TRY(co_await CheckCatalogNotLost());
   NEAP_CO_LET(reserved_,
               co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));
+  NEAP_CO_TRY(co_await cluster_.Persevere([&] { return ListDroppedIfRebuilt(); }));
   co_return co_await ForEach(names.size(), kCreationsAtOnce,
                              [&](std::size_t i) { return LookUp(names[i]); });
+}
+
+Task<Result<>> Admitter::ListDroppedIfRebuilt() {
+  NEAP_CO_LET(const bool rebuilt, co_await cluster_.catalog().WasRebuilt());
+  if (!rebuilt) co_return {};
+  NEAP_CO_LET(const std::vector<Database> records, co_await cluster_.catalog().List());
+  for (const Database& record : records) {
+    if (record.dropped && !record.holders.empty()) dropped_[record.name].push_back(record.id);
+  }
+  co_return {};
 }
 
 // Hosts that are not asked count as down. The rest are asked while too few could take a replica.
@@ -185,7 +206,8 @@ Task<Result<Database>> Admitter::Admit(Database draft) {
   draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);
-  NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckNameIsSilent(cluster_, draft.name); }));
+  NEAP_CO_TRY(co_await cluster_.Persevere(
+      [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
   NEAP_CO_LET(auto outcome,
               co_await cluster_.Persevere([&] { return cluster_.catalog().Create(draft); }));
   if (outcome.record.id != draft.id) co_return Taken(draft.name);

@@ -35,13 +35,15 @@ class Admitter {
   Task<Result<>> Consult(NodeName host);
   Task<Result<bool>> CatalogLacks(DbId id);
   Task<Result<>> CheckCatalogNotLost();
+  Task<Result<>> ListDroppedIfRebuilt();
 
   Cluster& cluster_;
   control::FleetMap map_;
   std::map<std::string, catalog::Database> existing_;
   std::set<std::string> reserved_;
   std::multimap<std::string, DbId> strays_;
-  std::optional<DbId> sample_;  // A database that some host holds.
+  std::map<std::string, std::vector<DbId>> dropped_;  // And not yet erased.
+  std::optional<DbId> sample_;                        // A database that some host holds.
   std::vector<NodeName> answered_;
   Duration lead_{};  // Of the hosts' clocks over the command's.
 };

@@ -143,12 +143,8 @@ class Upload {
         image_(std::move(image)),
         files_(engine::Files(image_.manifest)),
         total_(FormatSize(TotalBytes(files_))) {
-    handlers_.On<files::ReadChunk>([this](rpc::Channel&, files::ReadChunk request) {
-      const std::size_t size_bytes = std::min(request.size_bytes, files::kChunkBytes);
-      sent_bytes_ += size_bytes;
-      cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
-      return folder_.Read(request.file, request.offset, size_bytes);
-    });
+    handlers_.On<files::ReadChunk>(
+        [this](rpc::Channel&, files::ReadChunk request) { return Send(request); });
   }
 
   [[nodiscard]] const std::vector<FileInfo>& files() const { return files_; }
@@ -170,6 +166,7 @@ class Upload {
     });
     if (view.primary() == nullptr && member != view.record.wanted.end()) {
       NEAP_CO_LET(const auto channel, co_await Dial(cluster_, *member, &handlers_));
+      sent_.clear();
       sent_bytes_ = 0;
       NEAP_CO_TRY(co_await WhileAlive(cluster_, *member,
                                       channel->Call(host::Import{id, image_}, kLongCall)));
@@ -178,11 +175,24 @@ class Upload {
   }
 
  private:
+  Task<Result<Bytes>> Send(files::ReadChunk request) {
+    const std::size_t size_bytes = std::min(request.size_bytes, files::kChunkBytes);
+    NEAP_CO_LET(Bytes chunk, co_await folder_.Read(request.file, request.offset, size_bytes));
+    // A part may be asked for twice.
+    std::uint64_t& reached = sent_[request.file];
+    const std::uint64_t end =
+        chunk.empty() ? reached : std::max(reached, request.offset + chunk.size());
+    sent_bytes_ += end - std::exchange(reached, end);
+    cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
+    co_return chunk;
+  }
+
   Cluster& cluster_;
   BackupFolder& folder_;
   host::Image image_;
   std::vector<FileInfo> files_;
   std::string total_;
+  std::map<FileId, std::uint64_t> sent_;  // How far into each.
   std::uint64_t sent_bytes_ = 0;
   rpc::Handlers handlers_;
 };

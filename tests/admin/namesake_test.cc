@@ -1,7 +1,7 @@
 // A name passes to a new database only once the one that was dropped can no longer serve.
 #include <gmock/gmock.h>
 
-#include "tests/admin/rig.h"
+#include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
 namespace {
@@ -73,6 +73,32 @@ TEST_F(Namesake, OrAllOfThemToHaveBeenRemoved) {
     rig.Must(RemoveNode(rig.admin(), host));
   }
   EXPECT_EQ(Create(), "");
+}
+
+using NamesakeAfterARebuild = LostCatalogTest;
+
+// Only a replica that is out of sync has heard of the drop, and the rebuild has it from that one.
+TEST_F(NamesakeAfterARebuild, IsStillRefusedWhileTheOldHostsServeOnUnaware) {
+  rig.Fill(0, 5, "old");
+  for (const std::size_t host : {0, 1}) sim::World::Cut(rig.machine(host), rig.machine(2));
+  ASSERT_TRUE(world.RunUntil([&] { return rig.InSync().size() == 2; }, 1min));
+  ASSERT_THAT(rig.InSync(), testing::UnorderedElementsAre("host-0", "host-1"));
+  for (const std::size_t host : {0, 1})
+    rig.machine(host).consensus().conditions().reachable = false;
+  rig.machine(2).disk().conditions().name_error_chance = 1;
+  rig.Change([](catalog::Database& record) { record.dropped = true; });
+  world.RunFor(1s);
+  LoseTheCatalog();
+  Rebuild();
+  ASSERT_TRUE(rig.Record().dropped);
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  EXPECT_THAT(Create({.names = {"acme"}}), HasSubstr("may still be serving"));
+
+  rig.machine(2).disk().conditions().name_error_chance = 0;
+  for (const std::size_t host : {0, 1}) rig.machine(host).consensus().conditions().reachable = true;
+  world.Heal();
+  world.RunFor(1min);
+  EXPECT_EQ(Create({.names = {"acme"}}), "");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "base/units.h"
 #include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
@@ -21,6 +22,19 @@ TEST(Restore, AnUploadThatHangsDoesNotHoldUpADrop) {
   const DbId id = rig.Must(rig.admin().Find("back")).id;
   EXPECT_TRUE(rig.Must(DropDatabase(rig.admin(), id)).record.holders.empty());
   EXPECT_LT(world.elapsed() - asked, 2s);
+}
+
+TEST(Restore, CountsTheBytesThatItHasSent) {
+  Rig rig;
+  rig.Fill(0, Rig::kKeys, "first");
+  const std::string size =
+      FormatSize(rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk())).bytes);
+  std::string last;
+  rig.Reconnect({.progress = [&](std::string_view said) {
+    if (said.starts_with("sent ")) last = said;
+  }});
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), std::nullopt));
+  EXPECT_EQ(last, fmt::format("sent {} of {}", size, size));
 }
 
 }  // namespace

@@ -170,6 +170,53 @@ TEST_F(SlowBackupInALongInterval, HoldsUpNoDropAndFails) {
   EXPECT_EQ(done_, false);
 }
 
+// It goes to the two hosts that have nothing, whose disks are slow.
+class SlowClone : public SlowBackup {
+ protected:
+  SlowClone() {
+    rig_.Must(rig_.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
+      settings.replicas = 2;
+      return Result<>();
+    }));
+    rig_.Reconnect();
+    for (const std::size_t host : {3, 4}) rig_.machine(host).disk().conditions().latency = {1s, 1s};
+    rig_.desk().Spawn([](auto clone, std::optional<Result<Created>>& outcome) -> Task<> {
+      outcome = co_await clone;
+    }(CloneDatabase(rig_.admin(), "acme", "twin"), outcome_));
+    rig_.world().RunFor(5s);
+  }
+
+  std::optional<Result<Created>> outcome_;
+};
+
+TEST_F(SlowClone, KeepsItsMomentThroughIntervals) {
+  ASSERT_FALSE(outcome_.has_value());
+  ASSERT_EQ(rig_.Do(0, {"DEL", "secret"}), "1");
+  rig_.Fill(0, kKeys, std::string(400, 'w'));
+  rig_.world().RunFor(Rig::kPurgeBound);
+  ASSERT_TRUE(rig_.Show("twin").record.config.in_sync.empty());
+  for (const std::size_t host : {3, 4})
+    rig_.machine(host).disk().conditions().latency = {20us, 200us};
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 2min));
+  ASSERT_TRUE(outcome_->has_value());
+  rig_.Use("twin");
+  rig_.ExpectFilled(0, kKeys, tag_);
+}
+
+TEST_F(SlowClone, FailsSoonAndSaysWhatToDoIfItsSourceIsDropped) {
+  rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
+  for (const std::size_t host : {3, 4})
+    rig_.machine(host).disk().conditions().latency = {20us, 200us};
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 1min));
+  ASSERT_FALSE(outcome_->has_value());
+  EXPECT_THAT(outcome_->error().message, testing::HasSubstr("neap db drop twin"));
+  rig_.world().RunFor(10s);
+  const DatabaseView twin = rig_.Show("twin");
+  EXPECT_THAT(twin.WhyNotServing(), testing::HasSubstr("neap db drop twin"));
+  EXPECT_THAT(rig_.Search(tag_), testing::IsEmpty());
+  rig_.Must(DropDatabase(rig_.admin(), twin.record.id));
+}
+
 // The desk stands in for a clone's first host.
 TEST_F(SlowBackup, SoDoesAClone) {
   sim::Machine& desk = rig_.desk();
