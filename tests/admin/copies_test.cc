@@ -206,8 +206,13 @@ TEST_F(CopiesTest, ARestoreWhoseSourceIsForgottenIsNotTakenForAnotherBackups) {
   rig_.Must(BackUp(rig_.admin(), "acme", tuesday));
   Begin(Restore(rig_.admin(), "back", monday, {}));
   AwaitName("back");
-  catalog::Database record;
-  while (record.config.primary.empty()) record = rig_.Must(rig_.admin().Find("back"));
+  const catalog::Database record = rig_.Must(rig_.admin().Find("back"));
+  // At once, before its other hosts can fetch the files.
+  ASSERT_TRUE(rig_.world().RunUntil([&] {
+    const std::string stored =
+        *rig_.world().consensus().Get(catalog::layout::DatabaseKey(record.id));
+    return !catalog::layout::FromValue<catalog::Database>("", stored)->config.primary.empty();
+  }));
   FailNewFiles(1);
   rig_.desk().LosePower();
   rig_.Reconnect();
