@@ -108,6 +108,7 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
   if (!record.templates.empty())
     unknown.emplace_back("what it began with may be in the template that it was made from");
   constexpr std::string_view kUnnoted = "backups that were made, and hosts that were removed,";
+  const std::size_t before = unknown.size();
   if (!gaps_.catalog_read) {
     unknown.emplace_back("its backups are unknown while the catalog can't be read");
   } else if (descends_from(before_rebuild_)) {
@@ -119,6 +120,12 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
   } else if (gaps_.upgraded && descends_from(before_upgrade_)) {
     unknown.push_back(fmt::format("{} before the upgrade at {} may be unknown", kUnnoted,
                                   FormatTime(*gaps_.upgraded)));
+  }
+  // In each of those cases it may have lived under format 1, which notes no templates.
+  if (unknown.size() > before) {
+    unknown.back() +=
+        ", and any databases that share its data through a `db create --from` before an upgrade "
+        "from 0.1 are unknown too";
   }
   if (descends_from(from_strangers_)) {
     unknown.emplace_back(

@@ -136,6 +136,20 @@ TEST_F(SightTest, APurgeAdmitsWhatEarlierFormatsDidNotNote) {
   EXPECT_THAT(Elsewhere("fresh").Clauses(), IsEmpty());
 }
 
+TEST_F(SightTest, AndThatFormatOneNotedNoTemplates) {
+  rig.desk().runtime().set_format(Format::kV1);
+  std::vector<Created> created;
+  rig.Must(CreateDatabases(rig.admin(), {.names = {"staging"}, .from = "acme"}, created));
+  ASSERT_THAT(created.at(0).record.templates, IsEmpty());
+  rig.desk().runtime().set_format(Format::kV3);
+  rig.Must(rig.admin().catalog().MarkUpgraded(world.WallTime()));
+  const auto admitted = ElementsAre(HasSubstr("`db create --from` before an upgrade from 0.1"));
+  for (const char* name : {"acme", "staging"}) EXPECT_THAT(Elsewhere(name).unknown, admitted);
+  LoseTheCatalog();
+  Rebuild();
+  for (const char* name : {"acme", "staging"}) EXPECT_THAT(Elsewhere(name).unknown, admitted);
+}
+
 TEST_F(SightTest, APurgeNamesWhatWasRestoredFromABackupOfItsCopy) {
   rig.Fill(0, 20, "secret");
   ASSERT_EQ(Create({.names = {"staging"}, .from = "acme"}), "");
