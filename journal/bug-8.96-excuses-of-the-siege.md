@@ -46,7 +46,17 @@ answer, and a slow host may itself be of 0.1. So lifting the gate on stepping as
 
 One database's failover excused the lateness of all; it now excuses only that database's. And a host could exit for one of its two folders; from format 2 that now fails the trial.
 
-## What is left of 8.96
+## The rest of 8.96: the log
 
-A later sweep, on e56a0c5, failed in seed 920574: beside a host whose disk stayed slow, a deleted key was on a disk past its deadline. It has not been traced.
-`Trial.AHostWithASlowDiskShouldPurgeInTime` is expected to fail, for as long as that seed meets it.
+**Found by** a later sweep: seed 920574 of e56a0c5. Beside a disk whose syncs took up to 0.6 s, a deleted key was still in a segment of the log 13.4 s later, at an interval of 8 s.
+
+**Cause.** A round of the log took 10 s, and a record may outlast one round and most of the next. The disk could not keep up with the files that came and went, and the round stood in line behind them at each step.
+Its segments were freed one after another, and each spent 2 to 3 s among files that were as late.
+
+**Fix.** A round that is a second late stops sparing the disk, as a late job does, and removes its segments whole, with one sync for all.
+
+**Test.** `OverwhelmedDiskTest`. Over 20 seeds, the longest that a deleted key stayed was 20.7 s without the fix, 18.6 s with only the removal changed, and 11.1 s with both changes. The bound is 13.4 s.
+
+**Cost.** While a round is that late, and for 3 s after, commits on that disk wait behind all other work. A round has a sixteenth of the interval, or 20 s if that is less.
+
+**Limit.** A round still takes about ten syncs, one after another. A disk that needs longer for two rounds than the interval and its lateness can't purge in time.

@@ -39,6 +39,11 @@ constexpr double kFilledToCopy = 1.5;
 constexpr std::uint64_t kCopiedShare = 128;
 constexpr Duration kFlushPoll = 20ms;
 
+// After this a round no longer spares the disk, and frees its segments whole. On a slow disk each
+// of its steps would otherwise wait for seconds, behind files that are as late.
+constexpr Duration kMostLateness = 1s;
+constexpr Duration kLatenessPoll = 250ms;
+
 }  // namespace
 
 Rounds::Rounds(Context& context, Checkpoints& checkpoints, std::uint64_t max_bytes,
@@ -163,6 +168,8 @@ Task<Result<>> Rounds::RunOne() {
     round_.reset();
     co_return {};
   };
+  Scope pressing;
+  pressing.Spawn(PressWhileLate());
   attempts_.End(co_await advance());
   OnGrowth();
   co_return attempts_.outcome();
@@ -263,13 +270,27 @@ Duration Rounds::TimeLeft() const {
   return std::max(std::min(due - now, until_full), Duration::zero());
 }
 
+bool Rounds::Late() const {
+  const auto passed = [this](std::optional<Uptime> due) {
+    return due && context_.runtime.Now() - *due > kMostLateness;
+  };
+  return passed(wanted_by_) || (round_ && passed(round_->due));
+}
+
+Task<> Rounds::PressWhileLate() {
+  for (;; co_await io::Sleep(context_.runtime, kLatenessPoll)) {
+    if (Late()) context_.errands.pace().OnLateJob();
+  }
+}
+
 Task<Result<>> Rounds::FreeSegments() {
   SegmentWriter& segments = context_.segments;
   const SegmentWriter::Boundary boundary = round_->boundary;
   NEAP_CO_TRY(co_await segments.Disown(boundary));
   for (std::size_t left = segments.CountBefore(boundary); left > 0; --left) {
     const Semaphore::Permit permit = co_await context_.files.Acquire();
-    NEAP_CO_TRY(co_await segments.FreeOldest(TimeLeft() / left));
+    const std::optional<Duration> within = Late() ? std::nullopt : std::optional(TimeLeft() / left);
+    NEAP_CO_TRY(co_await segments.FreeOldest(within));
   }
   NEAP_CO_TRY(co_await context_.disk.SyncFolder(kLogFolder));
   for (auto& [id, database] : context_.databases) database.ForgetBefore(boundary.segment);

@@ -64,6 +64,8 @@ class Rounds {
   [[nodiscard]] double Filled() const;
   [[nodiscard]] double Pressure() const;
   [[nodiscard]] Duration TimeLeft() const;
+  [[nodiscard]] bool Late() const;
+  Task<> PressWhileLate();
   Task<Result<>> FreeSegments();
 
   Context& context_;

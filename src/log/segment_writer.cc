@@ -227,13 +227,13 @@ std::size_t SegmentWriter::CountBefore(const Boundary& boundary) const {
          on_disk_.begin();
 }
 
-Task<Result<>> SegmentWriter::FreeOldest(Duration within) {
+Task<Result<>> SegmentWriter::FreeOldest(std::optional<Duration> within) {
   const OnDisk oldest = on_disk_.front();
   NEAP_CHECK(oldest.number < span().first_segment);
   files::Shredder& shredder = errands_.shredder();
   const std::string path = SegmentPath(oldest.number);
-  NEAP_CO_TRY(co_await (shredder.Worthwhile(oldest.size_bytes)
-                            ? shredder.Remove(path, oldest.size_bytes, within)
+  NEAP_CO_TRY(co_await (within && shredder.Worthwhile(oldest.size_bytes)
+                            ? shredder.Remove(path, oldest.size_bytes, *within)
                             : files::RemoveIfThere(disk_, path)));
   on_disk_.pop_front();
   unfreed_bytes_ -= oldest.size_bytes;

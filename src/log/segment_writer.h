@@ -48,7 +48,8 @@ class SegmentWriter {
   // caller syncs the folder. After a failure, call either again.
   Task<Result<>> Disown(Boundary boundary);
   [[nodiscard]] std::size_t CountBefore(const Boundary& boundary) const;
-  Task<Result<>> FreeOldest(Duration within);
+  // With no time to do it `within`, the segment goes whole.
+  Task<Result<>> FreeOldest(std::optional<Duration> within);
 
   // See Log::RaiseFormat.
   Task<Result<>> RaiseFormat(Format format);

@@ -1,6 +1,8 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "base/rare.h"
 #include "tests/host/cluster.h"
 
@@ -285,6 +287,46 @@ TEST_F(SlowHostTest, OneThatSendsSlowlyErasesWhatHasMovedAwayInTime) {
   cluster.machine(2).network().conditions().latency = {1500ms, 1500ms};
   world.RunFor(schedule::Allowance(kInterval));
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
+}
+
+// Host 2's disk can't keep up with the files that come and go, and its log has to compete with
+// them.
+class OverwhelmedDiskTest : public SlowHostTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  OverwhelmedDiskTest() : SlowHostTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverwhelmedDiskTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(OverwhelmedDiskTest, StillPurgesInTime) {
+  constexpr Duration kInterval = 8s;
+  cluster.Change([&](catalog::Database& record) {
+    record.settings.interval = kInterval;
+    record.settings.slice_bytes = 4 * kKiB;
+  });
+  Options options = cluster.OptionsOf(2);
+  options.piece_bytes = 128;
+  cluster.machine(2).Kill();
+  cluster.Start(2, std::move(options));
+  cluster.Fill(0, 600, "old");
+  WriteFor(2 * kInterval);
+  cluster.machine(2).disk().conditions().sync_latency = {1ms, 600ms};
+
+  const Duration bound = kInterval + schedule::Allowance(kInterval);
+  std::deque<std::pair<Duration, std::string>> deleted;
+  for (const Duration end = world.elapsed() + 40s; world.elapsed() < end; world.RunFor(250ms)) {
+    for (int i = 0; i < 20; ++i) {
+      const std::string key = fmt::format("key-{}", world.random().Below(600));
+      ASSERT_EQ(cluster.Do(0, {"SET", key, std::string(1000, 'v')}), "OK");
+    }
+    const std::string marker = fmt::format("marker-{}.", world.elapsed().count());
+    ASSERT_EQ(cluster.Do(0, {"SET", marker, "v"}), "OK");
+    ASSERT_EQ(cluster.Do(0, {"DEL", marker}), "1");
+    deleted.emplace_back(world.elapsed(), marker);
+    for (; world.elapsed() - deleted.front().first >= bound; deleted.pop_front()) {
+      ASSERT_THAT(cluster.machine(2).disk().Search(deleted.front().second), testing::IsEmpty());
+    }
+  }
 }
 
 TEST_F(SlowHostTest, NobodyIsEvictedIfAllAreSlowOrForAHiccup) {

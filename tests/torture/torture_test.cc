@@ -25,15 +25,6 @@ TEST(Trial, SeedsThatOnceFailedPass) {
   }
 }
 
-// It is not strict, since a change to the order of events can make this seed pass.
-TEST(Trial, AHostWithASlowDiskShouldPurgeInTime) {
-  const Result<Totals> totals = RunTrial(920574, Trace::kOff);
-  if (totals) return;
-  ASSERT_TRUE(totals.error().message.starts_with("a purge deadline was missed"))
-      << totals.error().message;
-  GTEST_SKIP() << "expected to fail, bug 8.96: " << totals.error().message;
-}
-
 TEST(Trial, ASeedReplaysExactly) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     EXPECT_EQ(RunTrial(seed, Trace::kOff).value(), RunTrial(seed, Trace::kOff).value()) << seed;
