@@ -9,7 +9,9 @@
 **Fix.** A host whose jobs fail, and none of which is answered, tries a few workers itself and has a few peers try the same. If only a peer gets through, the host says in its heartbeats that it is `stranded`.
 It then leads only where no other replica can, as one that keeps dying does, until it reaches a worker again (`host/stranding.h`).
 
-**Tests.** `OneWay.APrimaryThatCannotReachThePoolHandsOverUntilItCan` and the two after it.
+It tries the workers over new connections. At first it reused any that was open, which a firewall may spare, and its own tries then kept that one alive. A tester of the core saw that in the code.
+
+**Tests.** `OneWay.APrimaryThatCannotReachThePoolHandsOverUntilItCan`, the two after it, and `OneWayForNewConnections`.
 
 **Cost.** A field of `Condition`, so format 3. The rewrite that meets the fault is late by the time that all this takes, about 10 s. While the pool is gone, a host with failing jobs asks three peers every 30 s.
 

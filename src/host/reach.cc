@@ -22,12 +22,14 @@ Task<Result<>> TryCatalog(replication::Context& context, Reach& reach) {
   co_return {};
 }
 
-Task<Result<>> TryPeer(replication::Context& context, NodeName peer,
+Task<Result<>> TryPeer(replication::Context& context, rpc::Dialer& dialer, NodeName peer,
                        std::vector<NodeName>& silent) {
   // One that has not read the catalog has no address to try.
-  if (context.directory.Find(peer) == nullptr) co_return {};
+  const catalog::Node* const node = context.directory.Find(peer);
+  if (node == nullptr) co_return {};
+  const rpc::Peer callee{node->peer, peer};
   for (int tries = 0; tries < kTries; ++tries) {
-    if (Answered(co_await context.Call(peer, control::Ping{}, CheckReach::kLimit / kTries))) {
+    if (Answered(co_await dialer.Call(callee, control::Ping{}, CheckReach::kLimit / kTries))) {
       co_return {};
     }
   }
@@ -37,11 +39,12 @@ Task<Result<>> TryPeer(replication::Context& context, NodeName peer,
 
 }  // namespace
 
-Task<std::vector<NodeName>> FindSilent(replication::Context& context, std::vector<NodeName> peers) {
+Task<std::vector<NodeName>> FindSilent(replication::Context& context, rpc::Dialer& dialer,
+                                       std::vector<NodeName> peers) {
   std::vector<NodeName> silent;
   std::vector<Task<Result<>>> tries;
   tries.reserve(peers.size());
-  for (NodeName& peer : peers) tries.push_back(TryPeer(context, std::move(peer), silent));
+  for (NodeName& peer : peers) tries.push_back(TryPeer(context, dialer, std::move(peer), silent));
   std::ignore = co_await WhenAll(std::move(tries));
   std::ranges::sort(silent);
   co_return silent;
@@ -50,7 +53,8 @@ Task<std::vector<NodeName>> FindSilent(replication::Context& context, std::vecto
 Task<Result<Reach>> TryReach(replication::Context& context, CheckReach request) {
   Reach reach;
   const auto try_peers = [&]() -> Task<Result<>> {
-    reach.silent_peers = co_await FindSilent(context, std::move(request.peers));
+    reach.silent_peers =
+        co_await FindSilent(context, context.commons.dialer, std::move(request.peers));
     co_return {};
   };
   std::vector<Task<Result<>>> tries;

@@ -7,7 +7,8 @@
 namespace neap::host {
 
 // Those of the nodes that don't answer within CheckReach::kLimit, in order.
-Task<std::vector<NodeName>> FindSilent(replication::Context& context, std::vector<NodeName> peers);
+Task<std::vector<NodeName>> FindSilent(replication::Context& context, rpc::Dialer& dialer,
+                                       std::vector<NodeName> peers);
 Task<Result<Reach>> TryReach(replication::Context& context, CheckReach request);
 
 }  // namespace neap::host

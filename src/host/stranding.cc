@@ -35,7 +35,9 @@ std::vector<NodeName> SomeWorkers(Context& context) {
 
 Task<bool> ReachesAny(Context& context, std::vector<NodeName> workers) {
   const std::size_t count = workers.size();
-  co_return (co_await FindSilent(context, std::move(workers))).size() < count;
+  // Jobs need new connections, and a firewall may spare only those that are open.
+  rpc::Dialer afresh(context.runtime, context.network);
+  co_return (co_await FindSilent(context, afresh, std::move(workers))).size() < count;
 }
 
 Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {

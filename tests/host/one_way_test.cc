@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "control/messages.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -54,6 +55,33 @@ TEST_F(OneWay, NorIfItsDialsAreRefused) {
   cluster.StartWorker();
   world.RunFor(2 * Cluster::kInterval);
   ExpectPurgesOnTime();
+}
+
+// The firewall spares connections that are open, and some other part of the host keeps one in use.
+class OneWayForNewConnections : public OneWay {
+ protected:
+  void BarButForOneLine(std::size_t host, sim::Machine& from) {
+    cluster.machine(host).network().ResetConnections();
+    world.RunFor(1ms);
+    cluster.machine(host).Spawn([](replication::Context& context, NodeName peer) -> Task<> {
+      for (;; co_await io::Sleep(context.runtime, 1s)) {
+        std::ignore = co_await context.Call(peer, control::Ping{}, 1s);
+      }
+    }(cluster.replicas(host).context(), from.name()));
+    world.RunFor(10ms);
+    cluster.machine(host).network().Bar(from.network());
+  }
+};
+
+TEST_F(OneWayForNewConnections, ABackupHoldsUpNoPurge) {
+  BarButForOneLine(1, cluster.machine(0));
+  ExpectPurgesOnTime();
+}
+
+TEST_F(OneWayForNewConnections, APrimaryThatCannotReachThePoolHandsOver) {
+  BarButForOneLine(0, cluster.worker());
+  world.RunFor(Cluster::kInterval + 15s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
 }
 
 // Host 2 can dial no other host.
