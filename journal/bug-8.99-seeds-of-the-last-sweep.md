@@ -8,6 +8,6 @@ A sweep of the simulation found each. The seeds are those of ba63e99, and with t
 | 8.104 | 803995 | A database lacked a copy beside a host with a slow processor. | All three copies worked. That host ran for 20 ms in every 291.6, which is 7/6 of the 250 ms between checks, so every check found it paused. | A slow host's pauses don't count against its copy. It must still be in sync. |
 | | 2317 | Writes stopped beside a disk that was not mounted. | The simulated operator set a quota, with an unknown outcome, and that swap applied after it had seen that there was none. | It changes the record, so that no such swap can apply. |
 
-`Folders.WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce` tells the story of 8.99 directly.
+`Folders.WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce` tells the story of 8.99 directly. The wait itself is a bug: [10.22](bug-10.22-a-start-beside-a-stuck-disk.md).
 
 **Wrong guess.** 8.99 was first read as a claim of too much. The trial prints each replica's state when it gives its verdict, which was 4 s after it had found the value.

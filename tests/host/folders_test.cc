@@ -1,5 +1,6 @@
 // Host 0 has two data folders, and something befalls one of them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "catalog/layout.h"
 #include "tests/host/cluster.h"
@@ -376,6 +377,22 @@ TEST_F(Folders, WhatCameDueWhileOneHeldUpTheStartIsPurgedFromTheOtherAtOnce) {
   EXPECT_FALSE(cluster.replicas(0).listed());
   world.RunFor(3s);
   EXPECT_THAT(disk(0).Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(Folders, OneThatIsStuckAtTheStartShouldNotHoldUpTheOther) {
+  cluster.machine(0).Kill();
+  disk(1).Stall(5min);
+  cluster.Start(0, cluster.OptionsOf(0), {0, 1});
+  world.RunFor(5s);
+  const bool serves = cluster.replicas(0).listed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "bug 10.22", "bug 10.22");
+}
+
+TEST_F(Folders, OneThatIsSlowToSpinUpIsNotGivenUp) {
+  disk(1).Stall(8s);
+  Restart({0, 1});
+  EXPECT_TRUE(cluster.replicas(0).all_opened());
+  EXPECT_THAT(Beta().config.in_sync, Contains("host-0"));
 }
 
 TEST_F(Folders, OneThatFailsOrSticksAtTheStartKeepsNoOtherWaitingForGood) {
