@@ -10,6 +10,6 @@
 What it writes matches the manifest's checksum, so it is the file as it was first written, and a host can still go back to 0.2.
 Whatever keeps a file that is still damaged, as a salvage does, needs every replica to answer, and still waits for format 3.
 
-**Tests.** `MendingBeforeFormat3.AFileIsPutTogetherAsItWasWritten`, and the one before it.
+**Tests.** `MendingBeforeFormat3.AFileIsPutTogetherAsItWasWritten`, and the one before it. `test_upgrade.py` does it on real processes, with one replica on 0.2, and then takes the others back.
 
 **Cost.** One refused call for each try and each host of an earlier release. Those lend nothing, so some host of this version must have each block.

@@ -160,6 +160,30 @@ def test_an_upgrade_brings_no_rewrite_forward(old_cluster):
         assert phase_now == phase and then - 1 < now < time.time() + 7 * 86400
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("release", [Release("0.2.0", 2, RELEASE / "0.2")], indirect=True)
+def test_a_file_that_is_damaged_everywhere_is_mended_beside_an_earlier_release(old_cluster):
+    cluster = old_cluster
+    cluster.neap("db", "create", "cold", "--password", PASSWORD)
+    with cold_client(cluster) as client:
+        client.mset(COLD)
+    cluster.neap("db", "purge", "cold", "--wait")
+    hosts = cluster.neap("db", "show", "cold")["replicas"]
+    for host in hosts[:2]:
+        restart(cluster, host, cluster.program)
+    for place, host in enumerate(hosts, 1):
+        folders = filter(None, (cluster.data(host), cluster.second_folder(host)))
+        paths = [path for folder in folders for path in folder.glob("files/*")]
+        with max(paths, key=lambda path: path.stat().st_size).open("r+b") as file:
+            file.seek(place * 100_000)
+            file.write(b"x" * 100)
+    wait_until(lambda: cluster.run("db", "verify", "cold").returncode == 0, 120, every=1)
+    for host in hosts[:2]:
+        restart(cluster, host, cluster.earlier_program)
+    with cold_client(cluster) as client:
+        assert client.mget(list(COLD)) == list(COLD.values())
+
+
 @pytest.mark.xfail(reason="bug 2.4: format 2 does not say whose an expiry is", strict=False)
 @pytest.mark.parametrize("release", [Release("0.2.0", 2, RELEASE / "0.2")], indirect=True)
 def test_a_write_renews_a_familys_ttl_that_was_stored_before_the_upgrade(old_cluster):
