@@ -1,6 +1,6 @@
 # 9.951 and 10.1: blocked consumers missed an entry that was added and then trimmed
 
-**Found by** a tester of the fix of [9.701](bug-9.701-between-two-vigils.md). A review of that code found 10.1, the last three causes below.
+**Found by** a tester of the fix of [9.701](bug-9.701-between-two-vigils.md). A review of that code found 10.1, the last three causes below, and a tester of clients met the first and the last of those too.
 
 **How it showed.** Three consumers of a group blocked on streams `a` and `b`. One pipeline added an entry to `a` and two to `b`, each with `MAXLEN 1`. Redis gives each consumer one. In Neap one entry was trimmed unseen.
 So it was at one stream that had once had 300 entries, in over 90 rounds of 100. With six producers, 16 consumers got 498 of 893 entries.
@@ -9,7 +9,7 @@ So it was at one stream that had once had 300 entries, in over 90 rounds of 100.
 
 - A woken reader left the line at all of its keys, and was expected back only at the one that woke it.
 - A vigil compared digests of the stream's head. A large stream that has been trimmed to one page keeps the same head through an `XADD MAXLEN`, so the vigil slept on past the entry, and gave up its precedence.
-- No transaction gave way while any held writers off, not even on its own second run.
+- No transaction gave way while any held writers off, not even on its own second run. A client that blocked meanwhile was not noted at all.
 - A trim ignored readers that were woken after it came, as by another producer.
 - A taker that was woken at one key and took from another left the first to whoever came next.
 

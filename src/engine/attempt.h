@@ -73,6 +73,9 @@ class Attempt final : public Transaction {
   }
   Task<> GiveWay(FamilyIndex family, std::string_view key, Removal removal) override;
   Task<> GiveWayEverywhere(Removal removal) override;
+  Task<> StandBy(FamilyIndex family, std::string_view key, Instant since) override {
+    if (!series_.exclusive) co_await sleepers_.StandBy(family, key, since);
+  }
   Instant NewWait() override { return sleepers_.NewWait(now_); }
   void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
                      const TryOutcome& outcome) override {

@@ -187,6 +187,20 @@ Task<> Sleepers::GiveWay(std::uint64_t hash, Removal removal, Uptime since) {
   }
 }
 
+// Another put ends it, since the try must then be run again anyway.
+Task<> Sleepers::StandBy(FamilyIndex family, std::string_view key, Instant since) {
+  const Place place(Hash(family, key), since);
+  const Uptime until = runtime_.Now() + kStandby;
+  for (std::optional<std::size_t> puts; runtime_.Now() < until;) {
+    const auto own = woken_.find(place);
+    if (own == woken_.end() || own->second.puts != puts.value_or(own->second.puts)) break;
+    puts = own->second.puts;
+    const auto hurries = [](const auto& each) { return each.second.puts > 0; };
+    if (std::none_of(At(woken_, place.first).begin(), own, hurries)) break;
+    co_await io::WaitAtMost(runtime_, until - runtime_.Now(), precedence_ended_);
+  }
+}
+
 void Sleepers::Sweep() {
   const Uptime now = runtime_.Now();
   std::erase_if(woken_, [now](const auto& each) { return now - each.second.woken >= kPrecedence; });

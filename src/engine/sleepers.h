@@ -56,6 +56,7 @@ class Sleepers {
   [[nodiscard]] std::optional<std::uint64_t> NextAhead(std::optional<std::uint64_t> after,
                                                        Removal removal, Uptime since) const;
   Task<> GiveWay(std::uint64_t hash, Removal removal, Uptime since);
+  Task<> StandBy(FamilyIndex family, std::string_view key, Instant since);
 
  private:
   struct Sleeper;

@@ -174,6 +174,10 @@ class Transaction {
     co_return;
   }
   virtual Task<> GiveWayEverywhere(Removal /*removal*/) { co_return; }
+  // For a reader that is about to take what woke it. Those that have waited longer get a moment to.
+  virtual Task<> StandBy(FamilyIndex /*family*/, std::string_view /*key*/, Instant /*since*/) {
+    co_return;
+  }
   // A Vigil::since that no other client has.
   virtual Instant NewWait() { return {}; }
   // Ends a client's precedence at these keys, if and when the transaction takes effect. One that

@@ -101,18 +101,79 @@ TEST_F(Precedence, ItHoldsWhileAnotherTransactionHoldsWritersOff) {
   EXPECT_EQ(waiter.Receive(), "[l a]");
 }
 
-TEST_F(Precedence, ItOutlastsATryWhoseReplyNeededMoreRoom) {
+TEST_F(Precedence, EvenForAClientThatBlocksMeanwhile) {
+  reading_.Spawn(ReadSlowly());
+  world_.RunFor(10ms);
+  ASSERT_EQ(client_.Do({"SET", "hot", "v"}), "OK");
+  world_.RunFor(250ms);
+  Tenant& waiter = Block({"BLPOP", "l", "1.5"});
+  Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}});
+  EXPECT_EQ(waiter.Receive(), "[l a]");
+}
+
+TEST_F(Precedence, AGroupsConsumersAreServedInOrderWhateverTheirHosts) {
+  ASSERT_EQ(client_.Do({"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}), "OK");
+  const std::vector<Tenant*> consumers{&Connect(3), &Connect(0), &Connect(1)};
+  const auto read = [this](Tenant* consumer) {
+    consumer->Send({"XREADGROUP", "GROUP", "g", "c", "BLOCK", "0", "STREAMS", "s", ">"});
+    world_.RunFor(20ms);
+  };
+  std::ranges::for_each(consumers, read);
+  for (std::size_t job = 1; job < 10; ++job) {
+    Tenant* const first = consumers[(job - 1) % consumers.size()];
+    const std::string id = client_.Do({"XADD", "s", "*", "f", "v"});
+    ASSERT_THAT(first->Receive(100ms), HasSubstr(id)) << job;
+    read(first);
+  }
+}
+
+TEST_F(Precedence, OneWhoseHostIsFrozenDoesNotKeepAJobFromTheNext) {
+  BlockConsumers(1);
+  Tenant& next = Connect(0);
+  next.Send({"XREADGROUP", "GROUP", "g", "d", "BLOCK", "0", "STREAMS", "s", ">"});
+  world_.RunFor(20ms);
+  cluster_.machine(3).runtime().Pause();
+  const std::string id = client_.Do({"XADD", "s", "*", "f", "v"});
+  EXPECT_THAT(next.Receive(50ms), HasSubstr(id));
+}
+
+TEST_F(Precedence, APlaceOutlastsATryWhoseReplyNeededMoreRoom) {
   Tenant& reader = Block({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"});
   cluster_.machine(3).network().conditions().latency = {20ms, 20ms};
   Pipeline({{"XADD", "s", "1-1", "f", std::string(200 * kKiB, 'v')}, {"DEL", "s"}});
   EXPECT_TRUE(reader.Receive().starts_with("[[s [[1-1"));
 }
 
-TEST_F(Precedence, ItPassesOnFromATakerThatTookFromAnotherKey) {
+TEST_F(Precedence, APlacePassesOnFromATakerThatTookFromAnotherKey) {
   Tenant& first = Block({"BLPOP", "b", "a", "1"});
   Tenant& second = Block({"BLPOP", "a", "1"});
   Pipeline({{"MULTI"}, {"RPUSH", "a", "y"}, {"RPUSH", "b", "x"}, {"EXEC"}, {"DEL", "a"}});
   EXPECT_THAT(first.Receive() + second.Receive(), HasSubstr("[a y]"));
+}
+
+TEST_F(Precedence, HoweverManyOfThemThereAre) {
+  Block({"BLPOP", "high", "low", "3"});
+  Block({"BLPOP", "high", "low", "3"});
+  Block({"BLPOP", "high", "low", "3"});
+  Block({"BLPOP", "low", "3"});
+  Pipeline({{"RPUSH", "low", "job"}, {"RPUSH", "high", "a", "b", "c"}});
+  world_.RunFor(100ms);
+  EXPECT_EQ(client_.Do({"LPOP", "low"}), "(nil)");
+}
+
+TEST_F(Precedence, AWaitGoesOnWhileTheFormatRises) {
+  for (const std::size_t first : {0, 3}) {
+    for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(Format::kV2);
+    EXPECT_EQ(Block({"BLMOVE", "l", "m", "LEFT", "LEFT", "0.1"}).Receive(), "(nil)");
+    const std::vector<Tenant*> waiters{&Block({"BLPOP", "l", "0"}), &Block({"BLPOP", "l", "0"}),
+                                       &Block({"BLPOP", "l", "0"})};
+    for (std::size_t i = 0; i < waiters.size(); ++i) {
+      Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}});
+      EXPECT_EQ(waiters[i]->Receive(1s), "[l a]") << first << " " << i;
+      cluster_.machine(i == 0 ? first : 3 - first).runtime().set_format(kNewestFormat);
+      world_.RunFor(700ms);
+    }
+  }
 }
 
 // The second in line stands by for the first job, finds nothing, and may be out of time by then.

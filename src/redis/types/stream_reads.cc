@@ -126,6 +126,8 @@ Task<Result<>> Reading::ReadNew(Stream& stream, std::string_view key, Stream::Gr
   const Shelf entries = Shelf::Entries();
   NEAP_CO_LET(const Ranks ranks, co_await RanksAfter(stream, entries, group.last, request_.count));
   if (ranks.size() == 0) co_return {};
+  // All consumers are woken at once, and the one with the shortest way would always win.
+  if (call_.resumed) co_await call_.transaction.StandBy(call_.family, key, *call_.resumed);
   Begin(key);
   NEAP_CO_TRY(co_await ReplyEntries(call_, stream, ranks));
   if (call_.out_of_room) co_return {};
