@@ -48,7 +48,9 @@ class Wait {
   Task<> GivePlaceBack();
 
  private:
-  [[nodiscard]] bool has_place() const { return seen_ && runtime_.format() >= Format::kV3; }
+  [[nodiscard]] bool has_place() const {
+    return seen_ && (numbered_ || runtime_.format() >= Format::kV3);
+  }
   // Returns false if it has answered with an error.
   Task<bool> KeepVigil();
 
@@ -56,6 +58,7 @@ class Wait {
   io::Runtime& runtime_;
   Uptime deadline_ = Uptime::max();
   std::optional<Blocked> seen_;  // By its latest try.
+  bool numbered_ = false;  // Its primary is at format 3, though this host may not have heard yet.
 };
 
 Task<> Wait::Answer(Access access, Args args) {
@@ -74,7 +77,9 @@ Task<> Wait::Answer(Access access, Args args) {
     const Instant since = seen_ ? seen_->vigil.since : runtime_.WallTime();
     Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
     // Before format 3 the primary gives none.
-    if (blocked.vigil.since == Instant{}) blocked.vigil.since = since;
+    const bool numbered = blocked.vigil.since != Instant{};
+    numbered_ = numbered_ || numbered;
+    if (!numbered) blocked.vigil.since = since;
     session_.waiting_bytes = KeptBytes(blocked, words);
     if (const Result<> held = session_.TryHold(); !held) {
       co_return session_.reply().Error(held.error().message);

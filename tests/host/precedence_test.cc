@@ -161,19 +161,27 @@ TEST_F(Precedence, HoweverManyOfThemThereAre) {
   EXPECT_EQ(client_.Do({"LPOP", "low"}), "(nil)");
 }
 
-TEST_F(Precedence, AWaitGoesOnWhileTheFormatRises) {
-  for (const std::size_t first : {0, 3}) {
-    for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(Format::kV2);
-    EXPECT_EQ(Block({"BLMOVE", "l", "m", "LEFT", "LEFT", "0.1"}).Receive(), "(nil)");
-    const std::vector<Tenant*> waiters{&Block({"BLPOP", "l", "0"}), &Block({"BLPOP", "l", "0"}),
-                                       &Block({"BLPOP", "l", "0"})};
-    for (std::size_t i = 0; i < waiters.size(); ++i) {
-      Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}});
-      EXPECT_EQ(waiters[i]->Receive(1s), "[l a]") << first << " " << i;
-      cluster_.machine(i == 0 ? first : 3 - first).runtime().set_format(kNewestFormat);
-      world_.RunFor(700ms);
+TEST_F(Precedence, ItHoldsWhicheverHostHasHeardOfFormat3) {
+  for (const Format primarys : {Format::kV2, kNewestFormat}) {
+    for (const Format clients : {Format::kV2, kNewestFormat}) {
+      cluster_.machine(0).runtime().set_format(primarys);
+      cluster_.machine(3).runtime().set_format(clients);
+      EXPECT_EQ(Block({"BLMOVE", "l", "m", "LEFT", "LEFT", "0.1"}).Receive(), "(nil)");
+      for (Tenant* waiter : {&Block({"BLPOP", "l", "0"}), &Block({"BLPOP", "l", "0"})}) {
+        EXPECT_LT(Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}}), 100ms);
+        EXPECT_EQ(waiter->Receive(1s), "[l a]");
+        world_.RunFor(50ms);
+      }
     }
   }
+}
+
+TEST_F(Precedence, AndForAWaitThatBeganInFormat2) {
+  for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(Format::kV2);
+  Tenant& waiter = Block({"BLPOP", "l", "0"});
+  for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(kNewestFormat);
+  EXPECT_LT(Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}}), 100ms);
+  EXPECT_EQ(waiter.Receive(1s), "[l a]");
 }
 
 // The second in line stands by for the first job, finds nothing, and may be out of time by then.
