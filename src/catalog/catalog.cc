@@ -146,17 +146,19 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
   // A tombstone, as a rebuild adds, claims no name.
   Item guard{database.dropped ? layout::DatabaseKey(database.id) : layout::NameKey(database.name),
              {}};
+  // Its name may have passed on since, or never have been put back, while its tombstone stays.
+  const std::vector<Item> unrecorded{{layout::DatabaseKey(database.id), {}}};
   while (true) {
     std::vector<Item> writes = Writes(database, {});
     if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
-    NEAP_CO_LET(auto swapped, co_await consensus_.Swap(guard, writes));
+    NEAP_CO_LET(auto swapped, co_await consensus_.SwapIf(unrecorded, guard, writes));
     if (swapped.applied) co_return Swapped{true, std::move(database)};
+    NEAP_CO_LET(auto own, co_await Read<Database>(layout::DatabaseKey(database.id)));
+    if (own) co_return Swapped{false, *std::move(own)};
+    if (database.dropped) continue;
     guard.value = std::move(swapped.found);
     if (!guard.value) continue;
-    DbId id = database.id;
-    if (!database.dropped) {
-      NEAP_CO_LET(id, layout::FromValue<DbId>(guard.key, *guard.value));
-    }
+    NEAP_CO_LET(const DbId id, layout::FromValue<DbId>(guard.key, *guard.value));
     NEAP_CO_LET(Database owner, co_await Get(id));
     if (id == database.id || !owner.dropped) co_return Swapped{false, std::move(owner)};
     if (runtime_.format() >= Format::kV2) NotePredecessor(database, owner);

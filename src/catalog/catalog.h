@@ -61,7 +61,7 @@ class Catalog {
   Task<Result<std::vector<Database>>> ListHeldBy(NodeName host);
 
   // Adds the record, with its version raised by one, unless a live database has its name. Then that
-  // one is returned: if its id is the same, an earlier try applied.
+  // one is returned: if its id is the same, an earlier try applied. It never replaces a record.
   Task<Result<Swapped>> Create(Database database);
 
   // One compare-and-swap from `current` to `next`. It raises the version past the current one, and

@@ -64,6 +64,23 @@ TEST_F(CatalogTest, ARepeatedCreateDoesNotReviveADroppedDatabase) {
   EXPECT_TRUE(Create(1, "acme").dropped);
 }
 
+TEST_F(CatalogTest, NorOnceItsNameHasPassedOnAndIsFreeAgain) {
+  const auto drop = [](Database& record) { record.dropped = true; };
+  const Database tombstone = Update(Create(1, "acme").id, drop);
+  Update(Create(2, "acme").id, drop);
+  EXPECT_EQ(Create(1, "acme"), tombstone);
+  EXPECT_EQ(world.Run(catalog.Get(tombstone.id)).value(), tombstone);
+  EXPECT_EQ(world.Run(catalog.FindLatest("acme")).value().id, DbId{2});
+}
+
+// As a rebuild puts it back, which gives it no name.
+TEST_F(CatalogTest, NorIfOnlyItsTombstoneIsThere) {
+  Database tombstone = Draft(1, "acme");
+  tombstone.dropped = true;
+  ASSERT_TRUE(world.Run(catalog.Create(tombstone)).value().applied);
+  EXPECT_TRUE(Create(1, "acme").dropped);
+}
+
 TEST_F(CatalogTest, AHostThatStartsJustBeforeASwapVoidsWhatRestsOnItsEarlierStart) {
   const Database record = Create(1, "acme");
   const Start first{7, 1, "a:1"};
