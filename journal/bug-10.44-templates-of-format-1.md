@@ -8,7 +8,9 @@
 
 **Fix.** Wherever a purge admits to unknown backups, it admits to those databases too. That covers a template and what was made from it, and a catalog that has been rebuilt and has forgotten its upgrade.
 
-**Test.** `SightTest.AndThatFormatOneNotedNoTemplates`.
+The same goes for a copy that was backed up and dropped before a rebuild, and restored after it: its backup does not name its template.
+
+**Tests.** `SightTest.AndThatFormatOneNotedNoTemplates` and `AndWhatWasRestoredFromThose`.
 
 **Cost.** A cluster that never ran 0.1 says it too, since nothing shows that.
 

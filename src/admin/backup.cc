@@ -324,7 +324,8 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
                                     [&] { return cluster.catalog().SourceOf(copy.record.id); }));
   const bool unused = copy.record.config.in_sync.empty() && noted == source;
-  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), passwords));
+  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), index->settings,
+                                  passwords));
   if (copy.resumed && copy.existed && noted != source) {
     co_return Fail(ErrorKind::kInvalid,
                    "there is already a database named '{}', whose files are not this backup's. The "

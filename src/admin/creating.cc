@@ -29,6 +29,12 @@ bool IsUnfinished(const Database& existing, const Database& draft) {
          existing.settings.identity.phase_seed == draft.settings.identity.phase_seed;
 }
 
+bool SameFamilies(const engine::Settings& a, const engine::Settings& b) {
+  return a.families == b.families && std::ranges::all_of(a.families, [&](const std::string& name) {
+           return a.RetentionOf(name) == b.RetentionOf(name);
+         });
+}
+
 Task<Result<std::vector<FileInfo>>> FilesNow(Cluster& cluster, DbId id) {
   NEAP_CO_LET(const Exported exported,
               co_await cluster.Persevere([&] { return Export(cluster, id); }));
@@ -156,8 +162,13 @@ class Creation {
       NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
       const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
       const auto given = one.record.passwords;
-      NEAP_CO_TRY(co_await FinishCopy(cluster_, one, original, {password.hash}));
-      if (one.resumed && !one.existed) one.generated_password = std::move(password.generated);
+      const std::vector hashes{password.hash};
+      const Result<> finished =
+          co_await FinishCopy(cluster_, one, original, model_.settings, hashes);
+      if (one.resumed && one.record.passwords == hashes && !one.existed) {
+        one.generated_password = std::move(password.generated);
+      }
+      NEAP_CO_TRY(finished);
       if (!one.resumed && one.record.passwords != given) {
         // A second run took this one for cut off, and finished first.
         one.existed = true;
@@ -202,7 +213,7 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
     return cluster.catalog().NoteClone(original.settings.identity.phase_seed, clone.record.id);
   }));
   const auto files = [&] { return FilesNow(cluster, original.id); };
-  NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.passwords));
+  NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.settings, original.passwords));
   co_return clone;
 }
 
@@ -229,13 +240,14 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
 // The cluster goes on with a copy whose command was cut off, so its moment may be long past, and it
 // may have been in use since.
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
+                          const engine::Settings& settings,
                           std::vector<catalog::PasswordHash> passwords) {
   const DbId id = copy.record.id;
-  NEAP_CO_TRY(co_await AwaitServing(cluster, id));
+  NEAP_CO_LET(const Database serving, co_await AwaitServing(cluster, id));
   if (copy.resumed && original) {
     NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, id));
     NEAP_CO_LET(const auto current, co_await original());
-    copy.existed = copied != current;
+    copy.existed = copied != current || !SameFamilies(serving.settings, settings);
   }
   const bool rekey = copy.resumed && !copy.existed;
   NEAP_CO_LET(copy.record, co_await cluster.Update(id, [&](Database& record) -> Result<> {
@@ -246,8 +258,7 @@ Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
   if (!rekey) co_return {};
   // Somebody else may have finished it meanwhile.
   copy.existed = copy.record.passwords != passwords;
-  co_await AwaitHeard(cluster, copy.record);
-  co_return {};
+  co_return co_await AwaitHeard(cluster, copy.record);
 }
 
 Result<> EndCopying(Database& record) {

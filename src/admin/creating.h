@@ -44,9 +44,11 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
 // `source` is any number that tells this source from all others.
 Task<Result<Created>> BeginCopy(Cluster& cluster, catalog::Database draft, std::uint64_t source);
 // Waits for it to serve. One that an earlier run began `existed`, unless it has the very files that
-// `original` gives, or that is null. Only then does it get the passwords.
+// `original` gives and the families and TTLs of `settings`, or `original` is null. Only then does
+// it get the passwords. It fails if its primary does not hear of those.
 using FilesOf = std::function<Task<Result<std::vector<FileInfo>>>()>;
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
+                          const engine::Settings& settings,
                           std::vector<catalog::PasswordHash> passwords);
 // Marks it as finished, if it is a copy. kUnavailable until it has its data.
 [[nodiscard]] Result<> EndCopying(catalog::Database& record);

@@ -121,11 +121,12 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
     unknown.push_back(fmt::format("{} before the upgrade at {} may be unknown", kUnnoted,
                                   FormatTime(*gaps_.upgraded)));
   }
-  // In each of those cases it may have lived under format 1, which notes no templates.
+  // A backup names no templates, and in each of those cases it may have lived under format 1, where
+  // a record names none either.
   if (unknown.size() > before) {
     unknown.back() +=
-        ", and any databases that share its data through a `db create --from` before an upgrade "
-        "from 0.1 are unknown too";
+        ", and any databases that share its data through such a backup, or through a `db create "
+        "--from` before an upgrade from 0.1, may be unknown too";
   }
   if (descends_from(from_strangers_)) {
     unknown.emplace_back(

@@ -225,6 +225,36 @@ TEST_F(CopiesTest, ARestoreWhoseSourceIsForgottenIsNotTakenForAnotherBackups) {
   EXPECT_THAT(restored.error().message, testing::HasSubstr("not this backup's"));
 }
 
+TEST_F(CopiesTest, ARepeatedCloneSeesThatItsSourceHasGainedAFamilyOrATtl) {
+  for (const char* name : {"one", "another"}) {
+    Begin(CloneDatabase(rig_.admin(), "acme", name));
+    CutOffOnceItHasItsData(name);
+    rig_.Change([&](catalog::Database& record) {
+      if (std::exchange(record.settings.retention, {{.max_ttl = 1h}}).empty()) return;
+      record.settings.families.emplace_back("events");
+      ++record.settings.added_families;
+    });
+    EXPECT_TRUE(rig_.Must(CloneDatabase(rig_.admin(), "acme", name)).existed) << name;
+  }
+}
+
+TEST_F(CopiesTest, ARepeatFailsIfThePasswordThatItSetsIsNotInForce) {
+  std::vector<Created> created;
+  Begin(CreateDatabases(rig_.admin(), {.names = {"copy"}, .from = "acme"}, created));
+  CutOffOnceItHasItsData("copy");
+  rig_.world().RunFor(10s);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig_.machine(host).consensus().conditions().reachable = false;
+  }
+  rig_.Reconnect({.patience = 5s});
+  created.clear();
+  const Result<> repeat =
+      rig_.world().Run(CreateDatabases(rig_.admin(), {.names = {"copy"}, .from = "acme"}, created));
+  ASSERT_FALSE(repeat);
+  EXPECT_THAT(repeat.error().message, testing::HasSubstr("is not in force"));
+  EXPECT_NE(created.at(0).generated_password, "");
+}
+
 TEST_F(CopiesTest, ARepeatedCloneHasItsSourcesPasswordOfToday) {
   Begin(CloneDatabase(rig_.admin(), "acme", "copy"));
   CutOffOnceItHasItsData("copy");

@@ -107,6 +107,17 @@ TEST_F(SightTest, APurgeAdmitsThatARebuildForgotBackups) {
   EXPECT_THAT(Elsewhere("fresh").Clauses(), IsEmpty());
 }
 
+TEST_F(SightTest, AndWhatWasRestoredFromThose) {
+  ASSERT_EQ(Create({.names = {"staging"}, .from = "acme"}), "");
+  rig.Must(BackUp(Operator(), "staging", folder, "nightly"));
+  rig.Must(DropDatabase(Operator(), rig.Show("staging").record.id));
+  LoseTheCatalog();
+  Rebuild();
+  rig.Must(Restore(Operator(), "again", folder, std::nullopt, "nightly"));
+  EXPECT_THAT(Elsewhere("acme").unknown,
+              ElementsAre(HasSubstr("databases that share its data through such a backup")));
+}
+
 TEST_F(SightTest, AndSoDoesOneOfWhatIsRestoredFromADatabaseThatItForgot) {
   rig.Must(BackUp(Operator(), "acme", folder, "tuesday"));
   rig.Must(DropDatabase(Operator(), Rig::kDb));
