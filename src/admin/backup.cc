@@ -161,16 +161,7 @@ class Upload {
     NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster_, id));
     NEAP_CO_TRY(StillThere(view.record));
     if (!view.record.config.in_sync.empty()) co_return {};
-    const auto member = std::ranges::find_if(view.record.wanted, [&](const NodeName& host) {
-      return std::ranges::count(view.away, host) == 0;
-    });
-    if (view.primary() == nullptr && member != view.record.wanted.end()) {
-      NEAP_CO_LET(const auto channel, co_await Dial(cluster_, *member, &handlers_));
-      sent_.clear();
-      sent_bytes_ = 0;
-      NEAP_CO_TRY(co_await WhileAlive(cluster_, *member,
-                                      channel->Call(host::Import{id, image_}, kLongCall)));
-    }
+    if (view.primary() == nullptr) NEAP_CO_TRY(co_await SendToAMember(view));
     co_return NotYet("{}: {}", view.record.name, Outstanding(view));
   }
 
@@ -185,6 +176,23 @@ class Upload {
     sent_bytes_ += end - std::exchange(reached, end);
     cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
     co_return chunk;
+  }
+
+  // To the first whose disk takes it.
+  Task<Result<>> SendToAMember(const DatabaseView& view) {
+    Result<> refused;
+    for (const NodeName& member : view.record.wanted) {
+      if (view.Unseen(member)) continue;
+      NEAP_CO_LET(const auto channel, co_await Dial(cluster_, member, &handlers_));
+      sent_.clear();
+      sent_bytes_ = 0;
+      const Result<rpc::Done> taken = co_await WhileAlive(
+          cluster_, member, channel->Call(host::Import{view.record.id, image_}, kLongCall));
+      if (taken) co_return {};
+      if (taken.error().kind != ErrorKind::kSystem) co_return Failure(taken.error());
+      if (refused) refused = Failure(taken.error());
+    }
+    co_return refused;
   }
 
   Cluster& cluster_;

@@ -145,10 +145,11 @@ Task<Result<>> CheckNoneFrozen(Cluster& cluster, const std::vector<NodeName>& ho
 std::string WhyItStays(const DatabaseView& view, const NodeName& host) {
   if (std::string outstanding = Outstanding(view); !outstanding.empty()) return outstanding;
   const std::vector<NodeName>& wanted = view.record.wanted;
-  const auto away = std::ranges::find_first_of(wanted, view.away);
+  const auto away = std::ranges::find_if(wanted, [&](auto& one) { return view.Unseen(one); });
   if (away == wanted.end() || std::ranges::count(wanted, host) > 0)
     return "waiting for a host with time and room for it";
-  return fmt::format("{} is away, so it waits for that or for another host with room", *away);
+  return fmt::format("{}{} is away, so it waits for that or for another host with room",
+                     std::ranges::count(view.away, *away) > 0 ? "" : "a folder of ", *away);
 }
 
 Task<Result<>> CheckDrained(Cluster& cluster, const NodeName& host, Wiped wiped) {

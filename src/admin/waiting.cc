@@ -44,7 +44,7 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
     co_return NotYet("{}: {}", record.name, outstanding);
   }
   if (primary && record.config.primary != *primary)
-    co_return NotYet("{} does not answer", *primary);
+    co_return NotYet("{} does not answer, or its folder has failed", *primary);
   co_return std::move(view.record);
 }
 
@@ -122,7 +122,7 @@ std::string Outstanding(const DatabaseView& view) {
   }
   if (!view.serving()) return view.WhyNotServing();
   for (const NodeName& host : record.wanted) {
-    if (std::ranges::count(view.away, host) > 0) continue;
+    if (view.Unseen(host)) continue;
     const bool in_sync = std::ranges::count(record.config.in_sync, host) > 0;
     if (in_sync && (host != record.wanted.front() || host == record.config.primary)) continue;
     if (const std::string_view why = Reluctance(view, host); !why.empty()) {
@@ -132,7 +132,9 @@ std::string Outstanding(const DatabaseView& view) {
                                  BytesToGo(view))
                    : fmt::format("{} is catching up", host);
   }
-  const bool surplus = view.away.empty() && !Settled(record);
+  const auto unseen = [&](const NodeName& host) { return view.Unseen(host); };
+  const bool surplus =
+      view.away.empty() && std::ranges::none_of(record.wanted, unseen) && !Settled(record);
   return surplus ? "a former replica is leaving" + BytesToGo(view) : "";
 }
 

@@ -37,5 +37,50 @@ TEST(Restore, CountsTheBytesThatItHasSent) {
   EXPECT_EQ(last, fmt::format("sent {} of {}", size, size));
 }
 
+// Only three hosts take replicas, and each comes first for one of three new databases.
+class RestoreBesideABadDisk : public testing::Test {
+ protected:
+  RestoreBesideABadDisk() {
+    rig.Fill(0, Rig::kKeys, "first");
+    rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+    rig.Must(DrainAll(rig.admin(), {rig.machine(3).name(), rig.machine(4).name()}));
+  }
+  void RestartWithTwoDisks() {
+    rig.machine(1).Kill();
+    rig.Start(1, rig.OptionsOf(1), {0, 1});
+    rig.world().RunFor(10s);
+  }
+  Result<Restored> RestoreAs(const std::string& name) {
+    return rig.world().Run(Restore(rig.admin(), name, rig.desk().disk(), std::nullopt));
+  }
+
+  Rig rig;
+};
+
+TEST_F(RestoreBesideABadDisk, ThatWasMissingAtTheStart) {
+  RestartWithTwoDisks();
+  rig.machine(1).Kill();
+  rig.machine(1).disk(1).Restore({});
+  RestartWithTwoDisks();
+  for (const char* name : {"r1", "r2", "r3"}) {
+    const Result<Restored> restored = RestoreAs(name);
+    ASSERT_TRUE(restored) << restored.error().message;
+    rig.Use(name);
+    rig.ExpectFilled(0, Rig::kKeys, "first");
+  }
+}
+
+TEST_F(RestoreBesideABadDisk, ThatTakesNoFiles) {
+  sim::Disk::Conditions& conditions = rig.machine(1).disk().conditions();
+  conditions.failing_paths = "files";
+  conditions.write_error_chance = 1;
+  for (const char* name : {"r1", "r2", "r3"}) {
+    std::ignore = RestoreAs(name);  // It may say that one copy is missing.
+    ASSERT_TRUE(rig.Show(name).serving()) << name;
+    rig.Use(name);
+    rig.ExpectFilled(0, Rig::kKeys, "first");
+  }
+}
+
 }  // namespace
 }  // namespace neap::admin
