@@ -17,6 +17,14 @@ constexpr Duration kTurn = 1s;
 constexpr Duration kPatiencePerNode = 25ms;
 constexpr std::size_t kWitnesses = 4;
 
+// To the controller, from format 3. True if most hosts seem silent to it, and so does the one that
+// asks, which shows that the fault is its own.
+struct IsCutOff {
+  static constexpr rpc::Type kType = 92;
+  using Reply = bool;
+  NodeName asker;
+};
+
 Task<Result<Usage>> Ready(Usage usage) { co_return usage; }
 
 Task<Result<rpc::Done>> Pong(Result<> fit) {
@@ -57,6 +65,10 @@ void Controller::Attend(rpc::Handlers& handlers) {
   });
   handlers.On<WhereIs>([this](rpc::Channel&, WhereIs asked) -> Task<Result<WhereIs::Reply>> {
     co_return steward_ ? steward_->HostsOf(asked.name) : WhereIs::Reply{};
+  });
+  handlers.On<IsCutOff>([this](rpc::Channel&, IsCutOff asked) -> Task<Result<bool>> {
+    if (!steward_ || !steward_->MostHostsAreSilent()) co_return false;
+    co_return !co_await Answers(std::move(asked.asker));
   });
   handlers.On<Tip>([this](rpc::Channel&, Tip tip) -> Task<Result<rpc::Done>> {
     if (steward_) steward_->OnTip(tip.host);
@@ -100,7 +112,7 @@ Task<> Controller::StandBy() {
   const Uptime given_up = runtime_.Now() + std::ssize(directory_.nodes()) * kPatiencePerNode;
   for (int pings = 0; pings < 2 || (!holder.empty() && runtime_.Now() < given_up); ++pings) {
     if (pings >= 2) co_await io::Sleep(runtime_, kTurn);
-    if (directory_.controller() != holder || co_await Answers(holder)) co_return;
+    if (directory_.controller() != holder || co_await Works(holder)) co_return;
   }
   // A host that is itself cut off must not take the office from one that is not.
   const std::optional<NodeName> witness = co_await FindWitness();
@@ -125,6 +137,15 @@ Task<bool> Controller::Answers(NodeName host) {
   const catalog::Node* node = directory_.Find(host);
   if (node == nullptr) co_return false;
   co_return (co_await dialer_.Call(rpc::Peer{node->peer, host}, Ping{}, kPingLimit)).has_value();
+}
+
+Task<bool> Controller::Works(NodeName holder) {
+  if (!co_await Answers(holder)) co_return false;
+  const catalog::Node* node = directory_.Find(holder);
+  if (node == nullptr || runtime_.format() < Format::kV3) co_return true;
+  const Result<bool> cut_off =
+      co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, 2 * kPingLimit);
+  co_return !cut_off.value_or(false);
 }
 
 // If half or more of a small sample of hosts can be reached, this one included, returns one of

@@ -1,8 +1,8 @@
 // control/controller.h: every host runs one, and the one named in the catalog does the work.
 //
-// The name changes only when that host stops answering, so the election writes nothing in good
-// times. It is no lock: two may work at once for a moment, which is harmless, since each decision
-// is a compare-and-swap of one database's `wanted`.
+// The name changes only when that host stops answering or can't call the others, so the election
+// writes nothing in good times. It is no lock: two may work at once for a moment, which is
+// harmless, since each decision is a compare-and-swap of one database's `wanted`.
 #pragma once
 
 #include <functional>
@@ -43,6 +43,7 @@ class Controller {
   Task<> StandBy();
   [[nodiscard]] std::size_t PlaceInLine() const;
   Task<bool> Answers(NodeName host);
+  Task<bool> Works(NodeName holder);
   Task<std::optional<NodeName>> FindWitness();
 
   io::Runtime& runtime_;

@@ -209,8 +209,7 @@ Task<> Steward::Work() {
   for (bool busy = false;;) {
     co_await io::Sleep(runtime_, busy ? kBusyPause : kIdlePause);
     busy = false;
-    // With most hosts silent, the fault is more likely here, or in the power, than in them.
-    if (!listed_ || 2 * away_since_.size() > map_.registered_hosts()) {
+    if (!listed_ || MostHostsAreSilent()) {
       for (auto& [name, since] : away_since_) since = runtime_.Now();
       spells_.clear();
       continue;

@@ -26,6 +26,10 @@ class Steward {
   // A lookout says that the host has gone, or come back.
   void OnTip(const NodeName& host);
 
+  // It then changes nothing, since the fault is more likely here, or in the power, than in them.
+  [[nodiscard]] bool MostHostsAreSilent() const {
+    return 2 * away_since_.size() > map_.registered_hosts();
+  }
   [[nodiscard]] const FleetMap& map() const { return map_; }
   // The in-sync hosts of the database that has the name, as the catalog last showed them.
   [[nodiscard]] std::vector<NodeName> HostsOf(const std::string& name) const;

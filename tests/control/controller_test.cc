@@ -19,6 +19,7 @@ class StandInHost {
         controller_(machine.runtime(), machine.network(), catalog_, directory_, machine.name()),
         server_(machine.runtime(), handlers_) {
     Controller::Serve(handlers_, [replicas] { return Usage{.replicas = replicas()}; });
+    controller_.Attend(handlers_);
     NEAP_CHECK(server_.Listen(machine.network(), machine.name() + ":1"));
   }
 
@@ -181,6 +182,32 @@ TEST_F(ControllerTest, AHostCutOffFromTheOthersNeitherTakesOfficeNorEvictsThem) 
   const auto revision = world.consensus().revision();
   world.RunFor(20min);
   EXPECT_NE(directory.controller(), "h0");
+  EXPECT_EQ(world.consensus().revision(), revision);
+}
+
+TEST_F(ControllerTest, OneThatAnswersButCanCallNobodyLosesItsOffice) {
+  AddDatabases(1, {"h1", "h2", "h3"});
+  AddHosts(7);
+  ASSERT_EQ(directory.controller(), "h0");
+  for (std::size_t i = 1; i < hosts.size(); ++i) hosts[0]->network().Bar(hosts[i]->network());
+  hosts[0]->network().ResetConnections(1);
+  hosts[3]->LosePower();
+  RunWithReplicasFollowing(12min);
+  EXPECT_EQ(WantedOn("h3"), 0);
+  const auto revision = world.consensus().revision();
+  world.RunFor(5min);
+  EXPECT_EQ(world.consensus().revision(), revision);
+}
+
+TEST_F(ControllerTest, OneThatRightlyFindsMostHostsSilentKeepsItAlsoAsTheyReturn) {
+  AddHosts(7);
+  const auto revision = world.consensus().revision();
+  for (std::size_t i = 3; i < hosts.size(); ++i) hosts[i]->LosePower();
+  world.RunFor(5min);
+  for (std::size_t i = 3; i < hosts.size(); ++i) {
+    hosts[i]->Start<StandInHost>(*hosts[i], [this] { return usage; });
+  }
+  world.RunFor(1min);
   EXPECT_EQ(world.consensus().revision(), revision);
 }
 
