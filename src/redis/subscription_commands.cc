@@ -219,7 +219,14 @@ Task<> Subscribe(Session& session, Args args) {
     for (std::size_t i = 0; i < names.size(); ++i) Confirm(session, args[0], names[i], counts[i]);
   } else {
     for (const Topic& topic : added) Remove(session, topic);
-    session.reply().Error(NotDone(registered.error()));
+    // A library that has reconnected would take an error for an answer, and never ask again.
+    const auto& [kind, why] = registered.error();
+    if ((kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown) &&
+        why != pubsub::TooManyPatterns().message) {
+      session.quitting = true;
+    } else {
+      session.reply().Error(NotDone(registered.error()));
+    }
   }
   Settle(session);
 }

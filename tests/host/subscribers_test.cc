@@ -87,6 +87,17 @@ TEST_F(Subscribers, AnOutageOfHalfAMinuteCostsNothingAndALongOneIsNotHidden) {
   }
 }
 
+// A library that reconnects subscribes again by itself, but only once if it gets an answer.
+TEST_F(Subscribers, OneThatComesDuringAnOutageIsClosedWithNoAnswer) {
+  Tenant& subscriber = Connect();
+  ASSERT_EQ(subscriber.Do({"GET", "absent"}), "(nil)");
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
+  subscriber.Send({"PING"});
+  subscriber.Send({"SUBSCRIBE", "news"});
+  EXPECT_EQ(subscriber.Receive(), "PONG");
+  EXPECT_EQ(subscriber.Receive(), "(closed)");
+}
+
 TEST_F(Subscribers, OneIsClosedIfItsSubscriptionCannotBeRenewed) {
   Tenant& subscriber = Subscribe("news");
   cluster_.Fill(0, 100, "bulk");

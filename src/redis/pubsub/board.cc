@@ -110,10 +110,7 @@ Task<Result<>> Restate(Call& call, std::string key, Interests mine) {
     return each.listener == listener && patterns.contains(each.pattern);
   });
   std::ranges::copy_if(mine, std::back_inserter(interests), &Interest::subscribers);
-  if (interests.size() > kMaxInterests) {
-    co_return Fail(ErrorKind::kUnavailable, "a database's subscribers may have {} patterns",
-                   kMaxInterests);
-  }
+  if (interests.size() > kMaxInterests) co_return Failure(TooManyPatterns());
   if (interests.empty()) {
     call.transaction.Delete(call.transaction.hidden_family(), key);
   } else {
@@ -305,6 +302,11 @@ Task<Result<>> Describe(Call& call) {
 }
 
 }  // namespace
+
+Error TooManyPatterns() {
+  return {ErrorKind::kUnavailable,
+          fmt::format("a database's subscribers may have {} patterns", kMaxInterests)};
+}
 
 std::span<const DataCommand> Commands() {
   static constexpr auto kCommands = std::to_array<DataCommand>({

@@ -73,6 +73,9 @@ struct Delivery {
 inline constexpr std::string_view kRegisterStep = ":register";
 inline constexpr std::string_view kFetchStep = ":fetch";
 
+// How kRegisterStep fails at that limit.
+[[nodiscard]] Error TooManyPatterns();
+
 std::span<const DataCommand> Commands();
 std::span<const DataCommand> Steps();
 
