@@ -190,13 +190,15 @@ Task<> Cluster::TendFolders(Node& node) {
   Exit(node);
 }
 
-void Cluster::GiveUpLostFolders(Node& node) {
+void Cluster::GiveUpLostFolders(Node& node) const {
   if (node.unmounted != nullptr) return;
   const std::vector<std::string> missing = node.host->Report().missing_folders;
   for (const std::string& name : missing) {
     const host::FolderId id = host::ParseFolderId(name).value();
     const auto has = [&](sim::Disk* disk) { return IsFolder(*disk, id); };
-    if (std::ranges::none_of(node.disks(), has)) node.given_up.push_back(id);
+    // It may be on another host by mistake, and is wiped if it comes back after being given up.
+    const auto holds = [&](Node* host) { return std::ranges::any_of(host->disks(), has); };
+    if (std::ranges::none_of(hosts_, holds)) node.given_up.push_back(id);
   }
 }
 

@@ -103,7 +103,7 @@ class Cluster {
   void CreateDatabase(std::size_t number);
   Task<> RunHost(Node& node);
   Task<> TendFolders(Node& node);
-  static void GiveUpLostFolders(Node& node);
+  void GiveUpLostFolders(Node& node) const;
   Task<> EndExcuse(Node& node);
   Task<> RunWorker(Node& node);
   Task<> Wind(Node& node);
