@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/layout.h"
 
 namespace neap::control {
 namespace {
@@ -16,9 +17,12 @@ constexpr Duration kTurn = 1s;
 // the next be, and none would last long enough to replace a lost host.
 constexpr Duration kPatiencePerNode = 25ms;
 constexpr std::size_t kWitnesses = 4;
+// However many hosts ask, the controller tries the catalog no more often while that answers.
+constexpr Duration kCatalogCheckGap = 5s;
+constexpr Duration kCutOffLimit = 15s;
 
-// To the controller, from format 3. True if most hosts seem silent to it, and so does the one that
-// asks, which shows that the fault is its own.
+// To the controller, from format 3. True if it can't reach the catalog; or if most hosts seem
+// silent to it, and so does the one that asks.
 struct IsCutOff {
   static constexpr rpc::Type kType = 92;
   using Reply = bool;
@@ -67,6 +71,7 @@ void Controller::Attend(rpc::Handlers& handlers) {
     co_return steward_ ? steward_->HostsOf(asked.name) : WhereIs::Reply{};
   });
   handlers.On<IsCutOff>([this](rpc::Channel&, IsCutOff asked) -> Task<Result<bool>> {
+    if (runtime_.Now() >= catalog_check_due_ && !co_await ReachesCatalog()) co_return true;
     if (!steward_ || !steward_->MostHostsAreSilent()) co_return false;
     co_return !co_await Answers(std::move(asked.asker));
   });
@@ -144,8 +149,14 @@ Task<bool> Controller::Works(NodeName holder) {
   const catalog::Node* node = directory_.Find(holder);
   if (node == nullptr || runtime_.format() < Format::kV3) co_return true;
   const Result<bool> cut_off =
-      co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, 2 * kPingLimit);
-  co_return !cut_off.value_or(false);
+      co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, kCutOffLimit);
+  co_return !cut_off.value_or(false) || !co_await ReachesCatalog();
+}
+
+Task<bool> Controller::ReachesCatalog() {
+  if (!co_await catalog_.consensus().Get(catalog::layout::kController)) co_return false;
+  catalog_check_due_ = runtime_.Now() + kCatalogCheckGap;
+  co_return true;
 }
 
 // If half or more of a small sample of hosts can be reached, this one included, returns one of

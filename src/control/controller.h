@@ -1,8 +1,8 @@
 // control/controller.h: every host runs one, and the one named in the catalog does the work.
 //
-// The name changes only when that host stops answering or can't call the others, so the election
-// writes nothing in good times. It is no lock: two may work at once for a moment, which is
-// harmless, since each decision is a compare-and-swap of one database's `wanted`.
+// The name changes only when that host stops answering or is cut off, so the election writes
+// nothing in good times. It is no lock: two may work at once for a moment, which is harmless, since
+// each decision is a compare-and-swap of one database's `wanted`.
 #pragma once
 
 #include <functional>
@@ -44,6 +44,7 @@ class Controller {
   [[nodiscard]] std::size_t PlaceInLine() const;
   Task<bool> Answers(NodeName host);
   Task<bool> Works(NodeName holder);
+  Task<bool> ReachesCatalog();
   Task<std::optional<NodeName>> FindWitness();
 
   io::Runtime& runtime_;
@@ -51,6 +52,7 @@ class Controller {
   catalog::Directory& directory_;
   NodeName self_;
   NodeName successor_;  // Who last took the office from it.
+  Uptime catalog_check_due_{};
   rpc::Dialer dialer_;
   Lookout lookout_{runtime_, dialer_, directory_, self_};
   std::optional<Steward> steward_;

@@ -199,6 +199,28 @@ TEST_F(ControllerTest, OneThatAnswersButCanCallNobodyLosesItsOffice) {
   EXPECT_EQ(world.consensus().revision(), revision);
 }
 
+TEST_F(ControllerTest, SoDoesOneThatAloneCannotReachTheCatalog) {
+  AddDatabases(1, {"h1", "h2", "h3"});
+  AddHosts(7);
+  ASSERT_EQ(directory.controller(), "h0");
+  hosts[0]->consensus().conditions().reachable = false;
+  hosts[3]->LosePower();
+  RunWithReplicasFollowing(12min);
+  EXPECT_EQ(WantedOn("h3"), 0);
+}
+
+TEST_F(ControllerTest, OutagesOfTheCatalogForAllChangeNothing) {
+  AddHosts(7);
+  const auto revision = world.consensus().revision();
+  for (Duration outage = 1s; outage < 30s; outage += 700ms) {
+    for (const bool reachable : {false, true}) {
+      for (sim::Machine* host : hosts) host->consensus().conditions().reachable = reachable;
+      world.RunFor(reachable ? 20s : outage);
+    }
+  }
+  EXPECT_EQ(world.consensus().revision(), revision);
+}
+
 TEST_F(ControllerTest, OneThatRightlyFindsMostHostsSilentKeepsItAlsoAsTheyReturn) {
   AddHosts(7);
   const auto revision = world.consensus().revision();
