@@ -17,17 +17,8 @@ constexpr Duration kTurn = 1s;
 // the next be, and none would last long enough to replace a lost host.
 constexpr Duration kPatiencePerNode = 25ms;
 constexpr std::size_t kWitnesses = 4;
-// However many hosts ask, the controller tries the catalog no more often while that answers.
+// However many hosts ask, it tries the catalog no more often while that answers.
 constexpr Duration kCatalogCheckGap = 5s;
-constexpr Duration kCutOffLimit = 15s;
-
-// To the controller, from format 3. True if it can't reach the catalog; or if most hosts seem
-// silent to it, and so does the one that asks.
-struct IsCutOff {
-  static constexpr rpc::Type kType = 92;
-  using Reply = bool;
-  NodeName asker;
-};
 
 Task<Result<Usage>> Ready(Usage usage) { co_return usage; }
 
@@ -149,7 +140,7 @@ Task<bool> Controller::Works(NodeName holder) {
   const catalog::Node* node = directory_.Find(holder);
   if (node == nullptr || runtime_.format() < Format::kV3) co_return true;
   const Result<bool> cut_off =
-      co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, kCutOffLimit);
+      co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, IsCutOff::kLimit);
   co_return !cut_off.value_or(false) || !co_await ReachesCatalog();
 }
 

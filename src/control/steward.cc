@@ -173,12 +173,40 @@ Task<> Steward::GatherUsage() {
       if (usages[i]->nearly_full && !usages[i]->replicas.empty()) {
         unrelieved_ = map_.databases().size();
       }
+      NoteUnheard(hosts[i], *usages[i]);
       map_.SetUsage(hosts[i].name, *usages[i], starts[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
     }
     co_await io::Yield(runtime_);
   }
+}
+
+// A host that has lost the catalog answers, but never hears of a replica that it is given. So those
+// must go elsewhere, and it is given no more.
+void Steward::NoteUnheard(const catalog::Node& host, Usage& usage) {
+  if (runtime_.format() < Format::kV3) return;
+  const HostIndex index = map_.Index(host.name);
+  std::set<DbId> unheard;
+  for (const DbId id : map_.hosts()[index].databases) {
+    if (std::ranges::count(map_.databases().at(id).in_sync, index) == 0) unheard.insert(id);
+  }
+  for (const ReplicaUsage& replica : usage.replicas) unheard.erase(replica.id);
+  if (!unheard.empty() && deaf_.try_emplace(host.name).second) scope_.Spawn(WatchWhileDeaf(host));
+  if (const auto deaf = deaf_.find(host.name); deaf == deaf_.end() || !deaf->second) return;
+  usage.capacity_bytes = 0;
+  for (const DbId id : unheard) usage.replicas.push_back({.id = id, .lacks_room = true});
+}
+
+Task<> Steward::WatchWhileDeaf(catalog::Node host) {
+  const rpc::Peer peer{host.peer, host.name};
+  const IsCutOff question{directory_.controller()};
+  while ((co_await dialer_.Call(peer, question, IsCutOff::kLimit)).value_or(false)) {
+    if (!std::exchange(deaf_[host.name], true)) usage_due_ = {};
+    co_await io::Sleep(runtime_, kIdlePause);
+  }
+  if (deaf_[host.name]) usage_due_ = {};
+  deaf_.erase(host.name);
 }
 
 // A host that is away counts as purged only through the time in the catalog, which may be ancient.

@@ -18,6 +18,15 @@ namespace neap::control {
 
 inline constexpr Duration kPingLimit = 2s;
 
+// To a host, from format 3. True if it can't reach the catalog. Also if it is the controller, most
+// hosts seem silent to it, and so does the one that asks.
+struct IsCutOff {
+  static constexpr rpc::Type kType = 92;
+  static constexpr Duration kLimit = 15s;
+  using Reply = bool;
+  NodeName asker;
+};
+
 class Steward {
  public:
   Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
@@ -55,6 +64,8 @@ class Steward {
   Task<> Investigate(catalog::Node host);
   void NoteAbsence(const NodeName& host, bool anew);
   Task<> GatherUsage();
+  void NoteUnheard(const catalog::Node& host, Usage& usage);
+  Task<> WatchWhileDeaf(catalog::Node host);
   Task<> RecordLastPurges(NodeName host);
 
   Task<> Work();
@@ -82,6 +93,8 @@ class Steward {
   std::map<NodeName, Uptime> away_since_;
   std::map<NodeName, Spell> spells_;
   std::map<DbId, Move> moves_;
+  // The hosts that are being asked whether they are cut off, and whether they have said so.
+  std::map<NodeName, bool> deaf_;
 
   Uptime usage_due_{};
   Uptime balance_due_{};  // Brought forward when a host comes or goes.

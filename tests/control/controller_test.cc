@@ -37,7 +37,9 @@ class ControllerTest : public testing::Test {
     for (std::size_t i = 0; i < count; ++i) {
       const NodeName name = fmt::format("h{}", hosts.size());
       hosts.push_back(&world.AddMachine(name));
-      hosts.back()->Start<StandInHost>(*hosts.back(), [this] { return usage; });
+      hosts.back()->Start<StandInHost>(*hosts.back(), [this, host = hosts.back()] {
+        return host == deaf ? std::vector<ReplicaUsage>() : usage;
+      });
       ASSERT_TRUE(world.Run(catalog.Register({.name = name, .peer = name + ":1"})));
     }
     world.RunFor(10s);
@@ -80,6 +82,7 @@ class ControllerTest : public testing::Test {
   catalog::Directory directory{outside.runtime(), outside.consensus()};
   std::vector<sim::Machine*> hosts;
   std::vector<ReplicaUsage> usage;
+  const sim::Machine* deaf = nullptr;  // It has heard of no database.
   std::uint64_t bytes_each = 0;
   bool stayed_up = true;
 };
@@ -207,6 +210,25 @@ TEST_F(ControllerTest, SoDoesOneThatAloneCannotReachTheCatalog) {
   hosts[3]->LosePower();
   RunWithReplicasFollowing(12min);
   EXPECT_EQ(WantedOn("h3"), 0);
+}
+
+TEST_F(ControllerTest, AHostThatCannotHearOfItsNewReplicasIsPassedOverUntilItCan) {
+  AddDatabases(4, {"h0", "h1", "h2"});
+  AddHosts(5);
+  deaf = hosts[3];
+  hosts[3]->consensus().conditions().reachable = false;
+  hosts[2]->LosePower();
+  world.RunFor(directory.settings().replace_after + 1min);
+  EXPECT_EQ(WantedOn("h4"), 4);
+  EXPECT_EQ(WantedOn("h3"), 0);
+
+  RunWithReplicasFollowing(5s);
+  deaf = nullptr;
+  hosts[3]->consensus().conditions().reachable = true;
+  world.RunFor(15s);
+  hosts[1]->LosePower();
+  RunWithReplicasFollowing(directory.settings().replace_after + 15s);
+  EXPECT_EQ(WantedOn("h3"), 4);
 }
 
 TEST_F(ControllerTest, OutagesOfTheCatalogForAllChangeNothing) {
