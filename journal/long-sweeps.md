@@ -44,3 +44,8 @@ Each sweep ran on a build that had the fixes of the one before, and none had a l
 
 The siege first asked for more than [the promises](../docs/promises.md) in several ways, and was corrected, [at first too far](bug-8.96-excuses-of-the-siege.md). A failover is an outage, which allows that database more lateness.
 A host that exits for its only log is waited for like any that is away. And in format 1 nothing steps aside for being slow.
+
+## Seed 1000801
+
+It left two databases down, and was the simulation's own fault. While two hosts had each other's folders, its operator gave up the one that was on the other host, and wiped it when it came back. That was the second disk of three to be lost, so Neap
+was right to wait for `accept-loss`. The operator now gives up only a folder that is on no host.
