@@ -56,3 +56,25 @@ Beside [the first shapes](bug-6.1-daily-pauses.md#the-fix), these were tried. Ea
 | two more outages left out of the window | 3.6 | 4.4 | 13.8 | 2.5 |
 | 30% of those that could still come left out | 4.0 | 4.9 | 7.5 | 3.2 |
 | no last stretch that is shorter than the one before | 3.2 | 5.0 | 6.9 | 4.2 |
+| a window of at least 0.03, however often it was put off | 3.3 | 2.9 | 17.8 | 2.8, but nothing bounds the putting off |
+| a last window of at least 0.02 | 3.3 | 5.0 | 7.3 | 5.0 |
+| half an outage left out, not one | 3.2 | 7.9 | 6.8 | 4.9 |
+| once the limit is reached, a new catch-up, and the old one's slices at once | 3.3 | 3.5 | 13.3 | 4.4 |
+
+The last four rows are from a later trial, in which the rule as it is gave 3.3, 5.0, 6.5 and 5.0. The peaks of 5 last for one bin, where a catch-up that has reached its limit releases the rest. In the first column the pool is full until the end,
+so the last rewrite comes at the same time under every rule.
+
+## A second try at 7.14
+
+**Beside a herd, no rule can keep to 2 from what a database stores.** A wave's herd fills a pool of 2 by itself, and its triggers may not be put off. Databases that the wave missed store the same thing wherever that herd lies, so they ask at the same
+times, and some wave puts its herd there. They would have to learn of it from the pool, by being refused, and that is what happens now.
+
+**Close to a change of interval,** a wider sweep found far worse than 3.5. That was [10.63](bug-10.63-longer-interval-in-a-first-catch-up.md), and is fixed. Two rules were tried for the rest, on 120 random sequences, and then dropped:
+
+| slices of a catch-up that a change interrupts | the case in `test_schedule_limits.py` | sequences that peak over 2.5 | and that got worse by over 0.2 |
+| --- | --- | --- | --- |
+| as it was | 3.5 | 19 | |
+| draw no lots, and all go to their new phases | 2.7 | 27 | at least 16 |
+| all stay where their turns were | 2.4 | 16 | 4 |
+
+A pause while a cut's catch-up comes round again peaked at 4.4 times the new average.

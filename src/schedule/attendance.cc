@@ -19,6 +19,14 @@ Duration SteeredFor(const DatabaseState& stored, const Timeline& time, Instant n
   return since < 2 * time.cycle() ? since : Duration{};
 }
 
+bool AnyMissed(const DatabaseState& stored, const Identity& identity, Duration interval,
+               std::span<const FamilySlices> families, const PoolClock* clock) {
+  return std::ranges::any_of(families, [&](const FamilySlices& family) {
+    const Steering steering(identity, family.name, interval, stored, clock);
+    return std::ranges::any_of(family.slices, std::bind_front(&Steering::Missed, &steering));
+  });
+}
+
 }  // namespace
 
 Basis BasisOf(const Identity& identity, Duration interval, const PoolClock* clock,
@@ -87,9 +95,13 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
   }
 
   const Instant first = earliest(next, &Steering::Steered);
-  // A longer interval has put its triggers off by as much.
-  if (!current.empty() && first + std::min(absence.cut, Duration{}) <= current.back().returned &&
-      Rest(current.back(), time, left) >= 0s) {
+  // A longer interval has put its triggers off by as much, and those of a load by more.
+  const auto any_waits = [&] {
+    return first + std::min(absence.cut, Duration{}) <= current.back().returned ||
+           (absence.cut <= 0s && !absence.new_phases &&
+            AnyMissed(stored, identity, interval + absence.cut, families, clock));
+  };
+  if (!current.empty() && Rest(current.back(), time, left) >= 0s && any_waits()) {
     CatchUpOn(current, time, left, now, outage);
   } else if (outage > negligible && (first < now || moved)) {
     std::optional<Duration> at_most;

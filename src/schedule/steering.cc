@@ -48,6 +48,11 @@ Duration LastStep(Duration gap, const Timeline& time) {
   return gap < Scale(time.cycle(), kNear) ? Scale(gap, kUsualFraction) : Duration{};
 }
 
+// Those that are left of a load have phases close together, so those can't spread them.
+double Lot(double phase, Instant drawn) {
+  return Random(std::bit_cast<std::uint64_t>(phase) ^ drawn.time_since_epoch().count()).Fraction();
+}
+
 }  // namespace
 
 const CatchUp* DatabaseState::change() const {
@@ -146,6 +151,19 @@ Duration Steering::RoomAfterChange(const SliceState& slice) const {
   return std::min(left + CutBy(*change), Scale(time_.cycle(), kNewFraction));
 }
 
+// Whether it is left of a load that was catching up when the interval grew. The triggers that had
+// spread them are gone, and their common deadline comes too soon, so they share the window by lot.
+bool Steering::Stranded(const SliceState& slice) const {
+  const CatchUp* change = database_.change();
+  if (change == nullptr || change->window > 0s) return false;
+  const CatchUp& first = database_.current().front();
+  if (first.returned >= change->returned || slice.purged_through >= first.returned) return false;
+  if (RoomAfterChange(slice) > 0s) return Rest(first, time_, Deadline(slice)) > 0s;
+  // Once that deadline has passed, only turns that go by the trigger are lost.
+  return first.in_order && Deadline(slice) <= change->returned &&
+         IsNew(slice, slice.purged_through);
+}
+
 // Whether it takes its turn by its trigger and then goes back there, rather than to its phase. That
 // is for triggers that are known to be spread, and to lie beside their phases: slices that went to
 // those would land on neighbours that missed nothing.
@@ -181,12 +199,8 @@ double Steering::Fraction(const SliceState& slice, Instant end) const {
 
 Instant Steering::Aim(const SliceState& slice) const {
   const Instant end = time_.In(slice.purged_through) + time_.cycle();
-  if (const Duration room = RoomAfterChange(slice); room > 0s) {
-    // Those that are left have phases close together, so those can't spread them.
-    Random lot(std::bit_cast<std::uint64_t>(SlicePhase(slice)) ^
-               database_.resumed.time_since_epoch().count());
-    return end - Scale(room, lot.Fraction());
-  }
+  if (const Duration room = RoomAfterChange(slice); room > 0s)
+    return end - Scale(room, Lot(SlicePhase(slice), database_.resumed));
   const Duration delay = slice.drifts != 0 ? Duration{} : slice.credit;
   return end - (delay + Scale(Gap(slice, end - delay), Fraction(slice, end))) % time_.cycle();
 }
@@ -197,7 +211,8 @@ Instant Steering::Steered(const SliceState& slice) const {
 }
 
 bool Steering::Missed(const SliceState& slice) const {
-  return !database_.catch_ups.empty() && Steered(slice) <= database_.catch_ups.back().returned;
+  if (database_.catch_ups.empty()) return false;
+  return Steered(slice) <= database_.catch_ups.back().returned || Stranded(slice);
 }
 
 Instant Steering::Due(const SliceState& slice) const {
@@ -208,7 +223,10 @@ Instant Steering::Due(const SliceState& slice) const {
 Instant Steering::Trigger(const SliceState& slice) const {
   if (!Missed(slice)) return Steered(slice);
   // Its deadline does not cut the wait short: deadlines can lie far closer together than phases.
-  const Instant from = time_.In(database_.catch_ups.back().returned);
+  const CatchUp& last = database_.catch_ups.back();
+  const Instant from = time_.In(last.returned);
+  if (Stranded(slice))
+    return time_.Out(from + Scale(last.window, Lot(SlicePhase(slice), last.returned)));
   const Duration since_trigger = from - time_.In(Steered(slice));
   const Duration since_place = KeepsItsPlace(slice)
                                    ? since_trigger + LastStep(Gap(slice, Aim(slice)), time_)
@@ -252,6 +270,8 @@ SliceState Steering::Rewritten(std::span<const SliceState> inputs, Instant purge
   }
 
   after.loaded = {};
+  // The trigger that it missed is no place to go back to.
+  if (Stranded(before)) return after;
   const bool missed = Missed(before);
   const bool by_phase = missed && !database_.catch_ups.back().in_order && !KeepsItsPlace(before);
   // A trigger from before the phases moved may be one that the whole fleet shares.

@@ -100,7 +100,7 @@ class Steering {
   // Whether that passed in an outage, so that the slice has a turn in a catch-up.
   [[nodiscard]] bool Missed(const SliceState& slice) const;
   // When to first ask the pool. It may have passed. It is after the deadline only for a slice that
-  // missed its trigger in an outage.
+  // has a turn in a catch-up.
   [[nodiscard]] Instant Trigger(const SliceState& slice) const;
   // How long it is past both its deadline and its turn. An outage excuses only what it caused.
   [[nodiscard]] Duration HeldUp(const SliceState& slice, Instant now) const;
@@ -121,6 +121,7 @@ class Steering {
   [[nodiscard]] bool IsNew(const SliceState& slice, Instant now) const;
   [[nodiscard]] bool LeavesItsLoad(const SliceState& slice) const;
   [[nodiscard]] Duration RoomAfterChange(const SliceState& slice) const;
+  [[nodiscard]] bool Stranded(const SliceState& slice) const;
   [[nodiscard]] bool KeepsItsPlace(const SliceState& missed) const;
 
   double phase_;

@@ -169,6 +169,30 @@ TEST(Sequences, ALongerIntervalLateInACatchUpDoesNotReleaseTheRestAtOnce) {
   EXPECT_LT(Peak(scenario, Simulate(scenario, {})), 2.1);
 }
 
+// The change leaves the rest of the load one trigger: its deadline, which is near or has passed.
+TEST(Sequences, NorDoesOneInTheCatchUpOfANewFleet) {
+  struct Case {
+    double at;
+    Event absence;
+    double change;
+    double factor;
+  };
+  for (const auto& [at, absence, change, factor] :
+       {Case{0.48, PowerLoss{0.45, kRestart}, 1.32, 1.03}, Case{0.1, PoolPause{1}, 1.45, 1.47},
+        Case{0.6, PoolPause{0.41}, 1.2, 1.04}, Case{0.8, PoolPause{0.19}, 1.08, 1.1}}) {
+    for (const bool restart : {false, true}) {
+      SCOPED_TRACE(testing::Message() << change << " " << restart);
+      Scenario scenario = NewFleet(3);
+      scenario.events.emplace(at, absence);
+      scenario.events.emplace(change, SetInterval{factor});
+      if (restart) scenario.events.emplace(change + 0.01, PowerLoss{0, kRestart});
+      const Outcome outcome = Simulate(scenario, {});
+      EXPECT_LT(Peak(scenario, outcome), 2.5);
+      EXPECT_LT(std::ranges::max(outcome.lateness), 0.6);
+    }
+  }
+}
+
 TEST(Sequences, ANewFleetThatIsDarkForMostOfAnIntervalFitsThePool) {
   for (const double down : {0.65, 0.8, 0.95}) {
     Scenario scenario = NewFleet(3);
