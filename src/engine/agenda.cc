@@ -227,13 +227,16 @@ Instant Agenda::Trigger(const LiveSlice& slice) const {
   return std::min(trigger, deadline - head_start);
 }
 
-// Whether its oldest run will expire in time, and so put its deadline off with no job.
+// Whether its oldest run will expire in time, and so put its deadline off with no job. The
+// others must be short-lived too, or the job that they need would be found too late.
 bool Agenda::PurgesItself(const LiveSlice& slice) const {
   const RunSpan runs = slice.runs;
-  const Instant deadline = slice.state.purged_through + context_.settings.interval;
+  const Duration interval = context_.settings.interval;
+  const Instant deadline = slice.state.purged_through + interval;
   return runs.size() > 1 && tree_.size_bytes() >= LeastBytesToSearch(context_) &&
          slice.family != context_.settings.hidden_family() &&
          GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
+         GoneBy(runs).value_or(Expiry::max()) <= ToExpiry(context_.Horizon() + interval) &&
          CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
 }
 

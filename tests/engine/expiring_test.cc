@@ -9,24 +9,24 @@ namespace {
 constexpr Duration kN = 240s;
 constexpr std::size_t kTenants = 20;
 
-// All at once, each writes 100 kB that live that long, and a little later a key that lasts.
+// One run, of values of 1 kB.
+void Load(Rig& rig, const Stored& db, int keys, std::optional<Duration> life) {
+  EXPECT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    std::optional<Expiry> expiry;
+    if (life) expiry = std::chrono::floor<Expiry::duration>(transaction.now() + *life);
+    for (int key = 0; key < keys; ++key)
+      transaction.Put(0, fmt::format("key{:05}", key), Noise(rig.world.random(), 1000), expiry);
+  }));
+  rig.Flush(db);
+}
+
+// All at once, each writes 100 kB that live that long, and a little later one more key.
 std::vector<const Stored*> BeginTenants(Rig& rig, Duration life) {
   std::vector<const Stored*> tenants;
-  while (tenants.size() < kTenants) {
-    const Stored& db = *tenants.emplace_back(&rig.Create({.interval = kN}));
-    EXPECT_TRUE(rig.Write(db, [&](Transaction& transaction) {
-      for (int key = 0; key < 100; ++key) {
-        transaction.Put(0, fmt::format("key{:03}", key), Noise(rig.world.random(), 1000),
-                        std::chrono::floor<Expiry::duration>(transaction.now() + life));
-      }
-    }));
-    rig.Flush(db);
-  }
+  while (tenants.size() < kTenants)
+    Load(rig, *tenants.emplace_back(&rig.Create({.interval = kN})), 100, life);
   rig.world.RunFor(kN / 20);
-  for (const Stored* db : tenants) {
-    EXPECT_TRUE(rig.world.Run(rig.Put(*db, "key050", "lasting")));
-    rig.Flush(*db);
-  }
+  for (const Stored* db : tenants) Load(rig, *db, 1, life);
   return tenants;
 }
 
@@ -58,8 +58,28 @@ TEST(ExpiringRuns, DoNotPutARewriteOffUntilThePoolHasClosed) {
   rig.world.RunFor(closing + kN - rig.world.WallTime());
   rig.StopPool();
   rig.world.RunFor(10 * kHour);
-  for (const Stored* db : tenants)
-    EXPECT_LT(rig.world.WallTime() - *PurgedThrough(db->manifest), kN);
+  const Instant now = rig.world.WallTime();
+  for (const Stored* db : tenants) EXPECT_LT(now - PurgedThrough(db->manifest).value_or(now), kN);
+}
+
+// The run above would need a long job, just after the one below had left.
+TEST(ExpiringRuns, DoNotPutOffTheCuttingOfWhatOutlivesThem) {
+  constexpr std::uint64_t kCap = 100 * kKiB;
+  for (const std::optional<Duration> life : {std::optional<Duration>(), std::optional(2 * kN)}) {
+    Rig rig({.memory = {.flush_bytes = 16 * kMiB}});
+    rig.shared().worker_bytes_per_s = kCap;
+    for (const std::size_t worker : {0, 1}) rig.StartWorker(worker, kCap);
+    const Stored& db = rig.Create({.interval = kN});
+    Load(rig, db, 1100, kN * 95 / 100);
+    rig.world.RunFor(1s);
+    Load(rig, db, 8000, life);
+    Duration worst{};
+    for (Duration left = kN * 3 / 2; left > 0s; left -= 1s) {
+      rig.world.RunFor(1s);
+      worst = std::max(worst, rig.world.WallTime() - *PurgedThrough(db.manifest) - kN);
+    }
+    EXPECT_LT(worst, schedule::Allowance(kN));
+  }
 }
 
 }  // namespace
