@@ -42,6 +42,16 @@ that it does not need. The times of files outside the manifest are kept in order
 | with only the rewrites' files opened side by side | 20.5 s | 35.5 s |
 | now | 20.5 s | 12.8 s |
 
+On real processes, 7,400 to 10,000 files catch up within a bound of 47 s in these times. The versions took turns on the same data, twice, on 32 cores at a load average of 70 to 120.
+
+| | before | now |
+| --- | --- | --- |
+| written all over | 57 s, 70 s | 37 s, 44 s |
+| beside a small tenant, with each opening of a file slowed by 4 ms | 58 s, 108 s | 29 s, 36 s |
+| written all over, and so slowed | 76 s, over 120 s | 41 s, 50 s |
+
+The last run, of 10,000 files, still missed the bound. [Slow disks under such writes](bug-10.65-new-primary-on-slow-disks.md) remain a known issue.
+
 The tests are `Crowded.ManySlicesCatchUpInTimeOnSlowDisks` and `AndWhileTheyAreWrittenAllOver`. The second cause has none that fails without its fix, since simulated work takes no time.
 The simulation missed the first because its databases have few slices, and `Crowded.*` because they never restarted one.
 

@@ -55,3 +55,14 @@ It costs a little compression: a flush onto short-lived runs does not borrow the
 
 Keys that live for 0.85 of an interval or more need real rewrites. With only a few dozen slices, those come in lumps that a pool with a fifth to spare can't take, and slices grow while they wait. That was about 100 to 150 s late.
 `ShortRetention.Bug7_12IsOpen...` expects that failure.
+
+Advising a larger pool was tried. These are the worst lateness in each of the second to fourth intervals after the cap is set, where 12.5 s is allowed.
+
+| the pool, over the advice | keys live for 0.9 | 1 | 1.5 |
+| --- | --- | --- | --- |
+| 1 | 119, 119, 119 | 149, 150, 149 | 113, 163, 36 |
+| 1.3 | 70, 91, 37 | 148, 148, 119 | 63, 20, 8 |
+| 1.67 | 75, 92, 17 | 90, 117, 86 | 30, 4, 11 |
+| 2.5 | 54, 11, 7 | 59, 12, 12 | 9, 7, 6 |
+
+Only three times the measured load settles in time, which is no advice to give every fleet. The slices were made for a pool with no cap. Cutting them is more work than the load showed, and one job is the whole tenant.

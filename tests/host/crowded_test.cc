@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kN = 8s;
 
 // Thirty keys are written after each `gap`, on disks that take `latency` to twice that.
-Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int intervals) {
+// The primary may be restarted once two intervals have passed.
+Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int intervals,
+                                      bool restart = false) {
   constexpr std::size_t kKeys = 8000;
   Cluster cluster;
   sim::World& world = cluster.world();
@@ -26,13 +28,21 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
   for (std::size_t host = 0; host < 3; ++host)
     cluster.machine(host).disk().conditions().latency = {latency, 2 * latency};
   Duration worst{};
-  for (const Instant end = world.WallTime() + intervals * kN; world.WallTime() < end;) {
+  const Instant began = world.WallTime();
+  bool restarted = false;
+  while (world.WallTime() < began + intervals * kN) {
+    if (restart && world.WallTime() > began + 2 * kN && !std::exchange(restarted, true)) {
+      cluster.machine(0).Kill();
+      cluster.Start(0);
+      EXPECT_TRUE(cluster.Settle());
+    }
     std::vector<std::string> words = {"MSET"};
     for (int key = 0; key < 30; ++key) {
       words.push_back(fmt::format("key-{}", world.random().Below(kKeys)));
       words.push_back(fmt::format("{:0200}", world.random().Next()));
     }
-    EXPECT_EQ(cluster.Do(0, words), "OK");
+    const std::string reply = cluster.Do(0, words);
+    EXPECT_TRUE(reply == "OK" || (restarted && reply.starts_with("-TRYAGAIN"))) << reply;
     world.RunFor(gap);
     worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - kN);
     // This also counts old files that have yet to be removed.
@@ -64,6 +74,13 @@ TEST(Crowded, NorOnFarSlowerDisks) {
 TEST(Crowded, Bug6_12IsOpenOnDisksThatOnlyAnIdleDatabaseCanBear) {
   const Duration late = LatenessUnderScatteredWrites(2s, 50ms, 3);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+}
+
+TEST(Crowded, Bug10_65IsOpenWhenThePrimaryRestartsOnSlowerDisks) {
+  const Duration late = LatenessUnderScatteredWrites(50ms, 12ms, 5, true);
+  const Duration outage = 2s;
+  EXPECT_LT(late, 4 * kN);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN) + Scale(outage, 2.5)), "late");
 }
 
 // How long 600 slices take to catch up after an outage of two intervals, on disks that take 30 to
