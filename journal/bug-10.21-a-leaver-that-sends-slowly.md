@@ -9,10 +9,12 @@ Those limits were meant for a slow member. Here the leaver was the slow one: it 
 
 **Fix.** When a member is slow the next is asked too, but the first is heard out, for 5 s more. A question has 3 s.
 
-**Test.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either change.
+A sweep after that fix found a second cause, before format 3 (seed 1493 of d245110). The leaver then fetches the member's copies, and took a round trip for each small file. It now asks for 256 KiB of them at once.
+
+**Tests.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either of the first two changes, and the one after it.
 
 **Cost.** Several members may read their copies at once, where the first takes over twice its usual time.
 
-**Limit.** The proof takes three round trips. A host whose round trips all take seconds is late by those, as one that is away is.
+**Limit.** The proof takes three round trips, and before format 3 one more for each 256 KiB. A host whose round trips all take seconds is late by those, as one that is away is.
 
 **Rejected.** Longer limits alone: a slow member would then use up the lateness.

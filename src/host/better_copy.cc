@@ -16,6 +16,7 @@ using replication::Standing;
 
 // A host that is replaced for its slow network may need over a second for one round trip.
 constexpr Duration kAskLimit = 3s;
+constexpr std::size_t kFilesAtOnce = 64;
 
 template <class Message>
 Task<Result<typename Message::Reply>> Call(replication::Context& context, NodeName host,
@@ -100,8 +101,14 @@ Task<Result<>> ReadFromHere(replication::Context& context, NodeName host,
   files::Terms terms{.within = files::Unhurried(stake.record.settings.interval).copy, .db = db};
   for (const FileInfo& file : known) terms.read_bytes += file.size_bytes;
   const files::ErrandRef errand = context.files.errands().Begin(terms);
-  for (const FileInfo& file : known) {
-    NEAP_CO_TRY(co_await ReadFileOf(context, host, db, file, *errand));
+  // Small files go a chunk's worth at a time. A slow network has no time for a round trip each.
+  for (auto file = known.begin(); file != known.end();) {
+    std::vector<Task<Result<>>> readings;
+    for (std::uint64_t bytes = 0; file != known.end() && bytes < files::kChunkBytes; ++file) {
+      readings.push_back(ReadFileOf(context, host, db, *file, *errand));
+      bytes += std::max<std::uint64_t>(file->size_bytes, files::kChunkBytes / kFilesAtOnce);
+    }
+    NEAP_CO_TRY(co_await AllSucceed(std::move(readings)));
   }
   co_return {};
 }

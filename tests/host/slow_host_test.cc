@@ -289,6 +289,24 @@ TEST_F(SlowHostTest, OneThatSendsSlowlyErasesWhatHasMovedAwayInTime) {
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
+TEST_F(SlowHostTest, AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat) {
+  constexpr Duration kInterval = 8s;
+  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
+  cluster.Change([&](catalog::Database& record) {
+    record.settings.interval = kInterval;
+    record.settings.slice_bytes = 4 * kKiB;
+  });
+  cluster.Fill(0, 2000, "secret");
+  world.RunFor(3 * kInterval);
+  ASSERT_GT(cluster.replica(2).store().NeededFiles().size(), 80);
+  cluster.worker().LosePower();  // So that the members keep those files.
+  SlowNetwork(2);
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(2).store().member(); }));
+  world.RunFor(schedule::Allowance(kInterval));
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
+}
+
 // Host 2's disk can't keep up with the files that come and go, and its log has to compete with
 // them.
 class OverwhelmedDiskTest : public SlowHostTest, public testing::WithParamInterface<std::uint64_t> {
