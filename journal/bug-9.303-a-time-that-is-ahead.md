@@ -27,6 +27,9 @@ A request for a purge still goes by the database's own times, or it could never 
 | in each slice's own time | The log and loose files have times too, and a slice that is stamped before a request stays due. |
 | **in the manifest** | Chosen. |
 
+**10.48, which that fix had caused,** was found by its tester. The look moved the database's time on, so a clock that was a day fast for a second expired the keys of every idle database with one replica.
+The look now leaves the time alone, and a step back counts only if the time had followed the clock. The test is `ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase`.
+
 **Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/clocks_test.cc`.
 
 **Cost.** With one replica, `db purge` logs one entry, and each database has a timer. A step back costs each such database an edit and perhaps a swap. A right clock that is wrongly set back looks the same,
@@ -39,3 +42,10 @@ so it lowers true figures. Errors add up over a database's life, and once one is
 While the only clock is still wrong, nothing can know that. Nor can a host that is stopped from before the step until the clock has caught up. Say that the clock is 5 minutes fast, and the
 machine is off for 6. It then finds the same disk, catalog and clock as one whose clock was right, and that was off for 1. Only calling every figure unknown after every start would be right in both.
 `ShouldClaimNothingFalseIfTheStopOutlastsTheError` shows it, and is expected to fail. Before format 3 there is nowhere to store the step.
+
+The tester found two more ways in. Each has a test that is expected to fail, and neither fix has been tried.
+
+| what is missed | test | what might fix it |
+| --- | --- | --- |
+| Several replicas on one machine, if the database is idle until the clock has passed its last use | `ThatAllReplicasShareShouldLeaveNoFalseClaim` | Watch for steps as a lone replica does, where every host is on one machine. |
+| A short stop, if the database had taken no write for as long as the clock was fast by | `ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart` | The host could store its clock now and then. Only a stop that outlasts the error would be left. |

@@ -47,7 +47,9 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       engine_(context.engines, store.id(), store.record().settings, store.history().manifest(),
               *this),
       setback_watch_(
-          context.runtime, store, [this] { std::ignore = Now(); }, std::move(set_back)),
+          context.runtime, store,
+          // Not by Now(), which would tie an idle database to a clock that is wrong for a moment.
+          [this] { setback_watch_.OnTime(time_, followers_.PeekTime()); }, std::move(set_back)),
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);

@@ -22,7 +22,9 @@ void SetbackWatch::Start(engine::Engine& engine) {
 void SetbackWatch::OnTime(Instant time, const Reading& clocks) {
   if (Quorum(store_.record()) == 1) {
     const Instant boot_time = clocks.latest - runtime_.Now().time_since_epoch();
-    const Instant earlier = std::exchange(boot_time_, boot_time).value_or(boot_time);
+    const Instant earlier = boot_time_.value_or(boot_time);
+    // A step forward counts only once the database's time has followed it.
+    if (time >= clocks.latest || boot_time - earlier <= kClockTolerance) boot_time_ = boot_time;
     if (earlier - boot_time > kClockTolerance) {
       // A pause between those two readings looks like a step. In this order it does not.
       const Instant unstepped = earlier + runtime_.Now().time_since_epoch();

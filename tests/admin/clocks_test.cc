@@ -225,6 +225,40 @@ TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfALoneReplicaThatIsAway) {
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
+TEST_F(OneWrongClock, ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.world().RunFor(30s);
+  Rest();
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
+  rig.world().RunFor(5s);
+  const Instant purged = rig.Show("acme").PurgedThrough();
+  SetError(24h);
+  rig.world().RunFor(1s);
+  SetError(0s);
+  rig.world().RunFor(3s);
+  EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+  EXPECT_GE(rig.Show("acme").PurgedThrough(), purged);
+}
+
+// As when they are all on one machine.
+TEST_F(OneWrongClock, ThatAllReplicasShareShouldLeaveNoFalseClaim) {
+  for (std::size_t host = 1; host < Rig::kHosts; ++host) beside_.push_back(&rig.machine(host));
+  Rest();
+  SetError(5min);
+  rig.world().RunFor(10s);
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  const Instant deleted = rig.world().WallTime();
+  rig.world().RunFor(6min);
+  SetError(0s);
+  rig.world().RunFor(10s);
+  const bool sound =
+      rig.Show("acme").PurgedThrough() <= deleted || rig.Search("a-doomed-value").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+}
+
 // The database has one replica, whose clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:
@@ -360,6 +394,23 @@ TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
 // Its disk and its clock are then just what a right clock and a shorter stop would have left.
 TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseIfTheStopOutlastsTheError) {
   rig.world().RunFor(6min);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  const bool sound = Sound();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+}
+
+class TheOnlyClockStillFast : public TheOnlyClock {
+ protected:
+  void SetUp() override { PurgeByAFastClock(); }
+};
+
+TEST_F(TheOnlyClockStillFast, ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(6min);
+  rig.machine(0).Kill();
+  SetError(0s);
   rig.Start(0);
   rig.world().RunFor(10s);
   const bool sound = Sound();
