@@ -709,3 +709,19 @@ In 2.2, one of the two was probably out of sync when all were killed, though no 
 That is the safe answer, but S9 promises service once two replicas have "restarted with their disks", and doesn't say that they must have been in sync.
 
 Those are bugs 9.13 and 9.14 in the README, and 6.7 is open again. The fixes of 9.11, 9.304, 9.305, 9.901, 9.902 and 9.952 came after this audit.
+
+705f84a, which has those fixes, then held 66 promises and broke none in seed 10301.
+
+## The eleventh audit: 705f84a
+
+Three new testers tried 705f84a, and one of them repeated the audit first. Each seed ran once, two at a time, at a load average of 22 to 88 on 32 cores.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10400 | saved check, unchanged | 166,169 | 82 | 68 | 11 | none |
+| 10401 | | 248,825 | 89 | 69 | 10 | none |
+| 10402 | `--crowded` | 221,253 | 86 | 65 | 14 | none |
+| 10403 | from 0.2 | 266,470 | 90 | 65 | 13 | W21: bug 2.4 |
+
+The saved check's disk faults miss calls such as `openat`, which the project's own have. No run checked B6, B11, S17, P11, C5, T2, T5 or T6.
+The testers' own cases broke P1 and S13 with hosts that were partly cut off, which the audit has no fault for. Their eleven finds lost no data.
