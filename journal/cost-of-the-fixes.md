@@ -28,3 +28,16 @@ Requests a second from `redis-benchmark -r 100000 -P 16` at the primary, seven r
 | `LPOP` | 101 (58.4 to 109) | 101 (40.1 to 109) | 1.00 |
 | `ZADD` | 47.7 (28.4 to 54.3) | 49.4 (13.1 to 53.9) | 1.03 |
 | `PUBLISH` to nobody | 806 (303 to 941) | 767 (243 to 879) | 0.95 |
+
+The later fixes, by `redis-benchmark` as above, five runs each. The VM's host took a changing share of its time, so a cost of under a fifth would not show.
+
+| | ba63e99 | 067ba7b | ratio |
+| --- | --- | --- | --- |
+| `SET` | 316 (270 to 408) | 316 (217 to 427) | 1.00 |
+| `GET` | 758 (579 to 870) | 625 (575 to 805) | 0.83 |
+| `EVAL_RO "return 1"` | 279 (183 to 371) | 265 (205 to 394) | 0.95 |
+| `HSET` | 153 (135 to 207) | 153 (134 to 260) | 1.01 |
+| `LPUSH` | 67.4 (66.5 to 80.5) | 69.4 (64.0 to 93.7) | 1.03 |
+| `LPOP` | 79.8 (66.4 to 108) | 78.1 (66.6 to 109) | 0.98 |
+
+In the two runs of each that the host left alone, `GET` made 784 and 870 before, and 805 and 788 after.

@@ -21,11 +21,13 @@ class Leads {
     if (one_machine_ && cluster.Names(catalog::Role::kHost).size() > 1) leads_[""] = 0s;
   }
 
+  // The command's clock, without any step that it has taken since this was made.
+  [[nodiscard]] Instant Now() const { return began_ + (cluster_.runtime().Now() - began_uptime_); }
   [[nodiscard]] bool Wants(const NodeName& host) const {
     return leads_.size() < kEnoughClocks && !leads_.contains(ClockOf(host));
   }
   Task<> Ask(std::vector<NodeName> hosts) {
-    const Instant asked = cluster_.runtime().WallTime();
+    const Instant asked = Now();
     const auto reports = co_await cluster_.CallAll(hosts, host::DescribeHost{});
     for (std::size_t i = 0; i < hosts.size(); ++i) {
       if (reports[i]) leads_.emplace(ClockOf(hosts[i]), reports[i]->wall_time - asked);
@@ -47,6 +49,8 @@ class Leads {
 
   Cluster& cluster_;
   bool one_machine_;
+  Instant began_ = cluster_.runtime().WallTime();
+  Uptime began_uptime_ = cluster_.runtime().Now();
   std::map<std::string, Duration> leads_;
 };
 
@@ -71,7 +75,7 @@ Task<Result<Instant>> CommonTime(Cluster& cluster, std::vector<NodeName> first) 
   if (sorted.size() == 2 && sorted[1] - sorted[0] >= replication::kClockSlack) {
     co_return NotYet("cannot tell the time: only two clocks can be read, and they differ");
   }
-  co_return cluster.runtime().WallTime() + sorted[sorted.size() / 2];
+  co_return leads.Now() + sorted[sorted.size() / 2];
 }
 
 }  // namespace neap::admin

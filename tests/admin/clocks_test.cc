@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "admin/clocks.h"
 #include "admin/settings.h"
 #include "admin/survey.h"
 #include "tests/admin/rig.h"
@@ -150,6 +151,18 @@ TEST_F(OneWrongClock, NorDoesTheOperatorsWhileTheDatabasesHostsAreDown) {
   const auto purge = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
   ASSERT_FALSE(purge);
   EXPECT_THAT(purge.error().message, HasSubstr("cannot tell the time"));
+}
+
+// A purge before format 3, or with no primary, goes by this time.
+TEST_F(OneWrongClock, NorDoesTheOperatorsIfItIsPutRightWhileTheHostsAreAskedTheTime) {
+  rig.desk().runtime().SetClockError(24h);
+  rig.machine(2).runtime().Pause();
+  rig.desk().Spawn([](sim::Machine& desk) -> Task<> {
+    co_await io::Sleep(desk.runtime(), 100ms);
+    desk.runtime().SetClockError(0s);
+  }(rig.desk()));
+  const Instant told = rig.Must(CommonTime(rig.admin(), rig.admin().Names(catalog::Role::kHost)));
+  EXPECT_LT(abs(told - rig.world().WallTime()), 100ms);
 }
 
 TEST_F(OneWrongClock, DoesNotDateANewDatabase) {
