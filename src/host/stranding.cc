@@ -14,6 +14,9 @@ using replication::kSilence;
 
 constexpr std::size_t kWorkersTried = 4;
 constexpr std::size_t kPeersAsked = 3;
+// The rewrite that meets the fault has 5 s of lateness, of which its own failure takes 2 and the
+// last try of the workers 2 more.
+constexpr Duration kGlance = 250ms;
 // While the pool is gone for everyone.
 constexpr Duration kLongestPause = 30s;
 
@@ -38,6 +41,14 @@ Task<bool> ReachesAny(Context& context, std::vector<NodeName> workers) {
   // Jobs need new connections, and a firewall may spare only those that are open.
   rpc::Dialer afresh(context.runtime, context.network);
   co_return (co_await FindSilent(context, afresh, std::move(workers))).size() < count;
+}
+
+Task<bool> ReachesAnyAtOnce(Context& context, std::vector<NodeName> workers) {
+  const auto give_up = [](io::Runtime& runtime) -> Task<bool> {
+    co_await io::Sleep(runtime, kGlance);
+    co_return false;
+  };
+  return WhenEither(ReachesAny(context, std::move(workers)), give_up(context.runtime));
 }
 
 Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
@@ -73,17 +84,18 @@ Tally CountJobs(replication::Replicas& replicas) {
 // Returns once it has been shown to be.
 Task<> AwaitStranding(replication::Replicas& replicas) {
   Context& context = replicas.context();
-  Duration pause = kSilence;
+  Duration pause = kGlance;
   for (Tally before = CountJobs(replicas);;) {
     co_await io::Sleep(context.runtime, pause);
     const Tally now = CountJobs(replicas);
     const bool answered = now.answered > before.answered;
     const bool failed = now.failed > std::exchange(before, now).failed;
-    if (answered) pause = kSilence;
+    if (answered) pause = kGlance;
     // Earlier formats can't tell its peers, which would hand its databases straight back.
     if (answered || !failed || context.runtime.format() < Format::kV3) continue;
     const std::vector<NodeName> workers = SomeWorkers(context);
-    if (workers.empty() || co_await ReachesAny(context, workers)) continue;
+    pause = std::max(pause, kSilence);
+    if (workers.empty() || co_await ReachesAnyAtOnce(context, workers)) continue;
     // A worker may have started between the first try and the peer's.
     if (co_await APeerReachesAny(context, workers) && !co_await ReachesAny(context, workers))
       co_return;

@@ -180,6 +180,21 @@ TEST_F(OneWay, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
+TEST_F(OneWay, AndTheRewriteThatMeetsTheFaultIsStillInTime) {
+  constexpr Duration kInterval = 8s;
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
+  world.RunFor(4 * kInterval);
+  cluster.machine(0).network().Bar(cluster.worker().network());
+  cluster.machine(0).network().ResetConnections();
+  Duration oldest{};
+  for (int look = 0; look < 300; ++look) {
+    world.RunFor(100ms);
+    oldest = std::max(oldest, world.WallTime() - *cluster.replica(2).store().PurgedThrough());
+  }
+  EXPECT_LT(ToSeconds(oldest), ToSeconds(kInterval + schedule::Allowance(kInterval)));
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
+}
+
 TEST(OneWayBeforeFormat3, APrimaryThatCannotReachThePoolShouldHandOver) {
   Cluster cluster(4);
   for (sim::Machine& machine : cluster.world().machines())
