@@ -13,6 +13,6 @@ It tries the workers over new connections. At first it reused any that was open,
 
 **Tests.** `OneWay.APrimaryThatCannotReachThePoolHandsOverUntilItCan`, the two after it, and `OneWayForNewConnections`.
 
-**Cost.** A field of `Condition`, so format 3. The rewrite that meets the fault is late by the time that all this takes, [under 5 s](bug-10.23-a-late-handover.md). While the pool is gone, a host with failing jobs asks three peers every 30 s.
+**Cost.** A field of `Condition`, so format 3. The rewrite that meets the fault is late by the time that all this takes, [about 5 s](bug-10.23-a-late-handover.md). While the pool is gone, a host with failing jobs asks three peers every 30 s.
 
 **Rejected.** Handing over whenever jobs keep failing. With the pool gone, every database would change its primary again and again.

@@ -1,5 +1,6 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -305,6 +306,16 @@ TEST_F(SlowHostTest, AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat) {
   ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(2).store().member(); }));
   world.RunFor(schedule::Allowance(kInterval));
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
+}
+
+TEST_F(SlowHostTest, AWriteThroughOneWhoseSendingStallsShouldOnlyBeLate) {
+  WriteFor(5s, 2);
+  sim::Network& network = cluster.machine(2).network();
+  network.Cut(cluster.machine(0).network());
+  world.timeline().After(1500ms, [&] { network.HealAll(); });
+  const std::string reply = cluster.Do(2, {"SET", "k", "v"});
+  EXPECT_THAT(reply, testing::AnyOf("OK", "(unknown)"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "OK") << "bug 10.24", "bug 10.24");
 }
 
 // Host 2's disk can't keep up with the files that come and go, and its log has to compete with
