@@ -6,9 +6,11 @@
 
 **Cause.** The backups took over, and dialled the old primary, which then looked sound. It was still the preferred primary, so it got the database back, reached no backup, and lost it.
 
-**Fix.** Before a handover the heir is asked whether it could lead. It now also dials the host that asks, and says no if that takes over 0.1 s. It is asked again after 0.25 s, and twice as long each time, up to 30 s.
+**Fix.** Before a handover the heir is asked whether it could lead. It now also dials the host that asks, and says no if that takes over 0.1 s. It is asked over and over for a second, and then again after 0.25 s, and twice as long each time, up to 30 s.
 A primary that has to give the database up hands over all the same, since the heir may well reach the others.
 
-**Tests.** `OneWay.APrimaryThatCanDialNobodyGivesWayUntilItCan`, and `APrimaryThatMustGoHandsOverToAHostThatCannotDialIt`. The simulation missed it because it barred one peer at a time.
+At first it was asked only once each time. A tester of that fix found that a distant heir then never got the database after a fault: its dial took over 0.1 s, and the unused link had closed by the next question.
 
-**Cost.** A handover begins up to 0.1 s later if the heir has no link to the primary yet. Requests are served meanwhile. A `db move` that only changes the primary does not finish while the new one can't dial the old.
+**Tests.** `OneWay.APrimaryThatCanDialNobodyGivesWayUntilItCan`, `ADistantHeirIsHandedTheDatabaseOnceItCanDial` and `APrimaryThatMustGoHandsOverToAHostThatCannotDialIt`. The simulation missed it because it barred one peer at a time.
+
+**Cost.** A handover waits for that dial, if the heir has no link to the primary yet. After a long fault it may begin 30 s late. Requests are served meanwhile. A `db move` that only changes the primary does not finish while the new one can't dial the old.

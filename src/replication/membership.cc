@@ -304,19 +304,26 @@ Task<bool> Membership::CatalogAnswers() {
 }
 
 Task<bool> Membership::Sounded(NodeName heir) {
-  const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
-  if (able || able.error().kind == ErrorKind::kInvalid) co_return true;
-  if (able.error().kind == ErrorKind::kSystem) {
+  io::Runtime& runtime = context_.runtime;
+  const Duration rebuff = std::clamp(2 * rebuffs_[heir].length, kFirstProbation, kLongestProbation);
+  // Its dial begins with the first question, and from a distant host may take a while.
+  for (const Uptime until = runtime.Now() + kSilence;; co_await io::Sleep(runtime, kTick)) {
+    const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
+    if (able || able.error().kind == ErrorKind::kInvalid) {
+      rebuffs_.erase(heir);
+      co_return true;
+    }
+    if (able.error().kind != ErrorKind::kSystem) {
+      obstacle_ = able.error().message;
+      co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
+      co_return false;
+    }
     // It might reach no backup, lose the database within seconds, and be given it again.
     Rare<"replication: an heir could not dial its primary">();
-    Rebuff& rebuff = rebuffs_[heir];
-    rebuff.length = std::clamp(2 * rebuff.length, kFirstProbation, kLongestProbation);
-    rebuff.until = context_.runtime.Now() + rebuff.length;
-    co_return Heir() == heir;  // It still is, if this host has to give the database up.
+    rebuffs_[heir] = {rebuff, runtime.Now() + rebuff};
+    if (Heir() == heir) co_return true;  // It still is, if this host has to give the database up.
+    if (runtime.Now() >= until || Urgent()) co_return false;
   }
-  obstacle_ = able.error().message;
-  co_await io::WaitAtMost(context_.runtime, kCatalogPause, changed_);
-  co_return false;
 }
 
 Task<> Membership::Propose(catalog::Database next) {

@@ -159,6 +159,24 @@ TEST_F(OneWay, APrimaryThatCanDialNobodyGivesWayUntilItCan) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
+TEST_F(OneWay, ADistantHeirIsHandedTheDatabaseOnceItCanDial) {
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.machine(host).network().conditions().latency = {50ms, 50ms};
+  }
+  world.RunFor(1min);
+  cluster.machine(1).network().Bar(cluster.machine(0).network());
+  cluster.machine(1).network().ResetConnections();
+  cluster.Change([](catalog::Database& record) {
+    record.wanted = {"host-1", "host-0", "host-2"};
+    record.pinned = true;
+  });
+  world.RunFor(1min);
+  ASSERT_EQ(cluster.Record().config.primary, "host-0");
+  world.Heal();
+  world.RunFor(40s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
+}
+
 TEST_F(OneWay, APrimaryThatMustGoHandsOverToAHostThatCannotDialIt) {
   Bar(1, cluster.machine(0));
   cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-2", "host-3"}; });
