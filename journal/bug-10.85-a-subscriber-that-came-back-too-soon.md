@@ -10,6 +10,6 @@
 
 **Test.** `Subscribers.OneThatComesDuringAnOutageIsClosedWithNoAnswer`. In the tester's case ioredis and node-redis now hear 20 of 20.
 
-**Cost.** An application's own first `SUBSCRIBE` then fails with a closed connection, which does not say why.
+**Cost.** An application's own first `SUBSCRIBE` then fails with a closed connection, which does not say why. While a disk stays full, a library keeps reconnecting.
 
 **Wrong guesses.** Closing after the error, as `SELECT` does, was dropped on paper: the channels are forgotten by then. Closing on every `TRYAGAIN` also closed a client that had too many patterns.
