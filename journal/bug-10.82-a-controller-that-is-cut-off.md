@@ -16,6 +16,8 @@ its report, and then sends that replica elsewhere. It needs format 3.
 **Tests.** `ControllerTest.OneThatAnswersButCanCallNobodyLosesItsOffice`, `SoDoesOneThatAloneCannotReachTheCatalog` and `AHostThatCannotHearOfItsNewReplicasIsPassedOverUntilItCan`. Two more check that the office stays where it is when most hosts
 really are down, or etcd is down for all. The testers' cases now replace the dead host in 11 s, and in 18 to 24 s.
 
+A tester of the fix found that a database with no files still fitted on such a host, and was given to it again and again. That is mended, with `NorDoesBalancingKeepGivingItEmptyOnes`.
+
 **Cost.** One more small call for each check on the controller, and a read of etcd every 5 s.
 
 | rejected | why |

@@ -176,6 +176,7 @@ std::optional<HostList> MovePrimary(const FleetMap& map, const FleetMap::Databas
 }  // namespace
 
 bool Fits(const FleetMap::Host& host, std::uint64_t bytes) {
+  if (host.capacity_bytes == 0U) return false;  // Not even for a database with no files.
   // It may need a larger reserve too, to rewrite the newcomer's largest slice.
   const std::uint64_t needed = bytes + std::min<std::uint64_t>(bytes, kGiB);
   return !host.capacity_bytes || host.bytes + needed <= *host.capacity_bytes;

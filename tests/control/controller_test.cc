@@ -231,6 +231,19 @@ TEST_F(ControllerTest, AHostThatCannotHearOfItsNewReplicasIsPassedOverUntilItCan
   EXPECT_EQ(WantedOn("h3"), 4);
 }
 
+TEST_F(ControllerTest, NorDoesBalancingKeepGivingItEmptyOnes) {
+  AddDatabases(12, {"h0", "h1", "h2"}, /*pinned=*/false);
+  AddHosts(3);
+  AddHosts(2);
+  deaf = hosts[3];
+  hosts[3]->consensus().conditions().reachable = false;
+  world.RunFor(2min);
+  for (int i = 0; i < 700; ++i) {
+    ASSERT_EQ(WantedOn("h3"), 0) << i;
+    RunWithReplicasFollowing(1s);
+  }
+}
+
 TEST_F(ControllerTest, OutagesOfTheCatalogForAllChangeNothing) {
   AddHosts(7);
   const auto revision = world.consensus().revision();
