@@ -30,6 +30,9 @@ A request for a purge still goes by the database's own times, or it could never 
 **10.48, which that fix had caused,** was found by its tester. The look moved the database's time on, so a clock that was a day fast for a second expired the keys of every idle database with one replica.
 The look now leaves the time alone, and a step back counts only if the time had followed the clock. The test is `ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase`.
 
+That tester also found that several replicas on one machine missed the step while they were idle. Their primary now compares its time with the time since boot whenever it works it out. It has no timer, since such a
+cluster may have thousands of databases. The test is `ThatAllHostsShareLeavesNoFalseClaim`.
+
 **Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/clocks_test.cc`.
 
 **Cost.** With one replica, `db purge` logs one entry, and each database has a timer. A step back costs each such database an edit and perhaps a swap. A right clock that is wrongly set back looks the same,
@@ -43,9 +46,5 @@ While the only clock is still wrong, nothing can know that. Nor can a host that 
 machine is off for 6. It then finds the same disk, catalog and clock as one whose clock was right, and that was off for 1. Only calling every figure unknown after every start would be right in both.
 `ShouldClaimNothingFalseIfTheStopOutlastsTheError` shows it, and is expected to fail. Before format 3 there is nowhere to store the step.
 
-The tester found two more ways in. Each has a test that is expected to fail, and neither fix has been tried.
-
-| what is missed | test | what might fix it |
-| --- | --- | --- |
-| Several replicas on one machine, if the database is idle until the clock has passed its last use | `ThatAllReplicasShareShouldLeaveNoFalseClaim` | Watch for steps as a lone replica does, where every host is on one machine. |
-| A short stop, if the database had taken no write for as long as the clock was fast by | `ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart` | The host could store its clock now and then. Only a stop that outlasts the error would be left. |
+A short stop hides the step too, if the database had taken no write for as long as the clock was fast by. `ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart` shows that, and is expected to fail.
+The host could store its clock now and then, which has not been tried.

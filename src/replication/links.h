@@ -127,6 +127,8 @@ class Links {
   }
 
   [[nodiscard]] WaryClock& clock() { return clock_; }
+  // Whether every host of the cluster is on one.
+  [[nodiscard]] bool one_machine() const { return one_machine_; }
   // Of links that are up. See witnesses.h.
   [[nodiscard]] bool ShareAClock(const Link& one, const Link& other) const {
     return &one == &other || (!one_machine_ && one.machine_ == other.machine_);

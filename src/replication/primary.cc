@@ -49,7 +49,10 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       setback_watch_(
           context.runtime, store,
           // Not by Now(), which would tie an idle database to a clock that is wrong for a moment.
-          [this] { setback_watch_.OnTime(time_, followers_.PeekTime()); }, std::move(set_back)),
+          [this] {
+            setback_watch_.OnTime(time_, followers_.PeekTime(), context_.links.one_machine());
+          },
+          std::move(set_back)),
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);
@@ -174,7 +177,7 @@ Instant Primary::Now() {
     time_ = purge;
   }
   lag_ = LagOf(time_, time.latest);
-  setback_watch_.OnTime(time_, time);
+  setback_watch_.OnTime(time_, time, context_.links.one_machine());
   return time_;
 }
 

@@ -19,7 +19,7 @@ void SetbackWatch::Start(engine::Engine& engine) {
   Keep();
 }
 
-void SetbackWatch::OnTime(Instant time, const Reading& clocks) {
+void SetbackWatch::OnTime(Instant time, const Reading& clocks, bool on_one_machine) {
   if (Quorum(store_.record()) == 1) {
     const Instant boot_time = clocks.latest - runtime_.Now().time_since_epoch();
     const Instant earlier = boot_time_.value_or(boot_time);
@@ -33,6 +33,19 @@ void SetbackWatch::OnTime(Instant time, const Reading& clocks) {
     }
     // An idle database must see a step too, before a restart makes it forget.
     if (!timer_.pending()) timer_.Set(kLookEvery, [this] { look_(); });
+  } else if (on_one_machine) {
+    // Their clocks step together, and the database may be idle until they have caught up.
+    const Duration uptime = runtime_.Now().time_since_epoch();
+    const Instant unstepped = boot_time_.value_or(Instant{}) + uptime;
+    // This host's clock is read afresh too, or a pause would look like a step.
+    if (boot_time_ && unstepped > clocks.latest + kClockSlack &&
+        unstepped > runtime_.WallTime() + kClockSlack) {
+      Notice({std::max(time, unstepped), unstepped - clocks.earliest});
+      boot_time_.reset();
+    }
+    if (time <= clocks.latest + 2 * kClockTolerance) {
+      boot_time_ = std::max(boot_time_.value_or(Instant::min()), time - uptime);
+    }
   } else {
     boot_time_.reset();
   }

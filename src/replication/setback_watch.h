@@ -25,7 +25,7 @@ class SetbackWatch {
   // Once the engine has started. It must outlive this.
   void Start(engine::Engine& engine);
   // Whenever the database's time is worked out, with what the clocks say.
-  void OnTime(Instant time, const Reading& clocks);
+  void OnTime(Instant time, const Reading& clocks, bool on_one_machine);
 
  private:
   void Notice(schedule::Setback setback);
@@ -37,7 +37,7 @@ class SetbackWatch {
   std::function<void()> look_;
   std::function<void()> noticed_;
   engine::Engine* engine_ = nullptr;
-  std::optional<Instant> boot_time_;  // By a lone replica's clock, when it was last read.
+  std::optional<Instant> boot_time_;  // By the only clock, as the database's time has followed it.
   Instant noticed_until_{};
   io::Timer timer_;
   Scope storing_;

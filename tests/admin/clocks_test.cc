@@ -254,9 +254,8 @@ TEST_F(OneWrongClock, ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase) 
   EXPECT_GE(rig.Show("acme").PurgedThrough(), purged);
 }
 
-// As when they are all on one machine.
-TEST_F(OneWrongClock, ThatAllReplicasShareShouldLeaveNoFalseClaim) {
-  for (std::size_t host = 1; host < Rig::kHosts; ++host) beside_.push_back(&rig.machine(host));
+TEST_F(OneWrongClock, ThatAllHostsShareLeavesNoFalseClaim) {
+  for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
   Rest();
   SetError(5min);
   rig.world().RunFor(10s);
@@ -267,9 +266,12 @@ TEST_F(OneWrongClock, ThatAllReplicasShareShouldLeaveNoFalseClaim) {
   rig.world().RunFor(6min);
   SetError(0s);
   rig.world().RunFor(10s);
-  const bool sound =
-      rig.Show("acme").PurgedThrough() <= deleted || rig.Search("a-doomed-value").empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  const Instant claimed = rig.Show("acme").PurgedThrough();
+  EXPECT_LE(claimed, deleted);
+  EXPECT_GT(claimed, deleted - 10s);
+  rig.world().RunFor(1min);
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), claimed);
 }
 
 // The database has one replica, whose clock was once five minutes fast.
