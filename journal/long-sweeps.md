@@ -49,3 +49,8 @@ A host that exits for its only log is waited for like any that is away. And in f
 
 It left two databases down, and was the simulation's own fault. While two hosts had each other's folders, its operator gave up the one that was on the other host, and wiped it when it came back. That was the second disk of three to be lost, so Neap
 was right to wait for `accept-loss`. The operator now gives up only a folder that is on no host.
+
+## Seed 1020631
+
+One host had both of its folders go at once: one was emptied, and the other unmounted. It began afresh, and when the second came back it found two copies of each database and refused to start, as it should. Every database served from the other
+hosts. The trial failed because that host stayed a holder: the simulated operator does not act on this refusal. That is not mended.

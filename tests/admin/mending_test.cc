@@ -383,7 +383,7 @@ TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersHaveMendedFrom
   const std::string sound = disk(0).Contents(path_);
   for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
   Want({"host-0", "host-1"});
-  RunUntil([&] { return !Has(2); });
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return !Has(2); }, 1min));
   EXPECT_TRUE(disk(0).Contents(path_) == sound || disk(1).Contents(path_) == sound);
   ExpectAllKeptAndHost2Erased();
 }

@@ -84,7 +84,8 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.1: no call writes to a file only if it is unchanged", strict=False)
+@pytest.mark.xfail(reason="bug 1.1: no call writes to a file only if it is unchanged", strict=False,
+                   raises=AssertionError)
 def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
         start_cluster, tmp_path):
     cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
@@ -113,7 +114,8 @@ def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.1: files that have yet to come look lost", strict=False)
+@pytest.mark.xfail(reason="bug 1.1: files that have yet to come look lost", strict=False,
+                   raises=AssertionError)
 def test_a_host_that_starts_in_the_middle_of_a_copy_changes_none_of_it(start_cluster):
     cluster = start_cluster("--hosts", 1, "--replicas", 1)
     cluster.create("acme").set("key", "value")

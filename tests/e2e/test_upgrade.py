@@ -178,6 +178,7 @@ def test_a_file_that_is_damaged_everywhere_is_mended_beside_an_earlier_release(o
             file.seek(place * 100_000)
             file.write(b"x" * 100)
     wait_until(lambda: cluster.run("db", "verify", "cold").returncode == 0, 120, every=1)
+    assert any("cold: repaired file" in cluster.log(host).read_text() for host in hosts[:2])
     for host in hosts[:2]:
         restart(cluster, host, cluster.earlier_program)
     with cold_client(cluster) as client:
