@@ -6,10 +6,10 @@
 
 **Cause.** A source that had been dropped was taken for one that was away.
 
-**Fix.** The command fails at once. It and the clone's hosts say that the source was dropped, and to drop the clone. The cluster does not drop it by itself, since one of its hosts may have just got the last file.
+**Fix.** The clone's hosts say that the source has been dropped, and so does the command at its timeout. The cluster does not drop the clone by itself, since one of its hosts may have just got the last file.
 
-**Test.** `SlowClone.FailsSoonAndSaysWhatToDoIfItsSourceIsDropped`, in `tests/admin/slow_backup_test.cc`.
+**10.49, a wrong guess,** was found by a tester of the fix. The command at first failed at once if no host had a file yet, and told the operator to drop the clone. But a copy that was under way could still finish, and be the only one. That was undone.
 
-**Cost.** One more read of etcd each time that a command looks at a copy that has no file yet.
+**Tests.** `SlowClone.FailsAndSaysWhyIfItsSourceIsDropped` and `CloneBesideADrop`, in `tests/admin/slow_backup_test.cc`. The fix costs nothing.
 
 **Not a bug.** A slow clone was also suspected of taking a newer moment without cause. `SlowClone.KeepsItsMomentThroughIntervals` shows that it keeps its first.

@@ -14,22 +14,6 @@ using catalog::Database;
 constexpr Duration kHearingLimit = 3s;
 constexpr Duration kHearingPause = 10ms;
 
-// A copy needs its source until one of its hosts has all of the files.
-Task<Result<>> CheckSourceIsThere(Cluster& cluster, const DatabaseView& view) {
-  const Database& record = view.record;
-  const auto has_files = [](const auto& entry) { return entry.second.stored_files > 0; };
-  if (!record.origin || !record.origin->source || !record.config.in_sync.empty() ||
-      view.primary() != nullptr || std::ranges::any_of(view.replicas, has_files)) {
-    co_return {};
-  }
-  const Result<Database> source = co_await cluster.catalog().Get(*record.origin->source);
-  if (!source || !source->dropped) co_return {};
-  co_return Fail(
-      ErrorKind::kNotFound,
-      "'{}' was dropped before it was copied, so '{}' has no data. Run `neap db drop {}`",
-      source->name, record.name, record.name);
-}
-
 Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                                     const std::optional<NodeName>& primary) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -40,7 +24,6 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                    record.wanted.front());
   }
   if (const std::string outstanding = Outstanding(view); !outstanding.empty()) {
-    NEAP_CO_TRY(co_await CheckSourceIsThere(cluster, view));
     co_return NotYet("{}: {}", record.name, outstanding);
   }
   if (primary && record.config.primary != *primary)

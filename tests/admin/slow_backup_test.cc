@@ -203,18 +203,35 @@ TEST_F(SlowClone, KeepsItsMomentThroughIntervals) {
   rig_.ExpectFilled(0, kKeys, tag_);
 }
 
-TEST_F(SlowClone, FailsSoonAndSaysWhatToDoIfItsSourceIsDropped) {
+TEST_F(SlowClone, FailsAndSaysWhyIfItsSourceIsDropped) {
   rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
   for (const std::size_t host : {3, 4})
     rig_.machine(host).disk().conditions().latency = {20us, 200us};
-  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 1min));
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 5min));
   ASSERT_FALSE(outcome_->has_value());
-  EXPECT_THAT(outcome_->error().message, testing::HasSubstr("neap db drop twin"));
+  EXPECT_THAT(outcome_->error().message, testing::HasSubstr("acme, has been dropped"));
   rig_.world().RunFor(10s);
   const DatabaseView twin = rig_.Show("twin");
-  EXPECT_THAT(twin.WhyNotServing(), testing::HasSubstr("neap db drop twin"));
+  EXPECT_THAT(twin.WhyNotServing(), testing::HasSubstr("acme, has been dropped"));
   EXPECT_THAT(rig_.Search(tag_), testing::IsEmpty());
   rig_.Must(DropDatabase(rig_.admin(), twin.record.id));
+}
+
+TEST(CloneBesideADrop, FailsOnlyIfItGetsNoData) {
+  for (Duration delay = 0ms; delay < 30ms; delay += 1ms) {
+    Rig rig;
+    rig.Fill(0, 20, "value");
+    rig.Reconnect({.patience = 10s});
+    Scope dropping;
+    dropping.Spawn([](Rig& its, Duration after) -> Task<> {
+      while (!co_await its.admin().catalog().Find("twin")) continue;
+      co_await io::Sleep(its.desk().runtime(), after);
+      std::ignore = co_await DropDatabase(its.admin(), Rig::kDb);
+    }(rig, delay));
+    const bool cloned = rig.world().Run(CloneDatabase(rig.admin(), "acme", "twin")).has_value();
+    rig.world().RunFor(10s);
+    EXPECT_EQ(rig.Show("twin").serving(), cloned) << delay.count();
+  }
 }
 
 // The desk stands in for a clone's first host.
