@@ -26,6 +26,8 @@ namespace neap::engine {
 namespace {
 
 constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
+// Half of the time that a request may last.
+constexpr Duration kLongestToRunTwice = 2s;
 
 // A transaction's hold on Parts::writers.
 class Turn {
@@ -190,6 +192,13 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
     NEAP_CO_TRY(ran);
     NEAP_CO_TRY(attempt.CheckSizes());
+    fixes_a_life = attempt.FixesALife();
+    // Its second run would hold readers off, and then be refused all the same.
+    if (fixes_a_life && !alone && context.journal.Now() - attempt.now() > kLongestToRunTwice) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "it took over {} s, which is too long to read back an expiry that it sets",
+                     kLongestToRunTwice / 1s);
+    }
     const bool quick = attempt.has_writes() && attempt.Quick();
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
@@ -203,7 +212,6 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     // Any time that it stores or tells would be from before its wait, and it costs little to redo.
     const bool kept_waiting = (turn.held() || attempt.gave_way()) && quick && attempt.Stale();
     // Readers have found the key absent for a part of its life, which is now too late to put off.
-    fixes_a_life = attempt.FixesALife();
     const bool passed = fixes_a_life && !alone && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.
     if (!passed && (again || !(kept_waiting || attempt.Outdated()))) {

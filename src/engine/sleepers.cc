@@ -14,7 +14,12 @@ namespace {
 // wait. Whoever takes something and leaves more puts the key again, and so wakes the next.
 constexpr Duration kStandby = 10ms;
 
-std::uint64_t Hash(FamilyIndex family, std::string_view key) { return Checksum(key, family); }
+// A key's hash begins with its family, for which 16 bits are plenty.
+constexpr int kFamilyShift = 48;
+
+std::uint64_t Hash(FamilyIndex family, std::string_view key) {
+  return (std::uint64_t{family} << kFamilyShift) | (Checksum(key, family) >> (64 - kFamilyShift));
+}
 
 // Those at one key.
 auto At(auto& places, std::uint64_t hash) {
@@ -177,6 +182,7 @@ std::optional<std::uint64_t> Sleepers::NextAhead(std::optional<std::uint64_t> af
     const auto next = after ? woken_.upper_bound({*after, Instant::max()}) : woken_.begin();
     if (next == woken_.end()) return std::nullopt;
     after = next->first.first;
+    if (removal.only_family && *removal.only_family != *after >> kFamilyShift) continue;
     if (Precedes(*after, removal, since)) return after;
   }
 }

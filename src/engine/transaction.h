@@ -85,8 +85,9 @@ struct TryOutcome {
 
 // Which of the puts that blocked clients have yet to see a command could undo.
 struct Removal {
-  std::size_t spared_puts = 0;  // It leaves this many of the latest alone.
-  bool later_puts = false;      // Also those that come while it gives way.
+  std::size_t spared_puts = 0;             // It leaves this many of the latest alone.
+  bool later_puts = false;                 // Also those that come while it gives way.
+  std::optional<FamilyIndex> only_family;  // For one that gives way everywhere.
 };
 
 // While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.

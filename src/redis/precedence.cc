@@ -55,7 +55,7 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
   if (WasBlocked(call)) co_return true;
-  const std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
+  std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
   if (!removal) co_return true;
   engine::Transaction& transaction = call.transaction;
   const std::vector<std::string_view> keys = KeysOf(signature, call.args, kMostKeys);
@@ -71,6 +71,15 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
     Rare<"redis: a pipeline is cut for a blocked client">();
     co_return false;
   }
+  // A busy stream holds these up for all of their time, so they wait only at keys that they remove.
+  if (signature.name == "del" || signature.name == "unlink") {
+    for (const std::string_view key : call.args.subspan(1)) {
+      if (call.meter.MustRest()) co_await call.meter.Rest();
+      if (awaited(key)) co_await transaction.GiveWay(call.family, key, *removal);
+    }
+    co_return true;
+  }
+  if (signature.name == "flushdb") removal->only_family = call.family;
   if (sweeps) {
     co_await transaction.GiveWayEverywhere(*removal);
     co_return true;

@@ -138,6 +138,22 @@ TEST_F(LateWrites, OneThatAlsoTellsItsExpiryIsNotPassedByReaders) {
   EXPECT_EQ(client.Do({"PEXPIRETIME", "life"}), std::to_string(told.time_since_epoch().count()));
 }
 
+TEST_F(LateWrites, IfItIsTooSlowToRunTwiceItIsRefusedAfterOneRun) {
+  int runs = 0;
+  const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+    ++runs;
+    NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
+    transaction.NoteExpiry(start + 1h, /*from_life_start=*/true);
+    transaction.Put(0, "life", "v", start + 1h);
+    transaction.NoteExpiry(start + 1h, /*from_life_start=*/false);
+    co_await io::Sleep(cluster.machine(0).runtime(), 3s);
+    co_return {};
+  };
+  EXPECT_FALSE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
+  EXPECT_EQ(runs, 1);
+  EXPECT_EQ(client.Do({"GET", "life"}), "(nil)");
+}
+
 TEST_F(LateWrites, KeysThatHaveTheirFamilysTimeLastItToo) {
   cluster.Change([](catalog::Database& record) {
     record.settings.retention = {engine::Retention{.default_ttl = 1s}};

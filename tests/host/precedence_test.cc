@@ -215,6 +215,21 @@ TEST_F(Precedence, NorDoesAClientThatHangsUp) {
             100ms);
 }
 
+TEST_F(Precedence, RemovalsOfOtherKeysDoNotWaitForAStreamsReader) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+  });
+  world_.RunFor(2s);
+  Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "$"});
+  cluster_.machine(3).runtime().Pause();
+  Command unlink(500, "other");
+  unlink.front() = "UNLINK";
+  EXPECT_LT(Pipeline({{"XADD", "s", "*", "f", "v"}, unlink}), 100ms);
+  ASSERT_EQ(client_.Do({"SELECT", "1"}), "OK");
+  EXPECT_LT(Pipeline({{"FLUSHDB"}}), 100ms);
+  EXPECT_GT(Pipeline({{"SELECT", "0"}, {"FLUSHDB"}}), 200ms);
+}
+
 TEST_F(Precedence, ThePlaceOfAClientWhoseHostIsFrozenLapses) {
   Block({"XREAD", "BLOCK", "0", "STREAMS", "s", "t", "$", "$"});
   cluster_.machine(3).runtime().Pause();
