@@ -11,7 +11,7 @@ Those limits were meant for a slow member. Here the leaver was the slow one: it 
 
 A sweep after that fix found a second cause, before format 3 (seed 1493 of d245110). The leaver then fetches the member's copies, and took a round trip for each small file. It now asks for 256 KiB of them at once.
 
-**Tests.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either of the first two changes, and the one after it.
+**Tests.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either of the first two changes, and `AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat`. `SoShouldOneWhoseEveryRoundTripTakesSeconds` shows the limit below, and is expected to fail.
 
 **Cost.** Several members may read their copies at once, where the first takes over twice its usual time.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It looks for failed jobs four times a second, and the first try gets 0.25 s. That one only spares its peers a question. The last try, which decides, is as long as before.
 
-**Test.** `OneWay.AndTheRewriteThatMeetsTheFaultIsStillInTime`.
+**Test.** `CutFromThePool.TheRewriteThatMeetsTheFaultIsStillInTime`. The one after it shows the limit below, and is expected to fail.
 
 **Cost.** A host whose jobs all fail, and whose workers take over 0.25 s to answer, now asks its peers too. One failed try of 2 s makes it hand over, where it took two.
 

@@ -198,19 +198,36 @@ TEST_F(OneWay, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
-TEST_F(OneWay, AndTheRewriteThatMeetsTheFaultIsStillInTime) {
-  constexpr Duration kInterval = 8s;
-  cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
-  world.RunFor(4 * kInterval);
-  cluster.machine(0).network().Bar(cluster.worker().network());
-  cluster.machine(0).network().ResetConnections();
-  Duration oldest{};
-  for (int look = 0; look < 300; ++look) {
-    world.RunFor(100ms);
-    oldest = std::max(oldest, world.WallTime() - *cluster.replica(2).store().PurgedThrough());
+class CutFromThePool : public OneWay {
+ protected:
+  static constexpr Duration kInterval = 8s;
+
+  // By how many seconds, at worst, purging passes its bound.
+  double SecondsOver(std::initializer_list<std::size_t> cut) {
+    cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
+    world.RunFor(4 * kInterval);
+    for (const std::size_t host : cut) {
+      cluster.machine(host).network().Bar(cluster.worker().network());
+      cluster.machine(host).network().ResetConnections();
+    }
+    Duration oldest{};
+    for (int look = 0; look < 300; ++look) {
+      world.RunFor(100ms);
+      oldest = std::max(oldest, world.WallTime() - *cluster.replica(2).store().PurgedThrough());
+    }
+    return ToSeconds(oldest - kInterval - schedule::Allowance(kInterval));
   }
-  EXPECT_LT(ToSeconds(oldest), ToSeconds(kInterval + schedule::Allowance(kInterval)));
+};
+
+TEST_F(CutFromThePool, TheRewriteThatMeetsTheFaultIsStillInTime) {
+  EXPECT_LT(SecondsOver({0}), 0);
   EXPECT_EQ(cluster.Record().config.primary, "host-1");
+}
+
+TEST_F(CutFromThePool, ItShouldBeIfTheHeirIsCutOffToo) {
+  const double over = SecondsOver({0, 1});
+  EXPECT_EQ(cluster.Record().config.primary, "host-2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(over, 0) << "bug 10.23", "bug 10.23");
 }
 
 TEST(OneWayBeforeFormat3, APrimaryThatCannotReachThePoolShouldHandOver) {

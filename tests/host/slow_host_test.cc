@@ -290,6 +290,19 @@ TEST_F(SlowHostTest, OneThatSendsSlowlyErasesWhatHasMovedAwayInTime) {
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
+TEST_F(SlowHostTest, SoShouldOneWhoseEveryRoundTripTakesSeconds) {
+  constexpr Duration kInterval = 8s;
+  cluster.Fill(0, 200, "secret");
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
+  world.RunFor(2 * kInterval);
+  cluster.machine(2).network().conditions().latency = {2500ms, 2500ms};
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(2).store().member(); }));
+  world.RunFor(schedule::Allowance(kInterval));
+  const bool erased = cluster.machine(2).disk().Search("secret-").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased) << "bug 10.21", "bug 10.21");
+}
+
 TEST_F(SlowHostTest, AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat) {
   constexpr Duration kInterval = 8s;
   for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
