@@ -725,3 +725,19 @@ Three new testers tried 705f84a, and one of them repeated the audit first. Each 
 
 The saved check's disk faults miss calls such as `openat`, which the project's own have. No run checked B6, B11, S17, P11, C5, T2, T5 or T6.
 The testers' own cases broke P1 and S13 with hosts that were partly cut off, which the audit has no fault for. Their eleven finds lost no data.
+
+### After the fixes
+
+Someone else repeated it on edf3ce0. Each seed ran once, side by side, at a load average of 18 to 98.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10500 | saved check, unchanged | 149,361 | 66 | 68 | 11 | none |
+| 10501 | | 253,031 | 101 | 65 | 14 | none |
+| 10502 | `--crowded` | 217,177 | 79 | 69 | 10 | none |
+| 10503 | from 0.2 | 247,761 | 90 | 67 | 12 | none |
+
+Of 159 cases, run once on 165cd7f, 157 held. That of 5.6 broke, and its [fix](bug-5.6-disks-at-a-start.md#a-second-way-in) came after this audit. That of 4.5 was not ready, and held in a rerun for diagnosis.
+
+A second reader checked every test that had changed. One had become looser in time, and was put right. Three are justified but not as strict: that of 9.101 asks what Redis gives, the simulated operator gives up fewer folders,
+and a clone whose source is dropped may take its command's patience to fail.

@@ -11,3 +11,8 @@
 **Cost.** A slow folder now holds up the host's others for as long as it gets on.
 
 **Wrong guess.** Counting any disk call that ends as progress would wait for ever on a file that opens and never reads.
+
+## A second way in
+
+Someone who ran all the cases again saw this one break once. Eight segments are read at a time, and replayed in order, so a disk that served the first ones last showed no progress for a minute. Forcing that order broke it again.
+A segment that has been read now counts. The test is `LogTest.SegmentsThatAreReadBeforeTheFirstCountAsProgress`.

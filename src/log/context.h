@@ -38,7 +38,7 @@ struct Context {
   // Held to read, replace or remove a checkpoint or an old segment. A file that is open is not
   // gone, even if it has been removed.
   Semaphore files{1};
-  std::uint64_t read_at_open = 0;  // Checkpoints and batches.
+  std::uint64_t read_at_open = 0;  // Checkpoints, segments and batches.
   bool has_stray_bytes = false;    // Of a torn write, found by Open. They may be any tenant's.
 };
 

@@ -131,6 +131,8 @@ class Log::Recovery final : BatchVisitor {
     return {};
   }
 
+  void OnSegmentRead() override { ++context_.read_at_open; }
+
   Result<> Replay(const Batch& batch, std::uint64_t segment) override {
     ++context_.read_at_open;
     const Instant now = context_.runtime.WallTime();

@@ -95,6 +95,7 @@ class SegmentReader {
   Task<Result<SegmentContents>> Load(std::uint64_t number, std::uint64_t size_bytes) {
     NEAP_CO_LET(Bytes bytes,
                 co_await files::ReadWhole(runtime_, disk_, SegmentPath(number), size_bytes));
+    visitor_.OnSegmentRead();
     co_return co_await io::Offload(runtime_,
                                    [bytes = std::move(bytes)] { return ParseSegment(bytes); });
   }

@@ -26,6 +26,8 @@ struct FoundSegments {
 
 class BatchVisitor {
  public:
+  // A segment has come from the disk. They may do so in any order.
+  virtual void OnSegmentRead() = 0;
   // Each sound batch, in order.
   virtual Result<> Replay(const Batch& batch, std::uint64_t segment) = 0;
   // One that is on disk but does not count, since a later segment has a copy of it.

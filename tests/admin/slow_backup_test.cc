@@ -207,7 +207,7 @@ TEST_F(SlowClone, FailsAndSaysWhyIfItsSourceIsDropped) {
   rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
   for (const std::size_t host : {3, 4})
     rig_.machine(host).disk().conditions().latency = {20us, 200us};
-  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 5min));
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 150s));
   ASSERT_FALSE(outcome_->has_value());
   EXPECT_THAT(outcome_->error().message, testing::HasSubstr("acme, has been dropped"));
   rig_.world().RunFor(10s);

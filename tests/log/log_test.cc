@@ -82,6 +82,22 @@ TEST_F(LogTest, ReadErrorsAtStartLoseNothingHoweverLongTheyLast) {
   EXPECT_THAT(host.records[kA], ElementsAre("checkpointed", "logged"));
 }
 
+// A host with several folders does without one that shows no progress for a minute.
+TEST_F(LogTest, SegmentsThatAreReadBeforeTheFirstCountAsProgress) {
+  for (int i = 0; i < 20; ++i) host.Commit(kA, std::string(64 * kKiB, 'x'));
+  host.machine.LosePower();
+  host.disk.conditions().failing_paths = SegmentPath(1);
+  host.disk.conditions().read_error_chance = 1;
+  host.Start();
+  host.machine.Spawn([](Log& log) -> Task<> { (void)co_await log.Open(); }(*host.log));
+  host.world.RunFor(10s);
+  ASSERT_THAT(host.records, IsEmpty());
+  const std::uint64_t progress = host.log->opening_progress();
+  EXPECT_GT(progress, 0);
+  host.world.RunFor(10s);
+  EXPECT_EQ(host.log->opening_progress(), progress) << "reads that fail are no progress";
+}
+
 TEST_F(LogTest, RestartsDoNotPutOffFreeing) {
   host.Commit(kA, "secret", 100s);
   host.Flush(kA, 100s);
