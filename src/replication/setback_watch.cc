@@ -41,7 +41,7 @@ void SetbackWatch::OnTime(Instant time, const Reading& clocks, bool on_one_machi
     if (boot_time_ && unstepped > clocks.latest + kClockSlack &&
         unstepped > runtime_.WallTime() + kClockSlack) {
       Notice({std::max(time, unstepped), unstepped - clocks.earliest});
-      boot_time_.reset();
+      boot_time_ = clocks.earliest - uptime;  // Another step may come before they have caught up.
     }
     if (time <= clocks.latest + 2 * kClockTolerance) {
       boot_time_ = std::max(boot_time_.value_or(Instant::min()), time - uptime);

@@ -274,6 +274,44 @@ TEST_F(OneWrongClock, ThatAllHostsShareLeavesNoFalseClaim) {
   EXPECT_EQ(rig.Show("acme").PurgedThrough(), claimed);
 }
 
+class SharedClock : public OneWrongClock {
+ protected:
+  SharedClock() {
+    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
+    Rest();
+    SetError(5min);
+    rig.world().RunFor(10s);
+    EXPECT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    EXPECT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+    deleted_ = rig.world().WallTime();
+  }
+
+  Instant deleted_;
+};
+
+TEST_F(SharedClock, ThatIsSetBackInTwoStepsLeavesNoFalseClaim) {
+  for (const Duration error : {3min, 0min}) {
+    SetError(error);
+    rig.world().RunFor(10s);
+    ASSERT_EQ(rig.Do(0, {"EXISTS", "secret"}), "0");
+  }
+  rig.world().RunFor(6min);
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  const Instant claimed = rig.Show("acme").PurgedThrough();
+  EXPECT_LE(claimed, deleted_);
+  EXPECT_GT(claimed, deleted_ - 30s);
+}
+
+// A step is doubted for two seconds.
+TEST_F(SharedClock, ShouldClaimNothingFalseJustAfterItsStep) {
+  rig.world().RunFor(6min);
+  SetError(0s);
+  rig.world().RunFor(500ms);
+  const Instant claimed = rig.Show("acme").PurgedThrough();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(claimed, deleted_) << "bug 9.303", "bug 9.303");
+}
+
 // The database has one replica, whose clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:
