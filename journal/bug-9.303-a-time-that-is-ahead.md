@@ -48,3 +48,7 @@ machine is off for 6. It then finds the same disk, catalog and clock as one whos
 
 A short stop hides the step too, if the database had taken no write for as long as the clock was fast by. `ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart` shows that, and is expected to fail.
 The host could store its clock now and then, which has not been tried.
+
+A tester of that fix found two more ways in, with several replicas on one machine. A second step went unseen while the clocks had yet to catch up with the first. That is mended: `SharedClock.ThatIsSetBackInTwoStepsLeavesNoFalseClaim`.
+And a step is doubted for 2 s, in which the figure claims too much, and a handover loses the step for good. `SharedClock.ShouldClaimNothingFalseJustAfterItsStep` shows the first, and is expected to fail.
+Calling the figure unknown while a step is in doubt has not been tried.

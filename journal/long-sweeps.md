@@ -54,3 +54,14 @@ was right to wait for `accept-loss`. The operator now gives up only a folder tha
 
 One host had both of its folders go at once: one was emptied, and the other unmounted. It began afresh, and when the second came back it found two copies of each database and refused to start, as it should. Every database served from the other
 hosts. The trial failed because that host stayed a holder: the simulated operator does not act on this refusal. That is not mended.
+
+## The sweeps of 705f84a's successors
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 03b793a | 1000001 to 1004000 | 1000801, above |
+| f2f3da3 | 1010001 to 1016000 | [10.86](bug-10.86-a-clock-that-stepped-during-a-command.md); 1014800, which is 10.23; 1011443, which is 10.24 |
+| 165cd7f | 1020001 to 1026000 | 1020631, above |
+| edf3ce0 | 1030001 to 1036000 | [10.87](bug-10.87-a-file-whose-edit-never-came.md) |
+
+None lost a write.

@@ -9,6 +9,7 @@
 #include "purge/places.h"
 #include "replication/followers.h"
 #include "replication/timing.h"
+#include "schedule/measures.h"
 #include "table/mending.h"
 
 namespace neap::replication {
@@ -355,9 +356,11 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
     NEAP_CO_LET(files::FileRef file, std::move(fetched));
     if (!needed_.contains(file->id())) spares.files.push_back(std::move(file));
   }
-  // Another backup may take all of the time that was allowed.
+  // Another backup may take all of the time that was allowed. If the edit never comes, what they
+  // hold may already be due to go.
+  const Duration interval = record_.settings.interval;
   spares.until = context_.runtime.Now() + errand->time_left() +
-                 std::min(record_.settings.interval / 4, kLongestSpare);
+                 std::min({interval / 4, schedule::Allowance(interval) / 2, kLongestSpare});
   spares_.push_back(std::move(spares));
   ExpireSpares();
   fetched_();

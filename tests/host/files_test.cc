@@ -348,5 +348,25 @@ TEST(Files, ADiskThatIsNearlyFullRefusesGrowthButNotDeletes) {
   cluster.ExpectFilled(0, 19, "kept");
 }
 
+// A rewrite may overtake the merge that made it, just when what it holds is due to be gone.
+TEST(Spares, AFileWhoseEditNeverComesLeavesABackupWithinTheLateness) {
+  constexpr Duration kLongInterval = 100s;
+  Cluster cluster(3);
+  sim::World& world = cluster.world();
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = kLongInterval; });
+  world.RunFor(1s);
+  {
+    files::FileStore& store = cluster.replica(0).context().files;
+    const auto writer = world.Run(store.Create(Cluster::kDb, world.WallTime())).value();
+    ASSERT_TRUE(world.Run(writer->Append(Bytes(std::string("a-doomed-value")))));
+    const files::WrittenFile made = world.Run(writer->Finish()).value();
+    ASSERT_TRUE(
+        world.Run(cluster.replica(1).store().holdings().Stock({Cluster::kDb, {made.info}})));
+  }
+  ASSERT_FALSE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+  world.RunFor(schedule::Allowance(kLongInterval) * 3 / 4);
+  EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+}
+
 }  // namespace
 }  // namespace neap::host
