@@ -22,5 +22,5 @@ then works for 500 ms leaves 500. Guessing how long the second run will take, an
 **The tests.** `LateWrites`, in `tests/host/late_writes_test.cc`.
 
 **The cost.** A reading of the clock for each transaction, and one more run of some that have waited. One that takes over 25 ms, and sets an expiry and reads it back, runs twice, and its database's reads wait for the second run.
-If it takes over 2 s, two runs would pass the 4 s that a request may last, so it is refused after the first. A tester of the fix found that it held readers off before that refusal (10.5).
+If it takes over 2 s, two runs would pass the 4 s that a request may last, so it is [refused once](bug-10.5-too-slow-to-run-twice.md).
 With 30 clients looping on such a script of 50 ms, three readers did 74 `GET`s in 4 s, where they had done 590 (one run each).

@@ -29,6 +29,26 @@ constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
 // Half of the time that a request may last.
 constexpr Duration kLongestToRunTwice = 2s;
 
+// The latest transactions that must hold readers off, and are too slow to be run twice. One that is
+// sent again does so from its start. To take another for it does no harm, so its size is enough.
+class Loners {
+ public:
+  void Add(const Intent& intent) {
+    if (sizes_bytes_.size() == kMost) sizes_bytes_.erase(sizes_bytes_.begin());
+    sizes_bytes_.push_back(intent.size_bytes);
+  }
+  bool Take(const Intent& intent) {
+    const auto found = std::ranges::find(sizes_bytes_, intent.size_bytes);
+    if (!intent.writes || found == sizes_bytes_.end()) return false;
+    sizes_bytes_.erase(found);
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kMost = 16;
+  std::vector<std::size_t> sizes_bytes_;
+};
+
 // A transaction's hold on Parts::writers.
 class Turn {
  public:
@@ -77,6 +97,7 @@ struct Engine::Parts {
   Tree tree{context};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
+  Loners loners;
   // Its transactions are never slowed, so they wait in none of the later parts.
   Orphans orphans{context, memtables, tree,
                   [this](Body body) { return Try({.meter = &chores, .upkeep = true}, body); }};
@@ -168,7 +189,8 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   Turn turn(context);
-  bool fixes_a_life = false;
+  bool fixes_a_life = loners.Take(intent);
+  if (fixes_a_life) co_await turn.Take(writers);
   for (Attempt::Series series;;) {
     const bool again = series.exclusive = turn.held();
     while (!again && context.readers_held_off) co_await writers.Acquire();
@@ -193,11 +215,12 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     NEAP_CO_TRY(ran);
     NEAP_CO_TRY(attempt.CheckSizes());
     fixes_a_life = attempt.FixesALife();
-    // Its second run would hold readers off, and then be refused all the same.
-    if (fixes_a_life && !alone && context.journal.Now() - attempt.now() > kLongestToRunTwice) {
-      co_return Fail(ErrorKind::kUnavailable,
-                     "it took over {} s, which is too long to read back an expiry that it sets",
-                     kLongestToRunTwice / 1s);
+    if (fixes_a_life && context.journal.Now() - attempt.now() > kLongestToRunTwice) {
+      loners.Add(intent);
+      if (!alone) {
+        co_return Fail(ErrorKind::kUnavailable,
+                       "it is slow and reads back an expiry that it sets, so it must be run alone");
+      }
     }
     const bool quick = attempt.has_writes() && attempt.Quick();
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));

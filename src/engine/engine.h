@@ -36,7 +36,8 @@ struct Intent {
   bool grows = false;  // It may store more, so Settings::max_bytes applies.
   Fence* fence = nullptr;
   Meter* meter = &Meter::Unlimited();
-  bool upkeep = false;  // It is no tenant's, and neither a quota nor a full disk refuses it.
+  bool upkeep = false;         // It is no tenant's, and neither a quota nor a full disk refuses it.
+  std::size_t size_bytes = 0;  // Of the request. It is known by this if it is sent again.
 };
 
 // One moment of a database, all of it in files.

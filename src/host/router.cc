@@ -343,8 +343,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
       out.resize(start);
       return redis::Execute(batch, transaction, out, {&sandboxes_, id, &culprit});
     };
-    const Result<replication::Served> served =
-        co_await primary->Serve({batch.writes, batch.grows, fence, &tab}, body);
+    const engine::Intent intent{.writes = batch.writes,
+                                .grows = batch.grows,
+                                .fence = fence,
+                                .meter = &tab,
+                                .size_bytes = batch.commands.size()};
+    const Result<replication::Served> served = co_await primary->Serve(intent, body);
     // What a host sends for a client that waits is free, unless it brings that client a lot.
     if (batch.operations > 0 ||
         (served == replication::Served::kDone &&

@@ -154,6 +154,32 @@ TEST_F(LateWrites, IfItIsTooSlowToRunTwiceItIsRefusedAfterOneRun) {
   EXPECT_EQ(client.Do({"GET", "life"}), "(nil)");
 }
 
+TEST_F(LateWrites, ButIsTakenWhenItIsSentAgainAndIsThenNotPassedByReaders) {
+  int runs = 0;
+  const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+    ++runs;
+    NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
+    transaction.NoteExpiry(start + 1h, /*from_life_start=*/true);
+    transaction.Put(0, "life", std::to_string(runs), start + 1h);
+    transaction.NoteExpiry(start + 1h, /*from_life_start=*/false);
+    co_await io::Sleep(cluster.machine(0).runtime(), 3s);
+    co_return {};
+  };
+  const engine::Intent intent{.writes = true, .size_bytes = 12345};
+  const auto write = [&]() -> Task<> {
+    EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve(intent, body));
+  };
+  ASSERT_FALSE(world.Run(cluster.replica(0).primary()->Serve(intent, body)));
+  ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
+  for (const char* expected : {"2", "3"}) {
+    Scope writing;
+    writing.Spawn(write());
+    world.RunFor(100ms);
+    EXPECT_EQ(client.Do({"GET", "life"}), expected);
+    world.RunFor(1s);
+  }
+}
+
 TEST_F(LateWrites, KeysThatHaveTheirFamilysTimeLastItToo) {
   cluster.Change([](catalog::Database& record) {
     record.settings.retention = {engine::Retention{.default_ttl = 1s}};
