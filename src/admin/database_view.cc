@@ -135,6 +135,8 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
     if (report != nullptr && report->due_slices > 0) {
       reasons.push_back(fmt::format("slices to rewrite: {}", report->due_slices));
       if (!report->why_waiting.empty()) reasons.push_back(report->why_waiting);
+    } else if (serving() && record.undated_purges > 0 && target == record.settings.purge_before) {
+      reasons.emplace_back("its primary has yet to note the request's time in the catalog");
     } else if (serving() || record.dropped) {
       for (const auto& [place, hosts] : behind) {
         reasons.push_back(fmt::format("old data may still be in the {} of {}", NameOf(place),

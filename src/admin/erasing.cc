@@ -118,9 +118,31 @@ Failure NotYetErased(const DatabaseView& view, std::string_view subject) {
                 why, BytesToGo(view));
 }
 
-Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Instant target,
+// What a request has to reach, by the database's time.
+struct Target {
+  // Until the request is dated, it is whatever the record says.
+  void Follow(const DatabaseView& view) {
+    if (dated) return;
+    if (marked) {
+      time = std::max(time, view.record.settings.purge_before);
+      dated = view.record.undated_purges == 0;
+    } else {
+      const purge::Account account = view.Account();
+      overtaken |= account.AnyAhead() && !account.Ahead(time);
+    }
+  }
+
+  Instant time{};
+  bool dated = false;      // A primary gave it. Otherwise it is what the clocks said.
+  bool marked = false;     // The record asks the primary to date it, which takes format 3.
+  bool overtaken = false;  // Or else the database's time has been seen to be ahead of it.
+};
+
+Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted,
                                        std::string& stage) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  wanted.Follow(view);
+  const Instant target = wanted.time;
   if (Purged(view, target)) co_return view;
   if (view.record.dropped) {
     stage = fmt::format("{} holders{}", view.record.holders.size(), BytesToGo(view));
@@ -141,21 +163,56 @@ Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {
   co_return NotYetErased(view, "an earlier database named " + view.record.name);
 }
 
-// Its primary may change between tries.
-Task<Result<Instant>> TimeOfLatest(Cluster& cluster, DbId id) {
+// A moment that is after all that the database has done so far. If it were behind the database's
+// time, a purge would leave recent deletions. If ahead, it would keep every slice due. So the
+// primary knows best, whatever the clocks say.
+Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(id));
-  co_return co_await TimeOf(cluster, record);
+  // All of it goes, whatever its age.
+  if (record.dropped) co_return Target{cluster.runtime().WallTime(), true};
+  if (cluster.runtime().format() >= Format::kV3) {
+    const auto reports =
+        co_await cluster.Call(record.config.primary, host::DescribeReplicas{{record.id}});
+    if (reports && !reports->empty()) {
+      const host::ReplicaReport& report = reports->front();
+      if (report.database_time && report.last.epoch >= record.config.epoch) {
+        co_return Target{*report.database_time + replication::kInstant, true};
+      }
+    }
+  }
+  if (record.wanted.size() == 1) {
+    const auto report = co_await cluster.Call(record.wanted.front(), host::DescribeHost{});
+    if (report) co_return Target{report->wall_time};
+  }
+  // The primary's clock may be this far ahead of the others, and still be right.
+  co_await io::Sleep(cluster.runtime(), replication::kClockTolerance + 1ms);
+  NEAP_CO_LET(const Instant time, co_await CommonTime(cluster, Members(record)));
+  co_return Target{time};
 }
 
-// Stores a request to purge what has been deleted so far, and sets `target` to its time.
-Task<Result<Database>> Request(Cluster& cluster, DbId id, Instant& target) {
-  NEAP_CO_LET(target, co_await cluster.Persevere([&] { return TimeOfLatest(cluster, id); }));
+// Stores a request to purge what has been deleted so far, and sets `target` for it.
+Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target) {
+  NEAP_CO_LET(target, co_await cluster.Persevere([&] { return ChooseTarget(cluster, id); }));
+  target.marked = !target.dated && cluster.runtime().format() >= Format::kV3;
   co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    if (record.dropped) return {};
     // A request that was held up on its way must not undo a later one.
-    Instant& before = record.settings.purge_before;
-    if (!record.dropped) before = std::max(before, target);
+    record.settings.purge_before = std::max(record.settings.purge_before, target.time);
+    if (target.marked) ++record.undated_purges;
     return {};
   });
+}
+
+Task<Result<DatabaseView>> AwaitPurged(Cluster& cluster, DbId id, Target& target) {
+  while (true) {
+    std::string stage;
+    const auto check = [&] { return CheckPurged(cluster, id, target, stage); };
+    NEAP_CO_LET(DatabaseView view, co_await cluster.Persevere(check, [&] { return stage; }));
+    if (!target.overtaken || view.record.dropped) co_return view;
+    // Its places only seem to be purged, now that the clocks have nearly caught up with them.
+    co_await io::Sleep(cluster.runtime(), replication::kClockSlack);
+    NEAP_CO_TRY(co_await Request(cluster, id, target));
+  }
 }
 
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
@@ -174,29 +231,6 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
 }  // namespace
 
 bool Purge::done() const { return Purged(view, target) && elsewhere.namesake_hosts.empty(); }
-
-// If this were behind the database's time, a purge would leave recent deletions. If ahead, it would
-// keep every slice due. So the primary knows best, whatever the clocks say.
-Task<Result<Instant>> TimeOf(Cluster& cluster, const Database& record) {
-  if (record.dropped) co_return cluster.runtime().WallTime();  // All of it goes, whatever its age.
-  if (cluster.runtime().format() >= Format::kV3) {
-    const auto reports =
-        co_await cluster.Call(record.config.primary, host::DescribeReplicas{{record.id}});
-    if (reports && !reports->empty()) {
-      const host::ReplicaReport& report = reports->front();
-      if (report.database_time && report.last.epoch >= record.config.epoch) {
-        co_return *report.database_time + replication::kInstant;
-      }
-    }
-  }
-  if (record.wanted.size() == 1) {
-    const auto report = co_await cluster.Call(record.wanted.front(), host::DescribeHost{});
-    if (report) co_return report->wall_time;
-  }
-  // The primary's clock may be this far ahead of the others, and still be right.
-  co_await io::Sleep(cluster.runtime(), replication::kClockTolerance + 1ms);
-  co_return co_await CommonTime(cluster, Members(record));
-}
 
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
@@ -246,26 +280,29 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
   const Uptime began = cluster.runtime().Now();
-  // Only a lone replica itself knows whether its time is ahead of the clocks.
+  // Before format 3, only a lone replica's own clock tells whether it is ahead of the others.
   const bool ask_again = wait && !found.dropped && found.wanted.size() == 1 &&
+                         cluster.runtime().format() < Format::kV3 &&
                          !(co_await View(cluster, found)).serving();
-  NEAP_CO_LET(Database marked, co_await Request(cluster, found.id, purge.target));
+  Target target;
+  NEAP_CO_LET(Database stored, co_await Request(cluster, found.id, target));
+  const Instant first = target.time;
   if (ask_again) {
     NEAP_CO_TRY(co_await AwaitServing(cluster, found.id));
-    NEAP_CO_TRY(co_await Request(cluster, found.id, purge.target));
+    NEAP_CO_TRY(co_await Request(cluster, found.id, target));
   }
   if (wait) {
-    std::string stage;
-    const auto check = [&] { return CheckPurged(cluster, found.id, purge.target, stage); };
-    NEAP_CO_LET(purge.view, co_await cluster.Persevere(check, [&] { return stage; }));
+    NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, found.id, target));
   } else {
-    purge.view = co_await View(cluster, marked);
-    if (!marked.dropped && !CheckStored(purge.view, marked.version))
-      NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(marked)));
+    purge.view = co_await View(cluster, stored);
+    target.Follow(purge.view);
+    if (!stored.dropped && !CheckStored(purge.view, stored.version))
+      NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(stored)));
   }
+  purge.target = target.time;
   const purge::Account account = purge.view.Account();
-  purge.requested = account.Ahead(purge.target) ? account.now() - (cluster.runtime().Now() - began)
-                                                : purge.target;
+  const Instant start = account.now() - (cluster.runtime().Now() - began);
+  purge.requested = account.TooLate(first) ? std::min(start, first) : first;
   co_await RecordPurgedThrough(cluster, purge.view);
   NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
   if (wait && !purge.elsewhere.namesake_hosts.empty()) {

@@ -23,9 +23,6 @@ Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view);
 // The same for each database. It gives up once the catalog fails to answer.
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 
-// A moment of the database's time that is after all that it has done so far.
-Task<Result<Instant>> TimeOf(Cluster& cluster, const catalog::Database& record);
-
 // It lists the whole catalog, and asks every host if that was ever lost.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
 

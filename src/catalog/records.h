@@ -103,6 +103,9 @@ struct Database {
   std::vector<DbId> predecessors;
 
   std::optional<LossTerms> loss_terms;  // Of `accept_loss_on`.
+  // Requests for a purge that went by the clocks, which the database's time may be ahead of. Its
+  // primary moves `settings.purge_before` past all that it has logged, and clears this.
+  std::uint64_t undated_purges = 0;
 
   bool operator==(const Database&) const = default;
 };

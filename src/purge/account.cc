@@ -26,6 +26,7 @@ std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, In
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
                  Instant asked)
     : created_(record.created), interval_(record.settings.interval) {
+  if (record.undated_purges > 0) undated_ = record.settings.purge_before;
   // A holder that has nothing is purged through now, so one fast clock must not decide when that
   // is. Nor may one slow clock hide that a purge is late. Of two, either may be the wrong one.
   const std::vector<Instant> clocks = Clocks(testimonies, asked);
@@ -97,6 +98,7 @@ Instant Account::Through(const NodeName& host) const {
 
 std::vector<Line> Account::Behind(Instant target) const {
   std::vector<Line> behind = lines_;
+  if (target == undated_) return behind;
   std::erase_if(behind, [&](const Line& line) {
     return (Ahead(line.through) && !Ahead(target) ? kUnknown : line.through) >= target;
   });

@@ -47,6 +47,10 @@ class Account {
   // fast for a while. Such a time says nothing of when a place was purged.
   [[nodiscard]] bool Ahead(Instant time) const { return time > horizon_; }
   [[nodiscard]] bool AnyAhead() const;
+  // Whether the database's time is ahead there, or was.
+  [[nodiscard]] bool TooLate(Instant time) const {
+    return Ahead(time) || setback_.Discount(time) < time;
+  }
   // Whether a figure counts for less than it says, because a clock was fast and has been set back.
   [[nodiscard]] bool AnyDiscounted() const;
 
@@ -54,7 +58,7 @@ class Account {
   [[nodiscard]] Instant Through() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;
   // The places that may still hold something that was deleted before `target`, by the database's
-  // time.
+  // time. For a request that no primary has dated, that is all of them.
   [[nodiscard]] std::vector<Line> Behind(Instant target) const;
 
   // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
@@ -77,6 +81,7 @@ class Account {
   Instant at_latest_;
   Instant horizon_ = Instant::max();
   schedule::Setback setback_;
+  std::optional<Instant> undated_;
   Instant created_;
   Duration interval_;
 };

@@ -1,5 +1,6 @@
 // A replica's part in keeping its record true of its own disk: which folder it lies in, and how far
 // that is purged. Nobody else can know that a disk has been replaced, or has gone back in time.
+// Likewise only a primary can say what time a purge must reach.
 #include <spdlog/spdlog.h>
 
 #include "base/rare.h"
@@ -55,6 +56,13 @@ std::optional<catalog::Database> Replica::Correction() const {
   if (const std::optional<Instant> reached = Shortfall()) {
     catalog::Database next = record();
     purge::NoteBehind(next, context_.self, *reached);
+    return next;
+  }
+  if (primary_ && record().undated_purges > 0) {
+    catalog::Database next = record();
+    Instant& before = next.settings.purge_before;
+    before = std::max(before, store_.history().time() + kInstant);
+    next.undated_purges = 0;
     return next;
   }
   if (context_.failure || estranged_ || record().removed.empty()) return std::nullopt;

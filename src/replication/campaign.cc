@@ -348,6 +348,7 @@ void Replica::Lead() {
   primary_ = std::make_unique<Primary>(context_, store_, granted_until_, learn,
                                        [this] { ReviewRecord(); });
   Enter(State::kLeading);
+  if (record().undated_purges > 0) ReviewRecord();
   led_.NotifyAll();
 }
 

@@ -55,6 +55,7 @@ void Replica::Learn(catalog::Database record) {
   if (new_epoch) expected_until_ = context_.runtime.Now() + kFirstWait;
   FollowMembership();
   if (primary_) primary_->OnRecord();
+  if (store_.record().undated_purges > 0) ReviewRecord();
   changed_.NotifyAll();
 }
 

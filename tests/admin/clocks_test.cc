@@ -51,6 +51,11 @@ class OneWrongClock : public ::testing::Test {
     rig.Fill(0, 20, "value");
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   }
+  void SetFormat(Format format) {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host)
+      rig.machine(host).runtime().set_format(format);
+    rig.desk().runtime().set_format(format);
+  }
   void DeleteASecret() {
     ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
     ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
@@ -303,6 +308,60 @@ TEST_F(SharedClock, ThatIsSetBackInTwoStepsLeavesNoFalseClaim) {
   EXPECT_GT(claimed, deleted_ - 30s);
 }
 
+TEST_F(SharedClock, SparesNoDeletionFromAPurgeThatIsWatchedBeforeFormat3) {
+  SetFormat(Format::kV2);
+  SetError(0s);
+  rig.world().RunFor(4min + 50s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+// The clock has been set right, the primary has seen that, and then it has died.
+class SharedClockInAFailover : public SharedClock {
+ protected:
+  SharedClockInAFailover() {
+    SetError(0s);
+    rig.world().RunFor(5s);
+    rig.Show("acme");
+    rig.world().RunFor(1s);
+    rig.machine(0).Kill();
+  }
+};
+
+TEST_F(SharedClockInAFailover, SparesNoDeletionFromAPurge) {
+  rig.desk().runtime().After(2s, [this] { rig.Start(0); });
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  EXPECT_LE(purge.requested, rig.world().WallTime());
+  ExpectIdle();
+}
+
+TEST_F(SharedClockInAFailover, NorFromOneThatNobodyWatches) {
+  EXPECT_FALSE(rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).done());
+  rig.Start(0);
+  rig.world().RunFor(30s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(SharedClockInAFailover, CallsNoRequestDoneBeforeThereIsAPrimary) {
+  for (const std::size_t host : {1, 2})
+    rig.machine(host).consensus().conditions().reachable = false;
+  rig.Start(0);
+  rig.machine(0).consensus().conditions().reachable = false;
+  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  rig.world().RunFor(6min);
+  const DatabaseView view = rig.Show("acme");
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  EXPECT_THAT(view.Account().Behind(view.record.settings.purge_before), testing::Not(IsEmpty()));
+
+  for (const std::size_t host : {0, 1, 2})
+    rig.machine(host).consensus().conditions().reachable = true;
+  rig.world().RunFor(1min);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  const DatabaseView after = rig.Show("acme");
+  EXPECT_THAT(after.Account().Behind(after.record.settings.purge_before), IsEmpty());
+}
+
 // A step is doubted for two seconds.
 TEST_F(SharedClock, ShouldClaimNothingFalseJustAfterItsStep) {
   rig.world().RunFor(6min);
@@ -351,6 +410,15 @@ TEST_F(TheOnlyClock, NorFromOneThatIsAskedForWhileItsHostRestarts) {
   rig.desk().runtime().After(1s, [this] { rig.Start(0); });
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(TheOnlyClock, NorFromOneThatIsOnlyRecordedWhileItsHostIsAway) {
+  rig.machine(0).Kill();
+  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  rig.Start(0);
+  rig.world().RunFor(20s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  ExpectIdle();
 }
 
 TEST_F(TheOnlyClock, KeepsNoSliceDueAfterPurgesOfNothingAndARestart) {
