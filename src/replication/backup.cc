@@ -18,6 +18,8 @@ Result<> Backup::OnAppend(Append append) {
 
 void Backup::Acknowledge() {
   if (!matched_) return;
+  // Its disk may have no room for the files that it lacks until then.
+  if (store_.history().last().index >= target_) store_.holdings().DropFound();
   const LogIndex held = store_.held();
   const bool caught_up = held >= target_ && store_.complete();
   if (caught_up) store_.MarkCurrent();

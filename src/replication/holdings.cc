@@ -130,7 +130,7 @@ std::vector<FileId> Holdings::OnDisk() const {
   return {ids.begin(), ids.end()};
 }
 
-void Holdings::KeepUntilSound(std::vector<files::FileRef> files) {
+void Holdings::KeepFound(std::vector<files::FileRef> files) {
   new_here_ = files.empty();
   found_ = std::move(files);
   // Those that prove to be left over are freed as any old file is.
@@ -147,7 +147,7 @@ bool Holdings::has_leftovers() const {
 
 void Holdings::OnSound() {
   new_here_ = false;
-  found_ = {};
+  DropFound();
 }
 
 void Holdings::OnDamage(FileId id) {

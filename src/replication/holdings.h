@@ -57,7 +57,9 @@ class Holdings {
   // For an erasure request, which must not wait for the output of a job that was overtaken.
   void DropSpares() { spares_ = {}; }
   // Files found on disk. They may belong to entries that this replica lost and will get back.
-  void KeepUntilSound(std::vector<files::FileRef> files);
+  void KeepFound(std::vector<files::FileRef> files);
+  // Its log has every committed entry, so it needs no file that the log does not name.
+  void DropFound() { found_ = {}; }
   void OnSound();
   // Whether it keeps any such file that no manifest has named since.
   [[nodiscard]] bool has_leftovers() const;

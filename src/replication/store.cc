@@ -72,7 +72,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   persisted_ = durable_ = history_.last().index;
   stored_version_ = record_.version;
   holdings_.Need(NeededFiles());
-  holdings_.KeepUntilSound(std::move(files));
+  holdings_.KeepFound(std::move(files));
   CountMemory();
 }
 

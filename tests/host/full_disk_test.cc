@@ -93,6 +93,42 @@ TEST_F(FullDisk, AFullHostStartsAndPurges) {
   EXPECT_EQ(cluster_.InSync().size(), 3);
 }
 
+// Its disk has no room for its old files and the new ones together.
+class AwayThroughARewrite : public FullDisk, public testing::WithParamInterface<bool> {};
+
+TEST_P(AwayThroughARewrite, AHostThatIsOverHalfFullCatchesUpAndPurges) {
+  constexpr std::size_t kKeys = 600;
+  cluster_.Change([](catalog::Database& record) { record.settings.slice_bytes = 256 * kKiB; });
+  const auto purge = [&] {
+    cluster_.world().RunFor(100ms);
+    cluster_.Change([&](catalog::Database& record) {
+      record.settings.purge_before = cluster_.world().WallTime();
+    });
+    cluster_.world().RunFor(30s);
+  };
+  for (std::size_t key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(Insist(key, 10s));
+    if (key % 100 == 99) purge();
+  }
+  sim::Disk& disk = cluster_.machine(2).disk();
+  ASSERT_GT(disk.UsedBytes(), kDiskBytes / 2);
+  cluster_.machine(2).Kill();
+  if (GetParam()) {
+    disk.RemoveAll("log/");
+    disk.RemoveAll("checkpoints/");
+  }
+  cluster_.world().RunFor(5s);
+  ASSERT_EQ(cluster_.Do(0, {"DEL", Key(7)}), "1");
+  purge();
+  Restart(2, kDiskBytes);
+  cluster_.world().RunFor(30s);
+  EXPECT_EQ(cluster_.InSync().size(), 3);
+  EXPECT_THAT(cluster_.Search(Key(7)), testing::IsEmpty());
+  ExpectKeys(8, kKeys, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(LogLost, AwayThroughARewrite, testing::Bool());
+
 // Another program has taken every byte, and the reserve with them.
 class NoFreeBytes : public FullDisk, public testing::WithParamInterface<bool> {};
 
