@@ -50,9 +50,9 @@ On real processes, 7,400 to 10,000 files catch up within a bound of 47 s in thes
 | beside a small tenant, with each opening of a file slowed by 4 ms | 58 s, 108 s | 29 s, 36 s |
 | written all over, and so slowed | 76 s, over 120 s | 41 s, 50 s |
 
-The last run, of 10,000 files, still missed the bound. [Slow disks under such writes](bug-10.65-new-primary-on-slow-disks.md) remain a known issue.
+The last run, of 10,000 files, still missed the bound. Slow disks under such writes are [10.65](bug-10.65-new-primary-on-slow-disks.md).
 
-The tests are `Crowded.ManySlicesCatchUpInTimeOnSlowDisks` and `AndWhileTheyAreWrittenAllOver`. The second cause has none that fails without its fix, since simulated work takes no time.
+The tests are `Crowded.ManySlicesCatchUpInTimeOnSlowDisks` and `AndWhileTheyAreWrittenAllOver`. Simulated work takes no time, so the second cause is tested by the processor's, in `FileStoreTest.TheFloorCostsNoMoreAmongThousandsOfFiles`.
 The simulation missed the first because its databases have few slices, and `Crowded.*` because they never restarted one.
 
 It costs memory sooner: one scattered flush can open files that would have stayed closed until their rewrites.

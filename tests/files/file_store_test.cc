@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
+
 #include "base/checksum.h"
 #include "rpc/server.h"
 #include "sim/world.h"
@@ -139,6 +141,26 @@ TEST_F(FileStoreTest, TheFloorHoldsUntilTheLastCut) {
   EXPECT_THAT(a.machine.disk().Search("secret"), SizeIs(1));
   ASSERT_TRUE(world.RunUntil([&] { return !a.store->Floor(kDb); }));
   EXPECT_THAT(a.machine.disk().Search("secret"), IsEmpty());
+}
+
+// Every edit asks for it. Simulated work takes no time, so this goes by the processor's.
+TEST_F(FileStoreTest, TheFloorCostsNoMoreAmongThousandsOfFiles) {
+  std::vector<FileRef> files{a.Put("outside the manifest").file};
+  const auto cost_among = [&](std::size_t count) {
+    while (files.size() < count) files.emplace_back(a.Put("in it").file)->set_floor(std::nullopt);
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (int round = 0; round < 5; ++round) {
+      const std::clock_t began = std::clock();
+      for (int i = 0; i < 5000; ++i) {
+        EXPECT_EQ(a.store->Floor(kDb), kFloor);
+        EXPECT_EQ(a.store->KnownFloor(kDb), kFloor);
+      }
+      least = std::min(least, std::clock() - began);
+    }
+    return least;
+  };
+  const std::clock_t among_few = cost_among(2);
+  EXPECT_LT(cost_among(2000), (10 * among_few) + (CLOCKS_PER_SEC / 100));
 }
 
 TEST_F(FileStoreTest, TheFloorHoldsUntilARemovalIsDurable) {
