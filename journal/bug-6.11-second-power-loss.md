@@ -16,6 +16,10 @@ A missed slice keeps its turn, which the bound for that outage allows. The two c
 
 `Resume.ASecondOutageOnlyPausesACatchUp`, `Sequences.ASecondPowerLossFitsThePoolToo`, and the seeded `EveryCatchUpKeepsItsBoundAndFitsThePool`.
 
+The test of version 0.2 held every slice to its deadline unless that had passed at the return, which is what this bug was. With that rule put back, a second power loss peaks at 2.5, and a new fleet that is dark for 0.65 at 63.
+A review found that its successor let the scheduler say which slices had missed. `Steering.NoTriggerPassesItsDeadlineUnlessItWasSeenToBeMissed` decides that from outside: by whether the time at which a slice meant to ask
+went by. It works out the window from the outage. Only with a change of interval in an outage or a catch-up does it excuse every slice, since the phases move.
+
 ## Cost
 
 A slice that missed its trigger but not its deadline may now pass the deadline too, within the outage's bound.

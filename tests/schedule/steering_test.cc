@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -30,7 +31,7 @@ struct Family {
     for (std::uint32_t number = 0; number < count; ++number) slices.push_back({number, kStart});
   }
 
-  [[nodiscard]] Steering steering() const { return {identity, "a", kN, stored}; }
+  [[nodiscard]] Steering steering() const { return {identity, "a", interval, stored}; }
   [[nodiscard]] Instant Trigger(std::size_t i) const { return steering().Trigger(slices[i]); }
 
   // How far after its phase the slice was last rewritten, in intervals.
@@ -51,19 +52,23 @@ struct Family {
     now = end;
   }
 
+  [[nodiscard]] Duration WindowFor(Duration outage) const {
+    return std::min(Scale(interval, 0.03) + Scale(outage, 1.5), Scale(interval, 0.57)) + 2us;
+  }
+
   void Return(const Absence& absence) {
     const FamilySlices all{"a", slices};
     Instant missed = now;
     for (std::size_t i = 0; i < slices.size(); ++i) missed = std::min(missed, Trigger(i));
     const Instant left = absence.witnessed ? absence.since : std::max(absence.since, missed);
-    const double outage = InN(now - left + std::max(absence.cut, Duration{}));
+    const Duration outage = now - left + std::max(absence.cut, Duration{});
     const DatabaseState before =
-        std::exchange(stored, Resume(stored, identity, kN, {&all, 1}, now, absence));
+        std::exchange(stored, Resume(stored, identity, interval, {&all, 1}, now, absence));
     // A catch-up that begins here must fit the bound that is promised for this outage.
     if (stored.catch_ups == before.catch_ups || stored.current().size() != 1) return;
     if (stored.current().front().returned != now) return;
     if (!before.catch_ups.empty() && before.current().front().returned == now) return;
-    ASSERT_LE(InN(stored.current().front().window), std::min(0.03 + 1.5 * outage, 0.57) + 1e-9);
+    ASSERT_LE(stored.current().front().window, WindowFor(outage));
   }
 
   void RestartAfter(Duration down, Instant last_active = {}) {
@@ -72,6 +77,7 @@ struct Family {
   }
 
   Identity identity;
+  Duration interval = kN;
   DatabaseState stored;
   std::vector<SliceState> slices;
   Instant now = kStart;
@@ -359,24 +365,98 @@ TEST(Resume, RestartingAgainAndAgainDoesNotPutACatchUpOff) {
   }
 }
 
-// One random thing that can happen to a family, with all the others' state left behind.
-void Disturb(Family& family, Random& random) {
+// One random thing that can happen to a family, with all the others' state left behind. Returns
+// the absence, if it is one. `change` is given a cut in the interval, and makes one.
+std::optional<Absence> Disturb(Family& family, Random& random,
+                               const std::function<Duration(Duration)>& change = {}) {
   const std::size_t i = random.Below(family.slices.size());
   const Duration span = N(std::pow(random.Fraction(), 4) * 2);
   switch (random.Below(5)) {
     case 0:
-      return family.RunUntil(family.now + span);
+      family.RunUntil(family.now + span);
+      return std::nullopt;
     case 1:
-      return family.RestartAfter(span);
-    case 2:
-      return family.Return({.since = family.now - (random.Chance(0.5) ? span : 0s),
-                            .witnessed = true,
-                            .cut = random.Chance(0.5) ? span - N(0.1) : 0s});
+      family.RestartAfter(span);
+      return Absence{};
+    case 2: {
+      Absence absence{.since = family.now - (random.Chance(0.5) ? span : 0s),
+                      .witnessed = true,
+                      .cut = random.Chance(0.5) ? span - N(0.1) : 0s};
+      if (change) absence.cut = change(absence.cut);
+      family.Return(absence);
+      return absence;
+    }
     default:
       family.now += span;
       family.Rewrite(i, family.now, static_cast<Cause>(random.Below(3)),
                      {random.Fraction(), random.Fraction(), random.Fraction(),
                       random.Fraction() - 0.5, random.Chance(0.3)});
+      return std::nullopt;
+  }
+}
+
+// Which slices may ask after their deadlines, and until when. It sees only the returns and the
+// times at which slices meant to ask, and nothing that the schedule stores.
+class Excuses {
+ public:
+  void Note(const Family& family) {
+    slices_.resize(family.slices.size());
+    for (std::size_t i = 0; i < slices_.size(); ++i) {
+      if (slices_[i].rewritten != family.slices[i].purged_through)
+        slices_[i] = {.rewritten = family.slices[i].purged_through};
+      slices_[i].meant_to_ask = family.Trigger(i);
+    }
+  }
+
+  void OnReturn(const Family& family, const Absence& absence) {
+    const Instant now = family.now;
+    const Instant first = std::ranges::min(slices_, {}, &Slice::meant_to_ask).meant_to_ask;
+    const Instant left = absence.witnessed ? absence.since : std::min(first, now);
+    const Duration cut = std::max(absence.cut, Duration{});
+    const bool again = std::ranges::any_of(slices_, [](auto& each) { return !!each.until; });
+    const Instant until = now + family.WindowFor(again ? family.interval : now - left + cut);
+    // A change of interval moves the phases, so with an outage it may pass over any trigger.
+    const bool moved = absence.cut != 0s && (again || now - left + cut > 0s);
+    for (Slice& slice : slices_) {
+      if (slice.until || slice.meant_to_ask <= now || moved) slice.until = until;
+    }
+  }
+
+  [[nodiscard]] Instant Latest(std::size_t i, Duration interval) const {
+    return std::max(slices_[i].rewritten + interval, slices_[i].until.value_or(Instant{}));
+  }
+
+ private:
+  struct Slice {
+    Instant rewritten{};
+    Instant meant_to_ask{};
+    std::optional<Instant> until{};
+  };
+  std::vector<Slice> slices_;
+};
+
+// A slice may not be held to its deadline once it has missed its trigger. A new fleet that is dark
+// from 0.5 to 0.8 would have half of its work left for 0.2 of an interval.
+TEST(Steering, NoTriggerPassesItsDeadlineUnlessItWasSeenToBeMissed) {
+  for (std::uint64_t seed = 0; seed < 6000; ++seed) {
+    Random random(seed);
+    Family family(1 + random.Below(8), {random.Next(), random.Next()});
+    // A third keep their interval, and a third only lengthen it.
+    const auto change = [&](Duration cut) {
+      if (seed % 3 == 0 || cut == 0s) return Duration{};
+      if (seed % 3 == 1) cut = -abs(cut) / 10;
+      if (seed % 3 == 2) cut = family.interval - N(0.3 + random.Fraction());
+      family.interval -= cut;
+      return cut;
+    };
+    Excuses excuses;
+    excuses.Note(family);
+    for (int step = 0; step < 100; ++step) {
+      if (const auto absence = Disturb(family, random, change)) excuses.OnReturn(family, *absence);
+      excuses.Note(family);
+      for (std::size_t i = 0; i < family.slices.size(); ++i)
+        ASSERT_LE(family.Trigger(i), excuses.Latest(i, family.interval)) << "seed " << seed;
+    }
   }
 }
 
