@@ -53,6 +53,18 @@ written one. `Crowded.Bug6_12IsOpen...` expects that at 50 to 100 ms, where an i
 Slowing writers can't cure that. One `MSET` with a key for each slice incurs the whole cost, before anything is behind. Handing the writes to the job [from memory](unflushed-writes-in-rewrites.md) would, but
 backups could then not build the output themselves.
 
+Asking early does not cure it either. A rewrite waits twice for a round of the editor, which takes over 2 s at 50 to 100 ms. Earlier asks only make the rounds fuller, and
+nothing foretells the first slow one. Worst lateness over eight intervals, with 30 keys written after each 2 s, and in brackets over the last five:
+
+| a pressed database | 36 to 72 ms | 50 to 100 ms | 70 to 140 ms |
+| --- | --- | --- | --- |
+| as it is | 5.9 (5.9) | 7.9 (7.9) | 16.1 (14.3) |
+| asks 0.25 of an interval early | 6.7 (6.2) | 7.7 (7.7) | 16.9 (16.9) |
+| asks 0.4 early | 7.6 (4.5) | 7.7 (6.0) | 15.4 (12.6) |
+| and drains its top at 0.55 | 6.5 (3.9) | 7.9 (6.4) | 15.5 (12.8) |
+
+None keeps the bound of 5.4 s, and the last two make up to a fifth more rewrites, so none was kept.
+
 ## The test
 
 `Crowded.WritesAllOverManySlicesMakeNoRewriteLate`, `NorDoFewerOfThem`, `NorOnSlowerDisks` and `NorOnFarSlowerDisks`. The simulation's databases have too few slices.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "engine/old_top.h"
 #include "schedule/backoff.h"
 
 namespace neap::engine {
@@ -17,14 +18,9 @@ constexpr std::size_t kMostHeight = 48;
 // Only steps that keep failing let it get this far.
 constexpr std::size_t kFullHeight = 2 * kMostHeight;
 
-// The share of an interval that a write may stay in the top. It is purged like the log: by leaving.
-constexpr double kGreatestAge = 0.4;
-// By then nearly every slice has taken it in for its own rewrite.
-constexpr double kGreatestAgeWhenPressed = 0.95;
-
 Duration GreatestAge(const Context& context) {
   return Scale(context.settings.interval,
-               context.Pressed() ? kGreatestAgeWhenPressed : kGreatestAge);
+               context.Pressed() ? kGreatestTopAgeWhenPressed : kGreatestTopAge);
 }
 
 }  // namespace

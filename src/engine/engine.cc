@@ -13,6 +13,7 @@
 #include "engine/glance.h"
 #include "engine/jobs.h"
 #include "engine/memtable.h"
+#include "engine/old_top.h"
 #include "engine/orphans.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
@@ -28,6 +29,9 @@ namespace {
 constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
 // Half of the time that a request may last.
 constexpr Duration kLongestToRunTwice = 2s;
+// A new primary may need this long to find out that it is pressed. If its top is due sooner, it
+// takes that for granted.
+constexpr Duration kTimeToFindOut = 1min;
 
 // The latest transactions that must hold readers off, and are too slow to be run twice. One that is
 // sent again does so from its start. To take another for it does no harm, so its size is enough.
@@ -129,11 +133,18 @@ void Engine::Replay(LogIndex index, Instant time, Bytes writes) {
 }
 
 void Engine::Start() {
-  parts_->context.in_service = parts_->context.journal.Now();
-  parts_->memtables.Inherit(parts_->context.manifest.flushed_index);
+  Context& context = parts_->context;
+  context.in_service = context.journal.Now();
+  parts_->memtables.Inherit(context.manifest.flushed_index);
+  const Duration interval = context.settings.interval;
+  if (TopIsFrom(context.manifest, context.in_service + kTimeToFindOut - interval)) {
+    Rare<"engine: a new primary began pressed">();
+    context.pressed_until = context.shared.runtime.Now() + std::min(2 * interval, kTimeToFindOut);
+  }
   parts_->flusher.Start();
-  parts_->drainer.Wake();
+  // No periodic rewrite begins until the agenda has had the editor, so it goes before any drain.
   parts_->agenda.Start();
+  parts_->drainer.Wake();
   parts_->dead_space.Start();
 }
 

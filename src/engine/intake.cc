@@ -5,6 +5,7 @@
 
 #include "base/rare.h"
 #include "engine/merge_policy.h"
+#include "engine/old_top.h"
 #include "engine/pruning.h"
 #include "engine/run_builder.h"
 #include "engine/stacking.h"
@@ -63,6 +64,8 @@ void Intake::RetireTop(FamilyIndex family, std::size_t count) {
 
 Task<Result<>> Intake::Commit() {
   while (!tasks_.empty()) {
+    if (TopIsLate(context_.manifest, context_.settings.interval, context_.journal.Now()))
+      context_.shared.store.errands().pace().OnLateJob();
     std::vector<Task<Result<>>> tasks = std::exchange(tasks_, {});
     NEAP_CO_TRY(co_await RunSideBySide(tasks));
     for (const SliceRef& heir : std::exchange(heirs_, {})) {

@@ -188,8 +188,9 @@ Task<> Tree::OpenAhead(std::vector<SliceRef> slices) {
 }
 
 Task<> Tree::OpenAheadAfter(FamilyIndex family, std::size_t found) {
-  if (found == std::max(kFewFound, slices(family).size() / kOpenedForEachFound))
-    co_await OpenAhead(slices(family));
+  const std::size_t enough =
+      context_.Pressed() ? 1 : std::max(kFewFound, slices(family).size() / kOpenedForEachFound);
+  if (found == enough) co_await OpenAhead(slices(family));
 }
 
 }  // namespace neap::engine

@@ -138,6 +138,7 @@ class Tree {
   // that a step does not wait for thousands in turn. Damage and errors are left for Locate to meet.
   Task<> OpenAhead(std::vector<SliceRef> slices);
   // For a step that finds slices by key, and has found so many. Once they are many, it opens all.
+  // A pressed database does so at the first, since each search opens its files in turn.
   Task<> OpenAheadAfter(FamilyIndex family, std::size_t found);
   // Fails if the draft would make a slice reach into its neighbour, or lay strays bare.
   Task<Result<>> Commit(Draft draft);

@@ -33,7 +33,7 @@ class Pace {
   void OnTenant(std::uint64_t written_bytes = 0, DbId db = {});
   [[nodiscard]] bool tenants_active() const { return runtime_.Now() < active_until_; }
 
-  // A job that is behind its deadline did some work. For a while the disk is not spared.
+  // A job or an edit that is behind its deadline did some work. The disk is not spared for a while.
   void OnLateJob();
   [[nodiscard]] bool spares_disk() const {
     return tenants_active() && runtime_.Now() >= pressed_until_;

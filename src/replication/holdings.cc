@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "engine/old_top.h"
 #include "io/patience.h"
 #include "purge/places.h"
 #include "replication/followers.h"
@@ -332,6 +333,9 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
   for (const FileInfo& info : stock.files) {
     if (!context_.files.Find(record_.id, info.id)) terms.write_bytes += info.size_bytes;
   }
+  if (engine::TopIsLate(history_.manifest(), record_.settings.interval,
+                        context_.runtime.WallTime()))
+    context_.files.errands().pace().OnLateJob();
   const files::Supply supply{
       .db = record_.id, .peers = {primary->peer}, .try_recipe = stock.of_job};
   const files::ErrandRef errand = context_.files.errands().Begin(terms);

@@ -9,10 +9,24 @@ namespace {
 
 constexpr Duration kN = 8s;
 
+using Upset = void (*)(Cluster&);
+
+void RestartThePrimary(Cluster& cluster) {
+  cluster.machine(0).Kill();
+  cluster.Start(0);
+}
+
+void HandOver(Cluster& cluster) {
+  cluster.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+}
+
+// For an outage of 2 s.
+const Duration kAllowanceAfterARestart = schedule::Allowance(kN) + Scale(2s, 2.5);
+
 // Thirty keys are written after each `gap`, on disks that take `latency` to twice that.
-// The primary may be restarted once two intervals have passed.
+// `upset` happens once, after `calm`.
 Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int intervals,
-                                      bool restart = false) {
+                                      Upset upset = nullptr, Duration calm = 2 * kN) {
   constexpr std::size_t kKeys = 8000;
   Cluster cluster;
   sim::World& world = cluster.world();
@@ -29,11 +43,12 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
     cluster.machine(host).disk().conditions().latency = {latency, 2 * latency};
   Duration worst{};
   const Instant began = world.WallTime();
-  bool restarted = false;
+  bool was_upset = false;
+  // A host that has just started makes no claim, and then its last one counts.
+  std::array<Instant, 3> claims{};
   while (world.WallTime() < began + intervals * kN) {
-    if (restart && world.WallTime() > began + 2 * kN && !std::exchange(restarted, true)) {
-      cluster.machine(0).Kill();
-      cluster.Start(0);
+    if (upset != nullptr && world.WallTime() > began + calm && !std::exchange(was_upset, true)) {
+      upset(cluster);
       EXPECT_TRUE(cluster.Settle());
     }
     std::vector<std::string> words = {"MSET"};
@@ -42,13 +57,14 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
       words.push_back(fmt::format("{:0200}", world.random().Next()));
     }
     const std::string reply = cluster.Do(0, words);
-    EXPECT_TRUE(reply == "OK" || (restarted && reply.starts_with("-TRYAGAIN"))) << reply;
+    EXPECT_TRUE(reply == "OK" || (was_upset && reply.starts_with("-TRYAGAIN"))) << reply;
     world.RunFor(gap);
     worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - kN);
     // This also counts old files that have yet to be removed.
     for (std::size_t host = 0; host < 3; ++host) {
-      worst =
-          std::max(worst, world.WallTime() - *cluster.replica(host).store().PurgedThrough() - kN);
+      const Instant claim = *cluster.replica(host).store().PurgedThrough();
+      if (!was_upset || claim != Instant{}) claims.at(host) = claim;
+      worst = std::max(worst, world.WallTime() - claims.at(host) - kN);
     }
   }
   return worst;
@@ -76,11 +92,26 @@ TEST(Crowded, Bug6_12IsOpenOnDisksThatOnlyAnIdleDatabaseCanBear) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
 }
 
-TEST(Crowded, Bug10_65IsOpenWhenThePrimaryRestartsOnSlowerDisks) {
-  const Duration late = LatenessUnderScatteredWrites(50ms, 12ms, 5, true);
-  const Duration outage = 2s;
-  EXPECT_LT(late, 4 * kN);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN) + Scale(outage, 2.5)), "late");
+TEST(Crowded, ARestartOfThePrimaryOnSlowerDisksCostsOnlyItsOutage) {
+  EXPECT_LT(LatenessUnderScatteredWrites(50ms, 12ms, 5, RestartThePrimary),
+            kAllowanceAfterARestart);
+}
+
+// Each of their keys is a search of its own, among files that the new primary has yet to open.
+TEST(Crowded, AndSoItDoesUnderFewerWrites) {
+  EXPECT_LT(LatenessUnderScatteredWrites(2s, 18ms, 5, RestartThePrimary), kAllowanceAfterARestart);
+}
+
+TEST(Crowded, AHandoverOnSlowerDisksMakesNoRewriteLate) {
+  EXPECT_LT(LatenessUnderScatteredWrites(50ms, 12ms, 5, HandOver), schedule::Allowance(kN));
+}
+
+TEST(Crowded, Bug10_65IsOpenOnDisksThatOnlyJustKeepUp) {
+  Duration late{};
+  for (Duration calm = 2 * kN; calm < 3 * kN && late < kAllowanceAfterARestart; calm += 1s)
+    late = LatenessUnderScatteredWrites(50ms, 24ms, 5, RestartThePrimary, calm);
+  EXPECT_LT(late, 3 * kN);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kAllowanceAfterARestart), "late");
 }
 
 // How long 600 slices take to catch up after an outage of two intervals, on disks that take 30 to
