@@ -6,10 +6,15 @@
 
 **Cause.** A source that had been dropped was taken for one that was away.
 
-**Fix.** The clone's hosts say that the source has been dropped, and so does the command at its timeout. The cluster does not drop the clone by itself, since one of its hosts may have just got the last file.
+**Fix.** A host of the clone says that the source has been dropped only after its own copy has failed, and no later one can succeed. Once every host of the clone says so, the command fails and tells the operator to drop the clone. `db create --from` does the same.
 
-**10.49, a wrong guess,** was found by a tester of the fix. The command at first failed at once if no host had a file yet, and told the operator to drop the clone. But a copy that was under way could still finish, and be the only one. That was undone.
+While one of those hosts does not answer, it may have just got the last file. So the command then waits out its timeout, says that it can't be run again, and advises no drop. For the same reason the cluster never drops the clone by itself.
 
-**Tests.** `SlowClone.FailsAndSaysWhyIfItsSourceIsDropped` and `CloneBesideADrop`, in `tests/admin/slow_backup_test.cc`. The fix costs nothing.
+**Wrong guesses.** The command at first failed at once if no host had a file yet, and told the operator to drop the clone. A tester of the fix showed that a copy that was under way could still finish, and be the only one (10.49).
+The next version only named the cause at the timeout, and still called a repeat safe.
+
+**Tests.** `SlowClone.FailsSoonAndSaysWhatToDoIfItsSourceIsDropped`, `GivesNoVerdictOnADroppedSourceWhileOneOfItsHostsIsSilent` and `CloneBesideADrop`, in `tests/admin/slow_backup_test.cc`.
+
+**Cost.** One more read of etcd, when a copy fails. No format changes.
 
 **Not a bug.** A slow clone was also suspected of taking a newer moment without cause. `SlowClone.KeepsItsMomentThroughIntervals` shows that it keeps its first.

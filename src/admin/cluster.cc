@@ -155,8 +155,8 @@ Task<bool> Cluster::PauseAfter(Error& error, Wait& wait) {
     }
   }
   if (wait.stuck || runtime_.Now() + wait.pause - wait.news >= patience()) {
-    error.message = fmt::format("no progress in {}: {}. It is safe to run this again",
-                                FormatDuration(patience()), wait.message);
+    error.message = fmt::format("no progress in {}: {}. {}", FormatDuration(patience()),
+                                wait.message, kSafeToRepeat);
     co_return false;
   }
   options_.progress(wait.message);

@@ -25,6 +25,8 @@ inline constexpr Duration kQuickCall = 2s;
 inline constexpr Duration kBulkCall = 30s;
 // A call's time runs during other calls' TLS handshakes, which all take turns on one thread.
 inline constexpr std::size_t kCallsAtOnce = 128;
+// Ends the error of an operation that has run out of patience.
+inline constexpr std::string_view kSafeToRepeat = "It is safe to run this again";
 
 class Cluster {
  public:

@@ -64,6 +64,21 @@ Task<Result<double>> BandOfClone(Cluster& cluster, const Database& source) {
                                              static_cast<double>(stored));
 }
 
+// A copy whose source has been dropped can't be asked for again, though it may yet come to serve.
+Task<Result<Database>> AwaitCopy(Cluster& cluster, Database copy) {
+  Result<Database> serving = co_await AwaitServing(cluster, copy.id);
+  if (serving || !serving.error().message.ends_with(kSafeToRepeat)) co_return serving;
+  if (!copy.origin || !copy.origin->source) co_return serving;
+  const Result<Database> source = co_await cluster.catalog().Get(*copy.origin->source);
+  if (!source || !source->dropped) co_return serving;
+  std::string_view stuck = serving.error().message;
+  stuck.remove_suffix(kSafeToRepeat.size());
+  co_return Fail(serving.error().kind,
+                 "{}This can't be run again, since '{}' has been dropped. `neap why {}` tells "
+                 "whether the copy has got its data",
+                 stuck, source->name, copy.name);
+}
+
 // One run of CreateDatabases.
 class Creation {
  public:
@@ -243,7 +258,7 @@ Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
                           const engine::Settings& settings,
                           std::vector<catalog::PasswordHash> passwords) {
   const DbId id = copy.record.id;
-  NEAP_CO_LET(const Database serving, co_await AwaitServing(cluster, id));
+  NEAP_CO_LET(const Database serving, co_await AwaitCopy(cluster, copy.record));
   if (copy.resumed && original) {
     NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, id));
     NEAP_CO_LET(const auto current, co_await original());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/messages.h"
+#include "host/images.h"
 
 namespace neap::admin {
 namespace {
@@ -14,11 +15,30 @@ using catalog::Database;
 constexpr Duration kHearingLimit = 3s;
 constexpr Duration kHearingPause = 10ms;
 
+// A member that began to copy the source before it was dropped may still get all of it. So the copy
+// has failed only once each has said that it has tried in vain.
+Task<Result<>> CheckMayGetItsData(Cluster& cluster, const DatabaseView& view) {
+  const Database& record = view.record;
+  const auto gave_up = [&](const NodeName& host) {
+    const auto replica = view.replicas.find(host);
+    return replica != view.replicas.end() &&
+           replica->second.obstacle.ends_with(host::kSourceDropped);
+  };
+  if (!record.config.in_sync.empty() || !std::ranges::all_of(Members(record), gave_up))
+    co_return {};
+  NEAP_CO_LET(const Database later, co_await cluster.catalog().Get(record.id));
+  if (!later.config.in_sync.empty() || Members(later) != Members(record)) co_return {};
+  co_return Fail(ErrorKind::kInvalid,
+                 "'{0}' can never get its data: {1}. Remove it with `neap db drop {0}`",
+                 record.name, view.WhyNotServing());
+}
+
 Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                                     const std::optional<NodeName>& primary) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
   const Database& record = view.record;
   NEAP_CO_TRY(StillThere(record));
+  if (record.origin) NEAP_CO_TRY(co_await CheckMayGetItsData(cluster, view));
   if (primary && record.wanted.front() != *primary) {
     co_return Fail(ErrorKind::kInvalid, "'{}' has since been sent to {}", record.name,
                    record.wanted.front());

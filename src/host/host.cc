@@ -306,7 +306,7 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   NEAP_CO_LET(const catalog::Database source, co_await catalog_.Get(*record.origin->source));
   const catalog::Node* const primary = directory_.Find(source.config.primary);
   if (source.dropped) {
-    co_return Fail(ErrorKind::kUnavailable, "its source, {}, has been dropped", source.name);
+    co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceDropped);
   }
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string_view>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -10,6 +11,9 @@
 #include "host/api.h"
 
 namespace neap::host {
+
+// How the obstacle of a copy's replica ends, once that replica has no data and can never get any.
+inline constexpr std::string_view kSourceDropped = ", has been dropped";
 
 struct CopiedImage {
   Image image;

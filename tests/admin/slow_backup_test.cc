@@ -203,18 +203,32 @@ TEST_F(SlowClone, KeepsItsMomentThroughIntervals) {
   rig_.ExpectFilled(0, kKeys, tag_);
 }
 
-TEST_F(SlowClone, FailsAndSaysWhyIfItsSourceIsDropped) {
+TEST_F(SlowClone, FailsSoonAndSaysWhatToDoIfItsSourceIsDropped) {
   rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
   for (const std::size_t host : {3, 4})
     rig_.machine(host).disk().conditions().latency = {20us, 200us};
-  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 150s));
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 1min));
   ASSERT_FALSE(outcome_->has_value());
+  EXPECT_THAT(outcome_->error().message, testing::HasSubstr("neap db drop twin"));
+  EXPECT_THAT(outcome_->error().message, testing::Not(testing::HasSubstr("again")));
   EXPECT_THAT(outcome_->error().message, testing::HasSubstr("acme, has been dropped"));
   rig_.world().RunFor(10s);
   const DatabaseView twin = rig_.Show("twin");
   EXPECT_THAT(twin.WhyNotServing(), testing::HasSubstr("acme, has been dropped"));
   EXPECT_THAT(rig_.Search(tag_), testing::IsEmpty());
   rig_.Must(DropDatabase(rig_.admin(), twin.record.id));
+}
+
+TEST_F(SlowClone, GivesNoVerdictOnADroppedSourceWhileOneOfItsHostsIsSilent) {
+  sim::World::Cut(rig_.desk(), rig_.machine(4));
+  for (const std::size_t host : {3, 4})
+    rig_.machine(host).disk().conditions().latency = {20us, 200us};
+  rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return outcome_.has_value(); }, 5min));
+  ASSERT_FALSE(outcome_->has_value());
+  EXPECT_THAT(outcome_->error().message, testing::HasSubstr("can't be run again, since 'acme'"));
+  EXPECT_THAT(outcome_->error().message, testing::Not(testing::HasSubstr("db drop")));
+  EXPECT_THAT(outcome_->error().message, testing::Not(testing::HasSubstr("safe")));
 }
 
 TEST(CloneBesideADrop, FailsOnlyIfItGetsNoData) {
@@ -228,9 +242,10 @@ TEST(CloneBesideADrop, FailsOnlyIfItGetsNoData) {
       co_await io::Sleep(its.desk().runtime(), after);
       std::ignore = co_await DropDatabase(its.admin(), Rig::kDb);
     }(rig, delay));
-    const bool cloned = rig.world().Run(CloneDatabase(rig.admin(), "acme", "twin")).has_value();
+    const Result<Created> cloned = rig.world().Run(CloneDatabase(rig.admin(), "acme", "twin"));
     rig.world().RunFor(10s);
-    EXPECT_EQ(rig.Show("twin").serving(), cloned) << delay.count();
+    EXPECT_EQ(rig.Show("twin").serving(), cloned.has_value()) << delay.count();
+    if (!cloned) EXPECT_THAT(cloned.error().message, testing::HasSubstr("can never get its data"));
   }
 }
 
