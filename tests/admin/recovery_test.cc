@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 #include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
@@ -80,6 +82,46 @@ TEST_F(RebuildAfterAMoveTest, AFrozenDatabaseKeepsItsName) {
   ASSERT_FALSE(outcome);
   EXPECT_TRUE(outcome.error().message.starts_with("the hosts have a database named 'acme'"))
       << outcome.error().message;
+}
+
+// The replica that left has erased itself. Only host-3 stored that the move had ended.
+class RebuildAfterALeaveTest : public RebuildAfterAMoveTest {
+ protected:
+  void SetUp() override {
+    rig.Fill(0, 20, "kept");
+    rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
+    ASSERT_TRUE(world.RunUntil([&] { return Moved(); }));
+    const std::array earlier = {rig.machine(0).disk().TakeImage(),
+                                rig.machine(1).disk().TakeImage()};
+    world.RunFor(5s);
+    ASSERT_TRUE(rig.machine(2).disk().Search("acme").empty());
+    for (const std::size_t host : {0, 1, 3}) rig.machine(host).LosePower();
+    for (const std::size_t host : {0, 1}) rig.machine(host).disk().Restore(earlier.at(host));
+
+    world.consensus().Wipe();
+    for (const std::size_t host : {0, 1, 3}) rig.Start(host);
+    world.RunFor(5s);
+  }
+};
+
+TEST_F(RebuildAfterALeaveTest, TheReplicaThatLeftIsNotWaitedFor) {
+  ASSERT_EQ(Rebuild(nodes).databases, 1);
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, 20, "kept");
+}
+
+TEST_F(RebuildAfterALeaveTest, ItIsWaitedForWhileTheHostThatKnowsIsAway) {
+  rig.machine(3).Kill();
+  const Rebuilt rebuilt = Rebuild(nodes);
+  ASSERT_EQ(rebuilt.frozen.size(), 1);
+  EXPECT_THAT(rebuilt.frozen[0].why, testing::HasSubstr("host-2"));
+}
+
+TEST_F(RebuildAfterALeaveTest, AHostThatNeverHadItIsNotWaitedFor) {
+  rig.machine(4).Kill();
+  ASSERT_EQ(Rebuild(nodes).databases, 1);
+  ASSERT_TRUE(rig.Settle());
+  rig.ExpectFilled(0, 20, "kept");
 }
 
 std::string WhyNotCreated(Rig& rig, const std::string& name) {

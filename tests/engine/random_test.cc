@@ -7,6 +7,8 @@
 
 #include <charconv>
 #include <cstdlib>
+#include <functional>
+#include <map>
 #include <set>
 
 #include "base/rare.h"
@@ -103,6 +105,37 @@ class Trial {
       rig_.world.RunFor(random_.Between(0s, kInterval / 2));
       Disturb();
     }
+    Finish();
+  }
+
+  // Three short phases, each of which leads to a path that those of Run can miss.
+  void SeekRarePaths() {
+    const auto rewrite = [this](std::uint64_t worker_rate, std::uint64_t slice_bytes) {
+      for (const std::size_t worker : {0, 1}) rig_.StartWorker(worker).SetRate(worker_rate);
+      db_.settings.slice_bytes = slice_bytes;
+      db_.settings.purge_before = rig_.world.WallTime();
+      rig_.engine(db_).OnSettings();
+      rig_.world.RunFor(kInterval / 2);
+    };
+    StartClients();
+    // Whole runs expire before the pool gets to them.
+    pause_ = 300ms;
+    expiring_ = 1;
+    rig_.StopPool();
+    rig_.world.RunFor(2 * kInterval);
+    // Writes go on while a large slice is slowly split.
+    pause_ = 20ms;
+    expiring_ = 0;
+    rewrite(0, 64 * kKiB);
+    rewrite(20 * kKiB, 2 * kKiB);
+    // Ranges are deleted under slow jobs.
+    range_deletes_ = 0.05;
+    rewrite(kKiB, 2 * kKiB);
+    Finish();
+  }
+
+ private:
+  void Finish() {
     stopped_ = true;
     Heal();
     rig_.StartPool();
@@ -110,7 +143,6 @@ class Trial {
     CheckAtRest();
   }
 
- private:
   template <class T>
   T Pick(std::initializer_list<T> choices) {
     return choices.begin()[random_.Below(choices.size())];
@@ -352,31 +384,32 @@ std::uint64_t FromEnvironment(const char* name, std::uint64_t otherwise) {
   return text == nullptr ? otherwise : std::stoull(text);
 }
 
-TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
+// Runs `trial` with each seed, and expects thirty of them to meet every one of the paths.
+void RunSeeds(void (Trial::*trial)(), std::initializer_list<std::string_view> paths) {
   const std::uint64_t first = FromEnvironment("NEAP_FIRST_SEED", 1);
   const std::uint64_t seeds = FromEnvironment("NEAP_SEEDS", 30);
-  std::uint64_t seed = first;
-  const auto run_next = [&seed] {
+  std::map<std::string_view, std::uint64_t> before;
+  for (const std::string_view path : paths) before[path] = RarePaths().at(path);
+  for (std::uint64_t seed = first; seed < first + seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Trial(seed++).Run();
-  };
-  while (seed < first + seeds && !HasFailure()) run_next();
-  if (seeds < 30 || HasFailure()) return;
-  // Thirty seeds meet each of these many times.
-  for (const std::string_view path :
-       {"engine: transaction run again", "engine: flush failed",
-        "engine: cut runs again after a rewrite", "engine: a flush wrote to the top",
-        "engine: a slice took in the top for its neighbour", "engine: a slice is mostly dead",
-        "engine: job failed", "engine: slices joined", "engine: a scan stepped over dead keys",
-        "engine: idle tombstones were left out"}) {
-    EXPECT_GT(RarePaths().at(path), 0) << path;
+    std::invoke(trial, Trial(seed));
   }
-  // They can miss one of these, so engine_test.cc forces each. The model is to see them as well.
-  for (const std::string_view path : {"engine: job given up", "engine: expired runs were dropped",
-                                      "engine: cut runs ahead of a rewrite's edit"}) {
-    while (RarePaths().at(path) == 0 && seed < first + (10 * seeds) && !HasFailure()) run_next();
-    EXPECT_GT(RarePaths().at(path), 0) << path;
-  }
+  if (seeds < 30 || testing::Test::HasFailure()) return;
+  for (const auto& [path, count] : before) EXPECT_GT(RarePaths().at(path), count) << path;
+}
+
+TEST(RandomTest, MatchesTheModelAndPurgesWhatItClaims) {
+  RunSeeds(&Trial::Run,
+           {"engine: transaction run again", "engine: flush failed",
+            "engine: cut runs again after a rewrite", "engine: a flush wrote to the top",
+            "engine: a slice took in the top for its neighbour", "engine: a slice is mostly dead",
+            "engine: job failed", "engine: slices joined", "engine: a scan stepped over dead keys",
+            "engine: idle tombstones were left out"});
+}
+
+TEST(RandomTest, DoesSoOnTheRarestPathsToo) {
+  RunSeeds(&Trial::SeekRarePaths, {"engine: job given up", "engine: expired runs were dropped",
+                                   "engine: cut runs ahead of a rewrite's edit"});
 }
 
 }  // namespace
