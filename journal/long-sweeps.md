@@ -48,12 +48,12 @@ A host that exits for its only log is waited for like any that is away. And in f
 ## Seed 1000801
 
 It left two databases down, and was the simulation's own fault. While two hosts had each other's folders, its operator gave up the one that was on the other host, and wiped it when it came back. That was the second disk of three to be lost, so Neap
-was right to wait for `accept-loss`. The operator now gives up only a folder that is on no host.
+was right to wait for `accept-loss`. The operator now gives up a folder that is on another host only where that would be the only loss.
 
 ## Seed 1020631
 
 One host had both of its folders go at once: one was emptied, and the other unmounted. It began afresh, and when the second came back it found two copies of each database and refused to start, as it should. Every database served from the other
-hosts. The trial failed because that host stayed a holder: the simulated operator does not act on this refusal. That is not mended.
+hosts. The trial failed because that host stayed a holder: the simulated operator did not act on this refusal. It now empties the folder that the catalog no longer lists for that host.
 
 ## The sweeps of 705f84a's successors
 
@@ -65,3 +65,16 @@ hosts. The trial failed because that host stayed a holder: the simulated operato
 | edf3ce0 | 1030001 to 1036000 | [10.87](bug-10.87-a-file-whose-edit-never-came.md) |
 
 None lost a write.
+
+## Checks that had grown looser
+
+A review compared the trial with that of 0d45019. Each check that had grown looser is strict again.
+
+| what had changed | now |
+| --- | --- |
+| A write that succeeded within 1 s after the reports excused their silence. In seed 429081 a database had come back 26 ms before `status`, between two probes | There is no such excuse. A failing database is probed every 10 ms while the reports are made |
+| A crawling worker could be named in place of a broken machine | `doctor` must name the machine. So must `why`, unless every worker crawls and it says so. The old check was wrong there: it failed a `why` that gave the true cause and left out a harmless cut between two backups |
+| Sieges had cut the inquests from half of the trials to two in five | Half again. One trial in ten has both |
+| A host with two folders lost a label only if a copy could be spared | It loses one at any time. If no copy could be spared, recovery may wait for the operator, as every recovery once did. Without that, 6 seeds in 1,000 failed, since a host [does without such a folder](../docs/disks.md#several-disks) |
+| A folder that was given up and came back was wiped before its host saw it | The host must refuse it first |
+| No folder was given up while it was on another host | In half of the swaps one is, if that would be the only loss |

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/checksum.h"
+#include "base/rare.h"
 #include "catalog/layout.h"
 #include "catalog/password.h"
 #include "catalog/registration.h"
@@ -37,6 +38,16 @@ std::vector<sim::Disk*> Node::disks() const {
   std::vector<sim::Disk*> all(folders);
   for (std::size_t i = 0; i < folders; ++i) all[i] = &machine.disk(i);
   return all;
+}
+
+bool Node::GaveUp(const sim::Disk& disk) const {
+  return std::ranges::any_of(given_up, [&](host::FolderId id) { return IsFolder(disk, id); });
+}
+
+bool Node::NeedsOperator() const {
+  return std::ranges::any_of(unlabelled, [](const sim::Disk* disk) {
+    return std::ranges::count(disk->Paths(), host::kLabelPath) == 0;
+  });
 }
 
 Images Node::TakeImages() const {
@@ -143,10 +154,10 @@ void Cluster::Start(Node& node) {
     node.unmounted->conditions().covered = false;
     std::exchange(node.unmounted, nullptr)->Restore(*image);
   }
-  // A host refuses a folder that was given up and has come back, and says to empty it.
-  for (sim::Disk* disk : node.disks()) {
-    const auto is_it = [&](host::FolderId id) { return IsFolder(*disk, id); };
-    if (node.tended && std::ranges::any_of(node.given_up, is_it)) disk->Restore({});
+  if (sim::Disk* const refused = std::exchange(node.refused, nullptr)) {
+    Rare<"torture: a folder that a host refused was emptied">();
+    spdlog::warn("OPERATOR empties the folder that {} refused", node.name());
+    refused->Restore({});
   }
   node.machine.runtime().set_format(setup_.first_format);
   node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
@@ -171,11 +182,33 @@ Task<> Cluster::RunHost(Node& node) {
                                                .restless = true,
                                                .given_up = node.given_up,
                                                .stopped_at = copy_runs ? "" : kCopyPeer});
-  spdlog::error("exits: {}", (co_await node.host->Run()).error().message);
+  const Error error = (co_await node.host->Run()).error();
+  spdlog::error("exits: {}", error.message);
   ++node.exits;
   // A folder that it could not read before may name one that it did not know of.
   if (MayBeTended(node)) GiveUpLostFolders(node);
+  if (node.tended) node.refused = ToEmpty(node, error);
   Exit(node);
+}
+
+// A host refuses a folder that was given up and has come back. It also refuses one that has come
+// back after it began afresh, and the catalog tells which of the two that is.
+sim::Disk* Cluster::ToEmpty(const Node& node, const Error& refusal) const {
+  const std::string key = catalog::layout::kFolders + node.name();
+  const io::Consensus::Value noted = world_.consensus().Get(key);
+  const auto in_use = [&](const sim::Disk& disk) {
+    return noted &&
+           std::ranges::any_of(catalog::layout::FromValue<catalog::Folders>(key, *noted)->used,
+                               [&](host::FolderId id) { return IsFolder(disk, id); });
+  };
+  const auto says = [&](const char* words) {
+    return refusal.message.find(words) != std::string::npos;
+  };
+  for (sim::Disk* disk : node.disks()) {
+    if (says("which was given up") && node.GaveUp(*disk)) return disk;
+    if (says("so it is an old copy") && !in_use(*disk)) return disk;
+  }
+  return nullptr;
 }
 
 // As an operator would: restarts a host that is doing without a folder whose disk is there, and
@@ -196,7 +229,7 @@ void Cluster::GiveUpLostFolders(Node& node) const {
   for (const std::string& name : missing) {
     const host::FolderId id = host::ParseFolderId(name).value();
     const auto has = [&](sim::Disk* disk) { return IsFolder(*disk, id); };
-    // It may be on another host by mistake, and is wiped if it comes back after being given up.
+    // It may be on another host by mistake, and only the nemesis knows if it can be spared.
     const auto holds = [&](Node* host) { return std::ranges::any_of(host->disks(), has); };
     if (std::ranges::none_of(hosts_, holds)) node.given_up.push_back(id);
   }
@@ -233,6 +266,7 @@ Task<> Cluster::RunWorker(Node& node) {
 }
 
 void Cluster::Stop(Node& node, bool power_lost) {
+  node.refused = nullptr;  // A fault may be about to change what that disk has.
   power_lost ? node.machine.LosePower() : node.machine.Kill();
   node.host = nullptr;
   node.worker = nullptr;
@@ -257,8 +291,10 @@ Task<> Cluster::Wind(Node& node) {
 void Cluster::Exit(Node& node) {
   node.machine.runtime().After(0s, [this, &node] {
     const bool enabled = node.enabled;
+    sim::Disk* const refused = node.refused;
     Stop(node, false);
     node.enabled = enabled;
+    node.refused = refused;
     world_.timeline().After(kRestartGap, [this, &node] {
       if (node.enabled) Start(node);
     });

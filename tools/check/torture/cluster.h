@@ -29,6 +29,10 @@ struct Node {
   void RollBack() { excused_until = Instant::max(); }
 
   [[nodiscard]] std::vector<sim::Disk*> disks() const;
+  // Whether the disk has a folder that the host has been told is gone for good.
+  [[nodiscard]] bool GaveUp(const sim::Disk& disk) const;
+  // Whether some database may be down until an operator has seen to this host's folders.
+  [[nodiscard]] bool NeedsOperator() const;
   [[nodiscard]] Images TakeImages() const;
   // While no process runs. With none, every disk is empty.
   void Restore(const Images& images) const;
@@ -48,7 +52,9 @@ struct Node {
   sim::Disk* unmounted = nullptr;                // Likewise, but the host sees an empty folder.
   std::optional<sim::Disk::Image> mounted_late;  // What its next start will find there.
   std::vector<host::FolderId> given_up;
-  int exits = 0;  // Of its own accord.
+  sim::Disk* refused = nullptr;        // The operator empties it before the next start.
+  std::vector<sim::Disk*> unlabelled;  // At a time when no copy could be spared.
+  int exits = 0;                       // Of its own accord.
   bool destroyed = false;
   sim::Disk* stripped = nullptr;  // A fault that lasts removed files under its running process.
   bool garbling = false;          // A worker's patches may copy the wrong bytes.
@@ -104,6 +110,7 @@ class Cluster {
   Task<> RunHost(Node& node);
   Task<> TendFolders(Node& node);
   void GiveUpLostFolders(Node& node) const;
+  [[nodiscard]] sim::Disk* ToEmpty(const Node& node, const Error& refusal) const;
   Task<> EndExcuse(Node& node);
   Task<> RunWorker(Node& node);
   Task<> Wind(Node& node);

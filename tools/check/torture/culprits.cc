@@ -25,7 +25,7 @@ Culprits::Culprits(Cluster& cluster) {
   }
   const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
   if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
-  crawling_ = std::ranges::any_of(cluster.workers(), &Node::crawling);
+  crawling_ = std::ranges::all_of(cluster.workers(), &Node::crawling);
   AddCatalog(cluster);
   AddMoves(cluster);
 }
@@ -101,9 +101,8 @@ void Culprits::AddMoves(Cluster& cluster) {
 
 // `why` tells of that within its finding of lateness.
 bool Culprits::SlowPoolNamedBy(const insight::Finding& finding) const {
-  return crawling_ &&
-         (finding.topic == "pool" || finding.what.find("and takes a worker") != std::string::npos ||
-          finding.what.find("too little to keep deadlines") != std::string::npos);
+  return crawling_ && (finding.what.find("and takes a worker") != std::string::npos ||
+                       finding.what.find("too little to keep deadlines") != std::string::npos);
 }
 
 bool Culprits::NamedBy(const insight::Finding& finding) const {

@@ -34,7 +34,7 @@ class Culprits {
   std::set<std::pair<std::string, NodeName>> faults_;
   bool evident_ = false;
   bool fitful_ = false;
-  bool crawling_ = false;  // A worker is.
+  bool crawling_ = false;  // Every worker is.
 };
 
 }  // namespace neap::torture

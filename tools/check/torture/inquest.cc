@@ -15,7 +15,8 @@ namespace {
 using insight::Finding;
 using Findings = std::vector<Finding>;
 
-constexpr Duration kPromptly = 1s;
+// For every probe to have learnt that it is to hurry.
+constexpr Duration kLead = 1s;
 // A symptom counts once it has gone this far past what is promised.
 constexpr Duration kGrace = 3s;
 constexpr Duration kNoWritesFor = 10s;
@@ -52,23 +53,7 @@ Inquest::Inquest(Cluster& cluster, const Markers& markers)
 
 Duration Inquest::incubation() const {
   const Duration interval = cluster_.setup().cluster.defaults.interval;
-  return interval + schedule::Allowance(interval) + 2 * kGrace;
-}
-
-// It may have come back since the last probe, and then the reports were right. A write that has to
-// wait for a new primary, or for a backup to be evicted, shows no such thing.
-Task<Result<>> Inquest::UnlessItServes(Tenant tenant, Result<> verdict) {
-  const auto members = [&] {
-    const catalog::Config config = cluster_.Record(tenant.id).value_or(catalog::Database{}).config;
-    return std::pair(config.primary, config.in_sync);
-  };
-  const auto before = members();
-  const Uptime asked = runtime_.Now();
-  const Probes again(cluster_, Probes::Kind::kWrite);
-  const auto wrote = [&] { return std::max(writes_.Last(tenant), again.Last(tenant)) > asked; };
-  while (!wrote() && runtime_.Now() < asked + kPromptly) co_await io::Sleep(runtime_, 1ms);
-  if (wrote() && members() == before) co_return {};
-  co_return verdict;
+  return interval + schedule::Allowance(interval) + 2 * kGrace - kLead;
 }
 
 Inquest::Symptoms Inquest::Examine(const Tenant& tenant) const {
@@ -111,9 +96,11 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
   const Culprits culprits(cluster_);
   const auto check_cause = [&](std::string_view command, const Findings& said) -> Result<> {
     const auto names = [&](const Finding& finding) {
+      // `why` tells only of what ails this database. Beside a pool that crawls, that may be all.
+      if (command == "why" && symptom == Symptom::kNoPurge && culprits.SlowPoolNamedBy(finding))
+        return true;
       // The cause of a catch-up is an outage that is over, whatever else is wrong by now.
       return culprits.NamedBy(finding) ||
-             (symptom == Symptom::kNoPurge && culprits.SlowPoolNamedBy(finding)) ||
              (symptom == Symptom::kNoPurge && finding.topic == "catching_up" &&
               (finding.names.empty() || std::ranges::count(finding.names, tenant.name) > 0));
     };
@@ -146,6 +133,9 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
 }
 
 Task<Result<>> Inquest::Hold() {
+  // A database may come back a moment before the reports are asked for, and then they are right.
+  writes_.Hurry();
+  co_await io::Sleep(runtime_, kLead);
   spdlog::info("OPERATOR status, doctor and why");
   std::map<DbId, Symptoms> before;
   for (const Tenant& tenant : cluster_.tenants()) before[tenant.id] = Examine(tenant);
@@ -164,17 +154,12 @@ Task<Result<>> Inquest::Hold() {
     co_return Fail(ErrorKind::kDamaged, "doctor blames what is sound: {}{}", finding.topic,
                    Text({finding}));
   }
-  std::vector<Task<Result<>>> doubts;
   for (const Tenant& tenant : cluster_.tenants()) {
     for (const Symptom symptom : Examine(tenant)) {
-      if (!before[tenant.id].contains(symptom)) continue;
-      Result<> verdict = Judge(tenant, symptom, reports);
-      if (verdict) continue;
-      if (symptom != Symptom::kNoWrites) co_return verdict;
-      doubts.push_back(UnlessItServes(tenant, std::move(verdict)));
+      if (before[tenant.id].contains(symptom)) NEAP_CO_TRY(Judge(tenant, symptom, reports));
     }
   }
-  co_return co_await AllSucceed(std::move(doubts));
+  co_return {};
 }
 
 }  // namespace neap::torture

@@ -21,7 +21,7 @@ class Inquest {
   // Starts writing to each database through each host.
   Inquest(Cluster& cluster, const Markers& markers);
 
-  // How long a fault must have lasted for every symptom to show.
+  // How long a fault must have lasted before Hold, for every symptom to show.
   [[nodiscard]] Duration incubation() const;
   Task<Result<>> Hold();
 
@@ -30,7 +30,6 @@ class Inquest {
   using Symptoms = std::set<Symptom>;
   struct Reports;
 
-  Task<Result<>> UnlessItServes(Tenant tenant, Result<> verdict);
   [[nodiscard]] Symptoms Examine(const Tenant& tenant) const;
   Task<Reports> Ask(admin::Cluster& session);
   [[nodiscard]] Result<> Judge(const Tenant& tenant, Symptom symptom, const Reports& reports) const;

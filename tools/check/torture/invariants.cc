@@ -132,6 +132,17 @@ Result<> CheckLeases(const Cluster& cluster) {
   return {};
 }
 
+Result<> CheckGivenUp(const Cluster& cluster) {
+  for (const Node* host : cluster.hosts()) {
+    if (host->host == nullptr || !host->host->replicas().all_opened()) continue;
+    for (const replication::Context& folder : host->host->replicas().contexts()) {
+      if (folder.failure || !host->GaveUp(host->machine.disk(folder.folder))) continue;
+      return Broken("a host uses a folder that was given up\n{} of {}", folder.path, host->name());
+    }
+  }
+  return {};
+}
+
 Result<> CheckSettled(const Cluster& cluster) {
   for (const catalog::Database& record : cluster.Records()) {
     if (const Result<> settled = CheckSettled(cluster, record); !settled) {

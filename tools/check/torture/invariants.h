@@ -28,6 +28,9 @@ class Agreement {
 // No primary holds a lease once a later one has begun to serve.
 [[nodiscard]] Result<> CheckLeases(const Cluster& cluster);
 
+// No host uses a folder that was given up.
+[[nodiscard]] Result<> CheckGivenUp(const Cluster& cluster);
+
 // Every database is served by its wanted primary, and its wanted replicas, and no others, are in
 // sync and have all their files.
 [[nodiscard]] Result<> CheckSettled(const Cluster& cluster);

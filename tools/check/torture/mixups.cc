@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/rare.h"
 #include "host/label.h"
 #include "torture/nemesis.h"
 
@@ -42,6 +43,7 @@ void Nemesis::SwapFolders(Node& host) {
   };
   const std::size_t by = 1 + random_.Below(mixed.size() - 1);
   spdlog::warn("FAULT {} hosts start on each other's folders", mixed.size());
+  if (disks.contains(&host) && random_.Chance(0.5)) TakeForLost(host, *disks[&host]);
   rotate(by);
   for (Node* node : mixed) cluster_.Start(*node);
   world_.RunFor(random_.Between(0ms, 3s));
@@ -49,13 +51,23 @@ void Nemesis::SwapFolders(Node& host) {
   for (Node* node : mixed) Crash(*node, true);
 }
 
+// The operator gives up a folder that is only astray, if that would be the only loss.
+void Nemesis::TakeForLost(Node& host, const sim::Disk& disk) {
+  const Result<host::Label> label = host::ParseLabel(disk.Contents(host::kLabelPath));
+  if (!host.tended || !label || label->folders.size() < 2 || !MayDamage(host)) return;
+  Rare<"torture: a folder that was only astray was given up">();
+  spdlog::warn("OPERATOR gives up a folder of {}", host.name());
+  host.given_up.push_back(label->folder.value());
+}
+
 // As if version 0.1 had written it.
 void Nemesis::RemoveLabel(Node& host) {
-  // One of several is then as good as lost, until an operator comes.
-  if (host.folders > 1 && !MayDamage(host)) return;
+  // One of several is then out of use until an operator comes.
+  const bool spared = host.folders == 1 || MayDamage(host);
   Crash(host, true);
   spdlog::warn("FAULT {} has no label", host.name());
   sim::Disk& disk = AnyDisk(host);
+  if (!spared) host.unlabelled.push_back(&disk);
   sim::Disk::Image image = disk.TakeImage();
   image.files.erase(host::kLabelPath);
   image.files.erase(host::kSpareLabelPath);

@@ -105,6 +105,7 @@ class Nemesis {
 
   // In mixups.cc.
   void SwapFolders(Node& host);
+  void TakeForLost(Node& host, const sim::Disk& disk);
   void RemoveLabel(Node& host);
   void StartCopy(Node& host);
   void MisplaceFolder(Node& host);

@@ -8,6 +8,7 @@ namespace neap::torture {
 namespace {
 
 constexpr Duration kGap = 1s;
+constexpr Duration kHurriedGap = 10ms;
 constexpr Duration kPatience = 5s;
 
 }  // namespace
@@ -29,7 +30,10 @@ Uptime Probes::Last(const Tenant& tenant) const {
 
 // A scan has to read files. Writes go to the markers' family, which nothing else reads.
 Task<> Probes::Run(Tenant tenant, const Node& host) {
-  for (std::uint64_t count = 0;; co_await io::Sleep(runtime_, kGap)) {
+  const auto gap = [&] {
+    return hurried_ && runtime_.Now() - Last(tenant) > kPatience ? kHurriedGap : kGap;
+  };
+  for (std::uint64_t count = 0;; co_await io::Sleep(runtime_, gap())) {
     redis::Client client(runtime_, cluster_.outside().network(), host.record.client);
     if (!co_await client.LogIn(tenant.name, tenant.password, kPatience)) continue;
     Result<redis::Reply> reply;

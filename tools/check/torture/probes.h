@@ -14,6 +14,9 @@ class Probes {
 
   Probes(Cluster& cluster, Kind kind);
 
+  // From now on a database that has been failing is tried many times a second.
+  void Hurry() { hurried_ = true; }
+
   // When one last succeeded, or else when they began.
   [[nodiscard]] Uptime Last(const Tenant& tenant, const Node& host) const {
     return last_.at({tenant.id, host.name()});
@@ -27,6 +30,7 @@ class Probes {
   Cluster& cluster_;
   io::Runtime& runtime_ = cluster_.outside().runtime();
   Kind kind_;
+  bool hurried_ = false;
   Uptime began_ = runtime_.Now();
   std::map<std::pair<DbId, NodeName>, Uptime> last_;
   Scope scope_;

@@ -31,7 +31,9 @@ constexpr Duration kServeWithin = 20s;
 constexpr Duration kSettleWithin = 60s;
 // Of the interval, to work off the rewrites that are overdue.
 constexpr double kCatchUpShare = 0.6;
-constexpr double kInquestShare = 0.4;
+// So one trial in ten has both.
+constexpr double kSiegeShare = 0.6;
+constexpr double kInquestShare = 0.5;
 constexpr Duration kInquestLimit = 10min;
 constexpr double kSlowBackupShare = 0.05;  // Of the sieges.
 constexpr std::size_t kRequestsInSiege = 1000;
@@ -110,7 +112,7 @@ class Trial {
     rivals_.Stop();
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
-        !cluster_.catalog_lost &&
+        !cluster_.catalog_lost && std::ranges::none_of(cluster_.hosts(), &Node::NeedsOperator) &&
         (setup_.cluster.replicas >= 3 || std::ranges::none_of(cluster_.hosts(), &Node::destroyed));
     if (unaided) NEAP_TRY(Serves());
     cluster_.SetTended(true);
@@ -119,6 +121,7 @@ class Trial {
     if (!unaided) tasks.push_back(workload_.ReadBack(kSettleWithin));
     NEAP_TRY(Await(AllSucceed(std::move(tasks))));
     NEAP_TRY(Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); }));
+    for (Node* host : cluster_.hosts()) host->unlabelled.clear();
     return Await(bystanders_.TidyUp());
   }
 
@@ -166,18 +169,27 @@ class Trial {
   }
 
   Result<> Relapse() {
-    const bool inquest = world_.random().Chance(kInquestShare);
-    if (!inquest && setup_.cluster.replicas < 3) return {};
+    const double lot = world_.random().Fraction();
+    const bool siege = lot >= 1 - kSiegeShare && setup_.cluster.replicas >= 3;
+    const bool inquest = lot < kInquestShare;
+    if (siege) NEAP_TRY(LaySiege().and_then([&] { return Recover(); }));
+    if (siege && inquest) NEAP_TRY(Rest());
+    return inquest ? HoldInquest() : Result<>();
+  }
+
+  // The pool works for an interval, and the operator leaves.
+  Result<> Resume(bool with_markers) {
     NEAP_TRY(Await(operator_.SetPoolPaused(false)));
-    if (!inquest) PlantMarkers();
+    if (with_markers) PlantMarkers();
     NEAP_TRY(Watch(setup_.cluster.defaults.interval));
     calm_ = false;
     cluster_.SetTended(false);
-    return inquest ? HoldInquest() : LaySiege().and_then([&] { return Recover(); });
+    return {};
   }
 
   // One or two last faults, which stay until operators have asked what is wrong.
   Result<> HoldInquest() {
+    NEAP_TRY(Resume(false));
     Inquest inquest(cluster_, markers_);
     PlantMarkers();
     NEAP_TRY(Watch(1s));
@@ -190,6 +202,7 @@ class Trial {
 
   // One fault that stays, while tenants write, or only read, or send nothing.
   Result<> LaySiege() {
+    NEAP_TRY(Resume(true));
     Random& random = world_.random();
     constexpr std::array<std::optional<Probes::Kind>, 4> kLoads = {
         std::nullopt, Probes::Kind::kRead, Probes::Kind::kWrite, Probes::Kind::kWrite};
@@ -241,6 +254,7 @@ class Trial {
       world_.RunFor(std::min(duration, kCheckGap));
       NEAP_TRY(agreement_.Check(cluster_));
       NEAP_TRY(CheckLeases(cluster_));
+      NEAP_TRY(CheckGivenUp(cluster_));
       NEAP_TRY(markers_.CheckHostsClaims());
       NEAP_TRY(operator_.verdict());
       NEAP_TRY(rivals_.Check());
