@@ -179,7 +179,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     return std::nullopt;
   }
   if (lane == kPeriodic) {
-    if (entry.called) return slice.state.purged_through;
+    if (entry.called && !HasNoChance(slice)) return slice.state.purged_through;
     const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
     return Trigger(slice) - stood_still;
   }
@@ -188,6 +188,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
+  if (lane == kSplit && HasNoChance(slice)) return std::nullopt;
   const bool wanted = lane == kSplit ? slice.wasteful || Oversize(slice) || Untried(entry)
                                      : !jobs_.MergeInputs(slice).empty();
   return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
@@ -220,28 +221,47 @@ Instant Agenda::Trigger(const LiveSlice& slice) const {
   const schedule::Steering steering = SteeringOf(context_, slice.family);
   const Instant trigger = steering.Trigger(slice.state);
   const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
-  if (steering.Missed(slice.state)) return trigger;
   const Instant deadline = steering.Deadline(slice.state);
+  if (HasNoChance(slice)) {
+    // Only in case its oldest run does not leave.
+    const Instant gone = GoneBy(RunSpan(slice.runs).last(1)).value_or(ToExpiry(deadline));
+    return std::max({trigger, deadline, gone + schedule::Allowance(context_.settings.interval)});
+  }
+  if (steering.Missed(slice.state)) return trigger;
   // Under office hours the pool may be closed by then, and by the deadline that follows.
   if (!pool_clock_ && PurgesItself(slice)) return deadline;
   return std::min(trigger, deadline - head_start);
+}
+
+// Whether all of its runs will expire within an interval, and leave one by one with no job.
+bool Agenda::ShedsItsRuns(const LiveSlice& slice) const {
+  const RunSpan runs = slice.runs;
+  return runs.size() > 1 && tree_.size_bytes() >= LeastBytesToSearch(context_) &&
+         slice.family != context_.settings.hidden_family() &&
+         GoneBy(runs).value_or(Expiry::max()) <=
+             ToExpiry(context_.Horizon() + context_.settings.interval);
 }
 
 // Whether its oldest run will expire in time, and so put its deadline off with no job. The
 // others must be short-lived too, or the job that they need would be found too late.
 bool Agenda::PurgesItself(const LiveSlice& slice) const {
   const RunSpan runs = slice.runs;
-  const Duration interval = context_.settings.interval;
-  const Instant deadline = slice.state.purged_through + interval;
-  return runs.size() > 1 && tree_.size_bytes() >= LeastBytesToSearch(context_) &&
-         slice.family != context_.settings.hidden_family() &&
-         GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
-         GoneBy(runs).value_or(Expiry::max()) <= ToExpiry(context_.Horizon() + interval) &&
+  const Instant deadline = slice.state.purged_through + context_.settings.interval;
+  return ShedsItsRuns(slice) && GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
          CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
 }
 
+// Whether the cap leaves a job on it no chance. That job would never be offered, and would keep the
+// oldest run until the newest had expired.
+bool Agenda::HasNoChance(const LiveSlice& slice) const {
+  return JobSizeOf(context_).Takes(SizeBytes(slice.runs)) > context_.settings.interval &&
+         ShedsItsRuns(slice);
+}
+
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {
-  const Instant trigger = Trigger(slice);
+  // One that waits for its runs to leave is due all the same, and has no turn in a catch-up.
+  const Instant trigger =
+      HasNoChance(slice) ? SteeringOf(context_, slice.family).Trigger(slice.state) : Trigger(slice);
   const Instant erasure = context_.settings.purge_before;
   return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
 }

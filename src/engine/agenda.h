@@ -86,7 +86,9 @@ class Agenda {
   [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   [[nodiscard]] bool Untried(const Entry& entry) const;
+  [[nodiscard]] bool ShedsItsRuns(const LiveSlice& slice) const;
   [[nodiscard]] bool PurgesItself(const LiveSlice& slice) const;
+  [[nodiscard]] bool HasNoChance(const LiveSlice& slice) const;
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);
 

@@ -98,6 +98,13 @@ TEST_F(ShortRetention, AndWhenKeysLiveForMostOfAnInterval) {
   EXPECT_LT(Write(2, 0.7), schedule::Allowance(kN));
 }
 
+// Their runs then leave just after the deadline, and a job that had no chance would keep them.
+TEST_F(ShortRetention, AndWhenTheyLiveLongerStill) {
+  Write(2, 0.85);
+  TakeTheAdvice();
+  EXPECT_LT(Write(2, 0.85), schedule::Allowance(kN));
+}
+
 TEST_F(ShortRetention, AndThroughAHandover) {
   Write(2, 0.7);
   TakeTheAdvice();
@@ -127,6 +134,8 @@ TEST_F(ShortRetention, Bug7_12IsOpenWhenKeysLiveForAnInterval) {
   Write(2, 1);
   TakeTheAdvice();
   const Duration late = Write(2, 1);
+  // A run holds up to a fifth of an interval's writes, and leaves with the last.
+  EXPECT_LT(late, kN / 5 + schedule::Allowance(kN));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
 }
 
