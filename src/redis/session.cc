@@ -292,6 +292,7 @@ void Session::Discard() {
   block.reset();
   batch.Clear();
   watches = {};
+  failed_block = {};
 }
 
 void Session::LogOut() {

@@ -44,6 +44,12 @@ struct Block {
   bool doomed = false;
 };
 
+// A block whose EXEC got an error. If it is sent again, its watches still guard it.
+struct FailedBlock {
+  std::uint64_t digest = 0;
+  Watches watches;
+};
+
 struct Subscriptions {
   [[nodiscard]] std::size_t size() const { return topics.size(); }
 
@@ -117,7 +123,8 @@ struct Session {
   // What stays buffered for as long as the client likes.
   [[nodiscard]] std::size_t held_bytes() const {
     // EXEC sends a copy of the watched keys.
-    return batch.size_bytes() + 2 * watches.size_bytes + subscriptions.size_bytes + waiting_bytes;
+    const std::size_t watched_bytes = watches.size_bytes + failed_block.watches.size_bytes;
+    return batch.size_bytes() + (2 * watched_bytes) + subscriptions.size_bytes + waiting_bytes;
   }
   // Claims that, and `more_bytes`, without waiting. The error is a reply for the client.
   Result<> TryHold(std::size_t more_bytes = 0);
@@ -135,6 +142,7 @@ struct Session {
   PendingBatch batch;
   std::optional<tenancy::Window::Place> intake;
   Watches watches;
+  FailedBlock failed_block;
   std::size_t waiting_bytes = 0;  // What a blocked command keeps while it waits.
   std::optional<Block> block;
   std::optional<std::string> queued_reply;

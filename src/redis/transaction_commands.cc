@@ -1,4 +1,5 @@
 // MULTI and WATCH.
+#include "base/checksum.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -13,22 +14,30 @@ void Multi(Session& session, Args /*args*/) {
 
 Task<> Exec(Session& session, Args /*args*/) {
   if (!session.block) co_return session.reply().Error("ERR EXEC without MULTI");
+  FailedBlock failed = std::exchange(session.failed_block, {});
+  if (!failed.watches.keys.empty() && session.watches.keys.empty() && !session.watches.failed &&
+      failed.digest == Checksum(session.batch.encoded_steps())) {
+    session.watches = std::move(failed.watches);
+  }
+  failed = {};
   if (session.block->doomed) {
     session.reply().Error("EXECABORT Transaction discarded because of previous errors.");
   } else if (session.watches.failed) {
     session.reply().NullArray();
   } else {
     Header header{.block_steps = session.batch.size()};
-    for (auto& keys = session.watches.keys; !keys.empty();) {
-      header.watched.push_back(std::move(keys.extract(keys.begin()).value()));
-    }
+    header.watched.assign(session.watches.keys.begin(), session.watches.keys.end());
     const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
     if (!footer) session.reply().Error(footer.error().message);
+    if (!footer && !session.watches.keys.empty()) {
+      failed = {Checksum(session.batch.encoded_steps()), std::move(session.watches)};
+    }
     // What the client has sent after this would go to the wrong family.
     if (!footer && session.profile.family != session.block->before.family) session.quitting = true;
     if (footer && !footer->aborted) session.block.reset();
   }
   session.Discard();
+  session.failed_block = std::move(failed);
 }
 
 void Discard(Session& session, Args /*args*/) {
@@ -83,7 +92,10 @@ Task<> Watch(Session& session, Args args) {
 }
 
 void Unwatch(Session& session, Args /*args*/) {
-  if (!session.block) session.watches = {};
+  if (!session.block) {
+    session.watches = {};
+    session.failed_block = {};
+  }
   session.reply().Ok();
 }
 

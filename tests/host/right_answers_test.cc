@@ -42,6 +42,41 @@ class RightAnswers : public ::testing::Test {
   Tenant& client_ = Connect(0);
 };
 
+class AfterAFailedExec : public RightAnswers {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(watcher_.Do({"WATCH", "k"}), "OK");
+    ASSERT_EQ(client_.Do({"SET", "k", "newer"}), "OK");
+    FailOnce();
+    FailOnce();
+  }
+  void FailOnce() {
+    for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).Kill();
+    world_.RunFor(3s);
+    ASSERT_THAT(Pipeline(watcher_, block_), HasSubstr("-TRYAGAIN"));
+    for (const std::size_t host : {0, 1, 2}) cluster_.Start(host);
+    ASSERT_TRUE(cluster_.Settle());
+  }
+
+  Tenant& watcher_ = Connect(3);
+  const std::vector<Command> block_{{"MULTI"}, {"SET", "k", "stale"}, {"EXEC"}};
+};
+
+TEST_F(AfterAFailedExec, TheSameBlockIsStillGuarded) {
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, (nil)");
+  EXPECT_EQ(watcher_.Do({"GET", "k"}), "newer");
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, [OK]");
+}
+
+TEST_F(AfterAFailedExec, AnotherBlockIsNot) {
+  EXPECT_EQ(Pipeline(watcher_, {{"MULTI"}, {"SET", "k", "other"}, {"EXEC"}}), "OK, QUEUED, [OK]");
+}
+
+TEST_F(AfterAFailedExec, ANewWatchStartsAfresh) {
+  ASSERT_EQ(watcher_.Do({"WATCH", "k"}), "OK");
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, [OK]");
+}
+
 TEST_F(RightAnswers, TimeIsTheDatabasesAndNotAHostsWrongClock) {
   cluster_.machine(3).runtime().SetClockError(-1h);
   for (const Format format : {Format::kV2, kNewestFormat}) {
