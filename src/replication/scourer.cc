@@ -44,8 +44,10 @@ void Scourer::ReviewSpares() {
   const auto behind = [&](std::optional<Instant> time) {
     return time && *time != purge::kUnknown && *time < settings.purge_before;
   };
-  if (shortened || (behind(context_.files.Floor(store_.id())) &&
-                    !behind(engine::PurgedThrough(store_.history().manifest())))) {
+  const std::optional<Instant> floor = context_.files.Floor(store_.id());
+  const bool in_the_way =
+      behind(floor) || (floor == purge::kUnknown && carried_out_ < settings.purge_before);
+  if (shortened || (in_the_way && !behind(engine::PurgedThrough(store_.history().manifest())))) {
     holdings.DropSpares();
   }
 }

@@ -368,5 +368,27 @@ TEST(Spares, AFileWhoseEditNeverComesLeavesABackupWithinTheLateness) {
   EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
 }
 
+// Its primary had a file of unknown age, and so gave that as the age of this one.
+TEST(Spares, OneOfUnknownAgeHoldsUpNoPurge) {
+  Cluster cluster(3);
+  sim::World& world = cluster.world();
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = 168h; });
+  cluster.Fill(0, 10, "kept");
+  {
+    files::FileStore& store = cluster.replica(0).context().files;
+    const auto writer = world.Run(store.Create(Cluster::kDb, world.WallTime())).value();
+    ASSERT_TRUE(world.Run(writer->Append(Bytes(std::string("a-doomed-value")))));
+    const files::WrittenFile made = world.Run(writer->Finish()).value();
+    ASSERT_TRUE(world.Run(
+        cluster.replica(1).store().holdings().Stock({Cluster::kDb, {made.info}, purge::kUnknown})));
+  }
+  world.RunFor(1s);
+  ASSERT_FALSE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+  cluster.Change(
+      [&](catalog::Database& record) { record.settings.purge_before = world.WallTime(); });
+  world.RunFor(10s);
+  EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+}
+
 }  // namespace
 }  // namespace neap::host
