@@ -34,6 +34,8 @@ constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
 // Of the 0.2 s by which a key may expire early, differences between clocks take 0.15 s.
 constexpr Duration kStaleAfter = 25ms;
+// A second run of anything longer might not fit into the time that a request may last.
+constexpr Duration kLongestRedone = 1s;
 
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
@@ -519,8 +521,8 @@ bool Attempt::Stale() const {
   return timed_ && has_writes() && context_.shared.runtime.Now() - began_ > kStaleAfter;
 }
 
-bool Attempt::Quick() const {
-  return context_.shared.runtime.Now() - began_ - gave_way_for_ <= kStaleAfter;
+bool Attempt::WorthRedoing(Duration worked) const {
+  return worked <= kStaleAfter || worked < std::min<Duration>(Age() - worked, kLongestRedone);
 }
 
 bool Attempt::FixesALife() {

@@ -101,8 +101,11 @@ class Attempt final : public Transaction {
   [[nodiscard]] bool Backdated() const;
   // Whether it has writes that may depend on its time, and that time is well past.
   [[nodiscard]] bool Stale() const;
-  // Whether it has taken next to no time so far, apart from giving way.
-  [[nodiscard]] bool Quick() const;
+  [[nodiscard]] Duration Age() const { return context_.shared.runtime.Now() - began_; }
+  // So far, apart from giving way.
+  [[nodiscard]] Duration Worked() const { return Age() - gave_way_for_; }
+  // Whether a first run of that length is worth repeating, for the time that it has waited since.
+  [[nodiscard]] bool WorthRedoing(Duration worked) const;
   [[nodiscard]] bool gave_way() const { return gave_way_for_ > 0s; }
   // Whether it went ahead of a blocked client, which can't be served while writers are held off.
   [[nodiscard]] bool barged() const { return barged_; }

@@ -233,7 +233,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
                        "it is slow and reads back an expiry that it sets, so it must be run alone");
       }
     }
-    const bool quick = attempt.has_writes() && attempt.Quick();
+    const Duration worked = attempt.has_writes() ? attempt.Worked() : Duration{};
     if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
     if (meter.starved()) co_return Meter::Starved();
     if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
@@ -243,8 +243,9 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
     }
-    // Any time that it stores or tells would be from before its wait, and it costs little to redo.
-    const bool kept_waiting = (turn.held() || attempt.gave_way()) && quick && attempt.Stale();
+    // Any time that it stores or tells would be from before its wait.
+    const bool kept_waiting =
+        (turn.held() || attempt.gave_way()) && attempt.Stale() && attempt.WorthRedoing(worked);
     // Readers have found the key absent for a part of its life, which is now too late to put off.
     const bool passed = fixes_a_life && !alone && attempt.Stale();
     // With writers held off and expiry held still, the second attempt cannot be outdated.

@@ -83,6 +83,17 @@ TEST_F(LateWrites, AScriptThatWaitedStoresTheTimeOfItsTurn) {
   ExpectASecondLeft("lock");
 }
 
+TEST_F(LateWrites, SoDoesOneThatTookAWhileAndWaitedForLonger) {
+  HoldWritersOff();
+  const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+    transaction.Put(0, "lock", "me", floor<std::chrono::milliseconds>(transaction.now()) + 1060ms);
+    co_await io::Sleep(cluster.machine(0).runtime(), 60ms);
+    co_return {};
+  };
+  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
+  ExpectASecondLeft("lock");
+}
+
 TEST_F(LateWrites, ASlowTransactionsKeysLastTheirTime) {
   DoSlowly({{"SET", "set", "v", "PX", "1000"},
             {"HSET", "hash", "f", "v"},
