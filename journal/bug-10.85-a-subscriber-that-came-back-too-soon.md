@@ -7,8 +7,9 @@
 **Cause.** `SUBSCRIBE` got `TRYAGAIN`. ioredis subscribes again once for each connection, and forgets its channels if that is answered with an error. The simulation's clients ask again by themselves.
 
 **Fix.** A `SUBSCRIBE` that can't reach a primary has its connection closed, with no answer. ioredis sends such a command again on its next connection.
+That was not enough, and [11.3](bug-11.3-subscribers-that-ask-once.md) replaced it.
 
-**Test.** `Subscribers.OneThatComesDuringAnOutageIsClosedWithNoAnswer`. In the tester's case ioredis and node-redis now hear 20 of 20.
+**Test.** `Subscribers.OneThatComesDuringAnOutageGetsNoAnswerUntilItCanHear`. In the tester's case ioredis and node-redis now hear 20 of 20.
 
 **Cost.** An application's own first `SUBSCRIBE` then fails with a closed connection, which does not say why. While a disk stays full, a library keeps reconnecting.
 

@@ -1,6 +1,7 @@
 // SUBSCRIBE and its kin. Messages come from PUBLISH, and from the host as a sentinel that announces
 // a new primary.
 #include "base/rare.h"
+#include "engine/quota.h"
 #include "redis/endpoint.h"
 #include "redis/glob.h"
 #include "redis/limits.h"
@@ -11,6 +12,8 @@ namespace {
 
 // Small beside the time that a failover takes.
 constexpr Duration kPrimaryPollPeriod = 200ms;
+// Between tries at a subscription that can't be stored for now.
+constexpr Duration kRegistrationPause = 500ms;
 
 constexpr std::string_view kSwitchChannel = "+switch-master";
 // A sentinel follows a switch with these, and node-redis listens for them but not for the switch.
@@ -199,6 +202,40 @@ Result<> CheckRoom(Session& session, Args names, bool are_patterns) {
               kMaxSubscriptions, kMaxInterests, kMaxChannelBytes);
 }
 
+// Whether a subscription that has waited so long may yet be taken, with no help from its tenant.
+bool MayPass(const Error& error, Duration waited) {
+  if (error.message == pubsub::TooManyPatterns().message) return false;
+  // A host that has died is counted for a while, and messages are stored for it.
+  if (error.message == pubsub::TooManyOnSeveralHosts().message ||
+      (error.kind == ErrorKind::kInvalid && engine::IsRefusalForSpace(error))) {
+    return waited < pubsub::kRegistrationLife + (2 * pubsub::kMessageLife);
+  }
+  return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kUnknown;
+}
+
+// A library that has reconnected subscribes again only once, and after an error or a closed
+// connection it may forget its channels. So this waits for as long as there is hope.
+Task<Result<>> RegisterPatiently(Session& session, std::vector<Topic> topics) {
+  io::Runtime& runtime = session.commons.runtime;
+  const auto hang_up = [](Session& ended) -> Task<bool> {
+    co_await ended.pipe.AwaitHangUp();
+    co_return true;
+  };
+  const auto pause = [](io::Runtime& clock) -> Task<bool> {
+    co_await io::Sleep(clock, kRegistrationPause);
+    co_return false;
+  };
+  for (const Uptime began = runtime.Now();;) {
+    Result<> registered = co_await Register(session, topics, /*subscribes=*/true);
+    if (registered || !MayPass(registered.error(), runtime.Now() - began)) co_return registered;
+    if (co_await WhenEither(hang_up(session), pause(runtime)) ||
+        !session.pipe.attendance().Verify()) {
+      session.quitting = true;
+      co_return registered;
+    }
+  }
+}
+
 // It confirms only once a PUBLISH through any host would reach the client.
 template <bool Patterns>
 Task<> Subscribe(Session& session, Args args) {
@@ -214,19 +251,12 @@ Task<> Subscribe(Session& session, Args args) {
     counts.push_back(session.subscriptions.size());
     if (fresh) added.push_back(std::move(topic));
   }
-  const Result<> registered = co_await Register(session, added, /*subscribes=*/true);
+  const Result<> registered = co_await RegisterPatiently(session, added);
   if (registered) {
     for (std::size_t i = 0; i < names.size(); ++i) Confirm(session, args[0], names[i], counts[i]);
   } else {
     for (const Topic& topic : added) Remove(session, topic);
-    // A library that has reconnected would take an error for an answer, and never ask again.
-    const auto& [kind, why] = registered.error();
-    if ((kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown) &&
-        why != pubsub::TooManyPatterns().message) {
-      session.quitting = true;
-    } else {
-      session.reply().Error(NotDone(registered.error()));
-    }
+    if (!session.quitting) session.reply().Error(NotDone(registered.error()));
   }
   Settle(session);
 }

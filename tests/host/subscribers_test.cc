@@ -87,15 +87,41 @@ TEST_F(Subscribers, AnOutageOfHalfAMinuteCostsNothingAndALongOneIsNotHidden) {
   }
 }
 
-// A library that reconnects subscribes again by itself, but only once if it gets an answer.
-TEST_F(Subscribers, OneThatComesDuringAnOutageIsClosedWithNoAnswer) {
+// A library that reconnects subscribes again by itself, but only once.
+TEST_F(Subscribers, OneThatComesDuringAnOutageGetsNoAnswerUntilItCanHear) {
   Tenant& subscriber = Connect();
   ASSERT_EQ(subscriber.Do({"GET", "absent"}), "(nil)");
   for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
   subscriber.Send({"PING"});
   subscriber.Send({"SUBSCRIBE", "news"});
   EXPECT_EQ(subscriber.Receive(), "PONG");
-  EXPECT_EQ(subscriber.Receive(), "(closed)");
+  world_.RunFor(2min);
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Resume();
+  ASSERT_EQ(subscriber.Receive(), "[subscribe news 1]");
+  EXPECT_EQ(Publish("news", "hello"), "1");
+  EXPECT_EQ(subscriber.Receive(), "[message news hello]");
+}
+
+TEST_F(Subscribers, OneWaitsForThePatternsOfItsHostsLastStartToLapse) {
+  std::vector<std::string> patterns{"PSUBSCRIBE"};
+  for (int i = 0; i < 600; ++i) patterns.push_back(fmt::format("room{}:*", i));
+  ASSERT_THAT(Connect().Do(patterns), StartsWith("[psubscribe"));
+  cluster_.machine(kForwarder).Kill();
+  cluster_.Start(kForwarder);
+  world_.RunFor(5s);
+  Tenant& again = Connect();
+  again.Send(patterns);
+  EXPECT_THAT(again.Receive(70s), StartsWith("[psubscribe"));
+}
+
+TEST_F(Subscribers, OneThatNeverFitsBesideAnotherHostsIsToldSoInTheEnd) {
+  std::vector<std::string> patterns{"PSUBSCRIBE"};
+  for (int i = 0; i < 600; ++i) patterns.push_back(fmt::format("room{}:*", i));
+  ASSERT_THAT(Connect(0).Do(patterns), StartsWith("[psubscribe"));
+  Tenant& refused = Connect();
+  refused.Send(patterns);
+  EXPECT_THAT(refused.Receive(125s), HasSubstr("1024 patterns, counted once for each host"));
+  EXPECT_EQ(refused.Do({"GET", "absent"}), "(nil)");
 }
 
 TEST_F(Subscribers, OneIsClosedIfItsSubscriptionCannotBeRenewed) {
@@ -109,6 +135,13 @@ TEST_F(Subscribers, OneIsClosedIfItsSubscriptionCannotBeRenewed) {
   world_.RunFor(1s);
   ASSERT_EQ(cluster_.Do(0, {"RENAME", "key-0", name}), "OK");
   EXPECT_EQ(subscriber.Receive(59s), "(closed)");
+
+  // When it comes back, it waits for room.
+  Tenant& again = Connect();
+  again.Send({"SUBSCRIBE", "news"});
+  world_.RunFor(20s);
+  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = 0; });
+  EXPECT_EQ(again.Receive(), "[subscribe news 1]");
 }
 
 TEST_F(Subscribers, OneIsClosedWhenItsDatabaseIsDropped) {

@@ -110,7 +110,12 @@ Task<Result<>> Restate(Call& call, std::string key, Interests mine) {
     return each.listener == listener && patterns.contains(each.pattern);
   });
   std::ranges::copy_if(mine, std::back_inserter(interests), &Interest::subscribers);
-  if (interests.size() > kMaxInterests) co_return Failure(TooManyPatterns());
+  if (interests.size() > kMaxInterests) {
+    patterns.clear();
+    for (const Interest& each : interests) patterns.insert(each.pattern);
+    co_return Failure(patterns.size() > kMaxInterests ? TooManyPatterns()
+                                                      : TooManyOnSeveralHosts());
+  }
   if (interests.empty()) {
     call.transaction.Delete(call.transaction.hidden_family(), key);
   } else {
@@ -306,6 +311,10 @@ Task<Result<>> Describe(Call& call) {
 Error TooManyPatterns() {
   return {ErrorKind::kUnavailable,
           fmt::format("a database's subscribers may have {} patterns", kMaxInterests)};
+}
+
+Error TooManyOnSeveralHosts() {
+  return {ErrorKind::kUnavailable, TooManyPatterns().message + ", counted once for each host"};
 }
 
 std::span<const DataCommand> Commands() {

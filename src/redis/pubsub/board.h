@@ -73,8 +73,9 @@ struct Delivery {
 inline constexpr std::string_view kRegisterStep = ":register";
 inline constexpr std::string_view kFetchStep = ":fetch";
 
-// How kRegisterStep fails at that limit.
+// How kRegisterStep fails at that limit. The second may pass, if one of the hosts has died.
 [[nodiscard]] Error TooManyPatterns();
+[[nodiscard]] Error TooManyOnSeveralHosts();
 
 std::span<const DataCommand> Commands();
 std::span<const DataCommand> Steps();
