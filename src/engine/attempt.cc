@@ -555,7 +555,12 @@ bool Attempt::Outdated() const {
   if (Backdated()) return true;
   // One scan sees one moment.
   if (key_reads_.empty() && scans_ == 1 && !has_writes()) return false;
-  if (memtables_.forgotten_index() > start_.index) return true;
+  if (memtables_.forgotten_index() > start_.index) {
+    // It may have read writes that are later than its own time. That is harmless only if it does no
+    // more than report the values of keys.
+    if (outflushed_ || timed_ || scans_ > 0 || has_writes()) return true;
+    Rare<"engine: a read outlasted a flush">();
+  }
   return OutdatedBy(*memtables_.active()) ||
          (memtables_.frozen() && OutdatedBy(*memtables_.frozen()));
 }

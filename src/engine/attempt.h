@@ -24,7 +24,7 @@
 
 namespace neap::engine {
 
-class Attempt final : public Transaction {
+class Attempt final : public Transaction, public internal::Linked {
  public:
   // What all the attempts at one transaction share.
   struct Series {
@@ -90,6 +90,9 @@ class Attempt final : public Transaction {
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
   void Undo(std::size_t written_bytes) override;
   void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
+
+  // Call it before a flushed memtable is forgotten.
+  void OnFlushed(const Memtable& memtable) { outflushed_ = outflushed_ || OutdatedBy(memtable); }
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
@@ -219,8 +222,9 @@ class Attempt final : public Transaction {
   absl::InlinedVector<FamilyIndex, 2> scanned_;
   std::size_t scans_ = 0;
   std::size_t listed_scans_ = 0;  // The first so many are one listing, all of the moment `start_`.
-  bool cut_short_ = false;  // Deletes left that listing with fewer keys than there are to give.
-  LogIndex looked_at_ = 0;  // The end of the log, when the last view was taken.
+  bool cut_short_ = false;   // Deletes left that listing with fewer keys than there are to give.
+  bool outflushed_ = false;  // What it had read was changed by writes that have been flushed.
+  LogIndex looked_at_ = 0;   // The end of the log, when the last view was taken.
   LogIndex observed_index_ = 0;
   std::optional<Expiry> last_expired_;
   Expiry first_to_expire_ = Expiry::max();  // Among the keys that it found alive.

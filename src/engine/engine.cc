@@ -117,6 +117,7 @@ struct Engine::Parts {
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda, dead_space};
   Changes::List listings;
+  internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
   Scope absorbing;
 };
@@ -158,6 +159,9 @@ void Engine::OnEdit(const Edit& edit) {
   parts.dead_space.OnChange();
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
+    if (const std::shared_ptr<Memtable>& flushed = parts.memtables.frozen()) {
+      for (Attempt& attempt : parts.attempts) attempt.OnFlushed(*flushed);
+    }
     parts.memtables.ForgetFrozen();
     parts.flusher.OnMemory();
   }
@@ -207,6 +211,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     while (!again && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter, series);
+    attempts.push_back(attempt);
     const bool alone = again && fixes_a_life;
     if (again) {
       context.exclusive_since = attempt.now();

@@ -111,6 +111,58 @@ TEST(EngineTest, ASlowTransactionOnAHotKeyRunsAtMostTwice) {
   EXPECT_GT(hot.written, before);
 }
 
+// It reads "a", takes a second over it, and reads "b". Meanwhile keys are set, and each is flushed.
+class ReadAcrossFlushes : public testing::Test {
+ protected:
+  std::string Read(const std::vector<std::string>& written) {
+    for (const char* key : {"a", "b"}) EXPECT_TRUE(rig.world.Run(rig.Put(db, key, "old")));
+    std::string found;
+    const auto body = [&](Transaction& transaction) -> Task<Result<>> {
+      ++runs;
+      NEAP_CO_LET(const auto first, co_await transaction.Get(0, "a"));
+      if (tells_time) std::ignore = transaction.now();
+      co_await io::Sleep(rig.host().runtime(), 1s);
+      NEAP_CO_LET(const auto second, co_await transaction.Get(0, "b"));
+      found = fmt::format("{} {}", first->bytes.view(), second->bytes.view());
+      co_return {};
+    };
+    rig.host().Spawn(Succeed(rig.Serve(db, {}, body)));
+    rig.world.RunFor(10ms);
+    for (const std::string& key : written) {
+      EXPECT_TRUE(rig.world.Run(rig.Put(db, key, "new")));
+      rig.Flush(db);
+    }
+    EXPECT_EQ(found, "");
+    rig.world.RunFor(3s);
+    return found;
+  }
+
+  Rig rig{{}};
+  Stored& db = rig.Create({});
+  int runs = 0;
+  bool tells_time = false;
+};
+
+TEST_F(ReadAcrossFlushes, OfOtherKeysIsNotRunAgainWhileWritersWait) {
+  EXPECT_EQ(Read({"c", "d"}), "old old");
+  EXPECT_EQ(runs, 1);
+}
+
+TEST_F(ReadAcrossFlushes, MaySeeAKeyThatItHadYetToRead) {
+  EXPECT_EQ(Read({"b", "c"}), "old new");
+  EXPECT_EQ(runs, 1);
+}
+
+TEST_F(ReadAcrossFlushes, ButNotBesideAnOlderValueOfAnother) {
+  EXPECT_EQ(Read({"a", "b"}), "new new");
+}
+
+TEST_F(ReadAcrossFlushes, NorAtATimeBeforeItWasWritten) {
+  tells_time = true;
+  EXPECT_EQ(Read({"b", "c"}), "old new");
+  EXPECT_EQ(runs, 2);
+}
+
 // It reads a key that is about to expire, takes its time, and stores the value for good.
 Task<Result<>> PersistSlowly(Rig& rig, Transaction& transaction, Duration delay) {
   NEAP_CO_LET(const std::optional<Value> value, co_await transaction.Get(0, "k"));
