@@ -47,13 +47,14 @@ Wardens::Wardens(Volumes& volumes, RewriteLog& rewrites, replication::Replicas& 
 }
 
 Task<> Wardens::MakeRoomToStart() {
+  std::vector<Task<Result<>>> each;
   for (Warden& warden : wardens_) {
     if (warden.context.failure) continue;
     if (wardens_.size() == 1) co_return co_await warden.room.MakeRoomToStart();
     // One that hangs is given up when it is opened.
-    std::ignore =
-        co_await io::WithTimeout(warden.context.runtime, kHopelessStall, MakeRoom(warden.room));
+    each.push_back(io::WithTimeout(warden.context.runtime, kHopelessStall, MakeRoom(warden.room)));
   }
+  std::ignore = co_await WhenAll(std::move(each));
 }
 
 void Wardens::Start() {

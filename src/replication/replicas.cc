@@ -17,7 +17,9 @@ constexpr Duration kOpenLimit = 1min;
 
 Task<Result<>> OnceOpeningSticks(const Context& folder) {
   std::uint64_t progress = 0;
-  for (Uptime moved = folder.runtime.Now(); folder.runtime.Now() - moved < kOpenLimit;) {
+  // It may have stuck at an earlier step of the start.
+  Uptime moved = folder.runtime.Now() - folder.stalled_for();
+  while (folder.runtime.Now() - moved < kOpenLimit) {
     co_await io::Sleep(folder.runtime, kSilence);
     const std::uint64_t now = folder.log.opening_progress();
     if (std::exchange(progress, now) != now) moved = folder.runtime.Now();

@@ -388,6 +388,22 @@ TEST_F(Folders, OneThatIsStuckAtTheStartShouldNotHoldUpTheOther) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "bug 10.22", "bug 10.22");
 }
 
+TEST_F(Folders, ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll) {
+  Restart({0, 1, 2});
+  cluster.machine(0).Kill();
+  // The start goes on when the first folder's label has been read too.
+  disk(0).Stall(2s);
+  cluster.Start(0, cluster.OptionsOf(0), {0, 1, 2});
+  world.RunFor(1s);
+  disk(1).Stall(5min);
+  disk(2).Stall(5min);
+  world.RunFor(50s);
+  EXPECT_FALSE(cluster.replicas(0).listed());
+  world.RunFor(14s);
+  ASSERT_TRUE(cluster.replicas(0).listed());
+  ExpectAway();
+}
+
 TEST_F(Folders, OneThatIsSlowToSpinUpIsNotGivenUp) {
   disk(1).Stall(8s);
   Restart({0, 1});
