@@ -18,6 +18,7 @@ using replication::kRequestLimit;
 constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow;
 // A new primary may be able to serve this host's tenants, and yet not attach its replica.
 constexpr Duration kElectionWait = 250ms;
+constexpr Duration kSuccessorPause = replication::kTick / 2;
 
 // Batches above the first size take turns, so that a tenant has about the second on a link.
 constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
@@ -399,9 +400,12 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   const std::shared_ptr<replication::Link> link = context_.links.To(host);
   const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
   // A write or a script that met its exit would fail. A plain read can be sent again, and if that
-  // finds it still leading, it has yet to hand over, and so will be there for this.
-  if (link->channel() != nullptr && link->condition(0).leaving &&
-      (batch.writes || redis::HasScript(batch))) {
+  // finds it still leading, it has yet to hand over, and so will be there for this. Nor is a write
+  // risked on a member that most likely does not lead.
+  Route& route = *tenant.route();
+  const bool guessed = batch.writes && host != route.record.config.primary;
+  if (link->channel() != nullptr &&
+      (guessed || (link->condition(0).leaving && (batch.writes || redis::HasScript(batch))))) {
     std::string nothing;
     Attempt asked = co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try);
     if (!asked || *asked) co_return asked;
@@ -415,8 +419,19 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   const bool timed = link->answered() && runtime.format() >= Format::kV2;
   if (batch.writes) link->Renew(sent);
-  Result<Forwarded> reply =
-      co_await channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
+  Task<Result<Forwarded>> call =
+      channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
+  // A link that falls silent winds down. If only the way was held up, the reply may yet come.
+  std::optional<Uptime> fenced;
+  const auto deposed = [&, epoch = route.record.config.epoch]() -> Task<Result<Forwarded>> {
+    co_await channel->Closed();
+    fenced = FenceClosed(*link, last_pong, window);
+    co_await AwaitSuccessor(route, host, epoch);
+    co_return Fail(ErrorKind::kUnknown, "{} stopped answering", host);
+  };
+  if (batch.writes) call = WhenEither(std::move(call), deposed());
+  Result<Forwarded> reply = co_await std::move(call);
+  if (reply && channel->closed()) Rare<"host: a forwarded write outlasted its link">();
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
     // It may be what stopped that host, and would then stop the next.
     if (!batch.writes && redis::HasScript(batch)) {
@@ -429,14 +444,32 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
     // Otherwise the primary itself said so, and is done with it.
     if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
       if (!timed) channel->Close({ErrorKind::kUnknown, "a write was given up"});
-      const Uptime closed =
-          timed ? FenceClosed(*link, last_pong, window) : CallBacksLapsed(*link, runtime.Now());
+      const Uptime closed = timed ? fenced.value_or(FenceClosed(*link, last_pong, window))
+                                  : CallBacksLapsed(*link, runtime.Now());
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
   }
   NEAP_CO_LET(Forwarded forwarded, std::move(reply));
   out.append(forwarded.result.view());
   co_return std::move(forwarded.redirect);
+}
+
+// Returns once another than `host` has won an epoch after that one.
+Task<> Router::AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch) {
+  for (std::size_t asked = 0;; ++asked) {
+    co_await io::Sleep(context_.runtime, kSuccessorPause);
+    std::vector<NodeName> others = catalog::Members(route.record);
+    std::erase(others, host);
+    if (const replication::Replica* const own = replicas_.Find(route.record.id);
+        own != nullptr && own->store().member()) {
+      route.Learn(own->record());
+    } else if (!others.empty()) {
+      const Result<catalog::Database> record = co_await context_.links.Call(
+          others[asked % others.size()], FindDatabase{route.record.name}, replication::kFirstWait);
+      if (record && record->id == route.record.id) route.Learn(*record);
+    }
+    if (route.record.config.epoch > epoch && route.record.config.primary != host) co_return;
+  }
 }
 
 }  // namespace neap::host

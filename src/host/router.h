@@ -57,6 +57,9 @@ class Router final : public redis::Backend {
     static constexpr std::size_t kFieldsInV1 = 2;
     static constexpr bool kAdvisory = true;
     using Reply = Forwarded;
+    // A read is sent again instead.
+    [[nodiscard]] bool lasting() const { return batch.writes && heard; }
+
     DbId id{};
     redis::Batch batch;
     std::optional<Uptime> heard;  // See host/forwarding.h.
@@ -79,6 +82,7 @@ class Router final : public redis::Backend {
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                       std::string& out, bool first_try);
+  Task<> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
 
   replication::Replicas& replicas_;
   replication::Context& context_;

@@ -132,7 +132,7 @@ void Links::Tend(const NodeName& peer, Link& link) {
   const Duration patience = link.up_ ? kSilence : rpc::kDialPatience;
   if (link.silent_ticks_ * kTick >= patience || muted_()) {
     Rare<"replication: a link fell silent">();
-    link.channel_->Close({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
+    link.channel_->WindDown({ErrorKind::kUnknown, fmt::format("{} stopped answering", peer)});
     link.Drop(runtime_.Now() - link.silent_ticks_ * kTick);
   } else if ((ping_due || runtime_.Now() < link.busy_until_) && received > 0) {
     link.SendPing(runtime_.Now());

@@ -9,6 +9,7 @@ namespace {
 Condition Told(const Condition* own) {
   Condition told = *own;
   told.leaving |= told.failing || told.slow;
+  told.unproven |= told.stranded;  // Format 2 has only the first, which has the same effect.
   return told;
 }
 
@@ -69,7 +70,7 @@ void Sessions::Tick() {
 }
 
 void Sessions::End(Session& session, bool silent) {
-  session.channel().Close({ErrorKind::kUnknown, "the peer stopped sending heartbeats"});
+  session.channel().WindDown({ErrorKind::kUnknown, "the peer stopped sending heartbeats"});
   by_channel_.erase(&session.channel());
   while (!session.watchers_.empty()) {
     Session::Watcher& watcher = session.watchers_.front();

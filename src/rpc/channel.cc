@@ -21,6 +21,8 @@ static_assert(kGreeting.size() == kPrefixBytes && kLaterGreeting.size() == kPref
 // A dialer's first message is a call with the name of the node that it wants. It is answered only
 // to refuse. A node of version 0.1 answers that it takes no such message, and carries on.
 constexpr Type kWantedType = 0;
+// The sender has begun to wind down. A node that does not know this message hangs up on it.
+constexpr Type kWindingDownType = 101;
 
 // Past this, waiting for more messages saves nothing.
 constexpr std::size_t kFlushBytes = 64 * kKiB;
@@ -61,13 +63,17 @@ std::shared_ptr<Channel> Channel::Dial(io::Runtime& runtime, io::Network& networ
 }
 
 Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers)
-    : runtime_(runtime), stream_(std::move(stream)), handlers_(handlers), flush_(runtime) {
+    : runtime_(runtime),
+      stream_(std::move(stream)),
+      handlers_(handlers),
+      ending_(runtime),
+      flush_(runtime) {
   stream_->Start(*this);
   stream_->Write(Bytes(nullptr, runtime.format() < Format::kV3 ? kGreeting : kLaterGreeting));
 }
 
 Channel::~Channel() {
-  if (!closed()) Disconnect({ErrorKind::kUnknown, "the connection was closed"});
+  if (stream_) Disconnect({ErrorKind::kUnknown, "the connection was closed"});
 }
 
 Task<Result<>> Channel::Greeted(Duration limit) {
@@ -83,19 +89,52 @@ Task<Result<>> Channel::Greeted(Duration limit) {
   co_return {};
 }
 
+Task<> Channel::Closed() {
+  while (!closed()) co_await greeted_or_closed_.Wait();
+}
+
 void Channel::Close(const Error& why) {
-  if (closed()) return;
+  if (!stream_) return;
   Disconnect(why);
   // Later, because the caller may be one of the tasks that this cancels.
-  flush_.Set(Duration::zero(), [this, why] {
+  ending_.Set(Duration::zero(), [this, why] {
     const auto self = shared_from_this();
-    answers_.Cancel();
-    for (const auto& closed : std::exchange(on_close_, {})) closed(why);
+    lasting_answers_.Cancel();
+    TellClosed(why);
+    if (on_hang_up_) std::exchange(on_hang_up_, {})();
   });
+}
+
+void Channel::WindDown(const Error& why) {
+  if (closed()) return;
+  if (runtime_.format() < Format::kV3) return Close(why);
+  Write({Kind::kRequest, kWindingDownType, 0}, Done{});
+  BeginWindingDown(why);
+}
+
+void Channel::BeginWindingDown(const Error& why) {
+  winding_down_ = true;
+  why_closed_ = why.message;
+  greeted_or_closed_.NotifyAll();
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    Pending& pending = *(next++)->second;
+    if (!pending.lasting) pending.Finish(Fail(ErrorKind::kUnknown, "{}", why.message));
+  }
+  ending_.Set(Duration::zero(), [this, why] {
+    const auto self = shared_from_this();
+    ending_.Set(kWindDown, [this, why] { Close(why); });
+    TellClosed(why);
+  });
+}
+
+void Channel::TellClosed(const Error& why) {
+  answers_.Cancel();
+  for (const auto& closed : std::exchange(on_close_, {})) closed(why);
 }
 
 void Channel::Disconnect(const Error& why) {
   Flush();
+  flush_.Clear();
   stream_.reset();
   why_closed_ = why.message;
   greeted_or_closed_.NotifyAll();
@@ -216,7 +255,7 @@ void Channel::OnData(std::string_view bytes) {
   const auto self = shared_from_this();
   received_bytes_ += bytes.size();
   // Once `self` is the only owner, nobody is listening.
-  while (!bytes.empty() && !closed() && self.use_count() > 1) {
+  while (!bytes.empty() && stream_ && self.use_count() > 1) {
     if (const Result<> consumed = Consume(bytes); !consumed) Close(consumed.error());
     RunReady();
   }
@@ -268,6 +307,11 @@ Result<> Channel::Dispatch(const Bytes& frame) {
   const Bytes body = frame.Share(decoder.rest());
 
   if (header.kind == Kind::kRequest) {
+    if (header.type == kWindingDownType) {
+      if (!closed())
+        BeginWindingDown({ErrorKind::kUnknown, "the other side closed the connection"});
+      return {};
+    }
     if (handlers_ != nullptr && handlers_->by_type_.contains(header.type)) {
       return handlers_->by_type_.at(header.type)(*this, header.call, body);
     }

@@ -3,6 +3,9 @@
 // A message is a plain struct with a `static constexpr rpc::Type kType`. If it also names a `Reply`
 // type it is a call. Messages arrive in the order sent, and each has its effect (its handler runs,
 // or its caller resumes, up to the first wait) before the next. A channel never reconnects.
+//
+// A call that can't be made twice may have a method `lasting()`. If that is true, the call is still
+// delivered and answered while its channel winds down.
 #pragma once
 
 #include <cstdint>
@@ -21,9 +24,15 @@
 
 namespace neap::rpc {
 
-// Ranges: the channel itself 0, replication 1-19, files 20-29, pool 30-49, host 50-79, control
-// 80-99, cli 100.
+// Ranges: the channel itself 0 and 101, replication 1-19, files 20-29, pool 30-49, host 50-79,
+// control 80-99, cli 100.
 using Type = std::uint8_t;
+
+template <class Message>
+bool IsLasting(const Message& message) {
+  if constexpr (requires { message.lasting(); }) return message.lasting();
+  return false;
+}
 
 // The reply to a call that has nothing to say.
 struct Done {};
@@ -31,6 +40,9 @@ struct Done {};
 // How long a new connection is given to be answered, however soon its callers give up. A peer that
 // is slow because it is busy with handshakes must not be sent more of them.
 inline constexpr Duration kDialPatience = 8s;
+
+// How long a channel winds down before it hangs up.
+inline constexpr Duration kWindDown = 3s;
 
 inline constexpr std::size_t kMaxMessageBytes = kGiB;
 
@@ -74,7 +86,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   // Messages sent in one turn of the loop leave together. Does nothing on a closed channel.
   template <class Message>
   void Send(const Message& message) {
-    Write({Kind::kRequest, Message::kType, 0}, message);
+    if (!closed()) Write({Kind::kRequest, Message::kType, 0}, message);
   }
 
   // Sends at once. Fails with the handler's error; with kUnavailable if the channel was closed
@@ -82,7 +94,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   template <class Message>
   Task<Result<typename Message::Reply>> Call(const Message& message, Duration limit) {
     auto pending = Expect(limit);
-    Write({Kind::kRequest, Message::kType, pending->call}, message);
+    pending->lasting = IsLasting(message);
+    if (!closed()) Write({Kind::kRequest, Message::kType, pending->call}, message);
     return Await<typename Message::Reply>(std::move(pending));
   }
 
@@ -90,9 +103,15 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   Task<Result<>> Greeted(Duration limit);
 
   void Close(const Error& why);
-  [[nodiscard]] bool closed() const { return stream_ == nullptr; }
+  // Closes it at both ends, except that lasting calls which have been sent go on for a while.
+  // Before format 3 it is the same as Close.
+  void WindDown(const Error& why);
+  [[nodiscard]] bool closed() const { return stream_ == nullptr || winding_down_; }
+  Task<> Closed();
   // Each is called once, from the loop, after the channel closes, unless it is destroyed first.
   void OnClose(std::function<void(const Error&)> closed) { on_close_.push_back(std::move(closed)); }
+  // Likewise, once lasting calls have ended too.
+  void OnHangUp(std::function<void()> hung_up) { on_hang_up_ = std::move(hung_up); }
 
   // Bytes that the other side has yet to take.
   [[nodiscard]] std::size_t unsent_bytes() const;
@@ -117,6 +136,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     void Finish(Result<Bytes> result);
 
     std::uint64_t call;
+    bool lasting = false;
     Channel* channel = nullptr;  // While it lists this call.
     io::Timer timer;
     std::optional<Result<Bytes>> reply;
@@ -125,7 +145,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   template <class Body>
   void Write(const Header& header, const Body& body) {
-    if (closed()) return;
+    if (!stream_) return;
     const std::size_t start = BeginFrame(header);
     std::vector<Encoder::Insert> inserts;
     Encoder(out_, runtime_.format(), &inserts).Put(body);
@@ -161,6 +181,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
   void SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum);
   void Flush();
+  void BeginWindingDown(const Error& why);
+  void TellClosed(const Error& why);
   void Disconnect(const Error& why);
   void FailCalls(const Error& why);
 
@@ -175,7 +197,10 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   std::unique_ptr<io::Stream> stream_;
   const Handlers* handlers_;
   std::vector<std::function<void(const Error&)>> on_close_;
+  std::function<void()> on_hang_up_;
   std::string why_closed_;
+  bool winding_down_ = false;
+  io::Timer ending_;
 
   std::string out_;
   std::uint64_t sent_bytes_ = 0;
@@ -192,6 +217,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   std::uint64_t last_call_ = 0;
   std::map<std::uint64_t, Pending*> pending_;
   Scope answers_;
+  Scope lasting_answers_;
 };
 
 template <class Message, class Handle>
@@ -199,8 +225,10 @@ void Handlers::On(Handle handle) {
   by_type_[Message::kType] = [handle = std::move(handle)](Channel& channel, std::uint64_t call,
                                                           const Bytes& body) -> Result<> {
     NEAP_LET(auto message, Decode<Message>(body));
+    if (channel.winding_down_ && !IsLasting(message)) return {};
     if constexpr (requires { typename Message::Reply; }) {
-      channel.answers_.Spawn(channel.Answer(call, std::move(message), handle));
+      Scope& answers = IsLasting(message) ? channel.lasting_answers_ : channel.answers_;
+      answers.Spawn(channel.Answer(call, std::move(message), handle));
     } else {
       handle(channel, std::move(message));
     }

@@ -5,7 +5,7 @@ namespace neap::rpc {
 Result<> Server::Listen(io::Network& network, const Address& address) {
   auto accept = [this](std::unique_ptr<io::Stream> stream) {
     auto channel = std::make_shared<Channel>(runtime_, std::move(stream), &handlers_);
-    channel->OnClose([this, number = accepted_](const Error&) { channels_.erase(number); });
+    channel->OnHangUp([this, number = accepted_] { channels_.erase(number); });
     channels_.emplace(accepted_++, std::move(channel));
   };
   NEAP_LET(listener_, network.Listen(address, io::Audience::kMembers, accept));

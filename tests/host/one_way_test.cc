@@ -230,10 +230,30 @@ TEST_F(CutFromThePool, ItShouldBeIfTheHeirIsCutOffToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(over, 0) << "bug 10.23", "bug 10.23");
 }
 
-TEST(OneWayBeforeFormat3, APrimaryThatCannotReachThePoolShouldHandOver) {
+TEST(OneWayInFormat2, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
   Cluster cluster(4);
   for (sim::Machine& machine : cluster.world().machines())
     machine.runtime().set_format(Format::kV2);
+  cluster.Fill(0, kKeys, "secret");
+  cluster.machine(0).network().Bar(cluster.worker().network());
+  cluster.world().RunFor(Cluster::kInterval + 15s);
+  const catalog::Config config = cluster.Record().config;
+  EXPECT_EQ(config.primary, "host-1");
+  cluster.Fill(0, kKeys, "other");
+  cluster.world().RunFor(Cluster::kPurgeBound);
+  EXPECT_THAT(cluster.Search("secret"), testing::IsEmpty());
+  EXPECT_EQ(cluster.Record().config, config);
+  EXPECT_EQ(cluster.machine(0).runtime().format(), Format::kV2);
+
+  cluster.world().Heal();
+  cluster.world().RunFor(10s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-0");
+}
+
+TEST(OneWayInFormat1, APrimaryThatCannotReachThePoolShouldHandOver) {
+  Cluster cluster(4);
+  for (sim::Machine& machine : cluster.world().machines())
+    machine.runtime().set_format(Format::kV1);
   cluster.Fill(0, kKeys, "secret");
   cluster.machine(0).network().Bar(cluster.worker().network());
   cluster.world().RunFor(3 * Cluster::kInterval);

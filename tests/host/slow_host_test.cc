@@ -321,7 +321,59 @@ TEST_F(SlowHostTest, AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat) {
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
-TEST_F(SlowHostTest, AWriteThroughOneWhoseSendingStallsShouldOnlyBeLate) {
+TEST_F(SlowHostTest, AWriteThroughOneWhoseSendingStallsIsOnlyLate) {
+  WriteFor(5s, 2);
+  sim::Network& network = cluster.machine(2).network();
+  network.Cut(cluster.machine(0).network());
+  world.timeline().After(1500ms, [&] { network.HealAll(); });
+  EXPECT_EQ(cluster.Do(2, {"SET", "k", "v"}), "OK");
+}
+
+// Host 3 has no replica.
+TEST_F(SlowHostTest, AndTakesEffectOnceWhicheverWayStallsAndWhenever) {
+  int count = 0;
+  for (const std::size_t via : {2, 3}) {
+    for (const auto& [from, to] : {std::pair<std::size_t, std::size_t>(via, 0), {0, via}}) {
+      for (Duration after{}; after < 4ms; after += 400us) {
+        ASSERT_TRUE(cluster.Settle());
+        ASSERT_EQ(cluster.Do(via, {"INCR", "n"}), std::to_string(++count));
+        sim::Network& network = cluster.machine(from).network();
+        world.timeline().After(after, [&] { network.Cut(cluster.machine(to).network()); });
+        world.timeline().After(1500ms, [&] { network.HealAll(); });
+        ASSERT_EQ(cluster.Do(via, {"INCR", "n"}), std::to_string(++count)) << from << to;
+        world.RunFor(3s);
+      }
+    }
+  }
+}
+
+TEST_F(SlowHostTest, NoneHasAnUnknownOutcomeThoughItKeepsStalling) {
+  cluster.machine(3).network().conditions().latency = {50us, 250us, 0.03, 1500ms};
+  int count = 0;
+  for (int write = 0; write < 500; ++write) {
+    const std::string reply = cluster.Do(3, {"INCR", "n"});
+    if (!reply.starts_with("-TRYAGAIN")) ASSERT_EQ(reply, std::to_string(++count));
+  }
+  EXPECT_GT(count, 450);
+}
+
+TEST_F(SlowHostTest, ButAWriteDoesNotWaitForAFrozenPrimaryThatHasBeenReplaced) {
+  for (const std::size_t via : {2, 3}) {
+    WriteFor(5s, via);
+    ASSERT_TRUE(cluster.Settle());
+    cluster.machine(0).runtime().Pause();
+    const Duration frozen = world.elapsed();
+    EXPECT_EQ(cluster.Do(via, {"SET", "k", "old"}), "(unknown)");
+    EXPECT_EQ(cluster.Do(via, {"SET", "k", "new"}), "OK");
+    EXPECT_LT(world.elapsed() - frozen, 1500ms);
+    cluster.machine(0).runtime().Resume();
+    world.RunFor(10s);
+    EXPECT_EQ(cluster.Do(via, {"GET", "k"}), "new");
+  }
+}
+
+TEST_F(SlowHostTest, AWriteThroughOneWhoseSendingStallsShouldOnlyBeLateInFormat2) {
+  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
   WriteFor(5s, 2);
   sim::Network& network = cluster.machine(2).network();
   network.Cut(cluster.machine(0).network());

@@ -17,6 +17,13 @@ struct Echo {
   Duration delay{};
 };
 
+struct Once {
+  static constexpr Type kType = 6;
+  using Reply = std::string;
+  [[nodiscard]] static bool lasting() { return true; }
+  Echo echo;
+};
+
 struct Note {
   static constexpr Type kType = 2;
   std::string text;
@@ -43,6 +50,7 @@ struct Service {
   explicit Service(sim::Machine& machine)
       : runtime(machine.runtime()), server(machine.runtime(), handlers) {
     handlers.On<Echo>([this](Channel&, Echo echo) { return Answer(std::move(echo)); });
+    handlers.On<Once>([this](Channel&, Once once) { return Answer(std::move(once.echo)); });
     handlers.On<Note>([this](Channel&, const Note& note) { heard.push_back(note.text); });
     handlers.On<Parcels>(
         [](Channel&, Parcels sent) -> Task<Result<std::vector<Bytes>>> { co_return sent.parcels; });
@@ -79,6 +87,23 @@ class RpcTest : public testing::Test {
   Service& service = b.Start<Service>(b);
   Dialer dialer{a.runtime(), a.network()};
 };
+
+TEST_F(RpcTest, OnlyLastingCallsGoOnWhileAChannelWindsDown) {
+  const std::shared_ptr<Channel> channel = Connect();
+  auto ordinary = channel->Call(Echo{"ordinary", 1s}, 1min);
+  auto lasting = channel->Call(Once{{"lasting", 2s}}, 1min);
+  auto too_slow = channel->Call(Once{{"too slow", kWindDown + 1s}}, 1min);
+  world.RunFor(100ms);
+  channel->WindDown({ErrorKind::kUnknown, "silence"});
+  channel->Send(Note{"late"});
+  EXPECT_EQ(world.Run(channel->Call(Once{{"late"}}, 1s)).error().kind, ErrorKind::kUnavailable);
+  EXPECT_EQ(world.Run(std::move(ordinary)).error().message, "silence");
+  EXPECT_EQ(world.Run(std::move(lasting)), "lasting");
+  EXPECT_EQ(world.Run(std::move(too_slow)).error().kind, ErrorKind::kUnknown);
+  world.RunFor(1min);
+  EXPECT_THAT(service.heard, ElementsAre("ordinary", "lasting", "too slow"));
+  EXPECT_EQ(service.answered, 1);
+}
 
 TEST_F(RpcTest, ReturnsTheReplyOrTheHandlersError) {
   EXPECT_EQ(Call({"hello"}), "hello");
