@@ -14,6 +14,9 @@ constexpr char kPageMark = 'p';
 constexpr std::size_t kNumberBytes = 6;
 constexpr int kSpareBits = 64 - (8 * kNumberBytes);
 
+// Lua writes a number with 14 significant digits, and a hash may have 15.
+constexpr std::uint64_t Rounded(std::uint64_t hash) { return hash - (hash % 10); }
+
 constexpr std::size_t kStepCost = kOperationCost / 4;
 constexpr std::size_t kPageKeys = 1024;
 
@@ -168,8 +171,8 @@ Task<Result<std::uint64_t>> Collection::ScanIndex(std::uint64_t cursor, std::uin
     for (const auto& [key, value] : page.items) {
       if (key.size() < hash_at + kNumberBytes) co_return Incomplete();
       const std::uint64_t hash = NumberIn(key.view(), prefix_);
-      // A cursor can't stand between two members with the same hash.
-      if (count == 0 && hash != cursor) co_return hash;
+      // A cursor can't stand between two members with the same rounded hash.
+      if (count == 0 && Rounded(hash) > cursor) co_return Rounded(hash);
       if (!visit({key.view().substr(hash_at + kNumberBytes), value.view()})) co_return 0;
       count -= std::min<std::uint64_t>(count, 1);
       cursor = hash;

@@ -63,6 +63,19 @@ Task<Result<bool>> Table::Put(Item item) {
   co_return !old;
 }
 
+Task<Result<>> Table::Add(Item item) {
+  if (!large()) {
+    NEAP_CO_TRY(co_await Put(item));
+    co_return {};
+  }
+  NEAP_CO_TRY(CheckSizes(item));
+  NEAP_CO_TRY(co_await Pace());
+  Index(item);
+  ++counter_;
+  root_.changed = true;
+  co_return {};
+}
+
 Task<Result<>> Table::Spill() {
   NEAP_CO_TRY(co_await Enlarge());
   counter_ = root_.items.size();

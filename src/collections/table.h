@@ -21,6 +21,8 @@ class Table : public Collection {
   // These return whether the size changed.
   Task<Result<bool>> Put(Item item);
   Task<Result<bool>> Erase(std::string_view key);
+  // For one that is known to be absent.
+  Task<Result<>> Add(Item item);
   [[nodiscard]] Result<> Save() { return SaveHead(size() == 0); }
 
   // With kKeys, the values may be left out.

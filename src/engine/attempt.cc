@@ -359,6 +359,7 @@ Uptime Attempt::GivingWaySince() {
 
 Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
   const Uptime began = context_.shared.runtime.Now();
+  series_.has_given_way = true;
   if (series_.exclusive) {
     // A slow one has kept them waiting for all of their time already.
     barged_ = barged_ || began - began_ < kPrecedence;
@@ -369,6 +370,8 @@ Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
 }
 
 Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, Removal removal) {
+  // It may write the key unread, and a push that comes before it is logged changes who goes first.
+  if (meter_.Take(sizeof(KeyRead))) key_reads_.push_back({family, memtables_.Hash(key).hash});
   removal.spared_puts -= std::min(removal.spared_puts, CountAwaitedPuts());
   if (const auto hash = sleepers_.Ahead(family, key, removal, GivingWaySince())) {
     co_await AwaitWay(*hash, removal);
@@ -380,6 +383,16 @@ Task<> Attempt::GiveWayEverywhere(Removal removal) {
   while ((hash = sleepers_.NextAhead(hash, removal, GivingWaySince()))) {
     co_await AwaitWay(*hash, removal);
   }
+  if (sweep_) {
+    removal.later_puts = removal.later_puts || sweep_->later_puts;
+    if (removal.only_family != sweep_->only_family) removal.only_family.reset();
+  }
+  sweep_ = removal;
+}
+
+bool Attempt::MustGiveWayAgain() {
+  if (!sweep_ || !overtaken() || !sleepers_.NextAhead({}, *sweep_, GivingWaySince())) return false;
+  return series_.has_given_way = true;
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {

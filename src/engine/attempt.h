@@ -29,6 +29,7 @@ class Attempt final : public Transaction, public internal::Linked {
   // What all the attempts at one transaction share.
   struct Series {
     std::optional<Uptime> giving_way_since;
+    bool has_given_way = false;
     bool exclusive = false;  // This one holds writers off.
   };
 
@@ -112,6 +113,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool gave_way() const { return gave_way_for_ > 0s; }
   // Whether it went ahead of a blocked client, which can't be served while writers are held off.
   [[nodiscard]] bool barged() const { return barged_; }
+  // Whether a blocked client has been woken since it gave way everywhere. Then it must start again.
+  [[nodiscard]] bool MustGiveWayAgain();
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
   // Whether it has set a time to live whose end a client will know, so that it can't be put off.
   [[nodiscard]] bool FixesALife();
@@ -203,6 +206,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Mark start_;
   Duration gave_way_for_{};
   bool barged_ = false;
+  std::optional<Removal> sweep_;  // Covers all for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
   std::size_t counted_bytes_ = 0;             // Of its writes.
   std::size_t awaited_puts_ = 0;              // Among those, even if they were undone.

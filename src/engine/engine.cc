@@ -29,6 +29,8 @@ namespace {
 constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
 // Half of the time that a request may last.
 constexpr Duration kLongestToRunTwice = 2s;
+// One that works no longer costs little to start again for blocked clients.
+constexpr Duration kQuick = 25ms;
 // A new primary may need this long to find out that it is pressed. If its top is due sooner, it
 // takes that for granted.
 constexpr Duration kTimeToFindOut = 1min;
@@ -247,6 +249,14 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
       if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
+    }
+    if (!again && turn.held()) {
+      // The wait for its turn was no time given to blocked clients.
+      if (worked <= kQuick && !series.has_given_way) series.giving_way_since.reset();
+      if (attempt.MustGiveWayAgain()) {
+        turn.Give();
+        continue;
+      }
     }
     // Any time that it stores or tells would be from before its wait.
     const bool kept_waiting =

@@ -95,7 +95,11 @@ void Sleepers::OnWrites(std::string_view writes) {
         precedence.puts = 0;
       }
     }
-    if (write.entry.tombstone) continue;
+    if (write.entry.tombstone) {
+      // A group has gone with its stream, and its consumers are told.
+      while (const auto readers = At(readers_, hash)) readers.front().second->Wake();
+      continue;
+    }
     while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
     while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
     WakeNextTaker(hash);
@@ -142,6 +146,10 @@ void Sleepers::GiveUp(Place place) {
       own->second->Wake();
     }
   }
+  PassOn(place);
+}
+
+void Sleepers::PassOn(Place place) {
   const auto own = woken_.extract(place);
   if (!own || !own.mapped().takes || own.mapped().puts == 0) return;
   // It took from another key, or has gone, and so what woke it is for the next in line.
@@ -209,7 +217,11 @@ Task<> Sleepers::StandBy(FamilyIndex family, std::string_view key, Instant since
 
 void Sleepers::Sweep() {
   const Uptime now = runtime_.Now();
-  std::erase_if(woken_, [now](const auto& each) { return now - each.second.woken >= kPrecedence; });
+  std::vector<Place> lapsed;
+  for (const auto& [place, precedence] : woken_) {
+    if (now - precedence.woken >= kPrecedence) lapsed.push_back(place);
+  }
+  for (const Place& place : lapsed) PassOn(place);
   precedence_ended_.NotifyAll();
   if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }

@@ -75,6 +75,7 @@ class Sleepers {
   void WakeAhead(Places::iterator place, bool takes);
   void WakeNextTaker(std::uint64_t hash);
   void GiveUp(Place place);
+  void PassOn(Place place);
   [[nodiscard]] bool Precedes(std::uint64_t hash, Removal removal, Uptime since) const;
   void Sweep();
 

@@ -7,6 +7,7 @@
 #include "redis/blocking.h"
 #include "redis/data_commands.h"
 #include "redis/glob.h"
+#include "redis/info.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
@@ -19,27 +20,8 @@ bool Names(Args words, std::string_view name) {
 }
 
 Task<> Info(Session& session, Args args) {
-  const std::vector<std::pair<std::string_view, Fields>> sections{
-      {"Server",
-       {{"redis_version", std::string(kRedisVersion)},
-        {"redis_mode", "standalone"},
-        {"neap_version", Version()},
-        {"neap_database", session.tenant->name()}}},
-      {"Clients", {{"connected_clients", std::to_string(session.seat.presence().connections)}}},
-      {"Persistence", {{"loading", "0"}}},
-      // Any host takes writes, and forwards them if it has to.
-      {"Replication", {{"role", "master"}, {"connected_slaves", "0"}}},
-      {"Cluster", {{"cluster_enabled", "0"}}},
-  };
   const Args wanted = args.subspan(1);
-  const bool all = wanted.empty() || Names(wanted, "default") || Names(wanted, "all") ||
-                   Names(wanted, "everything");
-  std::string text;
-  for (const auto& [title, fields] : sections) {
-    if (!all && !Names(wanted, title)) continue;
-    text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", title);
-    for (const auto& [name, value] : fields) text += fmt::format("{}:{}\r\n", name, value);
-  }
+  std::string text = InfoText(wanted, &session);
   // Counting takes time, so it has to be asked for.
   if (Names(wanted, "keyspace") && !session.block) {
     text += fmt::format("{}# Keyspace\r\n", text.empty() ? "" : "\r\n");
@@ -151,6 +133,34 @@ void Time(Session& session, Args /*args*/) {
 }
 
 }  // namespace
+
+std::string InfoText(Args wanted, const Session* session) {
+  Fields server{{"redis_version", std::string(kRedisVersion)},
+                {"redis_mode", "standalone"},
+                {"neap_version", Version()}};
+  Fields clients;
+  if (session != nullptr) {
+    server.emplace_back("neap_database", session->tenant->name());
+    clients.emplace_back("connected_clients", std::to_string(session->seat.presence().connections));
+  }
+  const std::vector<std::pair<std::string_view, Fields>> sections{
+      {"Server", server},
+      {"Clients", clients},
+      {"Persistence", {{"loading", "0"}}},
+      // Any host takes writes, and forwards them if it has to.
+      {"Replication", {{"role", "master"}, {"connected_slaves", "0"}}},
+      {"Cluster", {{"cluster_enabled", "0"}}},
+  };
+  const bool all = wanted.empty() || Names(wanted, "default") || Names(wanted, "all") ||
+                   Names(wanted, "everything");
+  std::string text;
+  for (const auto& [title, fields] : sections) {
+    if (!all && !Names(wanted, title)) continue;
+    text += fmt::format("{}# {}\r\n", text.empty() ? "" : "\r\n", title);
+    for (const auto& [name, value] : fields) text += fmt::format("{}:{}\r\n", name, value);
+  }
+  return text;
+}
 
 std::span<const SessionCommand> InfoCommands() {
   static constexpr auto kCommands = std::to_array<SessionCommand>({

@@ -133,3 +133,23 @@ def test_a_salvage_finishes_beside_a_busy_queue(shared_cluster):
     for worker in workers:
         worker.result()
     assert len(shared_cluster.redis("busy").lrange("jobs", 0, -1)) == len(jobs)
+
+
+def test_a_group_can_be_set_to_either_end(shared_cluster, redis_server):
+    shared_cluster.create("ends")
+    pair = connect(shared_cluster, "ends", shared_cluster.names("host")[0], redis_server, 2)
+    read = ["XREADGROUP", "GROUP", "g", "c", "STREAMS", "s", ">"]
+    check(*pair, [["XADD", "s", "1-1", "f", "v"], ["XGROUP", "CREATE", "s", "g", "-"],
+                  ["XGROUP", "CREATE", "s", "g", "$"], ["XGROUP", "SETID", "s", "g", "-"], read,
+                  ["XGROUP", "SETID", "s", "g", "+"], ["XADD", "s", "2-1", "f", "v"], read])
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 11.104: a command must fit in 4 s and in its tenant's memory",
+                   strict=False)
+def test_a_union_of_any_size_is_answered(cluster):
+    cluster.create("union")
+    client = log_in(cluster, "union", cluster.names("host")[0])
+    for first in range(0, 1_400_000, 20_000):
+        client("SADD", f"set-{first % 40_000}", *range(first, first + 20_000))
+    assert client("SUNIONSTORE", "all", "set-0", "set-20000") == (":", 1_400_000)

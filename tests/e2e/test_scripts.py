@@ -134,6 +134,19 @@ def test_a_cursor_from_another_run_is_refused(client):
     assert client("EVAL", count, 0) == (":", 50)
 
 
+def test_a_collections_cursor_survives_being_a_number(client):
+    client("HSET", "h", *range(6000))
+    count = """local at, count = 0, 0 repeat local page = redis.call('HSCAN', 'h', tostring(at))
+               at, count = tonumber(page[1]), count + #page[2] / 2 until at == 0 return count"""
+    assert client("EVAL", count, 0) == (":", 3000)
+    assert is_error(client("HSCAN", "h", "1e+14"), "ERR invalid cursor")
+
+
+def test_a_script_can_ask_for_info(client):
+    script = "return redis.call('INFO', 'replication')"
+    assert client("EVAL", script, 0) == client("INFO", "replication")
+
+
 def test_a_runaway_is_stopped_and_changes_nothing(client):
     for script in RUNAWAYS:
         reply = client("EVAL", f"redis.call('SET', 'k', 1); {script}", 0)

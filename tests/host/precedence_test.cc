@@ -1,9 +1,11 @@
 // The places of blocked clients: none is lost while its client waits, and none is left afterwards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
 
+#include "collections/tree.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -238,6 +240,64 @@ TEST_F(Precedence, ThePlaceOfAClientWhoseHostIsFrozenLapses) {
   for (const Command& command : churn) EXPECT_LT(Pipeline({command}), 600ms);
   world_.RunFor(200ms);
   EXPECT_LT(Pipeline(churn), 100ms);
+}
+
+// A script that pushes is outdated, and its second run holds writers off for as long as its first.
+TEST_F(Precedence, AWriteThatWaitsForItsTurnGivesWayForWhatIsPushedMeanwhile) {
+  const auto push_slowly = [this](Duration run) -> Task<> {
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_TRY(co_await transaction.Get(0, "hot"));
+      co_await io::Sleep(cluster_.machine(0).runtime(), run);
+      collections::Tree list(transaction, {0, "l"}, collections::Type::kList);
+      NEAP_CO_TRY(co_await list.Insert(0, {.value = "a"}));
+      co_return co_await list.Save();
+    };
+    EXPECT_TRUE(co_await cluster_.replica(0).primary()->Serve({.writes = true}, body));
+  };
+  for (const Duration run : {200ms, 800ms}) {
+    for (const Command& removal :
+         {Command{"FLUSHDB"}, {"DELRANGE", "k", "m"}, {"SET", "l", "v"}, {"DEL", "hot", "l"}}) {
+      Pipeline({{"DEL", "l"}});
+      Tenant& waiter = Block({"BLPOP", "l", "3"});
+      reading_.Spawn(push_slowly(run));
+      world_.RunFor(10ms);
+      ASSERT_EQ(client_.Do({"SET", "hot", "v"}), "OK");
+      world_.RunFor(run + 50ms);
+      Pipeline({removal});
+      EXPECT_EQ(waiter.Receive(), "[l a]") << removal[0] << " " << ToSeconds(run);
+    }
+  }
+}
+
+TEST_F(Precedence, APlaceThatLapsesPassesOn) {
+  Block({"BLPOP", "l", "0"});
+  Block({"BLPOP", "l", "0"});
+  Tenant& third = Connect(0);
+  third.Send({"BLPOP", "l", "3"});
+  world_.RunFor(20ms);
+  cluster_.machine(3).runtime().Pause();
+  ASSERT_EQ(client_.Do({"RPUSH", "l", "a"}), "1");
+  world_.RunFor(600ms);
+  EXPECT_EQ(client_.Do({"LPOP", "l"}), "(nil)");
+  EXPECT_EQ(third.Receive(), "[l a]");
+}
+
+TEST_F(Precedence, AListThatExpiresAtOnceStillServesItsWaiter) {
+  Tenant& waiter = Block({"BLPOP", "l", "1"});
+  cluster_.machine(3).network().conditions().latency = {2ms, 2ms};
+  Pipeline({{"MULTI"}, {"RPUSH", "l", "a"}, {"PEXPIRE", "l", "1"}, {"EXEC"}});
+  const std::string reply = waiter.Receive();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[l a]") << "bug 11.102", "bug 11.102");
+}
+
+TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
+  for (const Command& removal : {Command{"DEL", "s"}, {"RENAME", "s", "t"}, {"SET", "s", "v"}}) {
+    Tenant& consumer = *BlockConsumers(1).front();
+    Tenant& reader = Block({"XREAD", "BLOCK", "500", "STREAMS", "s", "$"});
+    Pipeline({removal});
+    EXPECT_EQ(consumer.Receive(50ms), "-UNBLOCKED the stream key no longer exists") << removal[0];
+    EXPECT_EQ(reader.Receive(), "(nil)");
+  }
 }
 
 }  // namespace

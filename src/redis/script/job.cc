@@ -4,6 +4,7 @@
 #include <openssl/sha.h>
 
 #include "redis/buffer.h"
+#include "redis/info.h"
 #include "redis/limits.h"
 #include "redis/precedence.h"
 #include "redis/session_commands.h"
@@ -22,6 +23,8 @@ Task<Result<>> RunAsHost(Job& job, Call& call) {
     co_return co_await TellTime(call);
   } else if (IsWord(args[0], "ping") || IsWord(args[0], "echo")) {
     args.size() == 1 ? call.reply.Status("PONG") : call.reply.Bulk(args[1]);
+  } else if (IsWord(args[0], "info")) {
+    call.reply.Text(InfoText(args.subspan(1), nullptr));
   } else if (IsWord(args[0], "select")) {
     NEAP_CO_LET(job.family, call.ToFamily(args[1]));
     call.reply.Ok();

@@ -19,6 +19,13 @@ enum class Output : std::uint8_t { kReply, kStore, kCount };
 // In each of the containers that a member passes through.
 constexpr std::size_t kMemberBytes = 64;
 constexpr std::size_t kMemberCost = kOperationCost / 4;
+// An intersection or a difference goes through a large operand in parts of so many members, in the
+// order of the index, which all operands share. Another is then read in steps, up to the part's
+// end.
+constexpr std::uint64_t kPartMembers = 2048;
+constexpr std::uint64_t kStepMembers = 255;
+// So many members can be read in order for the cost of looking one up.
+constexpr std::uint64_t kReadsPerLookup = 8;
 
 struct Operand {
   [[nodiscard]] std::uint64_t size() const {
@@ -41,8 +48,30 @@ struct Operand {
         Contents::kKeys, [visit](const Item& item) { return visit({item.key, 1}); });
   }
 
+  Task<Result<std::uint64_t>> Scan(std::uint64_t cursor, std::uint64_t count,
+                                   SortedSet::Visitor visit) {
+    if (auto* const sorted = std::get_if<SortedSet>(&members)) {
+      co_return co_await sorted->Scan(cursor, count, visit);
+    }
+    co_return co_await std::get<Table>(members).Scan(
+        cursor, count, [visit](const Item& item) { return visit({item.key, 1}); });
+  }
+
   std::variant<Table, SortedSet> members;
   double weight = 1;
+};
+
+// Those of the first operand's members that lie between two cursors, and are still in the running.
+struct Part {
+  struct Candidate {
+    double score = 0;
+    std::optional<double> other;  // Its score in the operand that is being read.
+  };
+
+  collections::Arena arena;
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  absl::btree_map<std::string_view, Candidate> candidates;
 };
 
 double OrZero(double number) { return std::isnan(number) ? 0 : number; }
@@ -54,7 +83,7 @@ class Calculation {
   Task<Result<>> Open(Args keys, bool takes_sorted);
   // ZUNION's options, as far as this operation and output have them.
   Result<> ParseOptions(Args words, Output output, bool sorted);
-  Task<Result<>> Run();
+  Task<Result<>> Run(Output output);
   Task<Result<>> OutputSet(Output output);
   Task<Result<>> OutputSorted(Output output);
 
@@ -62,8 +91,12 @@ class Calculation {
   Task<Result<>> Pace();
   [[nodiscard]] double Combine(double so_far, double score) const;
   Task<Result<>> Include(Operand& operand);
-  // Keeps those that are in the operand, or those that are not.
-  Task<Result<>> Filter(Operand& operand, bool is_last);
+  // An intersection or a difference.
+  Task<Result<>> Sift(Operand& first, std::span<Operand* const> others, Output output);
+  // Notes the scores of all candidates at once.
+  Task<Result<>> Match(Part& part, Operand& operand);
+  // Keeps those that are in the operand, or those that are not. It may stop once it has `enough`.
+  Task<Result<>> Filter(Part& part, Operand& operand, bool matched, std::uint64_t enough);
 
   Call& call_;
   Operation operation_;
@@ -73,6 +106,7 @@ class Calculation {
   bool with_scores_ = false;
   std::uint64_t limit_ = UINT64_MAX;
   absl::btree_map<std::string_view, double> result_;
+  std::uint64_t count_ = 0;  // In its place, for Output::kCount.
 };
 
 Task<Result<>> Calculation::Open(Args keys, bool takes_sorted) {
@@ -144,39 +178,103 @@ Task<Result<>> Calculation::Include(Operand& operand) {
   co_return co_await Pace();
 }
 
-Task<Result<>> Calculation::Filter(Operand& operand, bool is_last) {
+Task<Result<>> Calculation::Match(Part& part, Operand& operand) {
+  const auto note = [&](const Scored& scored) {
+    call_.meter.Spend(kMemberCost);
+    const auto found = part.candidates.find(scored.member);
+    if (found != part.candidates.end()) found->second.other = scored.score;
+    return true;
+  };
+  std::uint64_t cursor = part.start;
+  do {
+    NEAP_CO_LET(cursor, co_await operand.Scan(cursor, kStepMembers, note));
+  } while (cursor != 0 && (part.end == 0 || cursor < part.end));
+  co_return {};
+}
+
+Task<Result<>> Calculation::Filter(Part& part, Operand& operand, bool matched,
+                                   std::uint64_t enough) {
   std::uint64_t kept = 0;
-  for (auto at = result_.begin(); at != result_.end() && !(is_last && kept == limit_);) {
-    NEAP_CO_LET(const auto score, co_await operand.ScoreOf(at->first));
+  // Only a lookup tells whether an absent member may yet come back, after a salvage.
+  bool absence_checked = false;
+  for (auto at = part.candidates.begin(); at != part.candidates.end() && kept < enough;) {
+    std::optional<double> score = std::exchange(at->second.other, std::nullopt);
+    if (!matched || (!score && !std::exchange(absence_checked, true))) {
+      NEAP_CO_LET(score, co_await operand.ScoreOf(at->first));
+    }
     if (score.has_value() == (operation_ == Operation::kDifference)) {
-      at = result_.erase(at);
+      at = part.candidates.erase(at);
       continue;
     }
-    if (score) at->second = Combine(at->second, *score * operand.weight);
+    if (score) at->second.score = Combine(at->second.score, *score * operand.weight);
     ++at;
     ++kept;
   }
   co_return {};
 }
 
-Task<Result<>> Calculation::Run() {
+Task<Result<>> Calculation::Sift(Operand& first, std::span<Operand* const> others, Output output) {
+  const bool in_parts = first.size() > kPartMembers;
+  std::uint64_t cursor = 0;
+  std::uint64_t seen = 0;
+  do {
+    Part part{.arena = collections::Arena(call_.meter), .start = cursor};
+    const auto add = [&](const Scored& scored) {
+      call_.meter.Spend(kMemberCost);
+      part.candidates[part.arena.Keep(scored.member)].score = OrZero(scored.score * first.weight);
+      return part.arena.Pay(2 * kMemberBytes);
+    };
+    if (in_parts) {
+      NEAP_CO_LET(part.end, co_await first.Scan(cursor, kPartMembers, add));
+    } else {
+      NEAP_CO_TRY(co_await first.ForEach(add));
+    }
+    NEAP_CO_TRY(co_await Pace());
+    cursor = part.end;
+    const std::uint64_t size = part.candidates.size();
+    seen += size;
+    if (cursor == 0 && seen < first.size()) co_return collections::Incomplete();
+
+    for (Operand* const& other : others) {
+      const bool matched = in_parts && other->size() * size / first.size() <
+                                           kReadsPerLookup * part.candidates.size();
+      if (matched) NEAP_CO_TRY(co_await Match(part, *other));
+      const std::uint64_t enough = &other == &others.back() ? limit_ - count_ : UINT64_MAX;
+      NEAP_CO_TRY(co_await Filter(part, *other, matched, enough));
+    }
+    if (output == Output::kCount) {
+      count_ += part.candidates.size();
+      continue;
+    }
+    for (const auto& [member, candidate] : part.candidates) {
+      result_.emplace(arena_.Keep(member), candidate.score);
+      arena_.Pay(2 * kMemberBytes);
+      NEAP_CO_TRY(co_await Pace());
+    }
+  } while (cursor != 0 && count_ < limit_);
+  co_return {};
+}
+
+Task<Result<>> Calculation::Run(Output output) {
   // An intersection costs what its smallest operand does. Scores are added in Redis's order.
-  std::vector<std::pair<std::uint64_t, std::size_t>> order;
-  order.reserve(operands_.size());
+  std::vector<std::pair<std::uint64_t, std::size_t>> sizes;
+  sizes.reserve(operands_.size());
   for (const Operand& operand : operands_) {
-    order.emplace_back(operation_ == Operation::kDifference ? 0 : operand.size(), order.size());
+    sizes.emplace_back(operation_ == Operation::kDifference ? 0 : operand.size(), sizes.size());
   }
-  std::ranges::sort(order);
-  for (std::size_t i = 0; i < order.size(); ++i) {
-    Operand& operand = operands_[order[i].second];
-    const bool adds = i == 0 || operation_ == Operation::kUnion;
-    NEAP_CO_TRY(co_await (adds ? Include(operand) : Filter(operand, i + 1 == order.size())));
+  std::ranges::sort(sizes);
+  std::vector<Operand*> order;
+  order.reserve(sizes.size());
+  for (const auto& [size, index] : sizes) order.push_back(&operands_[index]);
+  if (operation_ != Operation::kUnion) {
+    co_return co_await Sift(*order.front(), std::span(order).subspan(1), output);
   }
+  for (Operand* const operand : order) NEAP_CO_TRY(co_await Include(*operand));
   co_return {};
 }
 
 Task<Result<>> Calculation::OutputSet(Output output) {
-  if (output == Output::kCount) co_return call_.Answer(std::min(result_.size(), limit_));
+  if (output == Output::kCount) co_return call_.Answer(std::min(count_, limit_));
   if (output == Output::kReply) {
     call_.reply.Set(result_.size());
     for (const auto& [member, score] : result_) {
@@ -186,7 +284,7 @@ Task<Result<>> Calculation::OutputSet(Output output) {
     co_return {};
   }
   NEAP_CO_LET(Table set, co_await Replace<Table>(call_, call_.key(), Type::kSet));
-  for (const auto& [member, score] : result_) NEAP_CO_TRY(co_await set.Put({member}));
+  for (const auto& [member, score] : result_) NEAP_CO_TRY(co_await set.Add({member}));
   call_.reply.Integer(set.size());
   co_return set.Save();
 }
@@ -228,7 +326,7 @@ Task<Result<>> OfSets(Call& call) {
     keys = keys.first(count);
   }
   NEAP_CO_TRY(co_await calculation.Open(keys, /*takes_sorted=*/false));
-  NEAP_CO_TRY(co_await calculation.Run());
+  NEAP_CO_TRY(co_await calculation.Run(Where));
   co_return co_await calculation.OutputSet(Where);
 }
 
@@ -244,7 +342,7 @@ Task<Result<>> OfSorted(Call& call) {
   Calculation calculation(call, What);
   NEAP_CO_TRY(co_await calculation.Open(words.subspan(1, count), /*takes_sorted=*/true));
   NEAP_CO_TRY(calculation.ParseOptions(words.subspan(1 + count), Where, /*sorted=*/true));
-  NEAP_CO_TRY(co_await calculation.Run());
+  NEAP_CO_TRY(co_await calculation.Run(Where));
   co_return co_await calculation.OutputSorted(Where);
 }
 

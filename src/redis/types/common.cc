@@ -1,6 +1,7 @@
 #include "redis/types/common.h"
 
 #include <charconv>
+#include <cmath>
 
 #include "base/random.h"
 
@@ -82,7 +83,11 @@ Task<Result<>> Draw::Reply(Call& call, std::uint64_t pool, std::uint64_t size,
 Result<> MemberScan::ParseCursor() {
   const std::string_view text = call_.args[2];
   const auto [end, error] = std::from_chars(text.begin(), text.end(), cursor);
-  if (error != std::errc() || end != text.end()) return Refusal("ERR invalid cursor");
+  if (error == std::errc() && end == text.end()) return {};
+  // That is how Lua writes one of 15 digits.
+  const auto number = call_.in_script && text.ends_with("e+14") ? ParseFloat(text) : std::nullopt;
+  if (!number || *number < 1e14 || *number >= 1e15) return Refusal("ERR invalid cursor");
+  cursor = std::llround(*number);
   return {};
 }
 

@@ -40,7 +40,11 @@ Task<Result<>> SetGroup(Call& call, bool creates) {
   NEAP_CO_LET(const auto old, co_await stream.Get<Stream::Group>(key));
   if (!old && !creates) co_return NoGroup(call.args);
   NEAP_CO_LET(const Stream::Summary summary, co_await stream.GetSummary());
-  NEAP_CO_LET(group.last, call.args[4] == "$" ? summary.last : ToId(call.args[4]));
+  if (const std::string_view id = call.args[4]; !creates && (id == "-" || id == "+")) {
+    group.last = id == "-" ? StreamId{} : StreamId::Greatest();
+  } else {
+    NEAP_CO_LET(group.last, id == "$" ? summary.last : ToId(id));
+  }
   if (old && creates) co_return Refusal("BUSYGROUP Consumer Group name already exists");
   NEAP_CO_TRY(CheckName(call.args[3]));
   NEAP_CO_TRY(co_await stream.Put(key, Encode(group)));

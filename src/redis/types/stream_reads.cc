@@ -86,11 +86,11 @@ void Reading::Begin(std::string_view key) {
 }
 
 Task<Result<>> Reading::Read(std::string_view key, std::string_view after) {
-  // A group has gone with its stream, which is an error.
-  NEAP_CO_LET(Stream stream,
-              co_await (request_.group ? OpenStream(call_, key)
-                                       : OpenAwaited<Stream>(call_, key, Type::kStream)));
+  NEAP_CO_LET(Stream stream, co_await OpenAwaited<Stream>(call_, key, Type::kStream));
   if (const auto name = request_.group) {
+    if (call_.resumed && !stream.existed()) {
+      co_return Refusal("UNBLOCKED the stream key no longer exists");
+    }
     NEAP_CO_LET(const auto group,
                 co_await GetGroup(stream, key, *name, " in XREADGROUP with GROUP option"));
     if (after == "$") {

@@ -1,0 +1,15 @@
+// redis/info.h: what INFO says without asking the database.
+#pragma once
+
+#include <string>
+
+#include "redis/text.h"
+
+namespace neap::redis {
+
+struct Session;
+
+// The sections that these words ask for. A script has no session, and is told less.
+[[nodiscard]] std::string InfoText(Args wanted, const Session* session);
+
+}  // namespace neap::redis
