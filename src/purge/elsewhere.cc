@@ -165,7 +165,7 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
     if (copy->id == record.id) AddRemoved(elsewhere, *copy);
     if (elsewhere.copies.size() == most_copies) {
       elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
-    } else if (copy->name != record.name) {
+    } else if (copy->id != record.id && !(copy->dropped && copy->name == record.name)) {
       elsewhere.copies.push_back(copy->name);
     }
   }

@@ -110,5 +110,17 @@ TEST(Kinship, ATemplateNamesWhatWasMadeFromItButNotTheOtherWayRound) {
   EXPECT_THAT(kinship.Of(all[2]).copies, IsEmpty());
 }
 
+TEST(Kinship, ADroppedDatabaseNamesTheCopyThatHasTakenItsName) {
+  const catalog::Database copy{.id = DbId{2}, .name = "acme", .holders = {{"a"}}};
+  catalog::Database dropped{.id = DbId{1}, .name = "acme", .holders = {{"b"}}};
+  dropped.dropped = true;
+  Kinship kinship;
+  kinship.Add(copy);
+  kinship.Add(dropped);
+  EXPECT_THAT(kinship.Of(dropped).copies, ElementsAre("acme"));
+  EXPECT_THAT(kinship.Of(copy).copies, IsEmpty());
+  EXPECT_THAT(kinship.Of(copy).namesake_hosts, ElementsAre("b"));
+}
+
 }  // namespace
 }  // namespace neap::purge
