@@ -314,7 +314,15 @@ Task<Result<Jobs::Done>> Jobs::AwaitLapse(Runs inputs, SliceRef last) {
 }
 
 Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
-  while (std::ranges::none_of(inputs, &RunFile::left)) co_await tree_.edited().Wait();
+  const auto salvages = [&inputs] {
+    std::size_t sum = 0;
+    for (const RunRef& run : inputs) sum += run->salvages;
+    return sum;
+  };
+  for (const std::size_t before = salvages(); std::ranges::none_of(inputs, &RunFile::left);
+       co_await tree_.edited().Wait()) {
+    if (salvages() != before) co_return Fail(ErrorKind::kUnavailable, "a salvage took its inputs");
+  }
   Rare<"engine: job given up">();
   co_return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the job's inputs");
 }

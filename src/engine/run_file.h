@@ -53,7 +53,9 @@ class RunFile {
   bool merging = false;   // It is an input of a merge in the pool.
   bool reserved = false;  // Or of a rewrite. Such runs are their slice's oldest.
   bool wasteful =
-      false;          // It is its slice's oldest, and mostly expired. A job should sift it alone.
+      false;  // It is its slice's oldest, and mostly expired. A job should sift it alone.
+  // How often a salvage has needed it. That ends any job that has it, which would fail in the end.
+  std::uint16_t salvages = 0;
   bool left = false;  // It is no longer in the manifest.
   bool rewritten;     // A rewrite made it, so another would not split it further.
   // Nothing that was deleted, overwritten or expired before this is in it. Known only for runs that

@@ -10,6 +10,9 @@
 namespace neap::engine {
 namespace {
 
+// One that has left the pool is installing its outputs, which is as good.
+constexpr Duration kRewriteEndsWithin = 10s;
+
 template <class T>
 bool IsDamage(const Result<T>& result) {
   return !result && result.error().kind == ErrorKind::kDamaged;
@@ -79,6 +82,17 @@ Task<Result<Salvaged>> Salvager::Step(std::span<const FileId> files, const Mend&
   co_return Salvaged{};
 }
 
+// No new one takes a damaged run.
+Task<> Salvager::EndRewrites(const Runs& lost) {
+  io::Runtime& runtime = context_.shared.runtime;
+  for (const Uptime end = runtime.Now() + kRewriteEndsWithin;
+       std::ranges::any_of(lost, &RunFile::reserved) && runtime.Now() < end;
+       co_await io::Sleep(runtime, 50ms)) {
+    for (const RunRef& run : lost) ++run->salvages;
+    tree_.edited().NotifyAll();
+  }
+}
+
 // A file may have been repaired since the operator was told of it.
 Task<Result<Salvager::Lost>> Salvager::FindLost(FamilyIndex family, std::span<const FileId> files,
                                                 const Mend& mend) {
@@ -104,8 +118,12 @@ Task<Result<Salvager::Lost>> Salvager::FindLost(FamilyIndex family, std::span<co
       if (!run->unreadable()) NEAP_CO_TRY(opened);
     }
   }
-  std::erase_if(runs,
-                [&](const RunRef& run) { return !named(run) || run->left || !run->damaged(); });
+  const auto spared = [&](const RunRef& run) {
+    return !named(run) || run->left || !run->damaged();
+  };
+  std::erase_if(runs, spared);
+  co_await EndRewrites(runs);
+  std::erase_if(runs, spared);
   co_return Lost(runs.begin(), runs.end());
 }
 

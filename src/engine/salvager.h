@@ -37,6 +37,7 @@ class Salvager {
 
   Task<Result<Salvaged>> Step(std::span<const FileId> files, const Mend& mend);
   Task<Result<Lost>> FindLost(FamilyIndex family, std::span<const FileId> files, const Mend& mend);
+  Task<> EndRewrites(const Runs& lost);
   Task<Result<Salvaged>> SalvageInSlice(SliceRef slice, RunRef run, const Lost& lost);
   Task<Result<Salvaged>> SalvageInTop(FamilyIndex family, LiveTopRun top, const Lost& lost);
   Task<Result<Salvaged>> SalvageBlind(std::vector<SliceRef> blind, const Lost& lost);

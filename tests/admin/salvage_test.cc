@@ -68,6 +68,29 @@ TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
 }
 
+TEST_F(Salvage, EndsARewriteThatHasYetToMeetTheDamage) {
+  rig_.Fill(0, 400, std::string(20'000, 'w'));
+  rig_.Must(rig_.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+  rig_.worker().Kill();
+  rig_.world().RunFor(1s);
+  rig_.StartWorker(/*rate=*/100 * kKiB);
+  rig_.world().RunFor(5s);
+  for (std::size_t host = 0; host < 3; ++host) {
+    sim::Disk& disk = rig_.machine(host).disk();
+    for (const std::string& path : disk.Paths()) {
+      const std::size_t size = disk.Contents(path).size();
+      if (path.starts_with("files/") && size > kMiB) disk.FlipBit(path, size * 9 / 10);
+    }
+  }
+  rig_.Change(
+      [&](catalog::Database& record) { record.settings.purge_before = rig_.world().WallTime(); });
+  rig_.world().RunFor(2s);
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  ASSERT_FALSE(lost.empty());
+  EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, lost.size());
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
 TEST_F(Salvage, RidesOutItsPrimarysDeathAndSaysThatItsCountMayBeShort) {
   DamageCopies(3);
   const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
