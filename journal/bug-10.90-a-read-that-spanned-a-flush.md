@@ -13,9 +13,12 @@ Timing those second runs in the same drills showed four of 0.4 to 0.8 s in 100 s
 **Fix.** Before a flushed memtable is forgotten, each transaction under way checks its reads so far against it. One that only reports the values of keys then need not be run again.
 One that writes, scans or uses the time still is, since it may have read a write that is later than its own time.
 
-**Tests.** `ReadAcrossFlushes.*`. The simulation missed it because its reads are of few keys.
+The same drills then still showed five waits of 0.3 to 0.5 s. A transaction remembered only the hashes of its keys, so any `DELRANGE` in their family outdated it too, and the audit had sent one during that `MGET`.
+It now keeps the keys themselves, up to 16 KiB of those under 256 bytes, and only a range that holds one counts.
 
-**Cost.** Each flush looks over the reads of the transactions under way. Writers still wait for the second run of a slow transaction whose keys really did change.
+**Tests.** `ReadAcrossFlushes.*` and `EngineTest.ASlowReadIsRunAgainOnlyForARangeThatHadOneOfItsKeys`. The simulation missed it because its reads are of few keys.
+
+**Cost.** Each read on the loop copies its key, and each flush looks over the reads of the transactions under way. Writers still wait for the second run of a slow transaction whose keys really did change.
 
 **The script** was late, and not for the move. That database has a memtable of 1 MiB in the audit, and took writes of 1.4, 4.1 and 3.6 MB within two seconds. The second was answered 1.6 s after the script was sent, and
 a writer waits while [three memtables' worth is unflushed](../docs/engine.md#slowing-writers). Later reads show that the script took effect. Three seconds earlier, with no move under way, another large write there had taken 2.0 s.

@@ -32,6 +32,9 @@ constexpr std::size_t kWriteIndexBytes = 64;
 constexpr std::size_t kWritesIndexedAtOnce = 1024;
 constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
+// Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
+constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
+
 // Of the 0.2 s by which a key may expire early, differences between clocks take 0.15 s.
 constexpr Duration kStaleAfter = 25ms;
 // A second run of anything longer might not fit into the time that a request may last.
@@ -94,9 +97,16 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
 }
 
+void Attempt::NoteRead(FamilyIndex family, const HashedKey& key) {
+  KeyRead& read = key_reads_.emplace_back(KeyRead{.family = family, .hash = key.hash});
+  if (key.key.size() > UINT8_MAX || keys_read_.size() + key.key.size() > kKeptKeyBytes) return;
+  read.kept_bytes = static_cast<std::uint8_t>(key.key.size());
+  keys_read_.insert(keys_read_.end(), key.key.begin(), key.key.end());
+}
+
 std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const HashedKey& key,
                                                    const std::shared_ptr<Memtable>*& holder) {
-  key_reads_.push_back({family, key.hash});
+  NoteRead(family, key);
   for (const auto* memtable : {&memtables_.active(), &memtables_.frozen()}) {
     const FamilyKeys* keys = *memtable ? (*memtable)->keys(family) : nullptr;
     if (keys == nullptr) continue;
@@ -339,6 +349,7 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   }
   // What it read decides nothing that anyone is told, so it need not be run again.
   key_reads_.clear();
+  keys_read_.clear();
   lapses_ = memtables_.lapses();
   first_to_expire_ = Expiry::max();
 }
@@ -396,7 +407,7 @@ bool Attempt::MustGiveWayAgain() {
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
-  key_reads_.push_back({family, memtables_.Hash(key).hash});
+  NoteRead(family, memtables_.Hash(key));
   const KeyHistory history =
       watchlist_.Find(family, key).value_or(memtables_.HistoryOf(family, key));
   observed_index_ = std::max(observed_index_, history.written);
@@ -579,16 +590,19 @@ bool Attempt::Outdated() const {
 }
 
 bool Attempt::OutdatedBy(const Memtable& memtable) const {
-  const auto key_changed = [&](const KeyRead& read) {
+  std::string_view kept(keys_read_.data(), keys_read_.size());
+  for (const KeyRead& read : key_reads_) {
+    std::optional<std::string_view> key;
+    if (read.kept_bytes) key = kept.substr(0, *read.kept_bytes);
+    kept.remove_prefix(read.kept_bytes.value_or(0));
     const FamilyKeys* keys = memtable.keys(read.family);
-    return keys != nullptr && keys->MayHaveChanged(read.hash, start_.index);
-  };
+    if (keys != nullptr && keys->MayHaveChanged(read.hash, key, start_.index)) return true;
+  }
   const auto family_changed = [&](FamilyIndex family) {
     const FamilyKeys* keys = memtable.keys(family);
     return keys != nullptr && keys->newest_index() > start_.index;
   };
-  return std::any_of(key_reads_.begin(), key_reads_.end(), key_changed) ||
-         std::any_of(scanned_.begin(), scanned_.end(), family_changed);
+  return std::any_of(scanned_.begin(), scanned_.end(), family_changed);
 }
 
 Bytes Attempt::TakeWrites() {

@@ -141,6 +141,7 @@ class Attempt final : public Transaction, public internal::Linked {
 
   struct KeyRead {
     FamilyIndex family;
+    std::optional<std::uint8_t> kept_bytes;  // The size of its key, if that is in `keys_read_`.
     std::uint32_t hash;
   };
 
@@ -160,6 +161,7 @@ class Attempt final : public Transaction, public internal::Linked {
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
+  void NoteRead(FamilyIndex family, const HashedKey& key);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
   // Leaves Own little to do.
@@ -223,6 +225,7 @@ class Attempt final : public Transaction, public internal::Linked {
   std::array<std::uint32_t, 4> recent_hashes_{};  // Of its latest writes, newest first.
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;
+  absl::InlinedVector<char, 16 * kUsualReads> keys_read_;  // One after another.
   absl::InlinedVector<FamilyIndex, 2> scanned_;
   std::size_t scans_ = 0;
   std::size_t listed_scans_ = 0;  // The first so many are one listing, all of the moment `start_`.

@@ -97,9 +97,14 @@ KeyHistory FamilyKeys::HistoryOf(const HashedKey& key) const {
   return {cleared_key_index_, found == 0 ? 0 : slots_[found - 1].index};
 }
 
-bool FamilyKeys::MayHaveChanged(std::uint32_t hash, LogIndex index) const {
+bool FamilyKeys::MayHaveChanged(std::uint32_t hash, std::optional<std::string_view> key,
+                                LogIndex index) const {
   if (newest_index_ <= index) return false;
-  if (newest_range_index_ > index) return true;
+  if (newest_range_index_ > index) {
+    if (!key) return true;
+    const std::optional<Hit> hit = Find({*key, hash});
+    return hit && hit->index > index;
+  }
   for (std::size_t at = Home(hash); cells_[at].slot_plus_one != 0; at = After(at)) {
     if (cells_[at].hash == hash && slots_[cells_[at].slot_plus_one - 1].index > index) return true;
   }

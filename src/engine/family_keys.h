@@ -53,8 +53,10 @@ class FamilyKeys {
   }
   [[nodiscard]] std::optional<Hit> Find(const HashedKey& key) const;
   [[nodiscard]] KeyHistory HistoryOf(const HashedKey& key) const;
-  // Whether an entry after `index` may have changed a key with this hash.
-  [[nodiscard]] bool MayHaveChanged(std::uint32_t hash, LogIndex index) const;
+  // Whether an entry after `index` may have changed a key with this hash. Unless the key itself is
+  // given, any range delete may have.
+  [[nodiscard]] bool MayHaveChanged(std::uint32_t hash, std::optional<std::string_view> key,
+                                    LogIndex index) const;
 
   [[nodiscard]] LogIndex newest_index() const { return newest_index_; }
   [[nodiscard]] std::size_t keys() const { return slots_.size(); }

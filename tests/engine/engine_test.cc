@@ -163,6 +163,37 @@ TEST_F(ReadAcrossFlushes, NorAtATimeBeforeItWasWritten) {
   EXPECT_EQ(runs, 2);
 }
 
+// How often a slow read of `count` keys runs, if a range is deleted meanwhile.
+int RunsBesideRangeDelete(std::uint64_t count, const KeyRange& range, bool flushed) {
+  Rig rig({});
+  Stored& db = rig.Create({});
+  int runs = 0;
+  const auto body = [&](Transaction& transaction) -> Task<Result<>> {
+    ++runs;
+    for (std::uint64_t i = 0; i < count; ++i) NEAP_CO_TRY(co_await transaction.Get(0, Key(i)));
+    co_await io::Sleep(rig.host().runtime(), 1s);
+    co_return {};
+  };
+  rig.host().Spawn(Succeed(rig.Serve(db, {}, body)));
+  rig.world.RunFor(100ms);
+  EXPECT_TRUE(rig.Write(db, [&](Transaction& transaction) { transaction.DeleteRange(0, range); }));
+  if (flushed) rig.Flush(db);
+  rig.world.RunFor(3s);
+  return runs;
+}
+
+TEST(EngineTest, ASlowReadIsRunAgainOnlyForARangeThatHadOneOfItsKeys) {
+  for (const bool flushed : {false, true}) {
+    EXPECT_EQ(RunsBesideRangeDelete(150, {Key(7) + "/", Key(8)}, flushed), 1);
+    EXPECT_EQ(RunsBesideRangeDelete(150, {Key(150), {}}, flushed), 1);
+    for (const std::uint64_t key : {0, 7, 149}) {
+      EXPECT_EQ(RunsBesideRangeDelete(150, {Key(key), Key(key + 1)}, flushed), 2);
+    }
+    EXPECT_EQ(RunsBesideRangeDelete(150, {}, flushed), 2);
+    EXPECT_EQ(RunsBesideRangeDelete(5000, {Key(4999), {}}, flushed), 2);  // Too many to remember.
+  }
+}
+
 // It reads a key that is about to expire, takes its time, and stores the value for good.
 Task<Result<>> PersistSlowly(Rig& rig, Transaction& transaction, Duration delay) {
   NEAP_CO_LET(const std::optional<Value> value, co_await transaction.Get(0, "k"));
