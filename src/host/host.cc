@@ -181,6 +181,7 @@ Task<Result<>> Host::Serve() {
   wardens_.Start();
   scope_.Spawn(Scrub());
   scope_.Spawn(WatchForStranding(replicas_));
+  scope_.Spawn(WatchForDeafness(replicas_));
   gait_.Start(handlers_);
   co_return Failure(co_await WhenEither(
       WhenEither(replicas_.Run(handlers_), volumes_.Keep(replicas_)), StopForMendedFolder()));

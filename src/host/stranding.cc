@@ -19,6 +19,9 @@ constexpr std::size_t kPeersAsked = 3;
 constexpr Duration kGlance = 250ms;
 // While the pool is gone for everyone.
 constexpr Duration kLongestPause = 30s;
+// Being deposed fails the writes in flight, so a hiccup on the way to the catalog must not do it.
+constexpr Duration kCatalogPause = 5s;
+constexpr int kCatalogTries = 3;
 
 std::vector<NodeName> Sample(Context& context, std::vector<NodeName> names, std::size_t count) {
   while (names.size() > count) {
@@ -51,7 +54,7 @@ Task<bool> ReachesAnyAtOnce(Context& context, std::vector<NodeName> workers) {
   return WhenEither(ReachesAny(context, std::move(workers)), give_up(context.runtime));
 }
 
-Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
+Task<std::vector<Result<Reach>>> AskPeers(Context& context, std::vector<NodeName> workers) {
   std::vector<NodeName> peers;
   for (const auto& [peer, link] : context.links.all()) {
     if (peer != context.self && link->channel() != nullptr) peers.push_back(peer);
@@ -61,9 +64,24 @@ Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
   for (const NodeName& peer : Sample(context, std::move(peers), kPeersAsked)) {
     calls.push_back(context.links.Call(peer, CheckReach{workers}, CheckReach::kLimit + kSilence));
   }
-  co_return std::ranges::any_of(co_await WhenAll(std::move(calls)), [&](const auto& reach) {
+  co_return co_await WhenAll(std::move(calls));
+}
+
+Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
+  co_return std::ranges::any_of(co_await AskPeers(context, workers), [&](const auto& reach) {
     return reach && reach->silent_peers.size() < workers.size();
   });
+}
+
+Task<bool> AloneMissesCatalog(Context& context) {
+  const Result<catalog::Database> read = co_await context.catalog.Get(DbId{});
+  if (read || replication::WasAnswered(read.error())) co_return false;
+  co_return std::ranges::any_of(co_await AskPeers(context, {}),
+                                [](const auto& reach) { return reach && !reach->catalog_silent; });
+}
+
+bool LeadsOthers(const replication::Replicas::Map::value_type& entry) {
+  return entry.second->primary() != nullptr && entry.second->record().config.in_sync.size() > 1;
 }
 
 struct Tally {
@@ -117,6 +135,29 @@ Task<> WatchForStranding(replication::Replicas& replicas) {
     } while (!co_await ReachesAny(context, SomeWorkers(context)));
     spdlog::info("this host reaches the pool again");
     replicas.SetCondition(&replication::Condition::stranded, false);
+  }
+}
+
+Task<> WatchForDeafness(replication::Replicas& replicas) {
+  Context& context = replicas.context();
+  for (int misses = 0;;) {
+    co_await io::Sleep(context.runtime, kCatalogPause);
+    const bool missed =
+        std::ranges::any_of(replicas.all(), LeadsOthers) && co_await AloneMissesCatalog(context);
+    misses = missed ? misses + 1 : 0;
+    if (misses < kCatalogTries) continue;
+    Rare<"host: it alone was cut off from the catalog">();
+    if (misses == kCatalogTries) {
+      spdlog::warn("others are asked to lead, since this host can't reach etcd and they can");
+    }
+    for (const auto& [id, replica] : replicas.all() | std::views::filter(LeadsOthers)) {
+      for (const NodeName& host : replica->record().config.in_sync) {
+        if (host == context.self) continue;
+        if (rpc::Channel* const channel = context.links.To(host)->channel()) {
+          channel->Send(replication::TakeOver{id});
+        }
+      }
+    }
   }
 }
 

@@ -1,4 +1,5 @@
-// host/stranding.h: has others lead for a host that can't reach the pool, if they can.
+// host/stranding.h: has others lead for a host that can't reach the pool or the catalog, if
+// they can.
 #pragma once
 
 #include "replication/replicas.h"
@@ -7,5 +8,8 @@ namespace neap::host {
 
 // Keeps Condition::stranded true. It never returns.
 Task<> WatchForStranding(replication::Replicas& replicas);
+// Without the catalog a primary hears of no purge or move, and can't hand over. So it asks its
+// backups to depose it. It never returns.
+Task<> WatchForDeafness(replication::Replicas& replicas);
 
 }  // namespace neap::host

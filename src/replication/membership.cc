@@ -183,6 +183,12 @@ std::optional<NodeName> Membership::Heir() const {
   const bool must_go =
       own.leaving || own.failing || own.slow || store_.stripped() || !Wanted(context_.self);
   const bool cramped = leader_.Cramped();
+  // One that has refused is asked again only after the others.
+  const auto refused = [this](const NodeName& host) {
+    const auto rebuff = rebuffs_.find(host);
+    return rebuff == rebuffs_.end() ? Uptime{} : rebuff->second.until;
+  };
+  std::optional<NodeName> heir;
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
@@ -190,11 +196,13 @@ std::optional<NodeName> Membership::Heir() const {
       const bool better = cramped
                               ? !theirs.disk_low
                               : !theirs.last_resort() && (own.last_resort() || Settled(*follower));
-      if (!theirs.leaving && (must_go || better)) return host;
+      if (!theirs.leaving && (must_go || better) && (!heir || refused(host) < refused(*heir))) {
+        heir = host;
+      }
     }
     if (!must_go && !own.last_resort() && !cramped) break;
   }
-  return std::nullopt;
+  return heir;
 }
 
 // Not for long at a time, since meanwhile another change may have become due.
@@ -315,13 +323,18 @@ Task<bool> Membership::Sounded(NodeName heir) {
     }
     if (able.error().kind != ErrorKind::kSystem) {
       obstacle_ = able.error().message;
-      co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
+      const bool first = rebuffs_[heir].length == Duration::zero();
+      rebuffs_[heir] = {rebuff, runtime.Now() + rebuff};
+      if (!first || Heir() == heir) co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
       co_return false;
     }
     // It might reach no backup, lose the database within seconds, and be given it again.
     Rare<"replication: an heir could not dial its primary">();
     rebuffs_[heir] = {rebuff, runtime.Now() + rebuff};
-    if (Heir() == heir) co_return true;  // It still is, if this host has to give the database up.
+    if (Heir()) {  // There still is one, if this host has to give the database up.
+      rebuffs_[heir].until = {};
+      co_return true;
+    }
     if (runtime.Now() >= until || Urgent()) co_return false;
   }
 }

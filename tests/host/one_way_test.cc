@@ -261,6 +261,62 @@ TEST(OneWayInFormat1, APrimaryThatCannotReachThePoolShouldHandOver) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 9.305", "bug 9.305");
 }
 
+class CutFromTheCatalog : public OneWay {
+ protected:
+  void Reach(std::size_t host, bool reachable) {
+    cluster.machine(host).consensus().conditions().reachable = reachable;
+  }
+};
+
+TEST_F(CutFromTheCatalog, AnHeirIsPassedOverByAPrimaryThatIsStopping) {
+  Reach(1, false);
+  cluster.machine(0).Spawn(cluster.host(0).HandOver());
+  world.RunFor(1900ms);
+  EXPECT_EQ(cluster.Record().config.primary, "host-2");
+}
+
+TEST_F(CutFromTheCatalog, AndByOneThatCannotReachThePool) {
+  Reach(1, false);
+  Bar(0, cluster.worker());
+  world.RunFor(Cluster::kInterval + 15s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-2");
+  ExpectPurgesOnTime();
+}
+
+TEST_F(CutFromTheCatalog, APrimaryHasItsBackupsTakeOverUntilItIsBack) {
+  Reach(0, false);
+  world.RunFor(45s);
+  const catalog::Config config = cluster.Record().config;
+  EXPECT_NE(config.primary, "host-0");
+  ExpectPurgesOnTime();
+  EXPECT_EQ(cluster.Record().config, config);
+
+  cluster.Change([](catalog::Database& record) {
+    record.wanted = {"host-0", "host-1", "host-3"};
+    record.pinned = true;
+  });
+  world.RunFor(15s);
+  EXPECT_THAT(cluster.InSync(), testing::ElementsAre("host-0", "host-1", "host-3"));
+  Reach(0, true);
+  world.RunFor(40s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-0");
+}
+
+TEST_F(CutFromTheCatalog, ButNotForAHiccupOrWhenAllAre) {
+  const catalog::Config config = cluster.Record().config;
+  for (int hiccup = 0; hiccup < 5; ++hiccup) {
+    Reach(0, false);
+    world.RunFor(9s);
+    Reach(0, true);
+    world.RunFor(12s);
+  }
+  for (std::size_t host = 0; host < 4; ++host) Reach(host, false);
+  world.RunFor(2min);
+  for (std::size_t host = 0; host < 4; ++host) Reach(host, true);
+  world.RunFor(1min);
+  EXPECT_EQ(cluster.Record().config, config);
+}
+
 TEST_F(OneWay, AndSoDoesItsHeir) {
   for (const std::size_t host : {0, 1}) Bar(host, cluster.worker());
   world.RunFor(Cluster::kInterval + 30s);

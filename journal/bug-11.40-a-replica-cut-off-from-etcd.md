@@ -1,0 +1,19 @@
+# 11.40 and 11.41: one replica that could not reach etcd stopped handovers, purges and repairs
+
+**Found by** a tester of the core. A tester of the operator's tools found 11.41 too.
+
+| id | who alone could not reach etcd | how it showed |
+| --- | --- | --- |
+| 11.40 | the backup that is wanted first | Its primary never handed over, though the other backup was well. A drain did not end, a SIGTERM failed writes, and a primary that was cut off from the pool purged nothing. |
+| 11.41 | the primary | It served on, and heard of no change. `db purge` was not carried out, no dead backup was replaced, and no drain ended. |
+
+**Cause.** An heir that can't reach etcd rightly refuses the database, but the primary then chose the same one again. And a primary asked its backups to take over only when writes were waiting for a change in etcd.
+
+**Fix.** An heir that has refused is asked again only after the others. A host that leads reads from etcd every 5 s. If that fails three times in a row, and a peer gets through each time, it asks its backups to take over (`host/stranding.h`).
+
+**Tests.** `CutFromTheCatalog.*`.
+
+**Cost.** One read of etcd every 5 s for each host that leads. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.
+After a long cut, a preferred primary may get its databases back 30 s late. A handover loses a second to a refusal that is silent.
+
+**Limit.** As a backup, that host still hears of no change but a new epoch. It follows rewrites, but `db purge --wait` waits for its log until that is freed in the ordinary way, or until it reaches etcd again. `neap doctor` names it.
