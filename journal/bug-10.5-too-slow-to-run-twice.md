@@ -6,11 +6,13 @@
 
 **Cause.** Such a transaction must hold readers off, but that is known only once it has run. A second run would pass the 4 s that a request may last.
 
-**Fix.** The primary remembers the sizes of the last 16 such requests. The next write of that size holds readers off from its start, so it needs one run, and `TRYAGAIN` means what it says.
+**Fix.** The primary remembers the size of such a request for a minute. Any write of that size then holds readers off from its start, so it needs one run, and `TRYAGAIN` means what it says.
 Mistaking another write for it is harmless: that one only takes a turn that it did not need.
 
 **What lost.** The first fix refused it early and called that a limit, which was no fix. Looking for `EXPIRETIME` in the request would miss scripts that build the name, and cost every batch a search.
 Ending the first run as soon as it reads the expiry does not help if the slow part came before.
+
+A tester of this fix found that at first only one write of that size did so. Another could use that up, and so could the same one's first try, if its reply needed more room.
 
 **Test.** `LateWrites.ButIsTakenWhenItIsSentAgainAndIsThenNotPassedByReaders`.
 

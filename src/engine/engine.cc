@@ -36,23 +36,23 @@ constexpr Duration kQuick = 25ms;
 constexpr Duration kTimeToFindOut = 1min;
 
 // The latest transactions that must hold readers off, and are too slow to be run twice. One that is
-// sent again does so from its start. To take another for it does no harm, so its size is enough.
+// soon sent again does so from its start. Another write of its size only takes a needless turn.
 class Loners {
  public:
+  explicit Loners(const io::Runtime& runtime) : runtime_(runtime) {}
+
   void Add(const Intent& intent) {
-    if (sizes_bytes_.size() == kMost) sizes_bytes_.erase(sizes_bytes_.begin());
-    sizes_bytes_.push_back(intent.size_bytes);
+    std::erase_if(until_, [this](const auto& each) { return each.second <= runtime_.Now(); });
+    until_[intent.size_bytes] = runtime_.Now() + 1min;
   }
-  bool Take(const Intent& intent) {
-    const auto found = std::ranges::find(sizes_bytes_, intent.size_bytes);
-    if (!intent.writes || found == sizes_bytes_.end()) return false;
-    sizes_bytes_.erase(found);
-    return true;
+  [[nodiscard]] bool Has(const Intent& intent) const {
+    const auto found = until_.find(intent.size_bytes);
+    return intent.writes && found != until_.end() && runtime_.Now() < found->second;
   }
 
  private:
-  static constexpr std::size_t kMost = 16;
-  std::vector<std::size_t> sizes_bytes_;
+  const io::Runtime& runtime_;
+  std::map<std::size_t, Uptime> until_;  // By size.
 };
 
 // A transaction's hold on Parts::writers.
@@ -103,7 +103,7 @@ struct Engine::Parts {
   Tree tree{context};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
-  Loners loners;
+  Loners loners{context.shared.runtime};
   // Its transactions are never slowed, so they wait in none of the later parts.
   Orphans orphans{context, memtables, tree,
                   [this](Body body) { return Try({.meter = &chores, .upkeep = true}, body); }};
@@ -206,7 +206,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   Turn turn(context);
-  bool fixes_a_life = loners.Take(intent);
+  bool fixes_a_life = loners.Has(intent);
   if (fixes_a_life) co_await turn.Take(writers);
   for (Attempt::Series series;;) {
     const bool again = series.exclusive = turn.held();

@@ -182,6 +182,11 @@ TEST_F(LateWrites, ButIsTakenWhenItIsSentAgainAndIsThenNotPassedByReaders) {
   };
   ASSERT_FALSE(world.Run(cluster.replica(0).primary()->Serve(intent, body)));
   ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
+  const auto of_its_size = [](engine::Transaction& transaction) -> Task<Result<>> {
+    transaction.Put(0, "other", "w", std::nullopt);
+    co_return {};
+  };
+  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve(intent, of_its_size)));
   for (const char* expected : {"2", "3"}) {
     Scope writing;
     writing.Spawn(write());
