@@ -8,6 +8,9 @@
 
 **Fix.** A connection keeps the watches of a block whose `EXEC` got an error, with a digest of the block. They guard its next block if that is the same one. A new `WATCH`, `UNWATCH` or `DISCARD` ends them.
 
+A tester of the fix found that the digest was at first of the steps that the host had made, where `SCAN` and `INFO` put something new each time. It is now of the client's own words.
+A try that is refused as it is queued no longer ends the watches either.
+
 | rejected | why |
 | --- | --- |
 | answering null | It says that a watched key changed, which is false, and hides an outage. |

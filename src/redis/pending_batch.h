@@ -33,7 +33,6 @@ class PendingBatch {
 
   [[nodiscard]] bool empty() const { return steps_.empty(); }
   [[nodiscard]] std::size_t size() const { return steps_.size(); }
-  [[nodiscard]] std::string_view encoded_steps() const { return encoded_.view().substr(start_); }
   [[nodiscard]] std::size_t size_bytes() const { return encoded_.view().size() - start_; }
   // The most that any step needs.
   [[nodiscard]] Access access() const;

@@ -1,5 +1,6 @@
 #include "redis/session.h"
 
+#include "base/checksum.h"
 #include "base/rare.h"
 #include "engine/quota.h"
 #include "redis/blocking.h"
@@ -121,6 +122,14 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
     session.found_no_room = !more;
     NEAP_CO_LET(header.room_bytes, std::move(more));
   }
+}
+
+// Of only so much that it holds up nobody.
+std::uint64_t Fingerprint(Args args, std::uint64_t seed) {
+  for (const std::string_view word : args.first(std::min<std::size_t>(args.size(), 256))) {
+    seed = Checksum(word.substr(0, kKiB), seed + word.size());
+  }
+  return seed;
 }
 
 // Answers a command that has just been added to the MULTI block.
@@ -250,6 +259,9 @@ Task<> Session::Handle(Args args) {
   const bool queues = block && (flags & SessionCommand::kNotQueued) == 0;
   if (queues && block->doomed) co_return reply().Status("QUEUED");
 
+  if (queues && !(watches.keys.empty() && failed_block.watches.keys.empty())) {
+    block->digest = Fingerprint(args, block->digest);
+  }
   if (queues) queued_reply.emplace();
   if (command != nullptr) {
     co_await Run(*this, *command, args);

@@ -42,6 +42,7 @@ struct Watches {
 struct Block {
   Profile before;
   bool doomed = false;
+  std::uint64_t digest = 0;  // Of the client's own words, if any watches might guard it.
 };
 
 // A block whose EXEC got an error. If it is sent again, its watches still guard it.

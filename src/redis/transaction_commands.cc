@@ -1,5 +1,4 @@
 // MULTI and WATCH.
-#include "base/checksum.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -15,11 +14,13 @@ void Multi(Session& session, Args /*args*/) {
 Task<> Exec(Session& session, Args /*args*/) {
   if (!session.block) co_return session.reply().Error("ERR EXEC without MULTI");
   FailedBlock failed = std::exchange(session.failed_block, {});
-  if (!failed.watches.keys.empty() && session.watches.keys.empty() && !session.watches.failed &&
-      failed.digest == Checksum(session.batch.encoded_steps())) {
-    session.watches = std::move(failed.watches);
+  const bool unwatched = session.watches.keys.empty() && !session.watches.failed;
+  // A doomed one may be the same block too, whose next try is still to come.
+  if (!unwatched || !session.block->doomed) {
+    if (unwatched && failed.digest == session.block->digest)
+      std::swap(session.watches, failed.watches);
+    failed = {};
   }
-  failed = {};
   if (session.block->doomed) {
     session.reply().Error("EXECABORT Transaction discarded because of previous errors.");
   } else if (session.watches.failed) {
@@ -30,7 +31,7 @@ Task<> Exec(Session& session, Args /*args*/) {
     const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
     if (!footer) session.reply().Error(footer.error().message);
     if (!footer && !session.watches.keys.empty()) {
-      failed = {Checksum(session.batch.encoded_steps()), std::move(session.watches)};
+      failed = {session.block->digest, std::move(session.watches)};
     }
     // What the client has sent after this would go to the wrong family.
     if (!footer && session.profile.family != session.block->before.family) session.quitting = true;

@@ -59,13 +59,18 @@ class AfterAFailedExec : public RightAnswers {
   }
 
   Tenant& watcher_ = Connect(3);
-  const std::vector<Command> block_{{"MULTI"}, {"SET", "k", "stale"}, {"EXEC"}};
+  const std::vector<Command> block_{{"MULTI"}, {"SET", "k", "stale"}, {"SCAN", "0"}, {"EXEC"}};
 };
 
 TEST_F(AfterAFailedExec, TheSameBlockIsStillGuarded) {
-  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, (nil)");
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, QUEUED, (nil)");
   EXPECT_EQ(watcher_.Do({"GET", "k"}), "newer");
-  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, [OK]");
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, QUEUED, [OK [0 [k]]]");
+}
+
+TEST_F(AfterAFailedExec, EvenAfterATryThatWasRefusedAsItWasQueued) {
+  ASSERT_THAT(Pipeline(watcher_, {{"MULTI"}, {"SET"}, {"EXEC"}}), HasSubstr("-EXECABORT"));
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, QUEUED, (nil)");
 }
 
 TEST_F(AfterAFailedExec, AnotherBlockIsNot) {
@@ -74,7 +79,7 @@ TEST_F(AfterAFailedExec, AnotherBlockIsNot) {
 
 TEST_F(AfterAFailedExec, ANewWatchStartsAfresh) {
   ASSERT_EQ(watcher_.Do({"WATCH", "k"}), "OK");
-  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, [OK]");
+  EXPECT_EQ(Pipeline(watcher_, block_), "OK, QUEUED, QUEUED, [OK [0 [k]]]");
 }
 
 TEST_F(RightAnswers, TimeIsTheDatabasesAndNotAHostsWrongClock) {
