@@ -20,6 +20,9 @@ Worst lateness from the deadline, with the restart at 4 to 12 moments of the int
 | 2 s | 24 to 48 ms | 17.7 to 21.8 | 4.6 to 8.2 |
 | 50 ms | 24 to 48 ms | 28.1 to 28.7 | 4.4 to 16.4 |
 
+On real processes, with 296 slices and 6 ms added to each operation on their files, a restart of the primary made the purge 28 s late, and now 13 s. It was up to 6 s late before the restart. Those are single runs, at a load
+average of 50 to 90 on 32 cores.
+
 **Test.** `Crowded.ARestartOfThePrimaryOnSlowerDisksCostsOnlyItsOutage`, `AndSoItDoesUnderFewerWrites` and `AHandoverOnSlowerDisksMakesNoRewriteLate`. The simulation missed it because its databases have few slices.
 
 **Cost.** After an outage that leaves a database's top overdue, its hosts don't spare their disks until that has gone, and [tenants feel that](bug-6.12-scattered-writes.md#cost). Its primary opens all of its files at once.

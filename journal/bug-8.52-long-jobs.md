@@ -22,4 +22,15 @@ A stall in a large job can have slices cut that did not need it, which costs hal
 
 - **The workers have just become slower.** Until a job has run on them, the host sees exactly what it would see beside fast ones, and so does the same. Waste under 2% then has it ask within 0.02 of the deadline. Any slice is late
   if they slow down enough. The margin is six times.
-- **A burst multiplies a slice just before its deadline.** The rewrite takes all of the slice's runs. Leaving the newest out would need a time of purging for each run, which the manifest does not have.
+- **A burst multiplies a slice just before its deadline.** The rewrite takes all of the slice's runs. Leaving the newest out would need a time of purging for each run, which the manifest does not have. They also hold
+  scraps of the older runs' values, as their symbols, so a rewrite without them would not be a purge.
+
+A burst that is still in memory is not seen until the rewrite takes it in. Flushing once it alone would put a slice in doubt was tried. Worst lateness for 24 MiB that begin 5 or 10 s before the deadline, where 8 s is allowed:
+
+| | as fast as a client can | over 4 s |
+| --- | --- | --- |
+| as it is | 19.9, 19.9 | 19.7, 19.7 |
+| flushed at that size | 9.9, 5.4 | 3.7, 1.8 |
+| at half of it | 5.9, 8.4 | 3.7, 1.8 |
+
+It was not kept. Neither keeps the bound, since writes go on during the flush and one transaction may have 64 MiB. And at an interval of 20 s, every small database that is written hard would flush each 6 MiB, for good.
