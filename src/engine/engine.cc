@@ -208,6 +208,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   Turn turn(context);
   bool fixes_a_life = loners.Has(intent);
   if (fixes_a_life) co_await turn.Take(writers);
+  bool stood_back = false;
   for (Attempt::Series series;;) {
     const bool again = series.exclusive = turn.held();
     while (!again && context.readers_held_off) co_await writers.Acquire();
@@ -271,7 +272,13 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
     Rare<"engine: transaction run again">();
     ++context.shared.counters.transactions_rerun;
-    if (!turn.held()) co_await turn.Take(writers);
+    // If it held the turn for that long, those behind it would be run again too, without end.
+    if (!passed && worked > kQuick && !attempt.gave_way() && !attempt.Outdated() &&
+        !std::exchange(stood_back, true)) {
+      turn.Give();
+    } else if (!turn.held()) {
+      co_await turn.Take(writers);
+    }
   }
 }
 

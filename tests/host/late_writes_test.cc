@@ -94,6 +94,24 @@ TEST_F(LateWrites, SoDoesOneThatTookAWhileAndWaitedForLonger) {
   ExpectASecondLeft("lock");
 }
 
+TEST_F(LateWrites, ButManyOfThoseDoNotKeepEachOtherWaitingForGood) {
+  const auto repeat = [this](std::string key) -> Task<> {
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      transaction.Put(0, key, "v", floor<std::chrono::milliseconds>(transaction.now()) + 1h);
+      co_await io::Sleep(cluster.machine(0).runtime(), 50ms);
+      co_return {};
+    };
+    for (;;) EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, body));
+  };
+  Scope writing;
+  for (int each = 0; each < 8; ++each) writing.Spawn(repeat(fmt::format("own-{}", each)));
+  HoldWritersOff();
+  world.RunFor(5s);
+  const Duration began = world.elapsed();
+  ASSERT_EQ(client.Do({"SET", "plain", "v"}), "OK");
+  EXPECT_LT(world.elapsed() - began, 40ms);
+}
+
 TEST_F(LateWrites, ASlowTransactionsKeysLastTheirTime) {
   DoSlowly({{"SET", "set", "v", "PX", "1000"},
             {"HSET", "hash", "f", "v"},
