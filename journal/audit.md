@@ -739,5 +739,20 @@ Someone else repeated it on edf3ce0. Each seed ran once, side by side, at a load
 
 Of 159 cases, run once on 165cd7f, 157 held. That of 5.6 broke, and its [fix](bug-5.6-disks-at-a-start.md#a-second-way-in) came after this audit. That of 4.5 was not ready, and held in a rerun for diagnosis.
 
+One more seed, 10600, ran on 851836b beside a full CI run, and broke S5: one of 2,544 requests in a move and a drain got no reply within 2 s. That is 10.90.
+
 A second reader checked every test that had changed. One had become looser in time, and was put right. Three are justified but not as strict: that of 9.101 asks what Redis gives, the simulated operator gives up fewer folders,
 and a clone whose source is dropped may take its command's patience to fail.
+
+## The twelfth audit: 851836b
+
+Three new testers tried 851836b, and one of them repeated the audit first. Each seed ran once, two at a time, at a load average of up to 100 on 32 cores.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11001 | saved check, unchanged | 178,418 | 75 | 67 | 12 | none |
+| 11002 | | 238,190 | 83 | 65 | 14 | none |
+| 11003 | `--crowded` | 250,210 | 80 | 65 | 14 | none |
+| 11004 | from 0.2 | 262,119 | 61 | 67 | 10 | W21: bug 2.4. C3: probably [11.4](bug-11.4-a-spare-of-unknown-age.md), which has the same symptom |
+
+No run checked B6, B11, S17, P11, C5, T2, T5 or T6. The testers' own cases found seventeen bugs, of which two had one cause. One of them, 11.2, could undo a confirmed write.
