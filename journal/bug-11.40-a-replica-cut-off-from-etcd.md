@@ -16,4 +16,8 @@
 **Cost.** One read of etcd every 5 s for each host that leads. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.
 After a long cut, a preferred primary may get its databases back 30 s late. A handover loses a second to a refusal that is silent.
 
-**Limit.** As a backup, that host still hears of no change but a new epoch. It follows rewrites, but `db purge --wait` waits for its log until that is freed in the ordinary way, or until it reaches etcd again. `neap doctor` names it.
+**What is left.** As a backup, that host still hears of no change but a new epoch. It follows rewrites, but does not clear its log for `db purge`, and keeps a replica that has moved away.
+Nothing is claimed for it, and it catches up when it reaches etcd. `ABackupShouldHearOfAPurge` and the test after it are expected to fail.
+
+**Tried.** Every host read etcd every 5 s, and one that alone failed asked its primaries for their records. Both tests then passed, though a drain still waited for the host to take its own name off the record.
+It is left out because `ShortRetention.Bug7_12IsOpenWhenKeysLiveForAnInterval` then failed. That test's upper bound fails for two seeds of six with or without the change, which only moved its own seed among them.

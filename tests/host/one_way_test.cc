@@ -302,7 +302,35 @@ TEST_F(CutFromTheCatalog, APrimaryHasItsBackupsTakeOverUntilItIsBack) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
-TEST_F(CutFromTheCatalog, ButNotForAHiccupOrWhenAllAre) {
+TEST_F(CutFromTheCatalog, ABackupShouldHearOfAPurge) {
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  world.RunFor(1s);
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value"}), "OK");
+  Reach(1, false);
+  ASSERT_EQ(cluster.Do(0, {"DEL", "k"}), "1");
+  world.RunFor(1s);
+  cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
+  world.RunFor(20s);
+  const bool purged = cluster.Search("a-doomed-value").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(purged) << "bug 11.41", "bug 11.41");
+}
+
+TEST_F(CutFromTheCatalog, AndShouldEraseWhatHasMovedAway) {
+  Reach(1, false);
+  cluster.Change([](catalog::Database& record) {
+    record.wanted = {"host-0", "host-2", "host-3"};
+    record.pinned = true;
+  });
+  world.RunFor(30s);
+  const bool erased = cluster.machine(1).disk().Search("secret-").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased) << "bug 11.41", "bug 11.41");
+  EXPECT_TRUE(Holds(cluster.Record(), "host-1"));
+  Reach(1, true);
+  world.RunFor(20s);
+  EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
+}
+
+TEST_F(CutFromTheCatalog, NobodyIsDeposedForAHiccupOrWhenAllAre) {
   const catalog::Config config = cluster.Record().config;
   for (int hiccup = 0; hiccup < 5; ++hiccup) {
     Reach(0, false);
