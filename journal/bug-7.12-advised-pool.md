@@ -56,20 +56,22 @@ It costs a little compression: a flush onto short-lived runs does not borrow the
 Keys that live for 0.85 to 1 interval were still 100 to 150 s late, in every interval and beside an idle pool. Their oldest run left just after the deadline, so a rewrite or a split took the slice. The cap left that job no chance, so it was never offered, and
 it kept the oldest run until the newest had expired.
 
-A slice whose runs all expire within an interval now starts no rewrite or split, other than an erasure, that the cap would make longer than that. Its runs go on leaving one by one.
+A slice whose runs all expire within an interval now starts no rewrite or split, other than an erasure, that the cap would make outlast them. Its runs go on leaving one by one.
 
 | keys live for | 0.85 | 0.9 | 1 |
 | --- | --- | --- | --- |
 | worst lateness in the second to fourth intervals after the cap is set: before | 103 s | 119 s | 150 s |
 | now | 3 s | 11 s | 26 s |
 
-The test is `ShortRetention.AndWhenTheyLiveLongerStill`. Such a slice is not cut, and keeps its dead space until its runs leave, as it did before.
+Those are one seed. At first the job's time was compared with the interval, and not with the runs' life, which left 0.85 about 100 s late in three seeds of eight. Now none of the eight is late at 0.85. At 1, seven are 26 s late, and one 75.
+
+The test is `LongerRetention.IsOnTimeToo`. Such a slice is not cut, and keeps its dead space until its runs leave, as it did before.
 
 Offering the job whenever it could finish on a worker of its own was tried first, and changed nothing: two such slices come due together.
 
 ## Still open
 
-A run holds up to 0.2 of an interval's writes, and leaves with the last of them. So keys that live for over 0.9 are late by up to that much. Those that outlive an interval need real rewrites. With only a few dozen slices, those come in
+A run holds up to 0.2 of an interval's writes, and leaves with the last of them. So keys that live for over 0.9 are mostly late by up to that much. Those that outlive an interval need real rewrites. With only a few dozen slices, those come in
 lumps that a pool with a fifth to spare can't take, and slices grow while they wait. That is up to 150 s late, for the three intervals that cutting them takes. `ShortRetention.Bug7_12IsOpen...` expects the first failure.
 
 Advising a larger pool was tried, before the last fix. These are the worst lateness in each of the second to fourth intervals after the cap is set, where 12.5 s is allowed.

@@ -254,8 +254,9 @@ bool Agenda::PurgesItself(const LiveSlice& slice) const {
 // Whether the cap leaves a job on it no chance. That job would never be offered, and would keep the
 // oldest run until the newest had expired.
 bool Agenda::HasNoChance(const LiveSlice& slice) const {
-  return JobSizeOf(context_).Takes(SizeBytes(slice.runs)) > context_.settings.interval &&
-         ShedsItsRuns(slice);
+  if (!ShedsItsRuns(slice)) return false;
+  const Duration life = GoneBy(slice.runs).value_or(Expiry::max()) - ToExpiry(context_.Horizon());
+  return life > 0s && JobSizeOf(context_).Takes(SizeBytes(slice.runs)) > life;
 }
 
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {

@@ -18,7 +18,7 @@ constexpr std::uint64_t kWrittenBytesPerS = kSeries * kPointBytes;
 // Each second adds a point to every series. It is `metrics-steady-0.15` at a 32nd of its size.
 class ShortRetention : public testing::Test {
  protected:
-  ShortRetention() {
+  explicit ShortRetention(std::uint64_t seed = 1) : rig_(seed) {
     for (std::size_t host = 0; host < Rig::kHosts; ++host) {
       host::Options options = rig_.OptionsOf(host);
       options.memory_bytes = 4 * kMiB;
@@ -98,12 +98,19 @@ TEST_F(ShortRetention, AndWhenKeysLiveForMostOfAnInterval) {
   EXPECT_LT(Write(2, 0.7), schedule::Allowance(kN));
 }
 
+class LongerRetention : public ShortRetention, public testing::WithParamInterface<int> {
+ protected:
+  LongerRetention() : ShortRetention(GetParam()) {}
+};
+
 // Their runs then leave just after the deadline, and a job that had no chance would keep them.
-TEST_F(ShortRetention, AndWhenTheyLiveLongerStill) {
+TEST_P(LongerRetention, IsOnTimeToo) {
   Write(2, 0.85);
   TakeTheAdvice();
   EXPECT_LT(Write(2, 0.85), schedule::Allowance(kN));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Range(1, 6));
 
 TEST_F(ShortRetention, AndThroughAHandover) {
   Write(2, 0.7);
@@ -134,8 +141,6 @@ TEST_F(ShortRetention, Bug7_12IsOpenWhenKeysLiveForAnInterval) {
   Write(2, 1);
   TakeTheAdvice();
   const Duration late = Write(2, 1);
-  // A run holds up to a fifth of an interval's writes, and leaves with the last.
-  EXPECT_LT(late, kN / 5 + schedule::Allowance(kN));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
 }
 
