@@ -11,6 +11,13 @@
 
 **Fix.** An heir that has refused is asked again only after the others. A host that leads reads from etcd every 5 s. If that fails three times in a row, and a peer gets through each time, it asks its backups to take over (`host/stranding.h`).
 
+A sweep then found two faults in that fix.
+
+| seed of 41f537c | what happened | now |
+| --- | --- | --- |
+| 1103809 | etcd lost a third of everyone's calls. Three in a row failed on the primary, which gave way for nothing, and a purge was late. | A failure counts only if eight more reads fail too. |
+| 1104091 | The record listed a former folder of the primary's host. A backup must first tell etcd which folder it is on, so the deposed primary never became one, and the database lost a copy. | Such a primary keeps its database, as it did before the fix. |
+
 **Tests.** `CutFromTheCatalog.*`.
 
 **Cost.** One read of etcd every 5 s for each host that leads. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.

@@ -4,6 +4,7 @@
 
 #include "base/rare.h"
 #include "host/reach.h"
+#include "purge/former_folders.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -22,6 +23,9 @@ constexpr Duration kLongestPause = 30s;
 // Being deposed fails the writes in flight, so a hiccup on the way to the catalog must not do it.
 constexpr Duration kCatalogPause = 5s;
 constexpr int kCatalogTries = 3;
+// More than its peers make between them, so that a catalog which fails some calls of all does not
+// seem to fail only this host.
+constexpr std::size_t kReadsToBeSure = 8;
 
 std::vector<NodeName> Sample(Context& context, std::vector<NodeName> names, std::size_t count) {
   while (names.size() > count) {
@@ -73,11 +77,27 @@ Task<bool> APeerReachesAny(Context& context, std::vector<NodeName> workers) {
   });
 }
 
+Task<bool> CatalogAnswersAny(Context& context, std::size_t count) {
+  std::vector<Task<Result<catalog::Database>>> reads;
+  while (reads.size() < count) reads.push_back(context.catalog.Get(DbId{}));
+  co_return std::ranges::any_of(co_await WhenAll(std::move(reads)), [](const auto& read) {
+    return read || replication::WasAnswered(read.error());
+  });
+}
+
 Task<bool> AloneMissesCatalog(Context& context) {
-  const Result<catalog::Database> read = co_await context.catalog.Get(DbId{});
-  if (read || replication::WasAnswered(read.error())) co_return false;
+  if (co_await CatalogAnswersAny(context, 1)) co_return false;
+  if (co_await CatalogAnswersAny(context, kReadsToBeSure)) co_return false;
   co_return std::ranges::any_of(co_await AskPeers(context, {}),
                                 [](const auto& reach) { return reach && !reach->catalog_silent; });
+}
+
+// Not if it would first have to tell the catalog which folder it is on.
+bool CouldBack(const replication::Replica& replica) {
+  const Context& folder = replica.context();
+  catalog::Database noted = replica.record();
+  purge::NoteSuperseded(noted, folder.self, folder.id, folder.runtime.WallTime());
+  return noted == replica.record();
 }
 
 bool LeadsOthers(const replication::Replicas::Map::value_type& entry) {
@@ -151,6 +171,7 @@ Task<> WatchForDeafness(replication::Replicas& replicas) {
       spdlog::warn("others are asked to lead, since this host can't reach etcd and they can");
     }
     for (const auto& [id, replica] : replicas.all() | std::views::filter(LeadsOthers)) {
+      if (!CouldBack(*replica)) continue;
       for (const NodeName& host : replica->record().config.in_sync) {
         if (host == context.self) continue;
         if (rpc::Channel* const channel = context.links.To(host)->channel()) {

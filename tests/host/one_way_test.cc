@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/messages.h"
+#include "purge/former_folders.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -343,6 +344,28 @@ TEST_F(CutFromTheCatalog, NobodyIsDeposedForAHiccupOrWhenAllAre) {
   for (std::size_t host = 0; host < 4; ++host) Reach(host, true);
   world.RunFor(1min);
   EXPECT_EQ(cluster.Record().config, config);
+}
+
+TEST_F(CutFromTheCatalog, NorBecauseItLosesSomeCallsOfAll) {
+  const catalog::Config config = cluster.Record().config;
+  for (std::size_t host = 0; host < 4; ++host) {
+    cluster.machine(host).consensus().conditions().lost_reply_chance = 0.4;
+  }
+  world.RunFor(20min);
+  for (std::size_t host = 0; host < 4; ++host) cluster.machine(host).consensus().conditions() = {};
+  EXPECT_EQ(cluster.Record().config, config);
+}
+
+TEST_F(CutFromTheCatalog, NorIfItWouldNeedTheCatalogToBecomeABackup) {
+  cluster.Change([](catalog::Database& record) {
+    record.removed.push_back({purge::FormerFolder{"host-0", FolderId{7}}.Name()});
+  });
+  world.RunFor(1s);
+  Reach(0, false);
+  world.RunFor(1min);
+  EXPECT_THAT(cluster.InSync(), SizeIs(3));
+  const NodeName primary = cluster.Record().config.primary;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 11.41", "bug 11.41");
 }
 
 TEST_F(OneWay, AndSoDoesItsHeir) {
