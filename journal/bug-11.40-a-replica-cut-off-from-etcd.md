@@ -9,7 +9,8 @@
 
 **Cause.** An heir that can't reach etcd rightly refuses the database, but the primary then chose the same one again. And a primary asked its backups to take over only when writes were waiting for a change in etcd.
 
-**Fix.** An heir that has refused is asked again only after the others. A host that leads reads from etcd every 5 s. If that fails three times in a row, and a peer gets through each time, it asks its backups to take over (`host/stranding.h`).
+**Fix.** An heir that has refused is asked again only after the others. A host that has replicas reads from etcd every 5 s. If that fails while a peer gets through, its backups ask their primaries for their records.
+After three such failures in a row, its primaries ask their backups to take over (`host/stranding.h`).
 
 A sweep then found two faults in that fix.
 
@@ -20,11 +21,8 @@ A sweep then found two faults in that fix.
 
 **Tests.** `CutFromTheCatalog.*`.
 
-**Cost.** One read of etcd every 5 s for each host that leads. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.
+**Cost.** One read of etcd every 5 s for each host. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.
 After a long cut, a preferred primary may get its databases back 30 s late. A handover loses a second to a refusal that is silent.
 
-**What is left.** As a backup, that host still hears of no change but a new epoch. It follows rewrites, but does not clear its log for `db purge`, and keeps a replica that has moved away.
-Nothing is claimed for it, and it catches up when it reaches etcd. `ABackupShouldHearOfAPurge` and the test after it are expected to fail.
-
-**Tried.** Every host read etcd every 5 s, and one that alone failed asked its primaries for their records. Both tests then passed, though a drain still waited for the host to take its own name off the record.
-It is left out because `ShortRetention.Bug7_12IsOpenWhenKeysLiveForAnInterval` then failed. That test's upper bound fails for two seeds of six with or without the change, which only moved its own seed among them.
+**What is left.** Such a host erases a replica that has moved away, but can't take its own name off the record. So its drain does not end, and `neap purges` names it, until it reaches etcd.
+Having the primary do that for it was not tried: the claim that a disk holds nothing would then rest on a message that a restart or a late mount may have outdated. `AndErasesWhatHasMovedAway...` expects that part to fail.

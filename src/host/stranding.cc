@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/rare.h"
 #include "host/reach.h"
 #include "purge/former_folders.h"
@@ -58,11 +60,13 @@ Task<bool> ReachesAnyAtOnce(Context& context, std::vector<NodeName> workers) {
   return WhenEither(ReachesAny(context, std::move(workers)), give_up(context.runtime));
 }
 
-Task<std::vector<Result<Reach>>> AskPeers(Context& context, std::vector<NodeName> workers) {
-  std::vector<NodeName> peers;
+Task<std::vector<Result<Reach>>> AskPeers(Context& context, std::vector<NodeName> workers,
+                                          std::set<NodeName> known = {}) {
   for (const auto& [peer, link] : context.links.all()) {
-    if (peer != context.self && link->channel() != nullptr) peers.push_back(peer);
+    if (link->channel() != nullptr) known.insert(peer);
   }
+  known.erase(context.self);
+  std::vector<NodeName> peers(known.begin(), known.end());
   // Over its links, since it may be unable to make any new connection.
   std::vector<Task<Result<Reach>>> calls;
   for (const NodeName& peer : Sample(context, std::move(peers), kPeersAsked)) {
@@ -85,11 +89,33 @@ Task<bool> CatalogAnswersAny(Context& context, std::size_t count) {
   });
 }
 
-Task<bool> AloneMissesCatalog(Context& context) {
+Task<bool> AloneMissesCatalog(replication::Replicas& replicas) {
+  Context& context = replicas.context();
   if (co_await CatalogAnswersAny(context, 1)) co_return false;
   if (co_await CatalogAnswersAny(context, kReadsToBeSure)) co_return false;
-  co_return std::ranges::any_of(co_await AskPeers(context, {}),
+  // A host that only backs others has no links of its own.
+  std::set<NodeName> primaries;
+  for (const auto& [id, replica] : replicas.all()) {
+    if (replica->backup() != nullptr) primaries.insert(replica->record().config.primary);
+  }
+  co_return std::ranges::any_of(co_await AskPeers(context, {}, std::move(primaries)),
                                 [](const auto& reach) { return reach && !reach->catalog_silent; });
+}
+
+Task<> AskPrimariesForRecords(replication::Replicas& replicas) {
+  Context& context = replicas.context();
+  for (const DbId id : replicas.ids()) {
+    const replication::Replica* const replica = replicas.Find(id);
+    if (replica == nullptr || replica->erased()) continue;
+    const NodeName primary = replica->record().config.primary;
+    if (primary.empty() || primary == context.self) continue;
+    Result<catalog::Database> record =
+        co_await context.links.Call(primary, FindDatabase{replica->record().name}, kSilence);
+    if (replication::Replica* const still = replicas.Find(id);
+        still && record && record->id == id) {
+      still->Learn(*std::move(record));
+    }
+  }
 }
 
 // Not if it would first have to tell the catalog which folder it is on.
@@ -160,11 +186,12 @@ Task<> WatchForStranding(replication::Replicas& replicas) {
 
 Task<> WatchForDeafness(replication::Replicas& replicas) {
   Context& context = replicas.context();
+  Scope asking;
   for (int misses = 0;;) {
     co_await io::Sleep(context.runtime, kCatalogPause);
-    const bool missed =
-        std::ranges::any_of(replicas.all(), LeadsOthers) && co_await AloneMissesCatalog(context);
+    const bool missed = !replicas.all().empty() && co_await AloneMissesCatalog(replicas);
     misses = missed ? misses + 1 : 0;
+    if (missed && asking.empty()) asking.Spawn(AskPrimariesForRecords(replicas));
     if (misses < kCatalogTries) continue;
     Rare<"host: it alone was cut off from the catalog">();
     if (misses == kCatalogTries) {

@@ -8,8 +8,8 @@ namespace neap::host {
 
 // Keeps Condition::stranded true. It never returns.
 Task<> WatchForStranding(replication::Replicas& replicas);
-// Without the catalog a primary hears of no purge or move, and can't hand over. So it asks its
-// backups to depose it. It never returns.
+// Without the catalog a replica hears of no purge or move, and a primary can't hand over. So a
+// backup asks its primary for the record, and a primary asks to be deposed. It never returns.
 Task<> WatchForDeafness(replication::Replicas& replicas);
 
 }  // namespace neap::host

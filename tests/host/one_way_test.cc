@@ -303,7 +303,7 @@ TEST_F(CutFromTheCatalog, APrimaryHasItsBackupsTakeOverUntilItIsBack) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
-TEST_F(CutFromTheCatalog, ABackupShouldHearOfAPurge) {
+TEST_F(CutFromTheCatalog, ABackupHearsOfAPurgeFromItsPrimary) {
   cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
   world.RunFor(1s);
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value"}), "OK");
@@ -312,20 +312,19 @@ TEST_F(CutFromTheCatalog, ABackupShouldHearOfAPurge) {
   world.RunFor(1s);
   cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
   world.RunFor(20s);
-  const bool purged = cluster.Search("a-doomed-value").empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(purged) << "bug 11.41", "bug 11.41");
+  EXPECT_THAT(cluster.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(CutFromTheCatalog, AndShouldEraseWhatHasMovedAway) {
+TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayThoughItsNameShouldLeaveTheRecordToo) {
   Reach(1, false);
   cluster.Change([](catalog::Database& record) {
     record.wanted = {"host-0", "host-2", "host-3"};
     record.pinned = true;
   });
   world.RunFor(30s);
-  const bool erased = cluster.machine(1).disk().Search("secret-").empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased) << "bug 11.41", "bug 11.41");
-  EXPECT_TRUE(Holds(cluster.Record(), "host-1"));
+  EXPECT_THAT(cluster.machine(1).disk().Search("secret-"), IsEmpty());
+  const bool listed = Holds(cluster.Record(), "host-1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed) << "bug 11.41", "bug 11.41");
   Reach(1, true);
   world.RunFor(20s);
   EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
