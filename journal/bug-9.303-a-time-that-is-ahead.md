@@ -11,8 +11,8 @@ The simulation lets no database have a wrong clock as its only one.
 
 **More ways in,** which a tester of the fix found:
 
-- 9.502: a purge during the host's restart fell back on the wall clock. With `--wait` it now asks again once the replica serves, and no figure that is ahead satisfies a request that is not. While the clock was still fast it vouched for its own figures; the operator's now bounds them, to within a minute.
-- 9.801: the first fix of that refused to record a purge while the replica was away, against the manual. It is recorded by the clocks again, which does too little if the time is also ahead.
+- 9.502: a purge during the host's restart fell back on the wall clock. [The primary now dates it](bug-10.88-a-purge-with-no-primary.md), and no figure that is ahead satisfies a request that is not. While the clock was still fast it vouched for its own figures; the operator's now bounds them, to within a minute.
+- 9.801: the first fix of that refused to record a purge while the replica was away, against the manual. It is recorded by the clocks again.
 - 9.504, which the fix had caused: the steps for purges of an empty database were not logged, so after a restart the time could never reach the request, and every slice stayed due. They are logged now.
 - 9.506: periodic rewrites stopped for a slice that was made after the step, since it was given the clock's offset from before.
 
@@ -27,11 +27,10 @@ A request for a purge still goes by the database's own times, or it could never 
 | in each slice's own time | The log and loose files have times too, and a slice that is stamped before a request stays due. |
 | **in the manifest** | Chosen. |
 
-**10.48, which that fix had caused,** was found by its tester. The look moved the database's time on, so a clock that was a day fast for a second expired the keys of every idle database with one replica.
-The look now leaves the time alone, and a step back counts only if the time had followed the clock. The test is `ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase`.
+That fix caused [10.48](bug-10.48-a-look-moved-the-time.md).
 
-That tester also found that several replicas on one machine missed the step while they were idle. Their primary now compares its time with the time since boot whenever it works it out. It has no timer, since such a
-cluster may have thousands of databases. The test is `ThatAllHostsShareLeavesNoFalseClaim`.
+Its tester also found that several replicas on one machine missed the step while they were idle. Their primary now compares its time with the time since boot whenever it works it out.
+The test is `ThatAllHostsShareLeavesNoFalseClaim`.
 
 **Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/clocks_test.cc`.
 
@@ -40,15 +39,33 @@ so it lowers true figures. Errors add up over a database's life, and once one is
 
 **Rejected.** Letting such a time run on keeps deadlines no better, since rewrites already go on by the time since boot. Setting it back would revive expired keys.
 
+## Steps that the primary missed
+
+Testers of those fixes found more ways in. Only the primary knew what the clock had read, only in memory, and it looked only when the database was used.
+
+| way in | fix | test |
+| --- | --- | --- |
+| a second step, before the clocks had caught up with the first | The primary goes on from the new reading. | `SharedClock.ThatIsSetBackInTwoStepsLeavesNoFalseClaim` |
+| the 2 s in which a step is doubted | Each replica reports what its clock would read without it. The figure is unknown unless another clock is nearer to that. | `SharedClock.ClaimsNothingFalseJustAfterItsStep` |
+| a handover or a failover | Each replica follows the clock by its entries' times, in a `FollowedClock`, so an heir finds the step. A planned handover waits for it to be stored, since a new member has only old entries. | `OneMachine.LosesNoStepInAHandover`, and the next two |
+| an idle database | One timer for each host has the primaries look. | `OneMachine.SeesAStepWhileItIsIdle` |
+| a restart | The host keeps that clock in a file, with its machine's boot and the time since. Within one boot, the step then shows however long the stop was. | `OneMachine.NorWhileEveryHostIsStopped`, `TheOnlyClockStillFast` |
+| a step of under a second | The least is now 0.2 s. | `OneMachine.SeesAStepOfUnderASecond` |
+| a restore | See [10.89](bug-10.89-a-restore-and-a-fast-clock.md). | |
+
+None of this moves a database's time. What is followed is that time, and not the host's own clock, so one host that is wrong by itself takes no claim back.
+
+**Cost.** Each host goes through its replicas twice a second, and each entry reads the time since boot. A host with such a database replaces a small file once a minute. A handover can wait 5 s longer after a step.
+A step that is found after a restart makes all of that host's such databases unknown until their next rewrites, even those that were idle throughout. Not measured.
+
 ## What is left
 
-While the only clock is still wrong, nothing can know that. Nor can a host that is stopped from before the step until the clock has caught up. Say that the clock is 5 minutes fast, and the
-machine is off for 6. It then finds the same disk, catalog and clock as one whose clock was right, and that was off for 1. Only calling every figure unknown after every start would be right in both.
-`ShouldClaimNothingFalseIfTheStopOutlastsTheError` shows it, and is expected to fail. Before format 3 there is nowhere to store the step.
+While the only clock is still wrong, nothing can know that. Nor can a machine that reboots, and is down until the clock has caught up. Say that the clock is 5 minutes fast, and the
+machine is off for 6. It then finds the same disk, catalog, clock and time since boot as one whose clock was right, and that was off for 1. Only calling every figure unknown after every boot would be right in both,
+and that would take back every true claim. `ShouldClaimNothingFalseIfTheStopOutlastsTheError` shows it, and is expected to fail. After a power loss the stored reading may be a minute old, which adds to the time that it was down.
+A shorter pause would narrow that, and could not close it.
 
-A short stop hides the step too, if the database had taken no write for as long as the clock was fast by. `ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart` shows that, and is expected to fail.
-The host could store its clock now and then, which has not been tried.
+A clock that is slewed looks the same as a right one too, since the time since boot is slewed with it.
 
-A tester of that fix found two more ways in, with several replicas on one machine. A second step went unseen while the clocks had yet to catch up with the first. That is mended: `SharedClock.ThatIsSetBackInTwoStepsLeavesNoFalseClaim`.
-And a step is doubted for 2 s, in which the figure claims too much, and a handover loses the step for good. `SharedClock.ShouldClaimNothingFalseJustAfterItsStep` shows the first, and is expected to fail.
-Calling the figure unknown while a step is in doubt has not been tried.
+Before format 3 the manifest and a replica's report have no room for the step, and version 0.2 must still be able to read both. A primary that runs on stores it once the upgrade is finished.
+`ShouldClaimNothingFalseBeforeFormat3` shows both, and its first half is expected to fail.

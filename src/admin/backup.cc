@@ -4,6 +4,7 @@
 
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
+#include "admin/clocks.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
 #include "admin/upgrade.h"
@@ -14,6 +15,7 @@
 #include "catalog/password.h"
 #include "files/fetcher.h"
 #include "host/sealing.h"
+#include "replication/followed_clock.h"
 
 namespace neap::admin {
 namespace {
@@ -53,6 +55,11 @@ class Download {
   Task<Result<BackupIndex>> Attempt() {
     NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
     auto& [record, image, channel] = exported;
+    if (image.clock && !catalog::OnOneMachine(cluster_.nodes())) {
+      // Other machines can vouch for a lone replica's clock, so a restore need not.
+      const Result<Instant> now = co_await CommonTime(cluster_, record.wanted);
+      if (now && image.clock->time <= *now + replication::kLeastStep) image.clock.reset();
+    }
     std::vector<FileInfo> files;
     for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
     summary_.moment = image.time;

@@ -145,6 +145,8 @@ struct ReplicaReport {
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
   std::optional<Instant> database_time;         // From a primary that serves.
   schedule::Setback setback;  // The times above go by the database's, and do not allow for it.
+  // What its only clock would read, if that has been set back and the setback has yet to say so.
+  std::optional<Instant> unstepped_time;
 
   // It needs the record. Before format 3, one that is on its way to the disk counts.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {
@@ -311,10 +313,21 @@ struct Salvage {
   std::vector<FileId> files;
 };
 
+// What a clock read at some time since its machine booted.
+struct ClockMark {
+  std::uint64_t kernel = 0;  // See catalog::Process.
+  Uptime uptime;
+  Instant time{};
+};
+
 // One moment of a database, all of it in files.
 struct Image {
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 2;
+
   engine::Manifest manifest;
   Instant time{};
+  std::optional<ClockMark> clock;  // The one that its times go by, if no other has checked it.
 };
 
 // To the primary. The files stay until the channel closes or falls idle: see host/loans.h.

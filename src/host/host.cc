@@ -101,7 +101,7 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),
                                  log::Log::Options{}.max_bytes),
            .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
-      office_(replicas_),
+      office_(replicas_, clock_diary_),
       router_(replicas_, shares_),
       peers_(runtime, handlers_),
       tenants_(runtime, router_, shares_,
@@ -170,7 +170,10 @@ Task<Result<>> Host::Serve() {
   NEAP_CO_TRY(co_await volumes_.Adopt(replicas_));
   const auto folders = replicas_.contexts();
   const auto sound = std::ranges::find_if(folders, [](auto& folder) { return !folder.failure; });
-  if (sound != folders.end()) co_await probation_.Begin(volumes_.of(*sound).disk);
+  if (sound != folders.end()) {
+    co_await probation_.Begin(volumes_.of(*sound).disk);
+    co_await clock_diary_.Begin(volumes_.of(*sound).disk);
+  }
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
   spdlog::info("serving {} replicas", replicas_.all().size());
@@ -317,6 +320,8 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
                                  {primary->peer, primary->name}, source.id, record.id,
                                  std::min(source.settings.interval, record.settings.interval),
                                  [&] { return MatchSource(catalog_, record, source.id); }));
+  // A source on another machine has had only the time of the copying to find its clock wrong.
+  if (clock_diary_.IsOfThisBoot(copy.image)) clock_diary_.Vet(copy.image);
   co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
                               std::move(copy.files)};
 }
@@ -328,6 +333,11 @@ std::size_t Host::CountDuties() const {
     return record.wanted.size() > 1 &&
            std::ranges::count(record.config.in_sync, options_.self.name) > 0;
   });
+}
+
+Task<> Host::NoteOrderlyStop() {
+  co_await probation_.Forgive();
+  co_await clock_diary_.End();
 }
 
 Task<> Host::HandOver() {
@@ -348,7 +358,7 @@ Task<> Host::HandOver() {
   }
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
-  co_await probation_.Forgive();
+  co_await NoteOrderlyStop();
   // It may be about to be moved, and its next start must not wait for this one.
   const auto alone = [this](const auto& entry) {
     return MayLeadAlone(entry.second->record(), options_.self.name);

@@ -6,6 +6,7 @@
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
+#include "host/clock_diary.h"
 #include "host/directory_copy.h"
 #include "host/enlistment.h"
 #include "host/gait.h"
@@ -62,7 +63,7 @@ class Host {
   // Whether Run returned only so that it would be started again at once.
   [[nodiscard]] bool wants_restart() const { return wants_restart_; }
   // So that its next start does not count this as a death. HandOver does it too.
-  Task<> NoteOrderlyStop() { return probation_.Forgive(); }
+  Task<> NoteOrderlyStop();
 
   [[nodiscard]] HostReport Report();
   [[nodiscard]] redis::DeskCounters desk_counters() const { return tenants_.desk_counters(); }
@@ -101,6 +102,7 @@ class Host {
   replication::Replicas replicas_;
   RollCall roll_call_{volumes_, replicas_, directory_};
   Probation probation_{replicas_};
+  ClockDiary clock_diary_{replicas_, options_.process.kernel};
   Gait gait_{replicas_};
   Wardens wardens_{volumes_, rewrites_, replicas_, gait_};
   Office office_;

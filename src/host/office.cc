@@ -60,6 +60,10 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
   report.setback = store.setback();  // Last, since asking the time may bring one to light.
+  if (const auto unstepped = store.followed_clock().Unstepped();
+      unstepped && HasOneClock(replica)) {
+    report.unstepped_time = unstepped;
+  }
   return report;
 }
 
@@ -238,6 +242,7 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
       loans_.Lend(channel, request.id, snapshot, primary->logged_time());
       image = {std::move(snapshot.manifest), primary->logged_time()};
+      clock_.Stamp(image, *replicas_.Find(request.id));
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(take));
@@ -254,6 +259,7 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
         std::vector<files::FileRef> files,
         co_await CopyFiles(replica->context().files, channel, image.manifest, request.stored_as,
                            request.id, replica->record().settings.interval));
+    clock_.Vet(image);
     co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));

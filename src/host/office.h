@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/api.h"
+#include "host/clock_diary.h"
 #include "host/loans.h"
 #include "replication/replicas.h"
 
@@ -9,8 +10,8 @@ namespace neap::host {
 
 class Office {
  public:
-  explicit Office(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()), loans_(replicas) {}
+  Office(replication::Replicas& replicas, const ClockDiary& clock)
+      : replicas_(replicas), context_(replicas.context()), clock_(clock), loans_(replicas) {}
 
   void Serve(rpc::Handlers& handlers);
 
@@ -32,6 +33,7 @@ class Office {
 
   replication::Replicas& replicas_;
   replication::Context& context_;
+  const ClockDiary& clock_;
   Loans loans_;
 };
 

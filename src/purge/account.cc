@@ -40,15 +40,22 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
     horizon_ = std::min(horizon_, asked + kLongestAsking);
   }
   if (Ahead(created_)) created_ = kUnknown;
+  Instant doubted{};
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
     setback_ = std::max(setback_, testimony.setback);
+    // The step counts unless some other clock is nearer to the old reading than to the new.
+    if (const auto old = testimony.unstepped;
+        old && testimony.clock && *old - clocks.back() > clocks.back() - *testimony.clock) {
+      doubted = std::max(doubted, *old);
+    }
     const std::optional<Instant> time = testimony.database_time;
     if (!time) continue;
     if (now_ > *time + kSurely) now_ = *time;
     if (at_least_ > *time + kSurely) at_least_ = *time;
     if (at_latest_ < *time - kSurely && !Ahead(*time)) at_latest_ = *time;
   }
+  setback_ = setback_.With({doubted, doubted.time_since_epoch()});
 
   // A copy that has yet to get its first data will get its source's old deletions too.
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;

@@ -20,6 +20,7 @@ struct Testimony {
   std::optional<Instant> clock;
   std::optional<Instant> database_time;  // If it is the primary.
   schedule::Setback setback;
+  std::optional<Instant> unstepped;  // What its clock would read, but for a step that is in doubt.
 };
 
 // One place on one host.

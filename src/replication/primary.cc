@@ -47,12 +47,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       engine_(context.engines, store.id(), store.record().settings, store.history().manifest(),
               *this),
       setback_watch_(
-          context.runtime, store,
-          // Not by Now(), which would tie an idle database to a clock that is wrong for a moment.
-          [this] {
-            setback_watch_.OnTime(time_, followers_.PeekTime(), context_.links.one_machine());
-          },
-          std::move(set_back)),
+          context.runtime, store, [this] { LookAtClock(); }, std::move(set_back)),
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);
@@ -179,6 +174,10 @@ Instant Primary::Now() {
   lag_ = LagOf(time_, time.latest);
   setback_watch_.OnTime(time_, time, context_.links.one_machine());
   return time_;
+}
+
+void Primary::LookAtClock() {
+  setback_watch_.OnTime(time_, followers_.PeekTime(), context_.links.one_machine());
 }
 
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
@@ -309,6 +308,8 @@ bool Primary::FinishJobs() {
   if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
   if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
     return true;
+  // An heir that has only just joined would not know of the step.
+  if (context_.links.one_machine() && setback_watch_.Unsettled()) return false;
   if (context_.engines.pool.WindDown(store_.id(), now - finishing_.value_or(now))) {
     finishing_.reset();
     return true;

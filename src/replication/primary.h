@@ -58,6 +58,9 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnAck(const rpc::Channel& channel, const Ack& ack);
   void OnDetach(const rpc::Channel& channel);
   void FlushSoon();
+  // Notices a step back. Unlike Now(), it does not tie an idle database to a clock that is wrong
+  // for a moment.
+  void LookAtClock();
   // Tells the backups that it is over. Destroy it next. If this host leads the next epoch too, it
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);

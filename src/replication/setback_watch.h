@@ -26,6 +26,8 @@ class SetbackWatch {
   void Start(engine::Engine& engine);
   // Whenever the database's time is worked out, with what the clocks say.
   void OnTime(Instant time, const Reading& clocks, bool on_one_machine);
+  // Whether a step is in doubt, or being stored. That lasts a few seconds at most.
+  [[nodiscard]] bool Unsettled() const;
 
  private:
   void Notice(schedule::Setback setback);
@@ -39,6 +41,7 @@ class SetbackWatch {
   engine::Engine* engine_ = nullptr;
   std::optional<Instant> boot_time_;  // By the only clock, as the database's time has followed it.
   Instant noticed_until_{};
+  Uptime noticed_at_;
   io::Timer timer_;
   Scope storing_;
 };

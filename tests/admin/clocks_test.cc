@@ -26,6 +26,15 @@ class OneWrongClock : public ::testing::Test {
     beside_.push_back(&rig.machine(host));
     rig.world().RunFor(20s);
   }
+  // Starts it again on host 0's machine. Otherwise a host takes each start for a reboot.
+  void RestartInTheSameBoot(std::size_t host) {
+    rig.machine(host).Kill();
+    host::Options options = rig.OptionsOf(host);
+    if (host > 0) options.self.peer = fmt::format("host-0:{}", 10 + host);
+    options.process = {.kernel = 1, .token = rig.world().random().Next()};
+    options.runs = [](std::uint64_t) { return false; };
+    rig.Start(host, options);
+  }
   // With no host spare, or the controller would move it.
   void PutABackupBesideThePrimary() {
     for (const std::size_t host : {3, 4}) rig.machine(host).Kill();
@@ -363,12 +372,172 @@ TEST_F(SharedClockInAFailover, CallsNoRequestDoneBeforeThereIsAPrimary) {
 }
 
 // A step is doubted for two seconds.
-TEST_F(SharedClock, ShouldClaimNothingFalseJustAfterItsStep) {
+TEST_F(SharedClock, ClaimsNothingFalseJustAfterItsStep) {
   rig.world().RunFor(6min);
   SetError(0s);
   rig.world().RunFor(500ms);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+}
+
+// Format 2 has nowhere to store the step, or to report it.
+TEST_F(SharedClock, ShouldClaimNothingFalseBeforeFormat3) {
+  SetFormat(Format::kV2);
+  SetError(0s);
+  rig.world().RunFor(6min);
   const Instant claimed = rig.Show("acme").PurgedThrough();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(claimed, deleted_) << "bug 9.303", "bug 9.303");
+
+  SetFormat(Format::kV3);
+  rig.world().RunFor(5s);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+}
+
+// Five hosts are on one machine, whose clock is right to begin with.
+class OneMachine : public OneWrongClock {
+ protected:
+  OneMachine() {
+    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
+    ShareTheBootClock();
+    RestartAll();
+    Rest();
+  }
+  // Each simulated machine has its own, so the others' drift until they read as host 0's.
+  void ShareTheBootClock() {
+    constexpr Duration kLength = 1000s;
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).Kill();
+      const Duration behind = rig.machine(0).runtime().Now() - rig.machine(host).runtime().Now();
+      rig.machine(host).runtime().SetDrift(ToSeconds(behind) / ToSeconds(kLength));
+    }
+    rig.world().RunFor(kLength);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().SetDrift(0);
+  }
+  void RestartAll() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+    rig.world().RunFor(1min);
+  }
+  // The database is then idle for longer than the error.
+  void DeleteAfterARewrite(Duration error) {
+    SetError(error);
+    rig.world().RunFor(10s);
+    ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+    deleted_ = rig.world().WallTime();
+    rig.world().RunFor(error + 10s);
+  }
+  void ExpectNoFalseClaimFor(Duration length, const std::string& name = "acme") {
+    for (const Instant end = rig.world().WallTime() + length; rig.world().WallTime() < end;) {
+      ASSERT_LE(rig.Show(name).PurgedThrough(), deleted_);
+      rig.world().RunFor(200ms);
+    }
+    ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  }
+  void ExpectAPurgeToEndTheDoubt(const std::string& name = "acme") {
+    rig.Must(PurgeDatabase(rig.admin(), name, /*wait=*/true));
+    EXPECT_GT(rig.Show(name).PurgedThrough(), deleted_);
+  }
+  void RestoreAsBack() { rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {})); }
+
+  Instant deleted_;
+};
+
+TEST_F(OneMachine, LosesNoStepInAHandover) {
+  DeleteAfterARewrite(5s);
+  SetError(0s);
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-0", "host-2"}; });
+  ExpectNoFalseClaimFor(30s);
+  EXPECT_EQ(rig.Record().config.primary, "host-1");
+  ExpectAPurgeToEndTheDoubt();
+}
+
+TEST_F(OneMachine, NorInOneToAHostThatHasJustJoined) {
+  DeleteAfterARewrite(5s);
+  SetError(0s);
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-3", "host-1", "host-2"}; });
+  rig.world().RunFor(30s);
+  EXPECT_EQ(rig.Record().config.primary, "host-3");
+  ExpectNoFalseClaimFor(1s);
+}
+
+TEST_F(OneMachine, NorInAFailover) {
+  DeleteAfterARewrite(5s);
+  rig.machine(0).Kill();
+  SetError(0s);
+  rig.world().RunFor(30s);
+  RestartInTheSameBoot(0);
+  ExpectNoFalseClaimFor(30s);
+  ExpectAPurgeToEndTheDoubt();
+}
+
+TEST_F(OneMachine, NorWhileEveryHostIsStopped) {
+  DeleteAfterARewrite(5s);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+  SetError(0s);
+  rig.world().RunFor(10min);
+  RestartAll();
+  ExpectNoFalseClaimFor(5s);
+  ExpectAPurgeToEndTheDoubt();
+  RestartAll();
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_);
+}
+
+TEST_F(OneMachine, SeesAStepWhileItIsIdle) {
+  DeleteAfterARewrite(5s);
+  SetError(0s);
+  rig.world().RunFor(5s);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
+  rig.world().RunFor(1min);
+  RestartAll();
+  ExpectNoFalseClaimFor(1s);
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+}
+
+TEST_F(OneMachine, SeesAStepOfUnderASecond) {
+  DeleteAfterARewrite(700ms);
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  SetError(0s);
+  ExpectNoFalseClaimFor(30s);
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+  ExpectIdle();
+  ExpectAPurgeToEndTheDoubt();
+}
+
+TEST_F(OneMachine, TakesNoClaimBackForRestartsOrForOneHostsClock) {
+  DeleteAfterARewrite(0s);
+  const Instant claimed = rig.Show("acme").PurgedThrough();
+  for (const Duration error : {1h, -1h}) {
+    for (const std::size_t host : {0, 1}) {
+      rig.machine(host).runtime().SetClockError(error);
+      for (int i = 0; i < 80; ++i) {
+        if (i == 40) RestartInTheSameBoot(host);
+        rig.world().RunFor(300ms);
+        if (i % 5 == 0) rig.Do(2, {"SET", "k", "v"});
+        ASSERT_GE(rig.Show("acme").PurgedThrough(), claimed);
+      }
+      rig.machine(host).runtime().SetClockError(0s);
+      RestartAll();
+      ASSERT_GE(rig.Show("acme").PurgedThrough(), claimed);
+    }
+  }
+}
+
+TEST_F(OneMachine, RestoresNoFalseClaim) {
+  DeleteAfterARewrite(5s);
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  SetError(0s);
+  rig.world().RunFor(1min);
+  RestoreAsBack();
+  ExpectNoFalseClaimFor(5s, "back");
+  ExpectAPurgeToEndTheDoubt("back");
+}
+
+TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {
+  DeleteAfterARewrite(0s);
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.world().RunFor(1min);
+  RestoreAsBack();
+  EXPECT_GT(rig.Show("back").PurgedThrough(), deleted_ - 10s);
 }
 
 // The database has one replica, whose clock was once five minutes fast.
@@ -512,7 +681,8 @@ TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
   EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
 }
 
-// Its disk and its clock are then just what a right clock and a shorter stop would have left.
+// Its host takes the start for a reboot. Its disk and its clock are then just what a right clock
+// and a shorter stop would have left.
 TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseIfTheStopOutlastsTheError) {
   rig.world().RunFor(6min);
   rig.Start(0);
@@ -526,7 +696,7 @@ class TheOnlyClockStillFast : public TheOnlyClock {
   void SetUp() override { PurgeByAFastClock(); }
 };
 
-TEST_F(TheOnlyClockStillFast, ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRestart) {
+TEST_F(TheOnlyClockStillFast, ClaimsNothingFalseAfterAQuietSpellAndAQuickRestart) {
   DeleteASecret();
   deleted_ = rig.world().WallTime();
   rig.world().RunFor(6min);
@@ -534,8 +704,41 @@ TEST_F(TheOnlyClockStillFast, ShouldClaimNothingFalseAfterAQuietSpellAndAQuickRe
   SetError(0s);
   rig.Start(0);
   rig.world().RunFor(10s);
-  const bool sound = Sound();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClockStillFast, NorAfterAnOrderlyRebootThatTakesNearlyAsLongAsTheError) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(6min + 30s);
+  rig.world().Run(rig.host(0).NoteOrderlyStop());
+  rig.machine(0).LosePower();
+  SetError(0s);
+  rig.world().RunFor(4min + 58s);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClockStillFast, NorDoesARestoreOfItsBackup) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  SetError(0s);
+  rig.world().RunFor(6min);
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
+  EXPECT_LE(rig.Show("back").PurgedThrough(), deleted_);
+}
+
+TEST_F(OneWrongClock, IsNotSuspectedInALoneReplicasBackupIfOtherMachinesAgreed) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.world().RunFor(30s);
+  const Instant began = rig.world().WallTime();
+  Rest();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
+  EXPECT_GT(rig.Show("back").PurgedThrough(), began);
 }
 
 }  // namespace
