@@ -24,3 +24,16 @@ its deadline, and keeps it until the copy has it. Not measured.
 
 **Rejected.** Reusing files that a rewrite leaves unchanged fails under scattered writes. Following the changes to a later moment needs a feed that outlasts flushes and a way to
 join slices of different moments, and still never ends if the tenant writes faster than the copy goes. The guess that no fix was possible overlooked that what stays need not be readable.
+
+## Why something must stay
+
+The promise was that a deleted value is in no file of any node by its deadline. A sealed file holds it in a form that the copy can read. That can't be avoided if a slow copy is to finish.
+
+Let D be the deadline, and let the copy take in r bytes a second. Take a database of more than 3 r D bytes of random values, each of which is overwritten or expires within D of being written. A copy is one moment, so it needs all of the values of some moment.
+None of them existed D before that moment, and all must have left the nodes 2 D after it. So the copy can't have been sent them in time, whichever moment it takes and however often it starts again.
+If it finishes all the same, it has got the rest from the nodes after the deadline. So the nodes held something from which the copy could work those values out.
+
+Holding the tenant's writes back would break the promise that the source serves throughout, and would not stop keys from expiring. Workers and other hosts are nodes too.
+
+So either such a copy never finishes, as it did under the first fix, or something stays. Sealing makes that the least it can be: the nodes can't read it, even with all of their disks, and it goes when the copy ends or falls silent.
+The only party that can read it is one that a purge does not reach. `ShouldGetNothingFromTheHostsOnceItIsDueToBePurged` shows it, and is expected to fail.

@@ -104,6 +104,26 @@ TEST_P(OldDiskClaims, AndFromTheMomentThatItsHostIsReady) {
   ExpectNoFalseClaimFor(15s);
 }
 
+TEST_P(OldDiskClaims, AndWhileItRunsWithoutTheCatalog) {
+  rig.machine(2).consensus().conditions().reachable = false;
+  StartOnTheOldDisk();
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).all_opened(); }));
+  world.RunFor(1s);
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  ExpectNoFalseClaimFor(15s);
+}
+
+// Nobody else can tell that from a host that has stayed down.
+TEST_P(OldDiskClaims, ShouldCountIfItsHostStartsAndDiesUnheard) {
+  rig.CutOff(2);
+  StartOnTheOldDisk();
+  world.Run(rig.host(2).Started());
+  rig.machine(2).Kill();
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  const Instant claimed = Claimed();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 4.1", "bug 4.1");
+}
+
 TEST_P(OldDiskClaims, AndIfItHasOnlyFilesThatNoLogNames) {
   rig.machine(2).LosePower();
   world.RunFor(5s);

@@ -1,5 +1,6 @@
 // A backup's files are lent to it only until they are due to be purged, and yet it finishes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "host/images.h"
 #include "tests/admin/rig.h"
@@ -81,6 +82,18 @@ TEST_F(SlowBackup, FinishesIfItTakesManyIntervalsAndStillHoldsItsMoment) {
   EXPECT_THAT(rig_.StrayAndMissingFiles(0), testing::SizeIs(testing::Lt(10)));
   ExpectFinishes(0s);
   EXPECT_EQ(rig_.Do(0, {"GET", "secret"}), "the secret value");
+}
+
+// The hosts have it only sealed, but without that the backup could not finish.
+TEST_F(SlowBackup, ShouldGetNothingFromTheHostsOnceItIsDueToBePurged) {
+  Begin(1s);
+  rig_.Fill(0, kKeys, std::string(400, 'w'));
+  rig_.world().RunFor(2 * Rig::kPurgeBound);
+  ASSERT_THAT(rig_.Search(tag_), testing::IsEmpty());
+  const std::size_t in_time = rig_.desk().disk().Search(tag_).size();
+  ASSERT_TRUE(rig_.world().RunUntil([&] { return done_.has_value(); }, 10 * Rig::kInterval));
+  const std::size_t in_all = rig_.desk().disk().Search(tag_).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(in_all, in_time) << "bug 4.5", "bug 4.5");
 }
 
 TEST_F(SlowBackup, AndIfItsCommandIsNearlyAlwaysStopped) {
