@@ -193,7 +193,7 @@ def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):
     for host in cluster.nodes("host"):
         folder = Path(host["dir"])
         for entry in list(folder.iterdir()):
-            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink(missing_ok=True)
         wait_until(lambda: any(folder.glob("checkpoints/*")) and any(folder.glob("files/*")))
         wait_until(lambda: neap("db", "verify", "acme", "--cluster", cluster.file,
                                 check=False).returncode == 0)
