@@ -63,7 +63,7 @@ A slice whose runs all expire within an interval now starts no rewrite or split,
 | worst lateness in the second to fourth intervals after the cap is set: before | 103 s | 119 s | 150 s |
 | now | 3 s | 11 s | 26 s |
 
-Those are one seed. At first the job's time was compared with the interval, and not with the runs' life, which left 0.85 about 100 s late in three seeds of eight. Now none of the eight is late at 0.85. At 1, seven are 26 s late, and one 75.
+Those are one seed. At first the job's time was compared with the interval, and not with the runs' life, which left 0.85 late in 7 seeds of 25. Now only seed 19 is, which is not traced. At 1, seven seeds of eight are 26 s late, and one 75.
 
 The test is `LongerRetention.IsOnTimeToo`. Such a slice is not cut, and keeps its dead space until its runs leave, as it did before.
 
