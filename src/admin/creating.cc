@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "admin/admitter.h"
 #include "admin/exporting.h"
@@ -29,8 +30,13 @@ bool IsUnfinished(const Database& existing, const Database& draft) {
          existing.settings.identity.phase_seed == draft.settings.identity.phase_seed;
 }
 
-bool SameFamilies(const engine::Settings& a, const engine::Settings& b) {
-  return a.families == b.families && std::ranges::all_of(a.families, [&](const std::string& name) {
+// In all that an operator can set.
+bool SameSettings(const engine::Settings& a, const engine::Settings& b) {
+  const auto chosen = [](const engine::Settings& of) {
+    return std::tie(of.families, of.interval, of.slice_bytes, of.compression, of.max_bytes,
+                    of.max_operations_per_s);
+  };
+  return chosen(a) == chosen(b) && std::ranges::all_of(a.families, [&](const std::string& name) {
            return a.RetentionOf(name) == b.RetentionOf(name);
          });
 }
@@ -262,7 +268,7 @@ Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
   if (copy.resumed && original) {
     NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, id));
     NEAP_CO_LET(const auto current, co_await original());
-    copy.existed = copied != current || !SameFamilies(serving.settings, settings);
+    copy.existed = copied != current || !SameSettings(serving.settings, settings);
   }
   const bool rekey = copy.resumed && !copy.existed;
   NEAP_CO_LET(copy.record, co_await cluster.Update(id, [&](Database& record) -> Result<> {

@@ -44,8 +44,8 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
 // `source` is any number that tells this source from all others.
 Task<Result<Created>> BeginCopy(Cluster& cluster, catalog::Database draft, std::uint64_t source);
 // Waits for it to serve. One that an earlier run began `existed`, unless it has the very files that
-// `original` gives and the families and TTLs of `settings`, or `original` is null. Only then does
-// it get the passwords. It fails if its primary does not hear of those.
+// `original` gives and the families, TTLs, interval and limits of `settings`, or `original` is
+// null. Only then does it get the passwords. It fails if its primary does not hear of those.
 using FilesOf = std::function<Task<Result<std::vector<FileInfo>>>()>;
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
                           const engine::Settings& settings,

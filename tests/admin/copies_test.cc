@@ -238,6 +238,33 @@ TEST_F(CopiesTest, ARepeatedCloneSeesThatItsSourceHasGainedAFamilyOrATtl) {
   }
 }
 
+TEST_F(CopiesTest, ARepeatedCloneSeesAnyOtherChangeOfItsSourcesSettings) {
+  const std::map<std::string, std::function<void(engine::Settings&)>> changes = {
+      {"interval", [](auto& settings) { settings.interval *= 2; }},
+      {"slices", [](auto& settings) { settings.slice_bytes *= 2; }},
+      {"compression", [](auto& settings) { settings.compression = Compression::kZstd; }},
+      {"bytes", [](auto& settings) { settings.max_bytes = kGiB; }},
+      {"operations", [](auto& settings) { settings.max_operations_per_s = 500; }}};
+  for (const auto& [name, change] : changes) {
+    Begin(CloneDatabase(rig_.admin(), "acme", name));
+    CutOffOnceItHasItsData(name);
+    rig_.Change([&](catalog::Database& record) { change(record.settings); });
+    EXPECT_TRUE(rig_.Must(CloneDatabase(rig_.admin(), "acme", name)).existed) << name;
+  }
+}
+
+TEST_F(CopiesTest, ARepeatWithOtherFlagsFails) {
+  std::vector<Created> created;
+  CreateRequest request{.names = {"copy"}, .from = "acme"};
+  Begin(CreateDatabases(rig_.admin(), request, created));
+  CutOffOnceItHasItsData("copy");
+  created.clear();
+  request.settings.max_operations_per_s = 500;
+  const Result<> repeat = rig_.world().Run(CreateDatabases(rig_.admin(), request, created));
+  ASSERT_FALSE(repeat);
+  EXPECT_THAT(repeat.error().message, testing::HasSubstr("For a fresh one, drop it first"));
+}
+
 TEST_F(CopiesTest, ARepeatFailsIfThePasswordThatItSetsIsNotInForce) {
   std::vector<Created> created;
   Begin(CreateDatabases(rig_.admin(), {.names = {"copy"}, .from = "acme"}, created));
