@@ -168,3 +168,20 @@ def test_tenants_are_shown_the_operators_own_certificate_which_makes_no_member(d
     tenant.check_hostname, tenant.verify_mode = False, ssl.CERT_NONE
     tenant.load_cert_chain(keys / "tenants-cert.pem", keys / "tenants-key.pem")
     assert "unknown ca" in answer(tenant, host["peer"])
+
+
+def test_a_machine_that_is_used_again_gets_new_credentials(tmp_path, port):
+    def move_etcd(machine):
+        neap("etcd", "replace", "etcd-1", "--to", machine, "--dir", tmp_path, "--port", port,
+             "--majority-lost")
+
+    def key(machine):
+        return (tmp_path / "machines" / machine / "credentials/key.pem").read_text()
+
+    init(tmp_path, port)
+    move_etcd("127.0.0.4")
+    lost, in_use = key("127.0.0.4"), key(MACHINES[0])
+    move_etcd("127.0.0.5")
+    move_etcd("127.0.0.4")
+    assert key("127.0.0.4") != lost
+    assert key(MACHINES[0]) == in_use

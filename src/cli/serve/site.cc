@@ -27,9 +27,12 @@ std::map<fs::path, std::vector<std::string>> Site::Members(const ClusterFile& cl
 
 // The site's own cluster file comes last, so a command that was cut off finds its work still to do.
 Result<> Site::Write(const ClusterFile& cluster) const {
+  // A machine that had no node has missed any renewal or rotation.
+  NEAP_LET(const ClusterFile before, fs::exists(cluster_file()) ? Read() : cluster);
+  const auto current = Members(before);
   for (const auto& [folder, names] : Members(cluster)) {
     const fs::path credentials = folder / kCredentialsFolder;
-    if (!fs::exists(credentials / os::kCertificateFile)) {
+    if (!current.contains(folder) || !fs::exists(credentials / os::kCertificateFile)) {
       NEAP_TRY(os::IssueCredentials(authority(), credentials, names, kCertificateLifetime));
     }
     if (folder != dir_) NEAP_TRY(WriteClusterFile(folder / cluster_file().filename(), cluster));

@@ -27,7 +27,8 @@ class Site {
 
   // Its cluster file, as it is to be written again.
   Result<ClusterFile> Read() const;
-  // Gives the cluster file to each machine and to the operator, and credentials to any without.
+  // Gives the cluster file to each machine and to the operator, and credentials to any that has
+  // none, or had no node until now.
   Result<> Write(const ClusterFile& cluster) const;
   // Gives them all new credentials.
   Result<> Reissue(const ClusterFile& cluster, const std::filesystem::path& issuer,
