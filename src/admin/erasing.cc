@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/clocks.h"
+#include "admin/missed_drops.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/waiting.h"
@@ -240,7 +241,10 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
     purge::NoteDepartures(before, record, cluster.runtime().WallTime(), cluster.runtime().format());
     return {};
   }));
-  co_return co_await cluster.Persevere([&] { return CheckDropped(cluster, id); });
+  NEAP_CO_LET(DatabaseView view,
+              co_await cluster.Persevere([&] { return CheckDropped(cluster, id); }));
+  NEAP_CO_TRY(co_await NoteIfMissed(cluster, view.record));
+  co_return view;
 }
 
 Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {

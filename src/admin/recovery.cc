@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/lost_folders.h"
+#include "admin/missed_drops.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "catalog/overruling.h"
@@ -72,6 +73,7 @@ class Rebuild {
     recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
     survey_ = co_await SurveyFleet(cluster_);
     NEAP_CO_TRY(survey_.catalog);
+    RecallMissedDrops(recalled_.nodes, survey_);
     for (catalog::Node& node : recalled_.nodes) PlanRemoval(node);
     NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
       return CheckNotOlderThan(cluster_, survey_.hosts[i]);

@@ -40,6 +40,10 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
   if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
+  // The note shows only that a drop was ordered. A rebuild that did not see it may have undone
+  // that.
+  if (survey_.missed_drops.contains(record.id))
+    return {kDisowned, "it was dropped while the hosts that have it were away"};
   const bool unborn = record.config.in_sync.empty();
   const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
   std::vector<NodeName> missing;

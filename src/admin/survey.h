@@ -53,6 +53,8 @@ struct Survey {
   // The rest of the catalog's records.
   std::vector<catalog::Database> erased;
   catalog::Marks marks;
+  // Databases whose hosts have a record from before a noted drop. See missed_drops.h.
+  std::set<DbId> missed_drops;
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
 

@@ -7,14 +7,19 @@
 
 namespace neap::catalog {
 
+inline constexpr std::uint64_t kOverruling = 1000 * kLeap;
+
 // Hosts that were not heard may have any later record, even one from an earlier rebuild or
 // override, so this goes by the time. And if the catalog is lost again, and put back from one of
 // those, the hosts that have this record will find it too old, and keep what they have.
 inline void Overrule(Database& record, Instant now) {
-  constexpr std::uint64_t kLeast = 1000 * kLeap;
   const auto time = static_cast<std::uint64_t>(std::max(now, Instant{}).time_since_epoch() / 1ms);
-  record.version = std::max(record.version + kLeast, time);
-  record.config.epoch = std::max(record.config.epoch + kLeast, time);
+  record.version = std::max(record.version + kOverruling, time);
+  record.config.epoch = std::max(record.config.epoch + kOverruling, time);
+}
+
+[[nodiscard]] inline bool WasOverruled(const Database& record) {
+  return record.config.epoch >= kOverruling;
 }
 
 }  // namespace neap::catalog

@@ -252,6 +252,64 @@ TEST_F(RebuildTest, TheReplicasThatALossLeftBehindDoNotOverruleItsSurvivor) {
   rig.ExpectFilled(2, 20, "since");
 }
 
+// The hosts that come back have a record in which only they are in sync.
+class NotedDropTest : public LostCatalogTest {
+ protected:
+  NotedDropTest() { rig.Fill(0, 20, "dropped"); }
+
+  void OverruleTwoAndDrop() {
+    Kill({2});
+    rig.Fill(0, 1, "dropped");
+    ASSERT_THAT(rig.Record().config.in_sync, SizeIs(2));
+    Kill({0, 1});
+    Start({2});
+    rig.Change([](catalog::Database& record) { record.accept_loss_on = "host-2"; });
+    world.RunFor(10s);
+    rig.Must(DropDatabase(Operator(), Rig::kDb));
+  }
+
+  void ExpectItLeftOut() {
+    const Rebuilt rebuilt = Rebuild();
+    ASSERT_THAT(rebuilt.frozen, SizeIs(1));
+    EXPECT_THAT(rebuilt.frozen[0].why, StartsWith("it was dropped"));
+    EXPECT_THAT(rig.Do(0, {"GET", "key-0"}), testing::Not(HasSubstr("dropped")));
+    EXPECT_EQ(Refusal(FindSetAside(Operator(), "acme")), "");
+  }
+};
+
+TEST_F(NotedDropTest, IsNotUndoneByHostsThatWereOverruled) {
+  OverruleTwoAndDrop();
+  LoseTheCatalog();
+  Start({0, 1});
+  ExpectItLeftOut();
+}
+
+TEST_F(NotedDropTest, NorByHostsThatWereRemovedEvenAfterTwoLosses) {
+  SetReplicas(2);
+  Kill({0, 1, 2});
+  EXPECT_NE(Refusal(DropDatabase(Operator(), Rig::kDb)), "");
+  for (const char* host : {"host-0", "host-1", "host-2"}) rig.Must(RemoveNode(Operator(), host));
+  rig.Must(DropDatabase(Operator(), Rig::kDb));
+  for (int losses = 0; losses < 2; ++losses) {
+    LoseTheCatalog();
+    Rebuild();
+  }
+  Start({0, 1, 2});
+  ExpectItLeftOut();
+}
+
+TEST_F(NotedDropTest, CanBeUndoneByNameAndThenStaysSo) {
+  OverruleTwoAndDrop();
+  LoseTheCatalog();
+  Start({0, 1});
+  EXPECT_THAT(Rebuild(true).frozen, SizeIs(1));
+  EXPECT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
+  ASSERT_TRUE(rig.Settle());
+  LoseTheCatalog();
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  rig.ExpectFilled(0, 20, "dropped");
+}
+
 TEST_F(RebuildTest, FilesWithNoLogAreKeptWhileTheCatalogIsLost) {
   rig.Fill(0, 20, "kept");
   world.RunFor(Rig::kInterval);
