@@ -73,7 +73,7 @@ A review compared the trial with that of 0d45019. Each check that had grown loos
 | what had changed | now |
 | --- | --- |
 | A write that succeeded within 1 s after the reports excused their silence. In seed 429081 a database had come back 26 ms before `status`, between two probes | There is no such excuse. A failing database is probed every 10 ms while the reports are made |
-| A crawling worker could be named in place of a broken machine | `doctor` must name the machine. So must `why`, unless every worker crawls and it says so. The old check was wrong there: it failed a `why` that gave the true cause and left out a harmless cut between two backups |
+| A crawling worker could be named in place of a broken machine | Only if every worker that is up crawls. To ask for a machine even then is wrong: it failed reports that gave the true cause and left out a harmless fault, as in seeds 1101467, 1102003 and 1103525 |
 | Sieges had cut the inquests from half of the trials to two in five | Half again. One trial in ten has both |
 | A host with two folders lost a label only if a copy could be spared | It loses one at any time. If no copy could be spared, recovery may wait for the operator, as every recovery once did. Without that, 6 seeds in 1,000 failed, since a host [does without such a folder](../docs/disks.md#several-disks) |
 | A folder that was given up and came back was wiped before its host saw it | The host must refuse it first |

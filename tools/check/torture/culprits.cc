@@ -25,7 +25,9 @@ Culprits::Culprits(Cluster& cluster) {
   }
   const auto down = [this](const Node* node) { return faults_.contains({"down", node->name()}); };
   if (std::ranges::all_of(cluster.workers(), down)) Add("", {"pool"}, true);
-  crawling_ = std::ranges::all_of(cluster.workers(), &Node::crawling);
+  const auto crawls_or_is_down = [&](const Node* node) { return node->crawling || down(node); };
+  crawling_ = std::ranges::any_of(cluster.workers(), &Node::crawling) &&
+              std::ranges::all_of(cluster.workers(), crawls_or_is_down);
   AddCatalog(cluster);
   AddMoves(cluster);
 }

@@ -96,9 +96,8 @@ Result<> Inquest::Judge(const Tenant& tenant, Symptom symptom, const Reports& re
   const Culprits culprits(cluster_);
   const auto check_cause = [&](std::string_view command, const Findings& said) -> Result<> {
     const auto names = [&](const Finding& finding) {
-      // `why` tells only of what ails this database. Beside a pool that crawls, that may be all.
-      if (command == "why" && symptom == Symptom::kNoPurge && culprits.SlowPoolNamedBy(finding))
-        return true;
+      // A pool that crawls is cause enough, and any other fault may be harmless.
+      if (symptom == Symptom::kNoPurge && culprits.SlowPoolNamedBy(finding)) return true;
       // The cause of a catch-up is an outage that is over, whatever else is wrong by now.
       return culprits.NamedBy(finding) ||
              (symptom == Symptom::kNoPurge && finding.topic == "catching_up" &&
