@@ -105,6 +105,8 @@ class Rebuild {
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
   Task<Result<Rebuilt>> Run() {
+    // The plan is for this catalog alone. In a later one it could undo a drop.
+    NEAP_CO_LET(life_, co_await cluster_.Persevere([&] { return cluster_.catalog().Life(); }));
     NEAP_CO_TRY(co_await Plan());
     NEAP_CO_TRY(CheckShown());
     // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
@@ -233,8 +235,8 @@ class Rebuild {
     } else if (lost.kind != kWhole) {
       record.config.primary.clear();
     }
-    NEAP_CO_LET(const auto outcome,
-                co_await cluster_.Persevere([&] { return cluster_.catalog().Create(record); }));
+    NEAP_CO_LET(const auto outcome, co_await cluster_.Persevere(
+                                        [&] { return cluster_.catalog().Create(record, life_); }));
     if (outcome.record.id == record.id) {
       cluster_.Report(fmt::format("put back {} databases", ++rebuilt_.databases));
     } else {
@@ -329,6 +331,7 @@ class Rebuild {
   std::vector<NodeName> unheard_;
   bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
   std::vector<Lost> lost_;
+  std::string life_;
   Displaced displaced_;
   std::vector<std::string> losses_;
   Rebuilt rebuilt_;

@@ -139,7 +139,15 @@ Task<Result<std::vector<Database>>> Catalog::ListUnder(std::string prefix) {
   co_return records;
 }
 
-Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
+Task<Result<std::string>> Catalog::Life() {
+  std::string drawn = layout::ToValue(runtime_.random().Next());
+  Item absent{layout::kLife, {}};
+  std::vector<Item> writes{{layout::kLife, drawn}};
+  NEAP_CO_LET(auto swapped, co_await consensus_.Swap(std::move(absent), std::move(writes)));
+  co_return std::move(swapped.found).value_or(std::move(drawn));
+}
+
+Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus::Value life) {
   ++database.version;
   AddMissingHolders(database);
   // A name outlives its database, so a delayed try can never find it free a second time.
@@ -147,12 +155,18 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database) {
   Item guard{database.dropped ? layout::DatabaseKey(database.id) : layout::NameKey(database.name),
              {}};
   // Its name may have passed on since, or never have been put back, while its tombstone stays.
-  const std::vector<Item> unrecorded{{layout::DatabaseKey(database.id), {}}};
+  std::vector<Item> conditions{{layout::DatabaseKey(database.id), {}}};
+  if (life) conditions.push_back({layout::kLife, life});
   while (true) {
     std::vector<Item> writes = Writes(database, {});
     if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
-    NEAP_CO_LET(auto swapped, co_await consensus_.SwapIf(unrecorded, guard, writes));
+    NEAP_CO_LET(auto swapped, co_await consensus_.SwapIf(conditions, guard, writes));
     if (swapped.applied) co_return Swapped{true, std::move(database)};
+    if (life) {
+      NEAP_CO_LET(const auto present, co_await consensus_.Get(layout::kLife));
+      if (present != life)
+        co_return Fail(ErrorKind::kInvalid, "the catalog was lost again meanwhile. Run this again");
+    }
     NEAP_CO_LET(auto own, co_await Read<Database>(layout::DatabaseKey(database.id)));
     if (own) co_return Swapped{false, *std::move(own)};
     if (database.dropped) continue;

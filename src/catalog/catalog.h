@@ -62,7 +62,10 @@ class Catalog {
 
   // Adds the record, with its version raised by one, unless a live database has its name. Then that
   // one is returned: if its id is the same, an earlier try applied. It never replaces a record.
-  Task<Result<Swapped>> Create(Database database);
+  // With a `life`, it fails with kInvalid if the catalog has been lost since that was read.
+  Task<Result<Swapped>> Create(Database database, io::Consensus::Value life = {});
+  // Something that only this catalog has, and none that follows its loss.
+  Task<Result<std::string>> Life();
 
   // One compare-and-swap from `current` to `next`. It raises the version past the current one, and
   // adds members that are not yet holders. Repeating a call that failed with kUnknown settles it:

@@ -310,6 +310,33 @@ TEST_F(NotedDropTest, CanBeUndoneByNameAndThenStaysSo) {
   rig.ExpectFilled(0, 20, "dropped");
 }
 
+TEST_F(RebuildTest, OneThatStallsThroughASecondLossPutsNothingBack) {
+  LoseTheCatalog();
+  sim::Machine& laptop = world.AddMachine("laptop");
+  admin::Cluster::Options options{.patience = 10min};
+  for (const auto& [name, node] : nodes) options.seeds.push_back(node);
+  auto& stalling = laptop.Start<admin::Cluster>(laptop.runtime(), laptop.network(),
+                                                laptop.consensus(), std::move(options));
+  ASSERT_TRUE(world.Run(stalling.Connect(10s)));
+  std::optional<Result<Rebuilt>> outcome;
+  laptop.Spawn([](auto task, auto& result) -> Task<> { result = co_await task; }(
+                                               RebuildCatalog(stalling, false, {}), outcome));
+  ASSERT_TRUE(
+      world.RunUntil([&] { return !world.consensus().List("neap/reserved/").items.empty(); }));
+  laptop.runtime().Pause();
+
+  Rebuild();
+  Kill({1, 2});
+  rig.Must(DropDatabase(Operator(), Rig::kDb));
+  world.RunFor(10s);
+  LoseTheCatalog();
+  Rebuild();
+  laptop.runtime().Resume();
+  ASSERT_TRUE(world.RunUntil([&] { return outcome.has_value(); }));
+  EXPECT_FALSE(*outcome);
+  EXPECT_FALSE(world.Run(Operator().catalog().Find("acme")));
+}
+
 TEST_F(RebuildTest, FilesWithNoLogAreKeptWhileTheCatalogIsLost) {
   rig.Fill(0, 20, "kept");
   world.RunFor(Rig::kInterval);
