@@ -13,6 +13,8 @@ A member that is only being tried, in case it has become the primary, is first s
 **Tests.** `SlowHostTest.AWriteThroughOneWhoseSendingStallsIsOnlyLate` and the three after it, of which the second has the seed's fault; `RpcTest.OnlyLastingCallsGoOnWhileAChannelWindsDown`.
 The seed itself can't be replayed on later code.
 
+That fix caused [11.8 and 11.9](bug-11.8-writes-that-outlasted-a-link.md).
+
 **Cost.** A new message, so format 3. In a failover the write that was in flight is answered up to 50 ms later. If a silent primary is not replaced, as with etcd down, that write's client waits 4 s and not one.
 
 **What is left.** A stall of over 4 s, or one that costs the primary its place, still leaves the outcome unknown. Before format 3 links close as they did, and `AWriteThroughOneWhoseSendingStallsShouldOnlyBeLateInFormat2` is expected to fail.

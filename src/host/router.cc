@@ -236,9 +236,9 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     }
 
     const NodeName host = WhomToTry(route->record, replica, misses);
-    Attempt attempt =
-        co_await (host == context_.self ? RunHere(tenant, batch, out)
-                                        : RunAt(host, tenant, batch, out, !redirected));
+    Attempt attempt = co_await (
+        host == context_.self ? RunHere(tenant, batch, out)
+                              : RunAt(host, tenant, batch, out, !redirected, started, caller));
     if (caller != nullptr && context_.runtime.Now() - started >= redis::kHeldUp &&
         (attempt ? attempt->has_value()
                  : LackedPrimary(attempt.error(), context_.runtime.Now() - started))) {
@@ -379,7 +379,8 @@ Router::Attempt Router::TurnAway(DbId id) {
 }
 
 Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
-                                    std::string& out, bool first_try) {
+                                    std::string& out, bool first_try, Uptime started,
+                                    redis::Caller* caller) {
   std::optional<tenancy::Window::Place> place;
   if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
       bytes > kLargeBatchBytes) {
@@ -407,7 +408,8 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   if (link->channel() != nullptr &&
       (guessed || (link->condition(0).leaving && (batch.writes || redis::HasScript(batch))))) {
     std::string nothing;
-    Attempt asked = co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try);
+    Attempt asked =
+        co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try, started, nullptr);
     if (!asked || *asked) co_return asked;
   }
   if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
@@ -426,12 +428,20 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   const auto deposed = [&, epoch = route.record.config.epoch]() -> Task<Result<Forwarded>> {
     co_await channel->Closed();
     fenced = FenceClosed(*link, last_pong, window);
-    co_await AwaitSuccessor(route, host, epoch);
+    std::ignore =
+        co_await io::WithTimeout(runtime, std::max(started + kRequestLimit - runtime.Now(), 0us),
+                                 AwaitSuccessor(route, host, epoch));
     co_return Fail(ErrorKind::kUnknown, "{} stopped answering", host);
   };
   if (batch.writes) call = WhenEither(std::move(call), deposed());
   Result<Forwarded> reply = co_await std::move(call);
-  if (reply && channel->closed()) Rare<"host: a forwarded write outlasted its link">();
+  if (reply && channel->closed() && batch.writes && caller != nullptr) {
+    Rare<"host: a forwarded write outlasted its link">();
+    caller->OnHeldUp();
+    // Only an answer would show whether such a client has gone.
+    if (reply->redirect && caller->backlogged())
+      co_return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
+  }
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
     // It may be what stopped that host, and would then stop the next.
     if (!batch.writes && redis::HasScript(batch)) {
@@ -455,7 +465,7 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
 }
 
 // Returns once another than `host` has won an epoch after that one.
-Task<> Router::AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch) {
+Task<Result<>> Router::AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch) {
   for (std::size_t asked = 0;; ++asked) {
     co_await io::Sleep(context_.runtime, kSuccessorPause);
     std::vector<NodeName> others = catalog::Members(route.record);
@@ -468,7 +478,7 @@ Task<> Router::AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch) 
           others[asked % others.size()], FindDatabase{route.record.name}, replication::kFirstWait);
       if (record && record->id == route.record.id) route.Learn(*record);
     }
-    if (route.record.config.epoch > epoch && route.record.config.primary != host) co_return;
+    if (route.record.config.epoch > epoch && route.record.config.primary != host) co_return {};
   }
 }
 

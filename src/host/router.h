@@ -81,8 +81,8 @@ class Router final : public redis::Backend {
                         engine::Fence* fence);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
-                      std::string& out, bool first_try);
-  Task<> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
+                      std::string& out, bool first_try, Uptime started, redis::Caller* caller);
+  Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
 
   replication::Replicas& replicas_;
   replication::Context& context_;

@@ -40,6 +40,8 @@ class Attendance final : public Caller {
   void OnFreshInput() { seen_ = runtime_.Now(); }
   void OnHeldUp() override { held_up_ = runtime_.Now(); }
   [[nodiscard]] Result<> CheckPresent() override;
+  [[nodiscard]] bool backlogged() const override { return backlogged_; }
+  void set_backlogged(bool backlogged) { backlogged_ = backlogged; }
   // A batch has been answered, but took long. While doubtful(), send the replies so far before a
   // write, and then await their echo.
   void OnSlowAnswer() { answered_slowly_ = runtime_.Now(); }
@@ -56,6 +58,7 @@ class Attendance final : public Caller {
   Uptime held_up_ = Uptime::min();
   Uptime answered_slowly_ = Uptime::min();
   bool gone_ = false;
+  bool backlogged_ = false;
 };
 
 }  // namespace neap::redis

@@ -68,6 +68,8 @@ class Caller {
   virtual void OnHeldUp() = 0;
   // Ask before each try at a write. It fails if the client has given up.
   [[nodiscard]] virtual Result<> CheckPresent() = 0;
+  // Its input is not being read, so its end might not show.
+  [[nodiscard]] virtual bool backlogged() const = 0;
 
  protected:
   ~Caller() = default;

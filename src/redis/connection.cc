@@ -292,6 +292,7 @@ void Connection::Flush() {
 
 void Connection::SetPaused(bool paused) {
   if (std::exchange(paused_, paused) != paused) stream_->PauseReceiving(paused);
+  attendance_.set_backlogged(paused);
 }
 
 void Connection::TimeLogin() {

@@ -49,6 +49,23 @@ TEST_F(DepartedClients, AThawedHostRunsNoneOfTheirWrites) {
   }
 }
 
+// Its end is queued behind the rest of its pipeline, and so can't be seen.
+TEST_F(DepartedClients, AWriteThatOutlastsAStalledLinkIsNotSentAgainForOneThatMayHaveGone) {
+  {
+    Tenant client(cluster_, laptop_, 3);
+    ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
+    cluster_.machine(3).network().Cut(cluster_.machine(0).network());
+    client.Send({"SET", "k", "old"});
+    for (int i = 0; i < 4000; ++i) client.Send({"SET", "filler", std::string(1000, 'v')});
+    world_.RunFor(1s);
+  }
+  ASSERT_EQ(cluster_.Do(0, {"SET", "k", "new"}), "OK");
+  world_.RunFor(1s);
+  cluster_.machine(3).network().HealAll();
+  world_.RunFor(5s);
+  EXPECT_EQ(cluster_.Do(0, {"GET", "k"}), "new");
+}
+
 TEST_F(DepartedClients, AHostThatWasCutOffDoesNotSendTheirWritesOn) {
   cluster_.CutOff(3);
   cluster_.machine(3).consensus().conditions().reachable = true;

@@ -357,6 +357,25 @@ TEST_F(SlowHostTest, NoneHasAnUnknownOutcomeThoughItKeepsStalling) {
   EXPECT_GT(count, 450);
 }
 
+// Stock clients send a command again after 5 s.
+TEST_F(SlowHostTest, TwoStallsInARowDoNotAddUpToFiveSeconds) {
+  WriteFor(5s, 3);
+  sim::Network& forwarder = cluster.machine(3).network();
+  sim::Network& primary = cluster.machine(0).network();
+  forwarder.Cut(primary);
+  world.timeline().After(2800ms, [&] {
+    forwarder.HealAll();
+    for (const std::size_t host : {0, 1, 2}) cluster.machine(host).disk().Stall(500ms);
+  });
+  world.timeline().After(3200ms, [&] { primary.Cut(forwarder); });
+  world.timeline().After(6s, [&] { primary.HealAll(); });
+  const Duration began = world.elapsed();
+  cluster.Do(3, {"INCR", "n"});
+  EXPECT_LT(world.elapsed() - began, 5s);
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.Do(3, {"GET", "n"}), "1");
+}
+
 TEST_F(SlowHostTest, ButAWriteDoesNotWaitForAFrozenPrimaryThatHasBeenReplaced) {
   for (const std::size_t via : {2, 3}) {
     WriteFor(5s, via);

@@ -49,7 +49,9 @@ struct Disks {
 std::future<Result<>> Prepare(const std::filesystem::path& path) {
   std::packaged_task<Result<>()> prepare([path] {
     os::BeginThread("prepare");
-    return os::PrepareDataFolder(path);
+    Result<> ready = os::PrepareDataFolder(path);
+    std::ignore = os::PlaceOf(path);  // If this is going to hang, it had better do so here.
+    return ready;
   });
   std::future<Result<>> prepared = prepare.get_future();
   std::thread(std::move(prepare)).detach();
