@@ -12,3 +12,5 @@
 **What lost.** Shorter cursors would have changed the meaning of those that clients already hold.
 
 **The cost.** Deleting a stream costs each of its blocked readers one more try. A range delete still wakes nobody, so a consumer hears of a `FLUSHDB` within 2 s.
+
+A tester of the fix found that under `setresp(3)` a script got `INFO` with `txt:` in front. It now gets Redis's table.

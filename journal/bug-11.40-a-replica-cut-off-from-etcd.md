@@ -26,3 +26,6 @@ After a long cut, a preferred primary may get its databases back 30 s late. A ha
 
 **What is left.** Such a host erases a replica that has moved away, but can't take its own name off the record. So its drain does not end, and `neap purges` names it, until it reaches etcd.
 Having the primary do that for it was not tried: the claim that a disk holds nothing would then rest on a message that a restart or a late mount may have outdated. `AndErasesWhatHasMovedAway...` expects that part to fail.
+
+**A regression,** found by a tester of the fix: an etcd that kept stalling for everyone, and came back between a host's own reads and its peers', deposed every primary. The host now reads once more afterwards.
+The test is `CutFromTheCatalog.NorBecauseItKeepsStallingForAll`.

@@ -11,6 +11,8 @@ The simulated trial never loses the catalog while a host that missed a change is
 **Fix.** Such a drop is noted in the directory, which every host keeps on its disk, and the command succeeds only once a host has stored the note (`admin/missed_drops.h`). A rebuild leaves out any record from before the note.
 The operator then erases that with `db drop --set-aside`, as after any other drop that some hosts missed.
 
+A tester of the fix found that a database which was then revived could stay behind the note, and be set aside by the next rebuild. Its version now passes the note's.
+
 **Tests.** `NotedDropTest` in `tests/admin/rebuild_test.cc`.
 
 **Cost.** For each such drop, a small key that stays in the directory, and a wait for one host's sync. Other drops cost nothing more. The key holds a `Node`, so no format changes.

@@ -8,9 +8,11 @@
 
 **Fix.** Before it plans, a rebuild reads `neap/life`, or draws it. Each record is put back only if that key is still the same.
 
+A tester of the fix found that such a rebuild could still release the new catalog's reserved names, so that a live database's name went to an empty one. Those swaps now have the same condition.
+
 **Rejected.** A process notices that etcd was replaced by its cluster id or its revision. But the id may be the same, and a command that has just begun has seen only low revisions.
 
-**Test.** `RebuildTest.OneThatStallsThroughASecondLossPutsNothingBack`.
+**Test.** `StalledRebuildTest`.
 
 **Cost.** One key, which earlier releases ignore, and one more comparison for each record.
 

@@ -27,7 +27,7 @@ bool MayBeMissed(const catalog::Database& record) {
 
 // A record that is later than the note was put back since.
 void Apply(const catalog::Node& note, const DatabaseView& view, Survey& survey) {
-  if (view.record.version < note.version) survey.missed_drops.insert(view.record.id);
+  if (view.record.version < note.version) survey.missed_drops[view.record.id] = note.version;
 }
 
 }  // namespace

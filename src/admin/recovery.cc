@@ -115,6 +115,7 @@ class Rebuild {
     NEAP_CO_LET(displaced_, co_await FindDisplacedHosts(cluster_, survey_));
     NEAP_CO_TRY(
         co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
+    NEAP_CO_TRY(co_await cluster_.Persevere([&] { return cluster_.catalog().CheckLife(life_); }));
     NEAP_CO_TRY(co_await NoteLatecomers());
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
@@ -225,6 +226,9 @@ class Rebuild {
 
   Task<Result<>> PutBack(Lost lost) {
     Database record = lost.view->record;
+    // One that is revived must get past the note of its drop.
+    if (const auto note = survey_.missed_drops.find(record.id); note != survey_.missed_drops.end())
+      record.version = note->second;
     record.version += catalog::kLeap;
     EndOverride(record);
     NoteLostFolders(record, *lost.view, displaced_, TimeOf(survey_));
@@ -280,7 +284,7 @@ class Rebuild {
   Task<Result<>> SetReserved(std::vector<std::string> names, bool reserved) {
     co_return co_await ForEach(names.size(), kAtOnce, [&](std::size_t i) {
       return cluster_.Persevere(
-          [&, i] { return cluster_.catalog().SetReserved(names[i], reserved); });
+          [&, i] { return cluster_.catalog().SetReserved(names[i], reserved, life_); });
     });
   }
 

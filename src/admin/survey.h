@@ -54,7 +54,7 @@ struct Survey {
   std::vector<catalog::Database> erased;
   catalog::Marks marks;
   // Databases whose hosts have a record from before a noted drop. See missed_drops.h.
-  std::set<DbId> missed_drops;
+  std::map<DbId, std::uint64_t> missed_drops;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
 

@@ -147,6 +147,12 @@ Task<Result<std::string>> Catalog::Life() {
   co_return std::move(swapped.found).value_or(std::move(drawn));
 }
 
+Task<Result<>> Catalog::CheckLife(std::string life) {
+  NEAP_CO_LET(const auto present, co_await consensus_.Get(layout::kLife));
+  if (present == life) co_return {};
+  co_return Fail(ErrorKind::kInvalid, "the catalog was lost again meanwhile. Run this again");
+}
+
 Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus::Value life) {
   ++database.version;
   AddMissingHolders(database);
@@ -162,11 +168,7 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus:
     if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
     NEAP_CO_LET(auto swapped, co_await consensus_.SwapIf(conditions, guard, writes));
     if (swapped.applied) co_return Swapped{true, std::move(database)};
-    if (life) {
-      NEAP_CO_LET(const auto present, co_await consensus_.Get(layout::kLife));
-      if (present != life)
-        co_return Fail(ErrorKind::kInvalid, "the catalog was lost again meanwhile. Run this again");
-    }
+    if (life) NEAP_CO_TRY(co_await CheckLife(*life));
     NEAP_CO_LET(auto own, co_await Read<Database>(layout::DatabaseKey(database.id)));
     if (own) co_return Swapped{false, *std::move(own)};
     if (database.dropped) continue;
@@ -479,8 +481,8 @@ Task<Result<std::set<std::string>>> Catalog::ReservedNames() {
   return ListFlags(layout::kReserved);
 }
 
-Task<Result<>> Catalog::SetReserved(std::string name, bool reserved) {
-  return SetFlag(layout::kReserved + name, reserved);
+Task<Result<>> Catalog::SetReserved(std::string name, bool reserved, io::Consensus::Value life) {
+  return SetFlag(layout::kReserved + name, reserved, std::move(life));
 }
 
 Task<Result<std::set<std::string>>> Catalog::ListFlags(std::string prefix) {
@@ -490,12 +492,16 @@ Task<Result<std::set<std::string>>> Catalog::ListFlags(std::string prefix) {
   co_return names;
 }
 
-Task<Result<>> Catalog::SetFlag(std::string key, bool set) {
+Task<Result<>> Catalog::SetFlag(std::string key, bool set, io::Consensus::Value life) {
   Item before{std::move(key), {}};
   Item after = before;
   (set ? after : before).value = layout::kMagicAndVersion;
   std::vector<Item> writes{std::move(after)};
-  NEAP_CO_TRY(co_await consensus_.Swap(std::move(before), std::move(writes)));
+  std::vector<Item> conditions;
+  if (life) conditions.push_back({layout::kLife, life});
+  NEAP_CO_LET(const auto swapped, co_await consensus_.SwapIf(std::move(conditions),
+                                                             std::move(before), std::move(writes)));
+  if (life && !swapped.applied) co_return co_await CheckLife(*std::move(life));
   co_return {};
 }
 

@@ -66,6 +66,7 @@ class Catalog {
   Task<Result<Swapped>> Create(Database database, io::Consensus::Value life = {});
   // Something that only this catalog has, and none that follows its loss.
   Task<Result<std::string>> Life();
+  Task<Result<>> CheckLife(std::string life);
 
   // One compare-and-swap from `current` to `next`. It raises the version past the current one, and
   // adds members that are not yet holders. Repeating a call that failed with kUnknown settles it:
@@ -132,7 +133,7 @@ class Catalog {
 
   // The names that a rebuild keeps for databases that it could not put back.
   Task<Result<std::set<std::string>>> ReservedNames();
-  Task<Result<>> SetReserved(std::string name, bool reserved);
+  Task<Result<>> SetReserved(std::string name, bool reserved, io::Consensus::Value life = {});
 
   // What a clone or a restore was made from, so that a repeat of its command can be told.
   Task<Result<>> NoteSource(DbId copy, std::uint64_t source);
@@ -155,7 +156,7 @@ class Catalog {
   Task<Result<std::uint64_t>> LeastVersion();
   // For keys that have nothing to say but that they exist.
   Task<Result<std::set<std::string>>> ListFlags(std::string prefix);
-  Task<Result<>> SetFlag(std::string key, bool set);
+  Task<Result<>> SetFlag(std::string key, bool set, io::Consensus::Value life = {});
   Task<Result<std::vector<Database>>> ListUnder(std::string prefix);
   Task<> FollowUnder(std::string prefix, Changed changed, std::function<void()> listed,
                      std::function<Task<>()> ready);

@@ -98,8 +98,12 @@ Task<bool> AloneMissesCatalog(replication::Replicas& replicas) {
   for (const auto& [id, replica] : replicas.all()) {
     if (replica->backup() != nullptr) primaries.insert(replica->record().config.primary);
   }
-  co_return std::ranges::any_of(co_await AskPeers(context, {}, std::move(primaries)),
-                                [](const auto& reach) { return reach && !reach->catalog_silent; });
+  if (std::ranges::none_of(co_await AskPeers(context, {}, std::move(primaries)),
+                           [](const auto& reach) { return reach && !reach->catalog_silent; })) {
+    co_return false;
+  }
+  // It may have come back for everyone meanwhile.
+  co_return !co_await CatalogAnswersAny(context, 1);
 }
 
 Task<> AskPrimariesForRecords(replication::Replicas& replicas) {

@@ -257,7 +257,7 @@ class NotedDropTest : public LostCatalogTest {
  protected:
   NotedDropTest() { rig.Fill(0, 20, "dropped"); }
 
-  void OverruleTwoAndDrop() {
+  void OverruleTwoAndDrop(bool rebuilds_between = false) {
     Kill({2});
     rig.Fill(0, 1, "dropped");
     ASSERT_THAT(rig.Record().config.in_sync, SizeIs(2));
@@ -265,6 +265,10 @@ class NotedDropTest : public LostCatalogTest {
     Start({2});
     rig.Change([](catalog::Database& record) { record.accept_loss_on = "host-2"; });
     world.RunFor(10s);
+    if (rebuilds_between) {
+      LoseTheCatalog();
+      Rebuild(true);
+    }
     rig.Must(DropDatabase(Operator(), Rig::kDb));
   }
 
@@ -310,22 +314,49 @@ TEST_F(NotedDropTest, CanBeUndoneByNameAndThenStaysSo) {
   rig.ExpectFilled(0, 20, "dropped");
 }
 
-TEST_F(RebuildTest, OneThatStallsThroughASecondLossPutsNothingBack) {
+TEST_F(NotedDropTest, EvenIfTheNoteIsAheadOfTheClock) {
+  OverruleTwoAndDrop(/*rebuilds_between=*/true);
   LoseTheCatalog();
-  sim::Machine& laptop = world.AddMachine("laptop");
-  admin::Cluster::Options options{.patience = 10min};
-  for (const auto& [name, node] : nodes) options.seeds.push_back(node);
-  auto& stalling = laptop.Start<admin::Cluster>(laptop.runtime(), laptop.network(),
-                                                laptop.consensus(), std::move(options));
-  ASSERT_TRUE(world.Run(stalling.Connect(10s)));
-  std::optional<Result<Rebuilt>> outcome;
-  laptop.Spawn([](auto task, auto& result) -> Task<> { result = co_await task; }(
-                                               RebuildCatalog(stalling, false, {}), outcome));
-  ASSERT_TRUE(
-      world.RunUntil([&] { return !world.consensus().List("neap/reserved/").items.empty(); }));
-  laptop.runtime().Pause();
+  Start({0, 1});
+  EXPECT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
+  ASSERT_TRUE(rig.Settle());
+  LoseTheCatalog();
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+}
 
+class StalledRebuildTest : public RebuildTest {
+ protected:
+  // One rebuild stops as soon as it has written such a key, and another finishes.
+  void StallAt(const std::string& prefix) {
+    LoseTheCatalog();
+    admin::Cluster::Options options{.patience = 10min};
+    for (const auto& [name, node] : nodes) options.seeds.push_back(node);
+    auto& stalling = laptop.Start<admin::Cluster>(laptop.runtime(), laptop.network(),
+                                                  laptop.consensus(), std::move(options));
+    ASSERT_TRUE(world.Run(stalling.Connect(10s)));
+    laptop.Spawn([](auto task, auto& result) -> Task<> { result = co_await task; }(
+                                                 RebuildCatalog(stalling, false, {}), outcome));
+    ASSERT_TRUE(world.RunUntil([&] { return !world.consensus().List(prefix).items.empty(); }));
+    laptop.runtime().Pause();
+    Rebuild();
+  }
+
+  sim::Machine& laptop = world.AddMachine("laptop");
+  std::optional<Result<Rebuilt>> outcome;
+};
+
+TEST_F(StalledRebuildTest, ReleasesNoNameAfterASecondLoss) {
+  StallAt("neap/db/");
+  Kill({0, 1, 2});
+  LoseTheCatalog();
   Rebuild();
+  laptop.runtime().Resume();
+  ASSERT_TRUE(world.RunUntil([&] { return outcome.has_value(); }));
+  EXPECT_THAT(rig.Must(Operator().catalog().ReservedNames()), ElementsAre("*"));
+}
+
+TEST_F(StalledRebuildTest, PutsNothingBackAfterASecondLoss) {
+  StallAt("neap/reserved/");
   Kill({1, 2});
   rig.Must(DropDatabase(Operator(), Rig::kDb));
   world.RunFor(10s);

@@ -145,6 +145,7 @@ def test_a_collections_cursor_survives_being_a_number(client):
 def test_a_script_can_ask_for_info(client):
     script = "return redis.call('INFO', 'replication')"
     assert client("EVAL", script, 0) == client("INFO", "replication")
+    assert client("EVAL", "redis.setresp(3) " + script, 0) == client("INFO", "replication")
 
 
 def test_a_runaway_is_stopped_and_changes_nothing(client):

@@ -345,6 +345,22 @@ TEST_F(CutFromTheCatalog, NobodyIsDeposedForAHiccupOrWhenAllAre) {
   EXPECT_EQ(cluster.Record().config, config);
 }
 
+// It comes back just after a host's own reads have failed, and while its peers are trying theirs.
+TEST_F(CutFromTheCatalog, NorBecauseItKeepsStallingForAll) {
+  const catalog::Config config = cluster.Record().config;
+  for (Duration down = 6s; down <= 14s; down += 500ms) {
+    for (const Duration up : {1s, 2s, 3s, 4s}) {
+      for (int stall = 0; stall < 6; ++stall) {
+        world.consensus().SetDown(true);
+        world.RunFor(down);
+        world.consensus().SetDown(false);
+        world.RunFor(up);
+      }
+    }
+  }
+  EXPECT_EQ(cluster.Record().config, config);
+}
+
 TEST_F(CutFromTheCatalog, NorBecauseItLosesSomeCallsOfAll) {
   const catalog::Config config = cluster.Record().config;
   for (std::size_t host = 0; host < 4; ++host) {

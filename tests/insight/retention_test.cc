@@ -110,7 +110,7 @@ TEST_P(LongerRetention, IsOnTimeToo) {
   EXPECT_LT(Write(2, 0.85), schedule::Allowance(kN));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Values(1, 7, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Values(1, 2, 3, 4, 5, 7, 10));
 
 TEST_F(ShortRetention, AndThroughAHandover) {
   Write(2, 0.7);

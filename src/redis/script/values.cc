@@ -124,7 +124,15 @@ void PushReply(lua_State* lua, std::string_view& resp) {
     lua_pushnil(lua);
   } else if (number < 0) {
     lua_pushboolean(lua, 0);
-  } else if (type == '$' || type == '=') {
+  } else if (type == '=') {
+    lua_createtable(lua, 0, 2);
+    Push(lua, resp.substr(0, 3));
+    lua_setfield(lua, -2, "format");
+    Push(lua, resp.substr(4, number - 4));
+    lua_setfield(lua, -2, "string");
+    Wrap(lua, "verbatim_string");
+    resp.remove_prefix(number + 2);
+  } else if (type == '$') {
     Push(lua, resp.substr(0, number));
     resp.remove_prefix(number + 2);
   } else if (type == '*') {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "catalog/layout.h"
+#include "host/label.h"
 
 namespace neap::torture {
 namespace {
@@ -64,7 +65,8 @@ void Culprits::AddDisk(const Node& host, sim::Disk& disk) {
   if (host.stripped == &disk && (no_inodes || disk.stalled()))
     Add(host.name(), {"disk errors", "log"}, true);
   // A host does without one of two folders whose disk has failed it.
-  const bool gone = host.stripped == &disk || host.unmounted == &disk;
+  const bool gone = host.stripped == &disk || host.unmounted == &disk ||
+                    std::ranges::count(disk.Paths(), host::kLabelPath) == 0;
   if (host.folders > 1 && (gone || disk.stalled() || faults_.contains({"log", host.name()})))
     faults_.emplace("folder", host.name());
 }
