@@ -756,3 +756,16 @@ Three new testers tried 851836b, and one of them repeated the audit first. Each 
 | 11004 | from 0.2 | 262,119 | 61 | 67 | 10 | W21: bug 2.4. C3: probably [11.4](bug-11.4-a-spare-of-unknown-age.md), which has the same symptom |
 
 No run checked B6, B11, S17, P11, C5, T2, T5 or T6. The testers' own cases found seventeen bugs, of which two had one cause. One of them, 11.2, could undo a confirmed write.
+
+### After the fixes
+
+Someone else repeated it on 6a588b0. Each seed ran once, side by side, at a load average of 40 to 80.
+
+| seed | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11101 | saved check, unchanged | 131,513 | 69 | 67 | 12 | none |
+| 11102 | | 232,606 | 79 | 66 | 13 | none |
+| 11103 | `--crowded` | 207,144 | 78 | 64 | 15 | none |
+| 11104 | from 0.2 | 248,474 | 83 | 68 | 11 | S9 as the saved list words it, though the judge excuses it: bug 9.14 |
+
+Of 159 cases, 158 held. That of 4.5 was not ready. Five testers of the fixes found sixteen more faults, seven of them caused by those fixes. What mended them came after this audit.

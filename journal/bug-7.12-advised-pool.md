@@ -84,3 +84,9 @@ Advising a larger pool was tried, before the last fix. These are the worst laten
 | 2.5 | 54, 11, 7 | 59, 12, 12 | 9, 7, 6 |
 
 Only three times the measured load settles in time, which is no advice to give every fleet. The slices were made for a pool with no cap. Cutting them is more work than the load showed, and one job is the whole tenant.
+
+## What a tester of the last fix found
+
+On real processes with capped workers, keys that live for 0.8 of an interval were 10 to 20 s late at 40 s: after a `db purge`, or beside a mostly idle pool. 851836b is late there too.
+And a rewrite that would take 21 s was withheld from an idle pool, since its inputs expired within three times that, though after the deadline. That was up to an interval late.
+The test for a job's chance should ask about the deadline as well. That has not been tried.

@@ -66,6 +66,15 @@ hosts. The trial failed because that host stayed a holder: the simulated operato
 
 None lost a write.
 
+## The sweeps of 851836b's successors
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 41f537c | 1100001 to 1106000 | 1103809 and 1104091, by the first fix of [11.41](bug-11.40-a-replica-cut-off-from-etcd.md), which was mended. Three by a check that was wrong, below |
+| 6a588b0 | from 1140001 | 1142574: `doctor` rightly named a folder whose label the trial had removed, and the check now knows that fault. 1141449: with one replica emptied and another's label removed, a database waited for an operator, whom the trial lacks. 1140686 and 1145867: [11.12](bug-11.12-late-beside-a-slow-host.md). 1146832: a host had `clock.part`, not traced |
+
+None lost a write.
+
 ## Checks that had grown looser
 
 A review compared the trial with that of 0d45019. Each check that had grown looser is strict again.

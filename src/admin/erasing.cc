@@ -139,10 +139,19 @@ struct Target {
   bool overtaken = false;  // Or else the database's time has been seen to be ahead of it.
 };
 
+Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id);
+
 Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted,
                                        std::string& stage) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
+  const bool was_dated = wanted.dated;
   wanted.Follow(view);
+  // The record may have an earlier request's time, by a clock that was fast.
+  if (wanted.dated && !was_dated) {
+    const Result<Target> latest = co_await ChooseTarget(cluster, id);
+    if (latest && latest->dated && !view.record.dropped)
+      wanted.time = std::min(wanted.time, latest->time);
+  }
   const Instant target = wanted.time;
   if (Purged(view, target)) co_return view;
   if (view.record.dropped) {

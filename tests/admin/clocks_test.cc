@@ -691,6 +691,29 @@ TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseIfTheStopOutlastsTheError) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
 }
 
+// The catalog's figure went by the fast clock, and nobody who knows of the step answers.
+TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseWhileItsHostIsDown) {
+  rig.world().RunFor(6min);
+  const bool sound = Sound();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+}
+
+// That request went by a fast clock, which the database's time never followed.
+TEST_F(OneWrongClock, AnEarlierRequestThatIsAheadHoldsUpNoPurgeInAFailover) {
+  Rest();
+  rig.Change([&](catalog::Database& record) {
+    record.settings.purge_before = rig.world().WallTime() + 1h;
+  });
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  rig.machine(0).Kill();
+  rig.desk().runtime().After(2s, [this] { rig.Start(0); });
+  const Duration began = rig.world().elapsed();
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_LT(rig.world().elapsed() - began, 1min);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
 class TheOnlyClockStillFast : public TheOnlyClock {
  protected:
   void SetUp() override { PurgeByAFastClock(); }
