@@ -71,13 +71,13 @@ None lost a write.
 | commit | seeds | failed |
 | --- | --- | --- |
 | 41f537c | 1100001 to 1106000 | 1103809 and 1104091, by the first fix of [11.41](bug-11.40-a-replica-cut-off-from-etcd.md), which was mended. Three by a check that was wrong, below |
-| 6a588b0 | from 1140001 | 1142574: `doctor` rightly named a folder whose label the trial had removed, and the check now knows that fault. 1141449: with one replica emptied and another's label removed, a database waited for an operator, whom the trial lacks. 1140686 and 1145867: [11.12](bug-11.12-late-beside-a-slow-host.md). 1146832: a host had `clock.part`, not traced |
+| 6a588b0 | about 11,500, from 1140001 | 1142574: `doctor` rightly named a folder whose label the trial had removed, and the check now knows that fault. 1141449, and by its message 1148325: with one replica emptied and another's label removed, a database waited for an operator, whom the trial lacks. 1140686, 1145867 and perhaps 1148901: [11.12](bug-11.12-late-beside-a-slow-host.md). 1151185: 11.13, on the same page. 1146832: a host kept a `clock.part`, which has no tenant's data |
 
 None lost a write.
 
 ## Checks that had grown looser
 
-A review compared the trial with that of 0d45019. Each check that had grown looser is strict again.
+A review compared the trial with that of 0d45019. Four checks that had grown looser are strict again, and two are narrowed.
 
 | what had changed | now |
 | --- | --- |

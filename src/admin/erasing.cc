@@ -144,13 +144,13 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id);
 Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted,
                                        std::string& stage) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
-  const bool was_dated = wanted.dated;
   wanted.Follow(view);
   // The record may have an earlier request's time, by a clock that was fast.
-  if (wanted.dated && !was_dated) {
-    const Result<Target> latest = co_await ChooseTarget(cluster, id);
-    if (latest && latest->dated && !view.record.dropped)
+  if (wanted.dated && wanted.marked && !view.record.dropped && !Purged(view, wanted.time)) {
+    if (const Result<Target> latest = co_await ChooseTarget(cluster, id); latest && latest->dated) {
       wanted.time = std::min(wanted.time, latest->time);
+      wanted.marked = false;
+    }
   }
   const Instant target = wanted.time;
   if (Purged(view, target)) co_return view;

@@ -345,6 +345,15 @@ TEST_F(SharedClockInAFailover, SparesNoDeletionFromAPurge) {
   ExpectIdle();
 }
 
+TEST_F(SharedClockInAFailover, ShouldSpareNoneFromOneThatNobodyWatchesBeforeFormat3) {
+  SetFormat(Format::kV2);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  rig.Start(0);
+  rig.world().RunFor(30s);
+  const bool gone = rig.Search("a-doomed-value").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gone) << "bug 10.88", "bug 10.88");
+}
+
 TEST_F(SharedClockInAFailover, NorFromOneThatNobodyWatches) {
   EXPECT_FALSE(rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).done());
   rig.Start(0);
@@ -530,6 +539,16 @@ TEST_F(OneMachine, RestoresNoFalseClaim) {
   RestoreAsBack();
   ExpectNoFalseClaimFor(5s, "back");
   ExpectAPurgeToEndTheDoubt("back");
+}
+
+TEST_F(OneMachine, ShouldRestoreARightClaimAfterAReboot) {
+  DeleteAfterARewrite(0s);
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.RestartEverything();
+  rig.world().RunFor(1min);
+  RestoreAsBack();
+  const bool known = rig.Show("back").PurgedThrough() > deleted_ - 10s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known) << "bug 10.89", "bug 10.89");
 }
 
 TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {

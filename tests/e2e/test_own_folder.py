@@ -15,7 +15,8 @@ from tools.local_cluster import is_running, wait_until
 
 
 def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    return {path: path.read_bytes() for path in folder.rglob("*")
+            if path.is_file() and path.name != "clock.part"}
 
 
 def plant(folder, name):

@@ -1,5 +1,6 @@
 // Expiries, and writes that are logged long after their transactions began.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/host/tenant.h"
@@ -92,6 +93,18 @@ TEST_F(LateWrites, SoDoesOneThatTookAWhileAndWaitedForLonger) {
   };
   ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
   ExpectASecondLeft("lock");
+}
+
+TEST_F(LateWrites, OneThatWorkedForLongerThanItWaitedShouldToo) {
+  HoldWritersOff();
+  const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
+    transaction.Put(0, "lock", "me", floor<std::chrono::milliseconds>(transaction.now()) + 1600ms);
+    co_await io::Sleep(cluster.machine(0).runtime(), 600ms);
+    co_return {};
+  };
+  ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
+  const int left_ms = std::stoi(client.Do({"PTTL", "lock"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(left_ms, 800) << "bug 11.5", "bug 11.5");
 }
 
 TEST_F(LateWrites, ButManyOfThoseDoNotKeepEachOtherWaitingForGood) {
