@@ -70,9 +70,11 @@ A clock that is slewed looks the same as a right one too, since the time since b
 Before format 3 the manifest and a replica's report have no room for the step, and version 0.2 must still be able to read both. A primary that runs on stores it once the upgrade is finished.
 `ShouldClaimNothingFalseBeforeFormat3` shows both, and its first half is expected to fail.
 
-A tester of the last fix found two more ways in, with no reboot. Neither has had a fix tried.
+A tester of the last fix found two more ways in, with no reboot.
 
-- While all of the database's hosts are down, the figure is the catalog's, which went by the fast clock and has no mark to check it by. `ShouldClaimNothingFalseWhileItsHostIsDown` is expected to fail.
-- The `clock` file is written up to a second behind the data. A lone replica's host that is killed in that second, just after its first rewrite by the fast clock, does not see the step.
+- While all of the database's hosts are down, the figure is the catalog's, which went by the fast clock and has no mark to check it by. `ShouldClaimNothingFalseWhileItsHostIsDown` is expected to fail. No fix has been tried.
+- The `clock` file was written up to a second after an idle database had first gone by the fast clock, so a host that was killed in that second did not see the step. For a lone replica it now has the host's own clock, used or not:
+  `IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteByIt`. That leaves the second after the clock goes fast. The cost is an unknown figure if that host stops while its clock is fast, even if nothing used it.
+  Doing so for several replicas was tried, and took true claims back when only one host's clock was wrong.
 
 That tester also found that builds of format 3 from before this fix can't read a copy's new `clock` field. No release is such a build.

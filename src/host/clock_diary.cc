@@ -82,6 +82,11 @@ void ClockDiary::Look() {
     const bool serving = primary != nullptr && primary->serving();
     if (clock.Tick(serving || replica->backup() != nullptr) && serving) primary->LookAtClock();
     boot_time_ = std::max(boot_time_, clock.boot_time());
+    // An idle lone replica may follow the clock at any moment, and the file must not come after.
+    if (replica->record().wanted.size() == 1) {
+      const Instant own = runtime_.WallTime() - runtime_.Now().time_since_epoch();
+      boot_time_ = std::max(boot_time_.value_or(own), own);
+    }
   }
 }
 

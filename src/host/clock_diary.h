@@ -53,7 +53,7 @@ class ClockDiary {
   io::Runtime& runtime_;
   std::uint64_t kernel_;
   io::Disk* disk_ = nullptr;
-  std::optional<Instant> boot_time_;  // The latest that any such database has gone by.
+  std::optional<Instant> boot_time_;  // The latest that any such database has gone by, or may.
   Scope scope_;
 };
 

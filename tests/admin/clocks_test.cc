@@ -717,6 +717,29 @@ TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseWhileItsHostIsDown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
 }
 
+// An idle database's time follows the clock only once it is used.
+TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteByIt) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  RestartInTheSameBoot(0);
+  rig.world().RunFor(30s);
+  Rest();
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  rig.world().RunFor(10s);
+  SetError(5min);
+  rig.world().RunFor(5s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  const Instant deleted = rig.world().WallTime();
+  rig.machine(0).Kill();
+  SetError(0s);
+  rig.world().RunFor(6min);
+  RestartInTheSameBoot(0);
+  rig.world().RunFor(10s);
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+}
+
 // That request went by a fast clock, which the database's time never followed.
 TEST_F(OneWrongClock, AnEarlierRequestThatIsAheadHoldsUpNoPurgeInAFailover) {
   Rest();
