@@ -45,6 +45,12 @@ Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
   co_return co_await window.AwaitOpen(kForwardedBytes);
 }
 
+template <class T>
+Task<bool> Await(Task<T> task, T& result) {
+  result = co_await std::move(task);
+  co_return true;
+}
+
 // Whether a slow try failed for want of a primary, and not for anything that its tenant did.
 bool LackedPrimary(const Error& error, Duration waited) {
   if (error.kind == ErrorKind::kUnknown) return true;
@@ -381,6 +387,19 @@ Router::Attempt Router::TurnAway(DbId id) {
 Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                                     std::string& out, bool first_try, Uptime started,
                                     redis::Caller* caller) {
+  Attempt attempt;
+  if (Result<> sent = co_await SendTo(std::move(host), tenant, batch, out, first_try, started,
+                                      caller, *attempt);
+      !sent) {
+    attempt = Failure(std::move(sent.error()));
+  }
+  co_return attempt;
+}
+
+// It returns no Attempt, since each way out would add one to the memory of every request in flight.
+Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::Batch& batch,
+                              std::string& out, bool first_try, Uptime started,
+                              redis::Caller* caller, std::optional<Redirect>& redirect) {
   std::optional<tenancy::Window::Place> place;
   if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
       bytes > kLargeBatchBytes) {
@@ -399,7 +418,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   }
   // Over a link, so that a frozen primary is given up as soon as its backups give it up.
   const std::shared_ptr<replication::Link> link = context_.links.To(host);
-  const auto unreachable = [&] { return Redirect{fmt::format("{} cannot be reached", host)}; };
+  const auto unreachable = [&] {
+    redirect = Redirect{fmt::format("{} cannot be reached", host)};
+    return Result<>();
+  };
   // A write or a script that met its exit would fail. A plain read can be sent again, and if that
   // finds it still leading, it has yet to hand over, and so will be there for this. Nor is a write
   // risked on a member that most likely does not lead.
@@ -408,9 +430,9 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
   if (link->channel() != nullptr &&
       (guessed || (link->condition(0).leaving && (batch.writes || redis::HasScript(batch))))) {
     std::string nothing;
-    Attempt asked =
-        co_await RunAt(host, tenant, EmptyRead(batch.login), nothing, first_try, started, nullptr);
-    if (!asked || *asked) co_return asked;
+    NEAP_CO_TRY(co_await SendTo(host, tenant, EmptyRead(batch.login), nothing, first_try, started,
+                                nullptr, redirect));
+    if (redirect) co_return {};
   }
   if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
 
@@ -425,16 +447,20 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
       channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
-  const auto deposed = [&, epoch = route.record.config.epoch]() -> Task<Result<Forwarded>> {
+  const auto deposed = [&, epoch = route.record.config.epoch]() -> Task<bool> {
     co_await channel->Closed();
     fenced = FenceClosed(*link, last_pong, window);
     std::ignore =
         co_await io::WithTimeout(runtime, std::max(started + kRequestLimit - runtime.Now(), 0us),
                                  AwaitSuccessor(route, host, epoch));
-    co_return Fail(ErrorKind::kUnknown, "{} stopped answering", host);
+    co_return false;
   };
-  if (batch.writes) call = WhenEither(std::move(call), deposed());
-  Result<Forwarded> reply = co_await std::move(call);
+  // A reply is large, and a race keeps several of its result for each write in flight.
+  Result<Forwarded> reply;
+  Task<bool> answered = Await(std::move(call), reply);
+  if (batch.writes) answered = WhenEither(std::move(answered), deposed());
+  if (!co_await std::move(answered))
+    reply = Fail(ErrorKind::kUnknown, "{} stopped answering", host);
   if (reply && channel->closed() && batch.writes && caller != nullptr) {
     Rare<"host: a forwarded write outlasted its link">();
     caller->OnHeldUp();
@@ -459,9 +485,10 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const r
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
   }
-  NEAP_CO_LET(Forwarded forwarded, std::move(reply));
-  out.append(forwarded.result.view());
-  co_return std::move(forwarded.redirect);
+  if (!reply) co_return Failure(std::move(reply.error()));
+  out.append(reply->result.view());
+  redirect = std::move(reply->redirect);
+  co_return {};
 }
 
 // Returns once another than `host` has won an epoch after that one.

@@ -82,6 +82,9 @@ class Router final : public redis::Backend {
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                       std::string& out, bool first_try, Uptime started, redis::Caller* caller);
+  Task<Result<>> SendTo(NodeName host, const Tenant& tenant, const redis::Batch& batch,
+                        std::string& out, bool first_try, Uptime started, redis::Caller* caller,
+                        std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
 
   replication::Replicas& replicas_;
