@@ -119,6 +119,9 @@ class Encoder {
     if constexpr (requires { T::kFieldsInV2; }) {
       if (format <= Format::kV2) return T::kFieldsInV2;
     }
+    if constexpr (requires { T::kFieldsInV3; }) {
+      if (format <= Format::kV3) return T::kFieldsInV3;
+    }
     return boost::pfr::tuple_size_v<T>;
   }
 
@@ -134,6 +137,9 @@ class Encoder {
       if (fields > kFirst) Rare<"codec: a field of format 2">();
       if constexpr (requires { T::kFieldsInV2; }) {
         if (fields > T::kFieldsInV2) Rare<"codec: a field of format 3">();
+      }
+      if constexpr (requires { T::kFieldsInV3; }) {
+        if (fields > T::kFieldsInV3) Rare<"codec: a field of format 4">();
       }
       return fields;
     }

@@ -8,9 +8,9 @@
 
 namespace neap {
 
-enum class Format : std::uint8_t { kV1 = 1, kV2 = 2, kV3 = 3 };
+enum class Format : std::uint8_t { kV1 = 1, kV2 = 2, kV3 = 3, kV4 = 4 };
 
-inline constexpr Format kNewestFormat = Format::kV3;
+inline constexpr Format kNewestFormat = Format::kV4;
 
 constexpr int NumberOf(Format format) { return static_cast<int>(format); }
 

@@ -7,13 +7,14 @@
 
 namespace neap {
 
-// "0.3.0"
+// "0.4.0"
 [[nodiscard]] const char* Version();
 
 // The newest format, of those that this program knows, that a node of that version can read.
 [[nodiscard]] constexpr Format NewestFormatOf(std::string_view version) {
   if (version.starts_with("0.1.")) return Format::kV1;
-  return version.starts_with("0.2.") ? Format::kV2 : Format::kV3;
+  if (version.starts_with("0.2.")) return Format::kV2;
+  return version.starts_with("0.3.") ? Format::kV3 : Format::kV4;
 }
 
 }  // namespace neap
