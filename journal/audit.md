@@ -570,7 +570,7 @@ its leaving. `host drain` and `db purge --wait` then failed again and again, wit
 stayed 60 s, until the host was a member again. In seed 8202 it stayed 117 s, until the last power loss.
 
 The likely cause, from reading: membership is checked only before `Holdings::Stock`. A fetch that is under way outlives `Holdings::Clear`, and its file is then kept as
-a spare for the rest of its job's time, which is long at a long interval. Version 0.2 keeps spares in the same way. This is [bug 8.5](bug-8.5-a-fetch-outlasts-its-replica.md), which was then fixed.
+a spare for the rest of its job's time, which is long at a long interval. Version 0.2 keeps spares in the same way. This is [bug 8.5](bugs/8.5-a-fetch-outlasts-its-replica.md), which was then fixed.
 
 ### The cases of the known bugs
 
@@ -604,7 +604,7 @@ By a checker who wrote none of the system, on 32 cores with a load average of 15
 
 That is 1,745,976 requests and 615 faults, besides the floods of reads. No write was lost, and no purge claimed too much.
 
-- **W21** is [bug 2.4](bug-2.4-family-ttl-from-the-last-write.md). Before `upgrade --finish`, a list that was written again under a default TTL of 100 s had 97 s left.
+- **W21** is [bug 2.4](bugs/2.4-family-ttl-from-the-last-write.md). Before `upgrade --finish`, a list that was written again under a default TTL of 100 s had 97 s left.
 - **From 0.1** the audit can't start, since it gives hosts desks and second disks. The fault run can: seed 9307 passed, with 231,062 operations in 150 s.
 - The saved judge's false alarms for B4 and S5 did not recur, in seed 9306 or on the records of 9301, 9304 and 9305. Both causes are still in its code.
 
@@ -635,7 +635,7 @@ So the miss needs a machine that can barely keep the bound with no tenant. Why a
 | The judge was one file | split by subject | The self-test notices all 20 forgeries. Counts and evidence are the same as before, also on a record that was made to break nine promises. |
 
 Of the 38 files of tests and checks that lost lines between 0d45019 and 3d11fe7, two became less strict. `NoTriggerPassesItsDeadline…` lets a slice that missed only its trigger
-pass its deadline, within the outage's bound: that is the recorded cost of [6.11](bug-6.11-second-power-loss.md). The other is the inquest's second probe, described above.
+pass its deadline, within the outage's bound: that is the recorded cost of [6.11](bugs/6.11-second-power-loss.md). The other is the inquest's second probe, described above.
 
 Two rows of `promises.md` had come to promise less than the list, with no proof that they must: one excused a long job, and one had dropped the bound through twelve outages. da5892b restored both.
 
@@ -655,7 +655,7 @@ No run checked B6, B11, W25, S17, P11, C5, T2, T5 or T6.
 
 - **Seed 9601** exited with 2, by a mistake in the check. While a copy of a frozen host was up, `SENTINEL` gave an address that `flood` in `tenants.py` did not know, presumably the copy's.
   The floods of reads stopped there, half way through. The rest went on and was judged.
-- **W21** held in seed 9603, on one probe. That does not show that [bug 2.4](bug-2.4-family-ttl-from-the-last-write.md) is gone before `upgrade --finish`.
+- **W21** held in seed 9603, on one probe. That does not show that [bug 2.4](bugs/2.4-family-ttl-from-the-last-write.md) is gone before `upgrade --finish`.
 
 ### The cases of the known bugs
 
@@ -737,7 +737,7 @@ Someone else repeated it on edf3ce0. Each seed ran once, side by side, at a load
 | 10502 | `--crowded` | 217,177 | 79 | 69 | 10 | none |
 | 10503 | from 0.2 | 247,761 | 90 | 67 | 12 | none |
 
-Of 159 cases, run once on 165cd7f, 157 held. That of 5.6 broke, and its [fix](bug-5.6-disks-at-a-start.md#a-second-way-in) came after this audit. That of 4.5 was not ready, and held in a rerun for diagnosis.
+Of 159 cases, run once on 165cd7f, 157 held. That of 5.6 broke, and its [fix](bugs/5.6-disks-at-a-start.md#a-second-way-in) came after this audit. That of 4.5 was not ready, and held in a rerun for diagnosis.
 
 One more seed, 10600, ran on 851836b beside a full CI run, and broke S5: one of 2,544 requests in a move and a drain got no reply within 2 s. That is 10.90.
 
@@ -753,7 +753,7 @@ Three new testers tried 851836b, and one of them repeated the audit first. Each 
 | 11001 | saved check, unchanged | 178,418 | 75 | 67 | 12 | none |
 | 11002 | | 238,190 | 83 | 65 | 14 | none |
 | 11003 | `--crowded` | 250,210 | 80 | 65 | 14 | none |
-| 11004 | from 0.2 | 262,119 | 61 | 67 | 10 | W21: bug 2.4. C3: probably [11.4](bug-11.4-a-spare-of-unknown-age.md), which has the same symptom |
+| 11004 | from 0.2 | 262,119 | 61 | 67 | 10 | W21: bug 2.4. C3: probably [11.4](bugs/11.4-a-spare-of-unknown-age.md), which has the same symptom |
 
 No run checked B6, B11, S17, P11, C5, T2, T5 or T6. The testers' own cases found seventeen bugs, of which two had one cause. One of them, 11.2, could undo a confirmed write.
 

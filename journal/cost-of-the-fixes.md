@@ -2,7 +2,7 @@
 
 Version 0.2 and the fixes ran in turn on a 32-core VM that ran nothing else, with three hosts and no TLS. Figures are in thousands: the median, and the range.
 In some runs the VM's own host took much of its processor time, and those are the low ends. Every median lies within 0.2's range, so a cost of a few percent would not show.
-That of scripts is probably real: 0.3 was slower in six pairs of seven for the first, and five for the second. It was not traced, but [3.9](bug-3.9-scripts-hold-the-loop.md) added a timer to each.
+That of scripts is probably real: 0.3 was slower in six pairs of seven for the first, and five for the second. It was not traced, but [3.9](bugs/3.9-scripts-hold-the-loop.md) added a timer to each.
 
 `make bench BENCH='set get'`, five runs each, at 3d11fe7:
 

@@ -51,7 +51,7 @@ and compare. The simulation can now give a loop long turns, and tests both a hos
 
 **Lost packets** were first judged link by link, like delay. With a fifth of them lost, p99 was still 1,039 ms after 5 s, and with one in twenty nothing was noticed.
 Each link stalls only now and then, so stalls are now pooled over a host's links. A fifth is then handled in time in two runs of three. One in twenty was not:
-the host stayed in one run, and in two it stepped aside late, came back and left again. The kernel's count of retransmissions [settled that](bug-7.13-light-loss.md).
+the host stayed in one run, and in two it stepped aside late, came back and left again. The kernel's count of retransmissions [settled that](bugs/7.13-light-loss.md).
 
 The directed test of loss passed for its own seed and failed for 6% of others, which showed when unrelated changes shifted the draws. It has since failed for none of 1,600.
 

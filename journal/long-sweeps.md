@@ -42,7 +42,7 @@ Each sweep ran on a build that had the fixes of the one before, and none had a l
 | from 600001, stopped before 602500 | 1 | the crawling worker again, which was fixed after it |
 | 610001 to 612000, on a3e2b0c, at 0.97 s each | 0 | |
 
-The siege first asked for more than [the promises](../docs/promises.md) in several ways, and was corrected, [at first too far](bug-8.96-excuses-of-the-siege.md). A failover is an outage, which allows that database more lateness.
+The siege first asked for more than [the promises](../docs/promises.md) in several ways, and was corrected, [at first too far](bugs/8.96-excuses-of-the-siege.md). A failover is an outage, which allows that database more lateness.
 A host that exits for its only log is waited for like any that is away. And in format 1 nothing steps aside for being slow.
 
 ## Seed 1000801
@@ -60,9 +60,9 @@ hosts. The trial failed because that host stayed a holder: the simulated operato
 | commit | seeds | failed |
 | --- | --- | --- |
 | 03b793a | 1000001 to 1004000 | 1000801, above |
-| f2f3da3 | 1010001 to 1016000 | [10.86](bug-10.86-a-clock-that-stepped-during-a-command.md); 1014800, which is 10.23; 1011443, which is 10.24 |
+| f2f3da3 | 1010001 to 1016000 | [10.86](bugs/10.86-a-clock-that-stepped-during-a-command.md); 1014800, which is 10.23; 1011443, which is 10.24 |
 | 165cd7f | 1020001 to 1026000 | 1020631, above |
-| edf3ce0 | 1030001 to 1036000 | [10.87](bug-10.87-a-file-whose-edit-never-came.md) |
+| edf3ce0 | 1030001 to 1036000 | [10.87](bugs/10.87-a-file-whose-edit-never-came.md) |
 
 None lost a write.
 
@@ -70,8 +70,8 @@ None lost a write.
 
 | commit | seeds | failed |
 | --- | --- | --- |
-| 41f537c | 1100001 to 1106000 | 1103809 and 1104091, by the first fix of [11.41](bug-11.40-a-replica-cut-off-from-etcd.md), which was mended. Three by a check that was wrong, below |
-| 6a588b0 | about 11,500, from 1140001 | 1142574: `doctor` rightly named a folder whose label the trial had removed, and the check now knows that fault. 1141449, and by its message 1148325: with one replica emptied and another's label removed, a database waited for an operator, whom the trial lacks. 1140686, 1145867 and perhaps 1148901: [11.12](bug-11.12-late-beside-a-slow-host.md). 1151185: 11.13, on the same page. 1146832: a host kept a `clock.part`, which has no tenant's data |
+| 41f537c | 1100001 to 1106000 | 1103809 and 1104091, by the first fix of [11.41](bugs/11.40-a-replica-cut-off-from-etcd.md), which was mended. Three by a check that was wrong, below |
+| 6a588b0 | about 11,500, from 1140001 | 1142574: `doctor` rightly named a folder whose label the trial had removed, and the check now knows that fault. 1141449, and by its message 1148325: with one replica emptied and another's label removed, a database waited for an operator, whom the trial lacks. 1140686, 1145867 and perhaps 1148901: [11.12](bugs/11.12-late-beside-a-slow-host.md). 1151185: 11.13, on the same page. 1146832: a host kept a `clock.part`, which has no tenant's data |
 
 None lost a write.
 

@@ -146,7 +146,7 @@ void AddClusterCommands(CLI::App& neap) {
   // These bring back databases that would stay frozen; there is no figure. They are off since a
   // silent replica may have later writes, and --revive may undo a drop. Turn on --accept-loss when
   // the missing replicas are gone for good, and --revive for a database that you know was neither
-  // dropped nor moved. See journal/bug-1.8-undone-changes.md.
+  // dropped nor moved. See journal/bugs/1.8-undone-changes.md.
   CLI::Option* accept_loss =
       rebuild.command.add_flag("--accept-loss", rebuild.options.accept_loss,
                                "Include databases whose in-sync replicas have not all answered");

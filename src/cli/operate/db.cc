@@ -165,7 +165,7 @@ void AddSet(CLI::App& db) {
       ->type_name("A,B");
   // These bound how long data is kept without the tenant's help; the gain was not measured. They
   // are off since they erase keys that the tenant wrote to last. Turn them on for a family with a
-  // retention policy. See journal/bug-2.4-family-ttl-from-the-last-write.md, and
+  // retention policy. See journal/bugs/2.4-family-ttl-from-the-last-write.md, and
   // journal/pool-load.md for what a short retention costs the pool.
   AddDuration(command, "--default-ttl", options.change.default_ttl,
               "For keys that are written without a TTL; 0 for none");
@@ -404,7 +404,7 @@ void AddDbCommands(CLI::App& neap) {
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
   // Erases replicas that no purge reaches; there is no figure. It is off since a plain drop means
   // the database that has the name now. Turn it on when `neap purges` names such a leftover. See
-  // journal/bug-1.9-frozen-is-not-absent.md.
+  // journal/bugs/1.9-frozen-is-not-absent.md.
   drop.command.add_flag("--set-aside", drop.options.set_aside,
                         "Erase only an earlier database of this name, which the catalog lacks");
   AddReceiptFlag(drop.command, drop.options.receipt)->excludes("--set-aside");

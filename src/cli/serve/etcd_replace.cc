@@ -111,7 +111,7 @@ void AddEtcdCommands(CLI::App& neap) {
            "The first port on that machine (default: 7400)");
   // Lets members be replaced when etcd has no quorum; there is no figure. It is off since etcd then
   // begins empty, and the catalog must be rebuilt. Turn it on when most members can never return.
-  // See journal/bug-5.12-majority-of-etcd-lost.md.
+  // See journal/bugs/5.12-majority-of-etcd-lost.md.
   command.add_flag("--majority-lost", options.majority_lost,
                    "Most members are gone for good, so etcd will begin afresh");
 }

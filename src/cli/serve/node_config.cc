@@ -198,13 +198,13 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
     // Lets the host take new replicas again, and ends the purges' naming of that folder; there is
     // no figure. It is off since a disk that is only away still has deleted data. Give it once the
     // disk has been wiped or destroyed. See journal/folders.md and
-    // journal/bug-1.3-former-folders.md.
+    // journal/bugs/1.3-former-folders.md.
     AddList(command, "--give-up-folder", config.given_up_folders,
             "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
         ->type_name("ID");
     // Ends the wait of databases with one replica for an earlier start; there is no figure. It is
     // off since both starts could serve if that one still runs. Give it once you know that it has
-    // stopped for good. See journal/bug-1.15-two-starts.md.
+    // stopped for good. See journal/bugs/1.15-two-starts.md.
     AddParsed(command, "--stopped-at", config.stopped_at, ParseStart,
               "An earlier start that has stopped for good, as the host's log names it")
         ->type_name("ADDRESS");

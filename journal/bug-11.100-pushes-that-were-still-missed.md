@@ -1,39 +1,0 @@
-# 11.100 to 11.102: three more ways for a blocked client to miss a push
-
-**Found by** a tester of clients. They are [bug 9.102](bug-9.102-blocked-readers.md) by other ways in. 11.102 is open.
-
-## 11.100: a write that waited for its turn
-
-**How it showed.** A script that pushes was being run again, with writers held off, when a `FLUSHDB` came. The client in `BLPOP` got a null, 12 times of 12.
-
-**The cause.** The `FLUSHDB` looked for woken clients, found none, waited for its turn, and was logged without looking again. It had read nothing, so nothing outdated it.
-Its half second for giving way also ran during that wait, so behind a slower script even a `DEL` went first.
-
-**The fix.** To give way at a key counts as reading it. A transaction that gave way everywhere looks again once it has its turn. A quick one that has not given way yet then has all of its half second.
-
-**The test.** `Precedence.AWriteThatWaitsForItsTurnGivesWayForWhatIsPushedMeanwhile`.
-
-**The cost.** A transaction that names an awaited key without reading it is run again if that key is written meanwhile. Not measured.
-
-## 11.101: a place that lapsed
-
-**How it showed.** The first two in line were at a host that froze. The third slept beside the job for 2 s, and a later `LPOP` took it.
-
-**The cause and the fix.** A place that lapsed was dropped. It now passes on, like one that is given up.
-
-**The test.** `Precedence.APlaceThatLapsesPassesOn`.
-
-**The cost.** Each two frozen clients in a line hold a removal of that key up for half a second, until their vigils end after 2 s.
-
-## 11.102: a list that expires at once
-
-**How it shows.** `MULTI`, `RPUSH`, `PEXPIRE 1`, `EXEC` leaves the client in `BLPOP` with a null, 11 times of 12. Redis serves it before the next command.
-
-**The cause.** The primary only wakes the client's host, which sends the pop again. By then the list has expired.
-
-**What was tried.** A key with a put that a woken client had yet to see was kept alive. That served the waiter, and lost data: with the waiter's host frozen, `KEYS` showed the list gone,
-an `RPUSH` then added to it, and that element expired with it. It was undone.
-
-Keeping it alive for the waiter alone was not built. Every read and listing would have to give way too, or a `BLMOVE` would bring back an element that others had seen expire.
-
-**The test,** expected to fail, is `Precedence.AListThatExpiresAtOnceStillServesItsWaiter`.

@@ -1,36 +1,0 @@
-# 8.52: a job that takes longer than the allowed lateness was late (narrowed)
-
-**How it showed.** A review found that the promise on lateness had been given an exception for it. On simulated hosts, with a worker that takes 20 s for a database's one slice, every rewrite was 20 s late where 8 s is allowed.
-
-**Cause.** A slice that is at its phase asks at its deadline. Hosts cut slices and asked early only under `--worker-rate`, which tells them how long a job will take.
-
-**Fix.** A database [times its own jobs](../docs/pool.md#long-jobs), and counts on no more than 100 MiB/s. [Measured speeds had been rejected](pool-load.md#long-jobs-cutting-slices) for two reasons, and each has an answer.
-
-| objection | answer |
-| --- | --- |
-| Tiny jobs make a fast worker look slow | Only a job of 1 MiB or more that takes a third of the allowed lateness lowers the speed. Pacing never makes one that long. The host's time is divided among its jobs, or a crowd of them would cut slices ever smaller. |
-| Speeds are unknown after a restart | The speed rides on the next edit of the manifest (format 3). A database that has none tries a slice out when writes make it doubtful, long before its deadline. |
-
-**Test.** `SlowWorkers.*` and `JobSize.*`. The simulation missed it because its slices have a few KiB. `neap simulate` now cuts slices for uncapped workers too.
-
-**Cost.** A field of format 3. Under an interval of 19 minutes, slices are smaller than 1 GiB: 100 MiB at 20 s. A database whose slice passes 65 MiB at an interval of 20 minutes, or 6 MiB at 20 s, has one more rewrite, once.
-A stall in a large job can have slices cut that did not need it, which costs half a rewrite of them. At a week nothing changes.
-
-## What is left
-
-`SlowWorkers.Bug8_52IsOpen...` expects the second of these to be late. Each happens once.
-
-- **The workers have just become slower.** Until a job has run on them, the host sees exactly what it would see beside fast ones, and so does the same. Waste under 2% then has it ask within 0.02 of the deadline. Any slice is late
-  if they slow down enough. The margin is six times.
-- **A burst multiplies a slice just before its deadline.** The rewrite takes all of the slice's runs. Leaving the newest out would need a time of purging for each run, which the manifest does not have. They also hold
-  scraps of the older runs' values, as their symbols, so a rewrite without them would not be a purge.
-
-A burst that is still in memory is not seen until the rewrite takes it in. Flushing once it alone would put a slice in doubt was tried. Worst lateness for 24 MiB that begin 5 or 10 s before the deadline, where 8 s is allowed:
-
-| | as fast as a client can | over 4 s |
-| --- | --- | --- |
-| as it is | 19.9, 19.9 | 19.7, 19.7 |
-| flushed at that size | 9.9, 5.4 | 3.7, 1.8 |
-| at half of it | 5.9, 8.4 | 3.7, 1.8 |
-
-It was not kept. Neither keeps the bound, since writes go on during the flush and one transaction may have 64 MiB. And at an interval of 20 s, every small database that is written hard would flush each 6 MiB, for good.
