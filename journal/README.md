@@ -76,7 +76,7 @@ The [manual](../README.md#manual) has the current ones.
 
 ## Bugs
 
-Each `bug-ID-*.md` tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Each page in [`bugs/`](bugs) tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 An id with no page of its own is told on that of a bug with the same cause, or of the fix that caused it: search this folder for the id.
 [One page](cost-of-the-fixes.md) measures what they cost a request, all together.
 
@@ -90,6 +90,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 6.x | rewrites came late, or in herds |
 | 7.x | first seen once, or only suspected |
 | 8.x to 11.x | found while those were being fixed |
+| 12.x | wrong answers that were found in 0.3 |
 
 ## Checking
 

@@ -80,6 +80,15 @@ bool DatabaseView::Damaged() const {
          });
 }
 
+DatabaseView::Quota DatabaseView::QuotaState() const {
+  const std::uint64_t limit = record.settings.max_bytes;
+  if (limit == 0 || engine() == nullptr) return Quota::kBelow;
+  std::uint64_t file_bytes = 0;
+  for (const engine::FamilyReport& family : engine()->families) file_bytes += family.bytes;
+  if (file_bytes >= limit) return Quota::kRefusing;
+  return file_bytes + engine()->unflushed_bytes >= limit ? Quota::kNearlyRefusing : Quota::kBelow;
+}
+
 bool DatabaseView::Ailing() const {
   const purge::Account account = Account();
   if (account.Overdue() > 0s || account.InDoubt() ||

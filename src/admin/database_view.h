@@ -39,6 +39,9 @@ struct DatabaseView {
   [[nodiscard]] Duration Unflushed() const;
   // It serves, but every member that answers has a file that it can't read.
   [[nodiscard]] bool Damaged() const;
+  // How near it is to `max_bytes`. Unflushed writes may shrink, so only its files make it refuse.
+  enum class Quota : std::uint8_t { kBelow, kNearlyRefusing, kRefusing };
+  [[nodiscard]] Quota QuotaState() const;
   // Whether it is short of anything: service, a copy, a flush or a purge.
   [[nodiscard]] bool Ailing() const;
   // Zero unless it is measured, which takes an answer from an in-sync replica.

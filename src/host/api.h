@@ -233,11 +233,14 @@ struct Forecast {
 };
 
 struct Review {
+  static constexpr std::size_t kFieldsInV3 = 2;
+  static constexpr bool kAdvisory = true;
   static constexpr std::size_t kIntervals = 5;
   static constexpr std::size_t kSteps = 10;  // In each interval.
 
   std::vector<double> demand;
   std::vector<schedule::Totals> steps;  // By when they finished.
+  std::vector<Duration> overdue;  // The longest that a replica was past its deadline, in each step.
 };
 
 // Sums up the periodic rewrites that the host has led.
@@ -251,6 +254,10 @@ struct RecordedRewrite {
   std::string db;
   std::string family;
   schedule::Rewrite rewrite;
+  // No rewrite: at `rewrite.finished`, this host's replica was purged through too early a time.
+  bool missed_deadline = false;
+
+  static constexpr std::size_t kFieldsInV3 = 3;
 };
 
 struct RewritePage {

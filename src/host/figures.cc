@@ -12,14 +12,6 @@ using schedule::kBinsPerInterval;
 
 constexpr std::size_t kReplicasAtOnce = 128;
 
-Task<> VisitReplicas(replication::Replicas& replicas, std::function<void(const Replica&)> visit) {
-  std::size_t visited = 0;
-  for (const DbId id : replicas.ids()) {
-    if (const Replica* const replica = replicas.Find(id)) visit(*replica);
-    if (++visited % kReplicasAtOnce == 0) co_await io::Yield(replicas.context().runtime);
-  }
-}
-
 const engine::Engine* EngineOf(const Replica& replica) {
   return replica.primary() != nullptr ? replica.primary()->engine() : nullptr;
 }
@@ -57,6 +49,14 @@ void AddAtPhase(std::vector<double>& bins, double phase, std::uint64_t bytes) {
 }
 
 }  // namespace
+
+Task<> VisitReplicas(replication::Replicas& replicas, std::function<void(const Replica&)> visit) {
+  std::size_t visited = 0;
+  for (const DbId id : replicas.ids()) {
+    if (const Replica* const replica = replicas.Find(id)) visit(*replica);
+    if (++visited % kReplicasAtOnce == 0) co_await io::Yield(replicas.context().runtime);
+  }
+}
 
 Task<Census> TakeCensus(replication::Replicas& replicas) {
   Census census;
@@ -116,15 +116,21 @@ Task<Result<Review>> LookBack(RewriteLog& log, ReviewRewrites request) {
   schedule::Measures measures({window.start, window.interval, Review::kIntervals},
                               static_cast<double>(window.worker_bytes_per_s));
   Review review{.steps = std::vector<schedule::Totals>(Review::kIntervals * Review::kSteps)};
+  review.overdue.resize(review.steps.size());
   for (std::optional<std::uint64_t> next = 0; next;) {
-    NEAP_CO_LET(const RewritePage page, co_await log.Read({.page = *next}));
+    NEAP_CO_LET(const RewritePage page, co_await log.Read({.page = *next}, RewriteLog::Rows::kAll));
     next = page.next;
-    for (const auto& [db, family, rewrite] : page.rows) {
+    for (const auto& [db, family, rewrite, missed_deadline] : page.rows) {
       measures.AddDemand(rewrite.asked, rewrite.bytes);
       if (rewrite.finished < window.start) continue;
       const std::size_t step =
           (rewrite.finished - window.start) / (window.interval / Review::kSteps);
-      if (step < review.steps.size()) review.steps[step].Add(rewrite);
+      if (step >= review.steps.size()) continue;
+      if (missed_deadline) {
+        review.overdue[step] = std::max(review.overdue[step], schedule::Lateness(rewrite));
+      } else {
+        review.steps[step].Add(rewrite);
+      }
     }
   }
   review.demand = measures.demand();

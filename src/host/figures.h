@@ -21,6 +21,9 @@ struct Census {
   double oldest_purge = 0;  // The age of the least purged slice, in intervals.
 };
 
+Task<> VisitReplicas(replication::Replicas& replicas,
+                     std::function<void(const replication::Replica&)> visit);
+
 Task<Census> TakeCensus(replication::Replicas& replicas);
 
 Task<Result<Outlook>> LookAhead(replication::Replicas& replicas, Forecast request);

@@ -10,6 +10,7 @@
 #include "host/descriptors.h"
 #include "host/figures.h"
 #include "host/images.h"
+#include "host/missed_deadlines.h"
 #include "host/stranding.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -174,6 +175,7 @@ Task<Result<>> Host::Serve() {
     co_await probation_.Begin(volumes_.of(*sound).disk);
     co_await clock_diary_.Begin(volumes_.of(*sound).disk);
   }
+  scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
   NEAP_CO_TRY(tenants_.Listen(network_, options_.self.client));
   spdlog::info("serving {} replicas", replicas_.all().size());

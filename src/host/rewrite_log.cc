@@ -125,7 +125,7 @@ Task<Result<std::vector<RecordedRewrite>>> RewriteLog::ReadFile(std::uint64_t nu
   co_return rows;
 }
 
-Task<Result<RewritePage>> RewriteLog::Read(ListRewrites request) {
+Task<Result<RewritePage>> RewriteLog::Read(ListRewrites request, Rows rows) {
   const Semaphore::Permit lock = co_await lock_.Acquire();
   std::ignore = co_await Write();  // A full disk can still be read.
   NEAP_CO_TRY(co_await Open());
@@ -134,7 +134,8 @@ Task<Result<RewritePage>> RewriteLog::Read(ListRewrites request) {
   if (file == sizes_.end()) co_return page;
   NEAP_CO_LET(page.rows, co_await ReadFile(file->first));
   std::erase_if(page.rows, [&](const RecordedRewrite& row) {
-    return !request.db.empty() && row.db != request.db;
+    return (row.missed_deadline && rows == Rows::kRewrites) ||
+           (!request.db.empty() && row.db != request.db);
   });
   if (++file != sizes_.end()) page.next = file->first;
   co_return page;

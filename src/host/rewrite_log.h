@@ -1,5 +1,6 @@
-// host/rewrite_log.h: the record of the periodic rewrites that this host has led, for operators
-// (docs/formats/rewrites.md). Nothing depends on it, so a failing disk only costs it some rows.
+// host/rewrite_log.h: the record of the periodic rewrites that this host has led, and of the
+// deadlines that its replicas have missed, for operators (docs/formats/rewrites.md). Nothing
+// depends on it, so a failing disk only costs it some rows.
 #pragma once
 
 #include <cstdint>
@@ -28,8 +29,9 @@ class RewriteLog {
   // It is written within moments, and so survives kill -9. A power loss may take the last few.
   void Add(RecordedRewrite row);
 
+  enum class Rows : std::uint8_t { kRewrites, kAll };
   // Includes all that was added before the call.
-  Task<Result<RewritePage>> Read(ListRewrites request);
+  Task<Result<RewritePage>> Read(ListRewrites request, Rows rows = Rows::kRewrites);
   // Looks at its folder afresh, for when files have vanished from it.
   Task<> Reopen();
 

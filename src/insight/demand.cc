@@ -87,11 +87,13 @@ Task<Past> LookBack(admin::Cluster& cluster, const admin::Survey& survey, Durati
   Review& sum = past.review;
   sum.demand.resize(((survey.taken - start) / (interval / kBinsPerInterval)) + 1);
   sum.steps.resize(((Review::kIntervals - 1) * Review::kSteps) + 1);
+  sum.overdue.resize(sum.steps.size());
   past.missing_hosts =
       co_await Gather(cluster, survey, host::ReviewRewrites{past.window}, [&](const Review& part) {
         AddBins(sum.demand, part.demand);
         for (std::size_t i = 0; i < std::min(sum.steps.size(), part.steps.size()); ++i) {
           sum.steps[i].Add(part.steps[i]);
+          if (i < part.overdue.size()) sum.overdue[i] = std::max(sum.overdue[i], part.overdue[i]);
         }
       });
   co_return past;

@@ -15,6 +15,15 @@ bool HeldUp(const DatabaseView& view) {
   return view.engine()->held_up > schedule::Allowance(view.record.settings.interval);
 }
 
+// What keeps its overdue slices from being rewritten, however large the pool is. Empty if nothing.
+std::string WhyStuck(const DatabaseView& view) {
+  if (view.record.dropped) return "";
+  if (!view.serving()) return view.record.name + " does not serve";
+  if (view.engine() == nullptr || !HeldUp(view)) return "";
+  if (view.Damaged()) return view.record.name + " has a damaged file";
+  return view.Unflushed() > 0s ? view.record.name + " is not flushing" : "";
+}
+
 void AddPurge(Health& health, const DatabaseView& view) {
   const Purge purge = PurgeOf(view);
   health.purge = std::max(health.purge, purge);
@@ -29,12 +38,17 @@ void AddPurge(Health& health, const DatabaseView& view) {
     health.catching_up.push_back({view.record.name, view.WhyOverdue()});
 
   const engine::EngineReport* engine = view.engine();
-  if (engine == nullptr) return;
-  health.due_bytes += engine->due_bytes;
+  if (engine != nullptr) health.due_bytes += engine->due_bytes;
   if (FreshCopy(view)) return;
-  health.backlog.bytes += std::max(engine->catch_up_bytes, HeldUp(view) ? engine->due_bytes : 0);
-  if (engine->catch_up_bytes == 0) return;
-  health.backlog.ends = std::max(health.backlog.ends, engine->catch_up_until);
+  Backlog& backlog = health.backlog;
+  const std::uint64_t overdue_bytes =
+      engine == nullptr ? 0
+                        : std::max(engine->catch_up_bytes, HeldUp(view) ? engine->due_bytes : 0);
+  backlog.bytes += overdue_bytes;
+  if (backlog.why_endless.empty() && (overdue_bytes > 0 || purge == Purge::kLate))
+    backlog.why_endless = WhyStuck(view);
+  if (engine != nullptr && engine->catch_up_bytes > 0)
+    backlog.ends = std::max(backlog.ends, engine->catch_up_until);
 }
 
 void AddService(Health& health, const DatabaseView& view) {
@@ -50,6 +64,10 @@ void AddService(Health& health, const DatabaseView& view) {
   if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
     health.slowed.push_back({record.name, view.engine()->why_slowed});
   }
+  if (view.QuotaState() == DatabaseView::Quota::kRefusing) {
+    health.at_quota.push_back({record.name, fmt::format("it has reached its limit of {}",
+                                                        FormatSize(record.settings.max_bytes))});
+  }
   if (view.Damaged()) {
     health.damaged.push_back({record.name, "every replica that answers has a damaged file"});
   }
@@ -64,7 +82,8 @@ void AddService(Health& health, const DatabaseView& view) {
 void PredictEnd(Health& health) {
   Backlog& backlog = health.backlog;
   if (backlog.bytes == 0) return;
-  backlog.why_endless = health.pool.WhyStopped();
+  if (std::string stopped = health.pool.WhyStopped(); !stopped.empty())
+    backlog.why_endless = std::move(stopped);
   if (backlog.why_endless.empty() && health.fullness() >= 1) {
     backlog.why_endless = "the pool is too small for the fleet";
   }
@@ -140,6 +159,7 @@ std::vector<Finding> Ailments(const Health& health) {
         std::tuple(&health.unflushed, kProblem, "unflushed", "is not flushing"),
         std::tuple(&health.damaged, kProblem, "damaged", "may have keys that can't be read"),
         std::tuple(&health.late, kProblem, "late", "is late with its purge"),
+        std::tuple(&health.at_quota, kWarning, "quota", "refuses to grow"),
         std::tuple(&health.in_doubt, kWarning, "unknown", "may be late with its purge"),
         std::tuple(&health.catching_up, kWarning, "catching_up",
                    "is catching up after an outage")}) {

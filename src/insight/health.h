@@ -52,6 +52,7 @@ struct Health {
   std::uint64_t bytes = 0;
   std::vector<Trouble> unavailable;
   std::vector<Trouble> slowed;
+  std::vector<Trouble> at_quota;
   std::vector<Trouble> unflushed;
   std::vector<Trouble> damaged;
 

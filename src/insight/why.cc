@@ -74,13 +74,12 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
         {Severity::kProblem, "stalled", fmt::format("Its writes are held back: {}.", why),
          pool.up == 0 ? kNoWorkers : "Run `neap doctor`, which checks the pool and the disks."});
   }
-  const std::uint64_t quota = view.record.settings.max_bytes;
-  if (quota > 0 && view.Bytes() + view.engine()->unflushed_bytes >= quota) {
-    // Unflushed writes may shrink, so the engine refuses only once the files alone are too large.
-    const bool refuses = view.Bytes() >= quota;
+  if (view.QuotaState() != DatabaseView::Quota::kBelow) {
+    const bool refuses = view.QuotaState() == DatabaseView::Quota::kRefusing;
     findings.push_back({Severity::kWarning, "quota",
                         fmt::format("It has reached its limit of {}, and {} to grow.",
-                                    FormatSize(quota), refuses ? "refuses" : "may soon refuse"),
+                                    FormatSize(view.record.settings.max_bytes),
+                                    refuses ? "refuses" : "may soon refuse"),
                         QuotaRemedy(view, pool)});
   }
 }

@@ -222,3 +222,35 @@ def test_the_filters_list_all_that_the_tiles_count(start_cluster, port):
                 return {one["name"] for one in json.load(answer)["databases"]}
 
         wait_until(lambda: found("late") == {"kept", "gone"} and found("degraded") == {"kept"})
+
+
+def test_a_database_at_its_quota_is_in_trouble(cluster, port, browser):
+    cluster.create("roomy").set("key", "value")
+    fill(cluster.create("full"), 100, 1000)
+    cluster.run("db", "set", "full", "--max-bytes", "16KiB")
+    cluster.run("db", "purge", "full", "--wait")
+    with dashboard(cluster, port) as link:
+        browser.get(link)
+        Select(browser.find_element(By.ID, "state")).select_by_visible_text("in trouble")
+        wait_until(lambda: listed(browser) == ["full"] and "at quota" in text(browser, "databases"))
+        assert "1 at quota" in text(browser, "tiles")
+        assert "full refuses to grow" in text(browser, "findings")
+
+
+def test_the_charts_keep_a_missed_deadline_and_show_their_newest_bar(start_cluster, port, browser):
+    cluster = start_cluster("--interval", "8s")
+    cluster.create("acme").set("key", "value")
+    cluster.run("db", "purge", "acme", "--wait")
+    cluster.kill("host-2")
+    wait_until(lambda: cluster.json("status")["purge"]["most_late_s"] > 6)
+    cluster.up()
+    wait_until(lambda: cluster.json("status")["purge"]["most_late_s"] == 0)
+    with dashboard(cluster, port) as link:
+        browser.get(link)
+        wait_until(lambda: "past its deadline" in text(browser, "lateness-note"))
+        assert plotted(browser, "lateness")["past its deadline"] > 5
+        for chart in ("waste", "lateness", "refusals"):
+            assert browser.execute_script("""
+                const chart = Chart.getChart(arguments[0]);
+                const [before, newest] = chart.data.datasets[0].data.slice(-2);
+                return newest.x + 0.49 * (newest.x - before.x) <= chart.scales.x.max;""", chart)

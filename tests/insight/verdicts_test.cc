@@ -3,6 +3,7 @@
 
 #include "admin/backup.h"
 #include "admin/erasing.h"
+#include "insight/demand.h"
 #include "insight/doctor.h"
 #include "insight/why.h"
 #include "tests/admin/rig.h"
@@ -45,6 +46,68 @@ TEST(Verdicts, AFileThatIsDamagedOnEveryReplicaIsNamedByEveryReport) {
   EXPECT_THAT(insight::Diagnose(survey, insight::Assess(survey)), About("damaged"));
   EXPECT_NE(insight::Assess(survey).purge, insight::Purge::kKept);
   EXPECT_THAT(Why(rig, "acme"), About("damaged"));
+}
+
+TEST(Verdicts, ACatchUpHasNoEndWhileAnOverdueDatabaseCannotServe) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(Rig::kInterval);
+  for (const std::size_t host : {0, 1, 3, 4})
+    rig.machine(host).consensus().conditions().reachable = false;
+  rig.machine(2).Kill();
+  rig.world().RunFor(3 * Rig::kInterval);
+
+  const insight::Health health = HealthOf(rig);
+  ASSERT_EQ(health.unavailable.size(), 1);
+  ASSERT_GT(health.backlog.bytes, 0);
+  EXPECT_EQ(health.backlog.ends, std::nullopt);
+  EXPECT_EQ(health.backlog.why_endless, "acme does not serve");
+}
+
+TEST(Verdicts, ADatabaseThatRefusesWritesAtItsQuotaIsNamedByEveryReport) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(Rig::kInterval / 2);
+  EXPECT_THAT(HealthOf(rig).at_quota, testing::IsEmpty());
+  rig.Change([](catalog::Database& record) { record.settings.max_bytes = 1; });
+  rig.world().RunFor(1s);
+  ASSERT_THAT(rig.Do(0, {"SET", "more", "value"}), testing::HasSubstr("its limit is"));
+
+  const Survey survey = rig.world().Run(SurveyFleet(rig.admin()));
+  EXPECT_THAT(insight::Diagnose(survey, insight::Assess(survey)), About("quota"));
+  EXPECT_THAT(Why(rig, "acme"), About("quota"));
+}
+
+Duration WorstMissedDeadline(Rig& rig) {
+  const Survey survey = rig.world().Run(SurveyFleet(rig.admin()));
+  return std::ranges::max(
+      rig.world().Run(insight::LookBack(rig.admin(), survey, Rig::kInterval)).review.overdue);
+}
+
+TEST(Verdicts, ADeadlineThatAHostMissedWhileAwayStaysOnRecord) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(2 * Rig::kInterval);
+  EXPECT_EQ(WorstMissedDeadline(rig), 0s);
+  rig.machine(2).Kill();
+  rig.world().RunFor(2 * Rig::kInterval);
+  const Duration overdue = HealthOf(rig).most_overdue;
+  ASSERT_GT(overdue, 0s);
+
+  rig.Start(2);
+  rig.world().RunFor(Rig::kInterval / 2);
+  ASSERT_EQ(HealthOf(rig).most_overdue, 0s);
+  EXPECT_GE(WorstMissedDeadline(rig), Rig::kInterval);
+  EXPECT_LE(WorstMissedDeadline(rig), 2 * Rig::kInterval + 2s);
+}
+
+TEST(Verdicts, AFastClockMissesNoDeadline) {
+  Rig rig;
+  rig.Fill(0, 20, "value");
+  rig.world().RunFor(Rig::kInterval);
+  rig.machine(2).runtime().SetClockError(2 * Rig::kInterval);
+  rig.world().RunFor(3 * Rig::kInterval);
+  EXPECT_EQ(WorstMissedDeadline(rig), 0s);
 }
 
 TEST(Verdicts, ACatchUpThatKeepsToItsPlanIsNeverLate) {

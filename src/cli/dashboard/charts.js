@@ -26,11 +26,11 @@ function overTime(interval, until, format, y) {
   return {
     interaction: { mode: "nearest", axis: "x", intersect: false },
     scales: {
-      x: { type: "linear", min: -PAST_INTERVALS, max: until, offset: false, grid: { offset: false }, ticks: { stepSize: 1, callback: label } },
+      x: { type: "linear", min: -PAST_INTERVALS, max: until, offset: false, grid: { offset: false }, ticks: { stepSize: 1, includeBounds: false, callback: label } },
       y: { beginAtZero: true, ...y, ticks: { maxTicksLimit: 6, callback: format, ...y?.ticks } },
     },
     plugins: {
-      legend: { display: until > 0 },
+      legend: { display: until >= 1 },
       tooltip: {
         callbacks: {
           title: ([item]) => fromNow(item.parsed.x * interval),
@@ -95,26 +95,37 @@ function drawPhases({ forecast }) {
 
 function drawSteps({ status, past, forecast }) {
   const interval = forecast.interval_s;
-  const last = past.steps.slice(-Math.round(interval / past.step_s));
+  const ago = (i) => status.time - (past.start + i * past.step_s);
+  // The newest step has only begun, so the last interval reaches into one more.
+  const last = past.steps.filter((step, i) => ago(i + 1) < interval);
   const lately = (text) => {
     const span = `in the last ${duration(interval)}.`;
     if (last.some((step) => step.rewrites > 0)) return `${text} ${span}${leftOut(past)}`;
     return past.missing_hosts.length > 0 ? `No rewrite is known to have finished ${span}${leftOut(past)}` : `No rewrite finished ${span}`;
   };
+  const series = (label, field, shade) => ({
+    label, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85, grouped: false,
+    data: past.steps.map((step, i) => ({ x: -ago(i + 0.5) / interval, y: step[field] })),
+  });
   const bars = (id, field, shade, format, y, note, more = []) => {
-    const data = past.steps.map((step, i) => ({ x: (past.start + (i + 0.5) * past.step_s - status.time) / interval, y: step[field] }));
-    const datasets = [{ label: id, data, backgroundColor: color(shade), categoryPercentage: 1, barPercentage: 0.85 }, ...more];
-    draw(id, note, { type: "bar", data: { datasets }, options: overTime(interval, 0, format, y) });
+    const until = -ago(past.steps.length) / interval;
+    draw(id, note, { type: "bar", data: { datasets: [series(id, field, shade), ...more] }, options: overTime(interval, until, format, y) });
   };
   const waste = sum(last.map((step) => step.waste * step.bytes)) / (sum(last.map((step) => step.bytes)) || 1);
   bars("waste", "waste", "past", percent, { suggestedMax: 0.02 }, lately(`Rewrites came ${percent(waste)} of an interval early`));
+
+  const notes = [lately(`Rewrites came up to ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`)];
+  // An outage excuses a rewrite, and a host that is away leads none. The deadline is missed all the same.
+  const missed = Math.max(...past.steps.map((step) => step.overdue_s));
+  const missedAt = past.steps.findLastIndex((step) => step.overdue_s === missed);
+  if (missed > 0) notes.push(`Deleted data stayed on a disk up to ${duration(missed)} past its deadline, ${fromNow(-Math.max(ago(missedAt + 0.5), 1))}.`);
   // A rewrite that is still waiting is in no step.
   const overdue = status.purge.most_late_s;
+  if (overdue > 0) notes.push(`A purge that is still waiting is ${duration(overdue)} overdue.`);
   const waiting = { type: "line", label: "overdue now", data: overdue > 0 ? [{ x: 0, y: overdue }] : [], pointRadius: 5, clip: false, backgroundColor: color("problem") };
-  const stepSize = roundStep(Math.max(interval / 20, overdue, ...past.steps.map((step) => step.lateness_s)) / 4);
-  bars("lateness", "lateness_s", "warning", roundDuration, { suggestedMax: interval / 20, ticks: { stepSize } },
-       lately(`The worst was ${duration(Math.max(...last.map((step) => step.lateness_s)))} late`) +
-       (overdue > 0 ? ` A purge that is still waiting is ${duration(overdue)} overdue.` : ""), [waiting]);
+  const stepSize = roundStep(Math.max(interval / 20, overdue, missed, ...past.steps.map((step) => step.lateness_s)) / 4);
+  bars("lateness", "lateness_s", "warning", roundDuration, { suggestedMax: interval / 20, ticks: { stepSize } }, notes.join(" "),
+       [series("past its deadline", "overdue_s", "problem"), waiting]);
   bars("refusals", "refusals", "problem", count, { suggestedMax: 4, ticks: { precision: 0 } },
        lately(`${count(sum(last.map((step) => step.refusals)))} retries for ${count(sum(last.map((step) => step.rewrites)))} rewrites`));
 }

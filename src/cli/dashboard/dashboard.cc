@@ -46,11 +46,12 @@ os::HttpResponse AsResponse(const Result<Json>& json) {
 
 Json PastJson(const insight::Past& past) {
   Json steps = Json::array();
-  for (const schedule::Totals& step : past.review.steps) {
+  for (std::size_t i = 0; const schedule::Totals& step : past.review.steps) {
     steps.push_back({{"rewrites", step.rewrites},
                      {"bytes", step.bytes},
                      {"waste", step.waste()},
                      {"lateness_s", ToSeconds(step.lateness)},
+                     {"overdue_s", ToSeconds(past.review.overdue[i++])},
                      {"refusals", step.refusals}});
   }
   return {{"start", TimeJson(past.window.start)},
@@ -86,12 +87,13 @@ enum class State : std::uint8_t {
   kDamaged,
   kSlowed,
   kLate,
+  kAtQuota,
   kDegraded,
   kCatchingUp,
   kDropped,
   kServing
 };
-constexpr std::array kStateNames = {"unavailable", "damaged",     "slowed",  "late",
+constexpr std::array kStateNames = {"unavailable", "damaged",     "slowed",  "late",   "at quota",
                                     "degraded",    "catching up", "dropped", "serving"};
 
 const char* NameOf(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
@@ -107,6 +109,7 @@ std::vector<State> StatesOf(const DatabaseView& view) {
   add(State::kDamaged, view.Damaged());
   add(State::kSlowed, view.engine() != nullptr && !view.engine()->why_slowed.empty());
   add(State::kLate, purge == insight::Purge::kLate);
+  add(State::kAtQuota, view.QuotaState() == DatabaseView::Quota::kRefusing);
   add(State::kDegraded, view.serving() && view.LiveCopies() < view.record.wanted.size());
   add(State::kCatchingUp, purge == insight::Purge::kCatchingUp);
   add(State::kDropped, view.record.dropped);

@@ -9,7 +9,7 @@ const SILENCE_MS = 8000;
 const GIVE_UP_MS = 60000;
 const TONES = {
   serving: "ok", up: "ok", kept: "ok",
-  degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning", dropped: "warning",
+  "at quota": "warning", degraded: "warning", draining: "warning", "catching up": "warning", "at risk": "warning", dropped: "warning",
   unavailable: "problem", damaged: "problem", slowed: "problem", late: "problem", down: "problem",
 };
 
@@ -39,7 +39,8 @@ function showTiles({ status, headlines }) {
   const worst = (problem, warning) => (problem ? "problem" : warning ? "warning" : "ok");
   const tiles = [
     ["Serving", `${count(databases.serving)} / ${count(databases.total)}`, said.Databases,
-     worst(databases.serving < databases.total || !databases.complete || databases.damaged.length > 0, databases.degraded + databases.slowed.length > 0)],
+     worst(databases.serving < databases.total || !databases.complete || databases.damaged.length > 0,
+           databases.degraded + databases.slowed.length + databases.at_quota.length > 0)],
     ["Purge deadlines", purge.state, said.Purge, TONES[purge.state]],
     said["Catch-up"] && ["Catch-up ends", purge.catch_up_ends ? fromNow(Math.max(purge.catch_up_ends - status.time, 1)) : "not in sight",
                          said["Catch-up"], worst(!purge.catch_up_ends, true)],

@@ -29,9 +29,10 @@ std::string AtLeast(const Health& health, const std::string& figure) {
 std::string DatabasesClause(const Health& health) {
   if (health.databases == 0) return health.complete ? "none yet" : "unknown";
   return fmt::format(
-      "{} of {} serving{}{}; {}", health.serving(), health.databases,
+      "{} of {} serving{}{}{}; {}", health.serving(), health.databases,
       health.complete ? "" : ", and others may be out of sight",
       health.degraded > 0 ? fmt::format(", {} short of a copy", health.degraded) : "",
+      health.at_quota.empty() ? "" : fmt::format(", {} at quota", health.at_quota.size()),
       health.measured() ? AtLeast(health, FormatSize(health.bytes)) : "size unknown");
 }
 
@@ -207,6 +208,7 @@ Json HealthJson(const Health& health) {
         {"bytes", if_measured(health.bytes)},
         {"unavailable", TroublesJson(health.unavailable)},
         {"slowed", TroublesJson(health.slowed)},
+        {"at_quota", TroublesJson(health.at_quota)},
         {"unflushed", TroublesJson(health.unflushed)},
         {"damaged", TroublesJson(health.damaged)}}},
       {"purge",
@@ -253,6 +255,7 @@ Result<Outcome> StatusOf(const admin::Survey& survey) {
   Table troubles;
   AddTroubles(troubles, "Not serving", health.unavailable);
   AddTroubles(troubles, "Slowed", health.slowed);
+  AddTroubles(troubles, "At quota", health.at_quota);
   AddTroubles(troubles, "Not flushing", health.unflushed);
   AddTroubles(troubles, "Damaged", health.damaged);
   AddTroubles(troubles, "Late", health.late);
