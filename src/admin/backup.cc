@@ -4,6 +4,7 @@
 
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
+#include "admin/backup_loss.h"
 #include "admin/clocks.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
@@ -24,6 +25,8 @@ using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr Duration kChunkLimit = 30s;
+// A repeat that would destroy more than this share of the folder's data asks first.
+constexpr double kMostUnaskedLoss = 0.5;
 
 std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
   std::uint64_t bytes = 0;
@@ -36,17 +39,62 @@ Result<> CheckRestorable(const BackupIndex& index) {
   return engine::CheckManifest(manifest, index.settings.all_families(), manifest.flushed_index);
 }
 
+// Whether a restore would refuse it.
+Task<Result<bool>> IsDamaged(BackupFolder& folder, const BackupIndex& index) {
+  for (const FileInfo& file : engine::Files(index.image.manifest)) {
+    const Result<> sound = co_await folder.Check(file);
+    if (!sound && sound.error().kind == ErrorKind::kDamaged) co_return true;
+    NEAP_CO_TRY(sound);
+  }
+  co_return false;
+}
+
+// The folder may have the only copy of what a mistake has deleted since.
+Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const BackupIndex& earlier,
+                                const BackupIndex& later, const AskOperator& ask) {
+  if (!CheckRestorable(earlier) ||
+      engine::Files(earlier.image.manifest) == engine::Files(later.image.manifest))
+    co_return {};
+  const Result<BackupLoss> loss = co_await MeasureLoss(cluster, folder, earlier, later);
+  if (!loss && loss.error().kind == ErrorKind::kDamaged) {
+    NEAP_CO_LET(const bool useless, co_await IsDamaged(folder, earlier));
+    if (useless) co_return {};
+  }
+  if (loss && loss->share() <= kMostUnaskedLoss) co_return {};
+  const std::string action =
+      loss
+          ? fmt::format(
+                "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of that "
+                "data ({} of {} entries, {} of {}). To keep it, use another folder",
+                FormatTime(earlier.image.time), later.name, 100 * loss->share(), loss->lost.entries,
+                loss->held.entries, FormatSize(loss->lost.bytes), FormatSize(loss->held.bytes))
+          : fmt::format(
+                "destroy the folder's backup of {}, which can't be compared with the new "
+                "one: {}",
+                FormatTime(earlier.image.time), loss.error().message);
+  if (!ask) co_return Fail(ErrorKind::kInvalid, "this would {}", action);
+  co_return ask(action);
+}
+
 class Download {
  public:
   Download(Cluster& cluster, BackupFolder& folder, DbId id)
       : cluster_(cluster), folder_(folder), id_(id) {}
 
-  Task<Result<BackupSummary>> Run() {
+  Task<Result<BackupSummary>> Run(const std::optional<BackupIndex>& earlier,
+                                  const AskOperator& ask) {
     NEAP_CO_LET(present_, co_await folder_.Prepare());
     NEAP_CO_LET(const BackupIndex index, co_await cluster_.Persevere([&] { return Attempt(); }));
     // The last backup goes only for one that a restore would take.
     NEAP_CO_TRY(CheckRestorable(index));
+    if (earlier) {
+      const Result<> agreed = co_await CheckReplaceable(cluster_, folder_, *earlier, index, ask);
+      // Or a scheduled backup that nobody looks after would fill the disk.
+      if (!agreed) (void)co_await folder_.Prune(*earlier);
+      NEAP_CO_TRY(agreed);
+    }
     NEAP_CO_TRY(co_await folder_.Commit(index));
+    NEAP_CO_TRY(co_await folder_.Prune(index));
     co_return summary_;
   }
 
@@ -239,6 +287,48 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
   co_return former && former->dropped&& source == Fingerprint(index);
 }
 
+// Whether a database that took over from the dropped one, by its name or from its backups, has had
+// another password since. Both kinds have its phases. So have its clones, which take over nothing.
+Task<Result<bool>> HeirHasOtherPassword(Cluster& cluster, const Database& dropped) {
+  catalog::Catalog& catalog = cluster.catalog();
+  NEAP_CO_LET(const auto all, co_await cluster.Persevere([&] { return catalog.List(); }));
+  const auto last = catalog::LatestPassword(dropped.passwords);
+  for (const Database& kin : all) {
+    if (kin.settings.identity.phase_seed != dropped.settings.identity.phase_seed ||
+        catalog::LatestPassword(kin.passwords) == last ||
+        std::ranges::count(dropped.predecessors, kin.id) > 0)
+      continue;
+    NEAP_CO_LET(const auto source,
+                co_await cluster.Persevere([&] { return catalog.SourceOf(kin.id); }));
+    if (source != static_cast<std::uint64_t>(dropped.id)) co_return true;
+  }
+  co_return false;
+}
+
+struct ChosenPasswords {
+  PasswordFrom from = PasswordFrom::kGenerated;
+  std::vector<catalog::PasswordHash> hashes;
+  std::string generated;
+};
+
+Task<Result<ChosenPasswords>> ChoosePasswords(Cluster& cluster, BackupFolder& folder,
+                                              const std::optional<std::string>& given) {
+  if (!given) {
+    NEAP_CO_LET(const auto owner, co_await folder.ReadOwner());
+    NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
+    if (original && !original->dropped)
+      co_return ChosenPasswords{PasswordFrom::kOriginal, original->passwords};
+    if (const auto last = original ? catalog::LatestPassword(original->passwords) : std::nullopt) {
+      NEAP_CO_LET(const bool replaced, co_await HeirHasOtherPassword(cluster, *original));
+      if (!replaced) co_return ChosenPasswords{PasswordFrom::kDropped, {*last}};
+    }
+  }
+  NEAP_CO_LET(Password made, MakePassword(given, cluster.runtime().random()));
+  co_return ChosenPasswords{given ? PasswordFrom::kOperator : PasswordFrom::kGenerated,
+                            {std::move(made.hash)},
+                            std::move(made.generated)};
+}
+
 // So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
 Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& draft,
                            catalog::Backup note) {
@@ -259,7 +349,7 @@ Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& dra
 }  // namespace
 
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
-                                   std::string place) {
+                                   std::string place, AskOperator ask) {
   NEAP_CO_LET(const Database record, co_await cluster.Find(name));
   BackupFolder backup(folder);
   // An index that can't be read may be someone else's file, so it is not overwritten either.
@@ -284,7 +374,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
       co_await cluster.Persevere([&] { return NoteBackup(cluster.catalog().consensus(), note); }));
   NEAP_CO_TRY(co_await backup.SetOwner(record.id));
   Download download(cluster, backup, record.id);
-  co_return co_await download.Run();
+  co_return co_await download.Run(earlier, ask);
 }
 
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
@@ -301,25 +391,14 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   NEAP_CO_TRY(CheckRestorable(*index));
   NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
                             "the backup's database"));
+  NEAP_CO_LET(const ChosenPasswords chosen, co_await ChoosePasswords(cluster, backup, password));
+  const std::vector<catalog::PasswordHash>& passwords = chosen.hashes;
   Database draft{.name = std::move(name),
                  .settings = index->settings,
-                 .passwords = index->passwords,
+                 .passwords = passwords,
                  .origin = catalog::Origin{}};
-  Restored restored{.source = index->name, .moment = index->image.time};
-  if (password) {
-    NEAP_CO_LET(const Password chosen, MakePassword(password, cluster.runtime().random()));
-    draft.passwords = {chosen.hash};
-    restored.password_from = PasswordFrom::kOperator;
-  } else {
-    // The backup's may have been changed because it leaked.
-    NEAP_CO_LET(const auto owner, co_await backup.ReadOwner());
-    NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
-    if (original && !original->dropped) {
-      draft.passwords = original->passwords;
-      restored.password_from = PasswordFrom::kOriginal;
-    }
-  }
-  const std::vector<catalog::PasswordHash> passwords = draft.passwords;
+  Restored restored{
+      .source = index->name, .moment = index->image.time, .password_from = chosen.from};
   const std::uint64_t source = Fingerprint(*index);
   catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
                        index->image.time};
@@ -349,6 +428,7 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   }
   // A second run may have taken this one for cut off, and finished first.
   if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
+  if (!copy.existed) copy.generated_password = chosen.generated;
   restored.copy = std::move(copy);
   co_return restored;
 }

@@ -1,6 +1,7 @@
 // admin/backup.h: one moment of a database, copied to a folder on the operator's machine and back.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -17,27 +18,33 @@ struct BackupSummary {
   std::uint64_t copied_bytes = 0;
 };
 
+// Asks the operator whether to do `action`, and fails if not.
+using AskOperator = std::function<Result<>(std::string_view action)>;
+
 // Replaces the folder's backup of that database, if any, copying only the files that it lacks.
 // It refuses a folder that holds any other database's, even one of the same name. `place` says
-// where that is, for purges to name.
+// where that is, for purges to name. If the new backup lacks most of what the earlier one holds, it
+// asks first. With no for an answer, or nobody to ask, the folder stays as it was.
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
-                                   std::string place = "a folder");
+                                   std::string place = "a folder", AskOperator ask = nullptr);
 
 enum class PasswordFrom : std::uint8_t {
   kOperator,
   kOriginal,  // The database that was backed up is still here, and this is its password today.
-  kBackup,
+  kDropped,   // It was dropped, and this was its last.
+  kGenerated,
 };
 
 struct Restored {
-  Created copy;
+  Created copy;        // With the password, if that was generated.
   std::string source;  // The name of the database that was backed up.
   Instant moment{};
-  PasswordFrom password_from = PasswordFrom::kBackup;
+  PasswordFrom password_from = PasswordFrom::kGenerated;
 };
 
 // A new database with the backup's data, phases and settings. It reads the whole backup first, and
-// changes nothing if any of it is damaged.
+// changes nothing if any of it is damaged. It never takes the backup's password, which may have
+// been replaced because it leaked.
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
                                std::optional<std::string> password, std::string place = "a folder");
 

@@ -37,6 +37,24 @@ Task<Result<>> ReadAll(io::Disk& disk, std::string path,
   }
 }
 
+class FileSource final : public table::Source {
+ public:
+  FileSource(std::shared_ptr<io::File> file, std::uint64_t size_bytes)
+      : file_(std::move(file)), size_bytes_(size_bytes) {}
+
+  [[nodiscard]] std::uint64_t size_bytes() const override { return size_bytes_; }
+  Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane /*lane*/) override {
+    return file_->Read(offset, size, io::Lane::kBulk);
+  }
+  std::optional<Bytes> ReadCached(std::uint64_t /*offset*/, std::size_t /*size*/) override {
+    return std::nullopt;
+  }
+
+ private:
+  std::shared_ptr<io::File> file_;
+  std::uint64_t size_bytes_;
+};
+
 template <class Record>
 Result<Record> Unseal(std::string_view path, const Bytes& bytes) {
   if (bytes.view().starts_with(kMagicAndVersion)) {
@@ -117,6 +135,14 @@ Task<Result<Bytes>> BackupFolder::Read(FileId file, std::uint64_t offset, std::s
   co_return co_await opened->Read(offset, size, io::Lane::kBulk);
 }
 
+Task<Result<std::shared_ptr<table::Source>>> BackupFolder::Open(FileInfo file) {
+  const std::string path = PathOf(file.id);
+  auto opened = co_await disk_.Open(path);
+  if (!opened && opened.error().kind == ErrorKind::kNotFound) co_return Damaged(path, "is missing");
+  NEAP_CO_LET(auto handle, std::move(opened));
+  co_return std::make_shared<FileSource>(std::move(handle), file.size_bytes);
+}
+
 Task<Result<std::set<FileId>>> BackupFolder::Prepare() {
   NEAP_CO_LET(const auto entries, co_await files::OpenFolder(disk_, kFiles));
   std::set<FileId> files;
@@ -145,9 +171,12 @@ Task<Result<>> BackupFolder::Add(FileInfo file, ReadChunk read_chunk) {
 }
 
 Task<Result<>> BackupFolder::Commit(const BackupIndex& index) {
-  NEAP_CO_LET(std::set<FileId> unnamed, co_await Prepare());  // Which syncs the files' names.
-  NEAP_CO_TRY(co_await WriteSealed(kIndex, Encode(index)));
+  NEAP_CO_TRY(co_await Prepare());  // Which syncs the files' names.
+  co_return co_await WriteSealed(kIndex, Encode(index));
+}
 
+Task<Result<>> BackupFolder::Prune(const BackupIndex& index) {
+  NEAP_CO_LET(std::set<FileId> unnamed, co_await Prepare());
   for (const FileInfo& file : engine::Files(index.image.manifest)) unnamed.erase(file.id);
   for (const FileId file : unnamed) NEAP_CO_TRY(co_await disk_.Remove(PathOf(file)));
   co_return co_await disk_.SyncFolder(kFiles);

@@ -8,6 +8,7 @@
 
 #include "host/api.h"
 #include "io/disk.h"
+#include "table/source.h"
 
 namespace neap::admin {
 
@@ -36,6 +37,8 @@ class BackupFolder {
   // Reads all of the file. kDamaged if it is missing or wrong.
   Task<Result<>> Check(FileInfo file);
   Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size);
+  // kDamaged if it is missing.
+  Task<Result<std::shared_ptr<table::Source>>> Open(FileInfo file);
 
   // For a folder with no index. Fails unless it has nothing that a backup would remove or replace,
   // or is one that a backup was begun in.
@@ -46,8 +49,10 @@ class BackupFolder {
   Task<Result<std::set<FileId>>> Prepare();
   // Replaces any copy that it has. kDamaged if the chunks are not that file.
   Task<Result<>> Add(FileInfo file, ReadChunk read_chunk);
-  // Durable on return. Then it removes the files that the index does not name.
+  // Durable on return.
   Task<Result<>> Commit(const BackupIndex& index);
+  // Removes the files that the folder's present index does not name.
+  Task<Result<>> Prune(const BackupIndex& index);
 
  private:
   template <class Record>

@@ -7,6 +7,7 @@
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/waiting.h"
+#include "catalog/password.h"
 #include "purge/holders.h"
 
 namespace neap::admin {
@@ -246,7 +247,7 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
     const Database before = record;
     record.dropped = true;
-    record.passwords.clear();
+    catalog::EndPasswords(record.passwords);
     purge::NoteDepartures(before, record, cluster.runtime().WallTime(), cluster.runtime().format());
     return {};
   }));

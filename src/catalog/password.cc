@@ -63,6 +63,19 @@ void ChangePassword(std::vector<PasswordHash>& passwords, PasswordHash next, Ins
   passwords.insert(passwords.begin(), std::move(next));
 }
 
+void EndPasswords(std::vector<PasswordHash>& passwords) {
+  if (passwords.empty()) return;
+  passwords.resize(1);
+  passwords.front().until = Instant{};
+}
+
+std::optional<PasswordHash> LatestPassword(const std::vector<PasswordHash>& passwords) {
+  if (passwords.empty()) return std::nullopt;
+  PasswordHash latest = passwords.front();
+  latest.until.reset();
+  return latest;
+}
+
 PasswordChecker::PasswordChecker(io::Runtime& runtime)
     : runtime_(runtime), hmac_(nullptr, EVP_MAC_CTX_free) {
   const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr),

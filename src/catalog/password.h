@@ -30,6 +30,12 @@ inline constexpr std::uint32_t kRoundsIfGenerated = 1;
 void ChangePassword(std::vector<PasswordHash>& passwords, PasswordHash next, Instant now,
                     Duration overlap);
 
+// For a drop. Ends them all, by any clock, but keeps the latest one's hash for a restore.
+void EndPasswords(std::vector<PasswordHash>& passwords);
+// The one that was set last, as if it had no end. Absent if it was not kept.
+[[nodiscard]] std::optional<PasswordHash> LatestPassword(
+    const std::vector<PasswordHash>& passwords);
+
 // One for a host. Stretched hashes are computed off the loop, and only until the right password
 // has been seen once.
 class PasswordChecker {

@@ -22,8 +22,7 @@ redis::Login LoginWith(const catalog::PasswordHash& password, const catalog::Dat
   return {.password = Fingerprint(password), .version = record.version};
 }
 
-// A dropped database has no passwords. Its clients stay connected a while, to be told what
-// happened.
+// A dropped database's clients stay connected a while, to be told what happened.
 bool Logins::Revoked(const redis::Login& login, const catalog::Database& record) const {
   if (record.version < login.version || record.dropped) return false;
   return std::ranges::none_of(record.passwords, [&](const catalog::PasswordHash& password) {
@@ -48,7 +47,8 @@ Task<Instant> Logins::TimeFor(const catalog::Database& record) {
   const auto ends = [](const catalog::PasswordHash& password) {
     return password.until.has_value();
   };
-  if (std::ranges::none_of(record.passwords, ends)) co_return context_.runtime.WallTime();
+  if (record.dropped || std::ranges::none_of(record.passwords, ends))
+    co_return context_.runtime.WallTime();
   co_await time_.Consult(catalog::Members(record));
   co_return time_.Now();
 }

@@ -90,7 +90,7 @@ TEST_F(CreatingTest, ANamesakeIsRefusedTheFolderOfTheFirst) {
   ExpectBackupRefused();
   rig.Must(rig.desk().disk().Remove("owner"));  // As version 0.1 left it.
   ExpectBackupRefused();
-  rig.Must(RestoreAs("back"));
+  rig.Must(RestoreAs("back", "secret"));
   rig.Use("back");
   rig.ExpectFilled(0, 20, "first");
 }
@@ -104,17 +104,37 @@ TEST_F(CreatingTest, AFolderGoesOnServingItsDatabaseAndThenItsRestoredHeir) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
 }
 
-TEST_F(CreatingTest, ARestoreTakesTheOriginalsPasswordOfTodayOrSaysThatItIsOld) {
-  const auto old = rig.Record().passwords;
+TEST_F(CreatingTest, ARestoreTakesTheOriginalsLatestPasswordEvenAfterADrop) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   const auto changed = MakePassword("changed", rig.world().random())->hash;
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.password = changed}));
   EXPECT_THAT(rig.Must(RestoreAs("back")).record.passwords, testing::ElementsAre(changed));
 
-  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  const auto kept = rig.Must(DropDatabase(rig.admin(), Rig::kDb)).record.passwords;
+  catalog::PasswordChecker checker(rig.desk().runtime());
+  EXPECT_FALSE(rig.world().Run(checker.Accepts(kept, "changed")));
   const Restored restored = rig.Must(Restore(rig.admin(), "acme", rig.desk().disk(), {}));
-  EXPECT_EQ(restored.password_from, PasswordFrom::kBackup);
-  EXPECT_EQ(restored.copy.record.passwords, old);
+  EXPECT_EQ(restored.password_from, PasswordFrom::kDropped);
+  EXPECT_THAT(restored.copy.record.passwords, testing::ElementsAre(changed));
+}
+
+TEST_F(CreatingTest, ARestoreGeneratesAPasswordWhenTheLatestIsNotKnown) {
+  const auto expect_generated = [&](const std::string& name) {
+    const Created copy = rig.Must(RestoreAs(name));
+    catalog::PasswordChecker checker(rig.desk().runtime());
+    EXPECT_FALSE(rig.world().Run(checker.Accepts(copy.record.passwords, "secret"))) << name;
+    EXPECT_TRUE(rig.world().Run(checker.Accepts(copy.record.passwords, copy.generated_password)));
+  };
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  const Created heir = rig.Must(RestoreAs("heir"));
+  const auto changed = MakePassword("changed", rig.world().random())->hash;
+  rig.Must(ChangeDatabase(rig.admin(), "heir", {.password = changed}));
+  rig.Must(DropDatabase(rig.admin(), heir.record.id));
+  expect_generated("second-heir");
+
+  rig.Must(rig.desk().disk().Remove("owner"));
+  expect_generated("stranger");
 }
 
 TEST_F(CreatingTest, ARestoreThatWasCutOffTakesThePasswordOfItsRepeat) {

@@ -61,9 +61,9 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
     assert 0 < second["copied_bytes"] < second["bytes"] / 2
     assert len(list((tmp_path / "files").iterdir())) == second["files"]
 
-    assert cluster.json("db", "restore", "elsewhere",
-                        "--from", tmp_path)["password_from"] == "backup"
-    restored = cluster.redis("elsewhere")
+    said = cluster.json("db", "restore", "elsewhere", "--from", tmp_path)
+    assert said["password_from"] == "generated"
+    restored = cluster.redis("elsewhere", password=said["password"])
     assert before <= counter(restored) <= after
     assert holds(restored, data)
     assert phases(cluster, "elsewhere") == phases(shared_cluster, "saved")
@@ -75,6 +75,18 @@ def test_a_backup_is_incremental_and_restores_elsewhere(shared_cluster, cluster,
                                 "--cluster", shared_cluster.file)
     assert "'saved'" in refusal("db", "backup", "elsewhere", "--to", tmp_path,
                                 "--cluster", cluster.file)
+
+
+def test_the_backup_after_a_mistake_needs_a_yes(shared_cluster, tmp_path):
+    client = shared_cluster.create("mistaken")
+    data = fill(client, 2000)
+    shared_cluster.run("db", "backup", "mistaken", "--to", tmp_path)
+    client.flushall()
+    said = refusal("db", "backup", "mistaken", "--to", tmp_path, "--cluster", shared_cluster.file)
+    assert "lost 100% of that data (2000 of 2000 entries" in said and "--yes" in said
+    shared_cluster.run("db", "restore", "mistaken-back", "--from", tmp_path)
+    assert holds(shared_cluster.redis("mistaken-back"), data)
+    shared_cluster.run("db", "backup", "mistaken", "--to", tmp_path, "--yes")
 
 
 def test_an_empty_database_can_be_copied_in_every_way(shared_cluster, tmp_path):

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 import stored
+from harness import PASSWORD
 
 SAMPLES = sorted(Path(__file__).with_name("stored").iterdir())
 each_sample = pytest.mark.parametrize("sample", SAMPLES, ids=lambda sample: sample.name)
@@ -55,12 +56,15 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
 
 @each_sample
 def test_a_backup_restores(shared_cluster, sample):
-    shared_cluster.run("db", "restore", f"from-{sample.name}", "--from", sample / "backup")
+    def restore(name, folder):
+        shared_cluster.run("db", "restore", name, "--from", sample / folder, "--password", PASSWORD)
+
+    restore(f"from-{sample.name}", "backup")
     check_values(shared_cluster, f"from-{sample.name}", 3)
     if sample.name != "1":
-        shared_cluster.run("db", "restore", f"text-{sample.name}", "--from", sample / "text-backup")
+        restore(f"text-{sample.name}", "text-backup")
         check_text(shared_cluster, f"text-{sample.name}")
     if sample.name not in ("1", "2"):
         name = f"kinds-{sample.name}"
-        shared_cluster.run("db", "restore", name, "--from", sample / "kinds-backup")
+        restore(name, "kinds-backup")
         stored.check_kinds(shared_cluster.redis(name), "rewritten")

@@ -42,6 +42,7 @@ struct FolderOptions : OperatingOptions {
   std::string name;
   std::string folder;
   std::optional<std::string> password;
+  bool yes = false;
 };
 
 Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std::string& folder) {
@@ -57,8 +58,9 @@ std::string PlaceOf(const std::string& folder) {
 Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& options) {
   NEAP_CO_TRY(co_await cluster.Find(options.name));  // So that a mistyped name leaves no folder.
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
+  const auto ask = [&](std::string_view action) { return Confirm(action, options.yes); };
   NEAP_CO_LET(const admin::BackupSummary backup,
-              co_await admin::BackUp(cluster, options.name, *folder, PlaceOf(options.folder)));
+              co_await admin::BackUp(cluster, options.name, *folder, PlaceOf(options.folder), ask));
   co_return Outcome{
       {{"name", options.name},
        {"moment", TimeJson(backup.moment)},
@@ -72,20 +74,22 @@ Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& optio
 }
 
 // A word for scripts, and a sentence.
-std::pair<std::string, std::string> DescribePassword(const admin::Restored& restored,
-                                                     const std::string& name) {
+std::pair<std::string, std::string> DescribePassword(const admin::Restored& restored) {
   switch (restored.password_from) {
     case admin::PasswordFrom::kOperator:
       return {"flag", "It has the password that you gave."};
     case admin::PasswordFrom::kOriginal:
       return {"original", fmt::format("It has the password that {} has today.", restored.source)};
-    case admin::PasswordFrom::kBackup:
+    case admin::PasswordFrom::kDropped:
+      return {"dropped",
+              fmt::format("It has the password that {} had when it was dropped.", restored.source)};
+    case admin::PasswordFrom::kGenerated:
       break;
   }
-  return {"backup",
-          fmt::format("It has the password that {} had then, even if that was changed later. "
-                      "`neap db set {} --generate-password` replaces it.",
-                      restored.source, name)};
+  return {"generated",
+          fmt::format("This cluster does not know the latest password of {}, so it has a new one, "
+                      "which is shown only now: {}",
+                      restored.source, restored.copy.generated_password)};
 }
 
 Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& options) {
@@ -96,12 +100,14 @@ Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& opti
   NEAP_CO_LET(admin::Restored restored,
               co_await admin::Restore(cluster, options.name, *folder, options.password,
                                       PlaceOf(options.folder)));
-  const auto [password_from, sentence] = DescribePassword(restored, options.name);
+  const auto [password_from, sentence] = DescribePassword(restored);
+  const std::string generated = restored.copy.generated_password;
   NEAP_CO_LET(Outcome outcome,
               co_await Copied(cluster, std::move(restored.copy), options.folder,
                               fmt::format("Restored {} from {}, as of {}. {}", options.name,
                                           options.folder, FormatTime(restored.moment), sentence)));
   outcome.json["password_from"] = password_from;
+  outcome.json["password"] = generated.empty() ? Json() : Json(generated);
   co_return outcome;
 }
 
@@ -120,6 +126,7 @@ void AddDbCopyCommands(CLI::App& db) {
           "A folder for this database alone; a repeat copies only new files")
       ->required()
       ->type_name("DIR");
+  AddYesFlag(backup.command, backup.options.yes);
   AddTimeoutFlag(backup.command, backup.options);
 
   auto restore = AddOperation(db, "restore", "Create a database from a backup", Restore);
@@ -129,7 +136,7 @@ void AddDbCopyCommands(CLI::App& db) {
       ->type_name("DIR");
   restore.command.add_option(
       "--password", restore.options.password,
-      "Otherwise the original's password of today, or the backup's if the original is gone");
+      "Otherwise the original's latest, or a generated one if this cluster does not know that");
   AddTimeoutFlag(restore.command, restore.options);
 }
 

@@ -104,7 +104,7 @@ class Operator:
         folder = self.cluster.folder / "backups" / copy.name
         for _ in range(chance.randint(1, 2)):
             copy.began = time.time()
-            self.run(chance, "db", "backup", copy.source, "--to", folder)
+            self.run(chance, "db", "backup", copy.source, "--to", folder, "--yes")
         copy.ended = time.time()
         self.run(chance, "db", "restore", copy.name, "--from", folder)
         copy.finished = True

@@ -144,10 +144,11 @@ class Operator:
         must leave the last one whole."""
         source, began = chance.choice(tenants.COPIED), time.time()
         folder = f"{self.fleet.scratch}/backups/{source}"
-        if self.insist(chance, "db", "backup", source, "--to", folder) is None:
+        if self.insist(chance, "db", "backup", source, "--to", folder, "--yes") is None:
             return
         if cut_off := chance.random() < 0.33:
-            self.fleet.neap("db", "backup", source, "--to", folder, limit=chance.uniform(0.02, 0.2))
+            limit = chance.uniform(0.02, 0.2)
+            self.fleet.neap("db", "backup", source, "--to", folder, "--yes", limit=limit)
         ended = time.time()
         self.pen(
             "copying",

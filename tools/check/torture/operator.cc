@@ -37,6 +37,9 @@ Task<Result<catalog::Database>> GiveUp(io::Runtime& runtime) {
   co_return Fail(ErrorKind::kUnknown, "the operator stopped watching");
 }
 
+// A workload may delete most of its few keys between two backups.
+Result<> Agree(std::string_view /*action*/) { return {}; }
+
 }  // namespace
 
 Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers)
@@ -281,13 +284,13 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
   do {
     began = machine_.runtime().Now();
     NEAP_CO_TRY(co_await desk_.Insist("db backup " + tenant.name, [&](Session& session) {
-      return admin::BackUp(session, tenant.name, folder);
+      return admin::BackUp(session, tenant.name, folder, "a folder", Agree);
     }));
   } while (random_.Chance(0.3));
   const Uptime ended = machine_.runtime().Now();
   NEAP_CO_LET(admin::Restored restored,
               co_await desk_.Insist("db restore " + name, [&](Session& session) {
-                return admin::Restore(session, name, folder, std::nullopt);
+                return admin::Restore(session, name, folder, tenant.password);
               }));
   Rare<"torture: a backup was restored">();
   co_return co_await Examine(tenant, std::move(restored.copy.record), began, ended);
@@ -311,7 +314,9 @@ void Operator::BackUpSlowly() {
   folder.conditions().latency = folder.conditions().sync_latency = {0s, random_.Between(1s, 10s)};
   const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
   scope_.Spawn([](Operator& self, std::string name, io::Disk& to) -> Task<> {
-    const auto back_up = [&](Session& session) { return admin::BackUp(session, name, to); };
+    const auto back_up = [&](Session& session) {
+      return admin::BackUp(session, name, to, "a folder", Agree);
+    };
     for (;; co_await io::Sleep(self.machine_.runtime(), kRepeatGap)) {
       (void)co_await self.desk_.Run("db backup " + name, back_up);
     }

@@ -1,0 +1,98 @@
+// A repeated backup asks before it destroys most of what its folder has.
+#include <gmock/gmock.h>
+
+#include "admin/settings.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::HasSubstr;
+
+class RepeatedBackup : public testing::Test {
+ protected:
+  // Runs the Lua statement for each `i` from `first` to `last`.
+  void Each(int first, int last, std::string_view statement) {
+    const std::string script = fmt::format("for i = {}, {} do {} end", first, last, statement);
+    ASSERT_EQ(rig.Do(0, {"EVAL", script, "0"}), "(nil)");
+  }
+  void Set(int first, int last) {
+    Each(first, last, "redis.call('SET', 'k' .. i, redis.sha1hex(i) .. redis.sha1hex(-i))");
+  }
+  // Empty if the backup is made.
+  std::string Refusal() {
+    const auto backup = rig.world().Run(BackUp(rig.admin(), "acme", rig.desk().disk()));
+    return backup ? "" : backup.error().message;
+  }
+  std::vector<std::string> Files() {
+    std::vector<std::string> names;
+    for (const auto& entry : rig.Must(rig.desk().disk().List("files"))) names.push_back(entry.name);
+    return names;
+  }
+
+  Rig rig;
+};
+
+TEST_F(RepeatedBackup, LeavesTheFolderAsItWasUntilTheOperatorAgrees) {
+  rig.Fill(0, 20, "first");
+  ASSERT_EQ(Refusal(), "");
+  const std::vector<std::string> files = Files();
+  ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
+  Set(1, 100);
+  ASSERT_THAT(Refusal(), HasSubstr("20 of 20 entries"));
+  EXPECT_EQ(Files(), files);
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
+  rig.Use("back");
+  rig.ExpectFilled(0, 20, "first");
+
+  const auto agree = [](std::string_view) { return Result<>(); };
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk(), "a folder", agree));
+  EXPECT_EQ(Refusal(), "");
+}
+
+TEST_F(RepeatedBackup, CountsTombstonesAndDeletedRangesInEverySlice) {
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.settings = {.slice_bytes = kSmallestSlice}}));
+  Set(1000, 2999);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", true));
+  ASSERT_GT(rig.Show("acme").engine()->families.front().slices, 10);
+  ASSERT_EQ(Refusal(), "");
+  Each(500, 1499, "redis.call('DEL', 'k' .. 2 * i)");
+  ASSERT_EQ(Refusal(), "");
+  Each(250, 749, "redis.call('DEL', 'k' .. 4 * i + 1)");
+  ASSERT_THAT(rig.Do(0, {"DELRANGE", "k1000", "k1400"}), testing::Not(HasSubstr("-")));
+  EXPECT_THAT(Refusal(), HasSubstr("600 of 1000 entries"));
+}
+
+TEST_F(RepeatedBackup, CountsTheMembersOfACollectionWithItsKey) {
+  const std::string_view add = "redis.call('HSET', 'hash', i, redis.sha1hex(i))";
+  Set(1, 10);
+  Each(1, 3000, add);
+  ASSERT_EQ(Refusal(), "");
+  ASSERT_EQ(rig.Do(0, {"DEL", "hash"}), "1");
+  ASSERT_THAT(Refusal(), HasSubstr("has since lost"));
+  Each(1, 3000, add);
+  ASSERT_EQ(Refusal(), "");
+  Each(1, 2500, "redis.call('HDEL', 'hash', i)");
+  EXPECT_THAT(Refusal(), HasSubstr("has since lost"));
+}
+
+TEST_F(RepeatedBackup, DoesNotAskAboutOverwrittenOrExpiredKeys) {
+  rig.Fill(0, 20, "first");
+  Each(1, 100, "redis.call('SET', 'session' .. i, i, 'EX', 30)");
+  ASSERT_EQ(Refusal(), "");
+  rig.Fill(0, 20, "other");
+  rig.world().RunFor(1min);
+  EXPECT_EQ(Refusal(), "");
+}
+
+TEST_F(RepeatedBackup, ReplacesOneThatCouldNotBeRestored) {
+  Set(1, 100);
+  ASSERT_EQ(Refusal(), "");
+  rig.Must(rig.desk().disk().Remove("files/" + Files().front()));
+  ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
+  rig.Must(PurgeDatabase(rig.admin(), "acme", true));
+  EXPECT_EQ(Refusal(), "");
+}
+
+}  // namespace
+}  // namespace neap::admin
