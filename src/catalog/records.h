@@ -39,6 +39,14 @@ struct Holder {
   bool operator==(const Holder&) const = default;
 };
 
+// A data folder that has erased its replica of a database. See purge/former_holders.h.
+struct FormerHolder {
+  NodeName host;
+  std::uint64_t seat = 0;  // A hash of the folder's id and its place. Zero if it had no id.
+
+  bool operator==(const FormerHolder&) const = default;
+};
+
 struct PasswordHash {
   std::string salt;
   std::string digest;
@@ -75,6 +83,7 @@ struct LossTerms {
 struct Database {
   static constexpr std::size_t kFieldsInV1 = 13;
   static constexpr std::size_t kFieldsInV2 = 16;
+  static constexpr std::size_t kFieldsInV3 = 18;
 
   DbId id{};
   std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
@@ -106,6 +115,9 @@ struct Database {
   // Requests for a purge that went by the clocks, which the database's time may be ahead of. Its
   // primary moves `settings.purge_before` past all that it has logged, and clears this.
   std::uint64_t undated_purges = 0;
+
+  // Absent unless it is sure to have them all, so then any folder may have held the database.
+  std::optional<std::vector<FormerHolder>> former_holders;
 
   bool operator==(const Database&) const = default;
 };

@@ -125,6 +125,7 @@ struct Context : Services, Storage {
   // The rest is the folder's own.
   const std::uint32_t folder;
   std::optional<catalog::FolderId> id;  // Once that is in its label and in the catalog.
+  std::uint64_t seat = 0;               // From then on too. See catalog::FormerHolder.
   log::Log& log;
   Crowd crowd;
   Condition condition;
