@@ -29,6 +29,9 @@ class PoliteDisk final : public io::Disk {
   Task<Result<>> Rename(std::string from, std::string to) override {
     return line_.Run(disk_.Rename(std::move(from), std::move(to)));
   }
+  Task<Result<>> Link(std::string from, std::string to) override {
+    return line_.Run(disk_.Link(std::move(from), std::move(to)));
+  }
   Task<Result<>> Remove(std::string path) override {
     return line_.Run(disk_.Remove(std::move(path)));
   }

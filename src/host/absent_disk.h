@@ -22,6 +22,7 @@ class AbsentDisk final : public io::Disk {
     co_return std::vector(paths.size(), co_await Refuse<std::string>());
   }
   Task<Result<>> Rename(std::string, std::string) override { return Refuse<void>(); }
+  Task<Result<>> Link(std::string, std::string) override { return Refuse<void>(); }
   Task<Result<>> Remove(std::string) override { return Refuse<void>(); }
   Task<Result<>> CreateFolder(std::string) override { return Refuse<void>(); }
   Task<Result<>> SyncFolder(std::string) override { return Refuse<void>(); }

@@ -84,6 +84,8 @@ class Disk {
   // The whole of each, in one go. For small files, which cost more to hand over than to read.
   virtual Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) = 0;
   virtual Task<Result<>> Rename(std::string from, std::string to) = 0;
+  // Gives the file a second name, which must be free.
+  virtual Task<Result<>> Link(std::string from, std::string to) = 0;
   virtual Task<Result<>> Remove(std::string path) = 0;
 
   // Succeeds if the folder exists. Durable on return.

@@ -269,6 +269,11 @@ class Disk final : public io::Disk {
     return threads_.names.Await([root = locked_.root, from, to] { return root->Rename(from, to); });
   }
 
+  Task<Result<>> Link(std::string from, std::string to) override {
+    return threads_.names.Await(
+        [root = locked_.root, from, to] { return root->folder().Link(from, to); });
+  }
+
   Task<Result<>> Remove(std::string path) override {
     return threads_.removals.Await([root = locked_.root, path] { return root->Remove(path); });
   }

@@ -62,6 +62,11 @@ Result<bool> HeldFolder::Exchange(const std::string& from, const std::string& to
   return Rename(from, to).map([] { return false; });
 }
 
+Result<> HeldFolder::Link(const std::string& from, const std::string& to) const {
+  if (linkat(folder_.get(), from.c_str(), folder_.get(), to.c_str(), 0) == 0) return {};
+  return Refused("make a hard link to", Full(from));
+}
+
 Result<> HeldFolder::Remove(const std::string& name) const {
   if (unlinkat(folder_.get(), name.c_str(), 0) == 0) return {};
   return Refused("remove", Full(name));

@@ -33,6 +33,7 @@ class HeldFolder {
   // The same, but a file that had the name `to` takes the name `from`. Returns whether one did. On
   // a file system that can't do that, it is removed instead.
   [[nodiscard]] Result<bool> Exchange(const std::string& from, const std::string& to) const;
+  [[nodiscard]] Result<> Link(const std::string& from, const std::string& to) const;
   [[nodiscard]] Result<> Remove(const std::string& name) const;
   // These three take the name of a folder below, or none for this one.
   [[nodiscard]] Result<> Create(const std::string& name) const;

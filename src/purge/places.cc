@@ -25,6 +25,8 @@ std::string_view NameOf(Place place) {
       return "replica that was set aside";
     case Place::kFailedFolder:
       return "data folder that has failed";
+    case Place::kLogSetAside:
+      return "log that was set aside";
     case Place::kDisk:
       break;
   }

@@ -31,6 +31,9 @@ enum class Place : std::uint8_t {
   kSetAside,
   // One of the host's data folders, which it can't use. That counts as the host being away.
   kFailedFolder,
+  // The log and the checkpoints as a start found them, if they were incomplete. They may have any
+  // of the folder's databases. log::Log::has_files_set_aside answers.
+  kLogSetAside,
 };
 
 // The time of a place that holds bytes whose age nobody knows.

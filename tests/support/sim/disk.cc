@@ -196,6 +196,17 @@ Task<Result<>> Disk::Rename(std::string from, std::string to) {
   });
 }
 
+Task<Result<>> Disk::Link(std::string from, std::string to) {
+  return Later(conditions_.latency, [=, this]() -> Result<> {
+    if (!files_.names().contains(from)) return Missing(from);
+    if (!files_.HasFolder(FileSystem::FolderOf(to))) return Missing(to);
+    if (files_.names().contains(to)) return Fail(ErrorKind::kSystem, "{}: File exists", to);
+    if (Fails(conditions_.name_error_chance, from)) return Broken(from);
+    files_.Link(from, to);
+    return Report(from);
+  });
+}
+
 Task<Result<>> Disk::Remove(std::string path) {
   return Later(conditions_.latency, [=, this]() -> Result<> {
     if (!files_.names().contains(path)) return Missing(path);

@@ -40,6 +40,7 @@ class Disk final : public io::Disk {
   Task<Result<std::shared_ptr<io::File>>> Edit(std::string path) override;
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override;
   Task<Result<>> Rename(std::string from, std::string to) override;
+  Task<Result<>> Link(std::string from, std::string to) override;
   Task<Result<>> Remove(std::string path) override;
   Task<Result<>> CreateFolder(std::string path) override;
   Task<Result<>> SyncFolder(std::string path) override;

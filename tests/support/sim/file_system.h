@@ -90,6 +90,7 @@ class FileSystem {
   void Truncate(Inode& file, std::size_t size);
   void Sync(Inode& file, ChangeNumber through);
   void Rename(const std::string& from, const std::string& to);
+  void Link(const std::string& from, const std::string& to) { Change({}, to, names_.at(from)); }
   void Remove(const std::string& path);
   // Durably: every file and folder whose path starts with `prefix`.
   void RemoveAll(const std::string& prefix);
