@@ -15,6 +15,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 PYTHON := /usr/bin/python3
 NEED := packaging/install-packages
 NODE := $(CURDIR)/build/node
+SEAWEEDFS := $(CURDIR)/build/seaweedfs
 CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 JS_FILES = $(shell find src tests -name '*.js')
 SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
@@ -23,7 +24,7 @@ ESLINT := build/eslint
 # An end-to-end test runs a whole cluster, which wants a few cores to itself.
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
-THREADED := --label-regex '^os$$'
+THREADED := --label-regex '^(os|objects)$$'
 
 .PHONY: neap configure demo test faults promises bench lint style tidy package clean
 
@@ -40,9 +41,11 @@ demo: neap
 test: configure
 	@$(NEED) test package
 	@packaging/install-node $(NODE)
+	@packaging/install-seaweedfs $(SEAWEEDFS)
 	@packaging/build-release build/release
 	cmake --build $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
+	PATH="$(SEAWEEDFS)/bin:$$PATH" \
+	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
 	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
 	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e $(if $(filter release,$(PRESET)),,-m 'not release_only')

@@ -73,6 +73,7 @@ The [manual](../README.md#manual) has the current ones.
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
+| [The object store](object-store.md) | Whole objects of bounded size, one try for each call, and nothing absent on a guess | No upload can leave bytes that a listing doesn't show |
 
 ## Bugs
 

@@ -1,0 +1,56 @@
+// sim/object_store.h: a bucket, and each machine's way to it, which fails as S3 does.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "io/object_store.h"
+#include "sim/runtime.h"
+
+namespace neap::sim {
+
+// It outlives every machine. Tests may read and change it.
+struct Bucket {
+  std::map<std::string, Bytes> objects;
+  bool down = false;
+  bool full = false;
+  bool refuses_credentials = false;
+  bool keeps_versions = false;
+  std::vector<Bytes> old_versions;
+  std::uint64_t requests = 0;  // That reached it.
+};
+
+class ObjectStore final : public io::ObjectStore {
+ public:
+  struct Conditions {
+    bool reachable = true;
+    Latency latency{5ms, 50ms};  // Each way.
+    double slow_down_chance = 0;
+    double lost_reply_chance = 0;
+    double late_request_chance = 0;  // It fails with kUnknown, and arrives up to a minute later.
+  };
+
+  ObjectStore(Runtime& runtime, Bucket& bucket)
+      : runtime_(runtime), random_(runtime.timeline().random()), bucket_(bucket) {}
+
+  Task<Result<>> Put(std::string name, Bytes bytes) override;
+  Task<Result<Bytes>> Get(std::string name) override;
+  Task<Result<Listing>> List(std::string folder) override;
+  Task<Result<>> Delete(std::string name) override;
+  Task<Result<bool>> KeepsVersions() override;
+
+  [[nodiscard]] Conditions& conditions() { return conditions_; }
+
+ private:
+  template <class Serve>
+  Task<std::invoke_result_t<Serve, Bucket&>> Call(Serve serve);
+  Task<Failure> TimeOut();
+
+  Runtime& runtime_;
+  Random& random_;
+  Bucket& bucket_;
+  Conditions conditions_;
+};
+
+}  // namespace neap::sim
