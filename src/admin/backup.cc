@@ -117,7 +117,7 @@ class Download {
     chunk_time_ = files::Unhurried(record.settings.interval).copy /
                   static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
     {
-      host::Borrower borrower(cluster_.runtime(), *channel, image);
+      host::Borrower borrower(*channel, image);
       for (const FileId file : present_) borrower.Have(file);
       NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
         return Copy(*channel, borrower, files[i]);
@@ -145,12 +145,8 @@ class Download {
       // If the primary's copy is at fault, this has it repaired.
       (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
       if (added.error().kind == ErrorKind::kNotFound) {
-        co_return NotYet("after {} files: one has been purged, or is being repaired{}",
-                         summary_.copied_files,
-                         cluster_.runtime().format() >= Format::kV3
-                             ? ""
-                             : ". Until `neap upgrade --finish`, a backup must take less than the "
-                               "database's interval");
+        co_return NotYet("after {} files: one has been purged, or is being repaired",
+                         summary_.copied_files);
       }
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
@@ -336,7 +332,7 @@ Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& dra
               co_await RecordOf(cluster, (co_await folder.ReadOwner()).value_or(std::nullopt)));
   if (original) {
     draft.templates = original->templates;
-  } else if (cluster.runtime().format() >= Format::kV3) {
+  } else {
     catalog::Backup others = note;
     others.place = catalog::kUnknownPlaces;
     NEAP_CO_TRY(co_await cluster.Persevere(

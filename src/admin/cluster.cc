@@ -126,7 +126,7 @@ Task<> Cluster::KnownSilent(rpc::Peer peer) {
   co_await io::Sleep(runtime_, kSuspicion);
   const Promise<bool> silent;
   Scope asking;
-  if (!dialer_.IsOpen(peer) && runtime_.format() >= Format::kV2) {
+  if (!dialer_.IsOpen(peer)) {
     for (const NodeName& lookout : control::Lookouts(nodes(), peer.name)) {
       asking.Spawn(AskLookout({nodes().at(lookout).peer, lookout}, peer, silent));
     }

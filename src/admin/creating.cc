@@ -50,7 +50,6 @@ Task<Result<std::vector<FileInfo>>> FilesNow(Cluster& cluster, DbId id) {
 // How far a new clone's rewrites may settle after their phases, so that its kin don't crowd the
 // pool.
 Task<Result<double>> BandOfClone(Cluster& cluster, const Database& source) {
-  if (cluster.runtime().format() < Format::kV2) co_return 0;
   NEAP_CO_LET(const std::size_t clones, co_await cluster.Persevere([&] {
     return cluster.catalog().CountClones(source.settings.identity.phase_seed);
   }));
@@ -131,10 +130,8 @@ class Creation {
     if (request_.from) {
       NEAP_CO_LET(const Database source, co_await cluster_.Find(*request_.from));
       model_ = {.settings = source.settings, .origin = catalog::Origin{source.id}};
-      if (cluster_.runtime().format() >= Format::kV2) {
-        model_.templates = source.templates;
-        model_.templates.push_back(source.settings.identity.phase_seed);
-      }
+      model_.templates = source.templates;
+      model_.templates.push_back(source.settings.identity.phase_seed);
     }
     // Stretching it once for all of them is what lets thousands be created in seconds.
     if (request_.password) {

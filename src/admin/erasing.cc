@@ -97,18 +97,6 @@ bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
          });
 }
 
-// A host of the release before format 2 leaves its log alone unless it is asked. That costs its
-// other tenants a little, so it is not asked while rewrites are at work.
-Task<> AskToScour(Cluster& cluster, const DatabaseView& view, Instant target) {
-  if (cluster.runtime().format() > Format::kV1 || HasSlicesToRewrite(view, target)) co_return;
-  std::set<NodeName> hosts;
-  for (const purge::Line& line : view.Account().Behind(target)) {
-    if (view.replicas.contains(line.host)) hosts.insert(line.host);
-  }
-  // The host goes on if the call ends, and the next view shows what is left.
-  (void)co_await cluster.CallAll({hosts.begin(), hosts.end()}, host::Scour{view.record.id});
-}
-
 // No time decides for a dropped database: it has no members whose clocks could outvote this one.
 bool Purged(const DatabaseView& view, Instant target) {
   return view.record.dropped ? view.record.holders.empty() : view.Account().Behind(target).empty();
@@ -125,19 +113,13 @@ struct Target {
   // Until the request is dated, it is whatever the record says.
   void Follow(const DatabaseView& view) {
     if (dated) return;
-    if (marked) {
-      time = std::max(time, view.record.settings.purge_before);
-      dated = view.record.undated_purges == 0;
-    } else {
-      const purge::Account account = view.Account();
-      overtaken |= account.AnyAhead() && !account.Ahead(time);
-    }
+    time = std::max(time, view.record.settings.purge_before);
+    dated = view.record.undated_purges == 0;
   }
 
   Instant time{};
-  bool dated = false;      // A primary gave it. Otherwise it is what the clocks said.
-  bool marked = false;     // The record asks the primary to date it, which takes format 3.
-  bool overtaken = false;  // Or else the database's time has been seen to be ahead of it.
+  bool dated = false;   // A primary gave it. Otherwise it is what the clocks said.
+  bool marked = false;  // The record asks the primary to date it.
 };
 
 Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id);
@@ -164,7 +146,6 @@ Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted
   stage = fmt::format("{} {}{}", places,
                       HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0,
                       BytesToGo(view));
-  co_await AskToScour(cluster, view, target);
   co_return NotYet("{}: {}{}", view.record.name, view.WhyNotPurged(target), BytesToGo(view));
 }
 
@@ -181,14 +162,12 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(id));
   // All of it goes, whatever its age.
   if (record.dropped) co_return Target{cluster.runtime().WallTime(), true};
-  if (cluster.runtime().format() >= Format::kV3) {
-    const auto reports =
-        co_await cluster.Call(record.config.primary, host::DescribeReplicas{{record.id}});
-    if (reports && !reports->empty()) {
-      const host::ReplicaReport& report = reports->front();
-      if (report.database_time && report.last.epoch >= record.config.epoch) {
-        co_return Target{*report.database_time + replication::kInstant, true};
-      }
+  const auto reports =
+      co_await cluster.Call(record.config.primary, host::DescribeReplicas{{record.id}});
+  if (reports && !reports->empty()) {
+    const host::ReplicaReport& report = reports->front();
+    if (report.database_time && report.last.epoch >= record.config.epoch) {
+      co_return Target{*report.database_time + replication::kInstant, true};
     }
   }
   if (record.wanted.size() == 1) {
@@ -204,7 +183,7 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
 // Stores a request to purge what has been deleted so far, and sets `target` for it.
 Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target) {
   NEAP_CO_LET(target, co_await cluster.Persevere([&] { return ChooseTarget(cluster, id); }));
-  target.marked = !target.dated && cluster.runtime().format() >= Format::kV3;
+  target.marked = !target.dated;
   co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
     if (record.dropped) return {};
     // A request that was held up on its way must not undo a later one.
@@ -215,15 +194,9 @@ Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target) {
 }
 
 Task<Result<DatabaseView>> AwaitPurged(Cluster& cluster, DbId id, Target& target) {
-  while (true) {
-    std::string stage;
-    const auto check = [&] { return CheckPurged(cluster, id, target, stage); };
-    NEAP_CO_LET(DatabaseView view, co_await cluster.Persevere(check, [&] { return stage; }));
-    if (!target.overtaken || view.record.dropped) co_return view;
-    // Its places only seem to be purged, now that the clocks have nearly caught up with them.
-    co_await io::Sleep(cluster.runtime(), replication::kClockSlack);
-    NEAP_CO_TRY(co_await Request(cluster, id, target));
-  }
+  std::string stage;
+  const auto check = [&] { return CheckPurged(cluster, id, target, stage); };
+  co_return co_await cluster.Persevere(check, [&] { return stage; });
 }
 
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
@@ -248,7 +221,7 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
     const Database before = record;
     record.dropped = true;
     catalog::EndPasswords(record.passwords);
-    purge::NoteDepartures(before, record, cluster.runtime().WallTime(), cluster.runtime().format());
+    purge::NoteDepartures(before, record, cluster.runtime().WallTime());
     return {};
   }));
   NEAP_CO_LET(DatabaseView view,
@@ -294,17 +267,9 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
   Purge purge;
   const Uptime began = cluster.runtime().Now();
-  // Before format 3, only a lone replica's own clock tells whether it is ahead of the others.
-  const bool ask_again = wait && !found.dropped && found.wanted.size() == 1 &&
-                         cluster.runtime().format() < Format::kV3 &&
-                         !(co_await View(cluster, found)).serving();
   Target target;
   NEAP_CO_LET(Database stored, co_await Request(cluster, found.id, target));
   const Instant first = target.time;
-  if (ask_again) {
-    NEAP_CO_TRY(co_await AwaitServing(cluster, found.id));
-    NEAP_CO_TRY(co_await Request(cluster, found.id, target));
-  }
   if (wait) {
     NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, found.id, target));
   } else {

@@ -24,7 +24,6 @@ std::optional<Displacement> Judge(const NodeName& host, const catalog::Folders& 
 
 Task<Result<Displaced>> FindDisplacedHosts(Cluster& cluster, const Survey& survey) {
   Displaced displaced;
-  if (cluster.runtime().format() == Format::kV1) co_return displaced;  // No record can list one.
   NEAP_CO_TRY(co_await ForEach(survey.hosts.size(), kAtOnce, [&](std::size_t i) -> Task<Result<>> {
     const NodeName& host = survey.hosts[i].node.name;
     NEAP_CO_LET(const std::optional<catalog::Folders> noted, co_await cluster.Persevere([&] {

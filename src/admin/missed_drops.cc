@@ -33,7 +33,7 @@ void Apply(const catalog::Node& note, const DatabaseView& view, Survey& survey) 
 }  // namespace
 
 Task<Result<>> NoteIfMissed(Cluster& cluster, catalog::Database dropped) {
-  if (cluster.runtime().format() < Format::kV3 || !MayBeMissed(dropped)) co_return {};
+  if (!MayBeMissed(dropped)) co_return {};
   const catalog::Node note{.name = NoteOf(dropped.id), .version = dropped.version, .removed = true};
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().PutBack(note); }));
   co_return co_await AwaitNodeStored(cluster, note.name);

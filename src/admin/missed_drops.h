@@ -13,8 +13,7 @@
 
 namespace neap::admin {
 
-// Notes the drop if it needs that, and waits for a host to store the note. It does nothing before
-// format 3, when hosts don't recall removed nodes.
+// Notes the drop if it needs that, and waits for a host to store the note.
 Task<Result<>> NoteIfMissed(Cluster& cluster, catalog::Database dropped);
 
 // These fill in the survey's `missed_drops`, from the catalog and from what hosts recall.

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "admin/upgrade.h"
 #include "base/units.h"
 
 namespace neap::admin {
@@ -20,7 +19,6 @@ Result<> CheckInterval(const std::optional<schedule::OfficeHours>& hours, Durati
 
 Task<Result<>> CheckOfficeHours(Cluster& cluster, schedule::OfficeHours hours,
                                 std::optional<double> fullness) {
-  NEAP_CO_TRY(RequireFormat(cluster, Format::kV2, "office hours"));
   NEAP_CO_LET(const auto clock, schedule::PoolClock::For(hours));
   NEAP_CO_LET(const auto records,
               co_await cluster.Persevere([&] { return cluster.catalog().List(); }));

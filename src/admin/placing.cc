@@ -179,7 +179,7 @@ Task<Result<>> Empty(Cluster& cluster, std::vector<NodeName> hosts, Wiped wiped)
   co_return {};
 }
 
-// The controller does this too, but one of format 1 may not.
+// The controller does this too, but the command must not end before it is done.
 Task<Result<>> StrikeOff(Cluster& cluster, const NodeName& host) {
   NEAP_CO_LET(const std::vector<Database> held, co_await cluster.catalog().ListHeldBy(host));
   co_return co_await ForEach(held.size(), kUpdatesAtOnce, [&](std::size_t i) {

@@ -270,7 +270,6 @@ class Rebuild {
 
   // Giving up names does not show that the silent hosts have nothing.
   Task<Result<>> NoteUnheard() {
-    if (std::max(recalled_.format, survey_.format) < Format::kV3) co_return {};
     const bool gives_up = accept_loss_ && (partial_ || !survey_.marks.reserved.empty());
     for (const HostView& host : survey_.hosts) {
       const bool noted = survey_.marks.unheard.contains(host.node.name);

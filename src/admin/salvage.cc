@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "admin/upgrade.h"
 #include "admin/verify.h"
 #include "admin/waiting.h"
 #include "base/units.h"
@@ -36,7 +35,6 @@ Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
 }  // namespace
 
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
-  NEAP_CO_TRY(RequireFormat(cluster, Format::kV2, "db salvage"));
   NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
   NEAP_CO_LET(const Verification verification, co_await VerifyDatabase(cluster, name));
   const std::vector<NodeName> members = Members(record);
@@ -56,10 +54,6 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   for (const catalog::Holder& holder : record.holders) {
     if (!IsMember(record, holder.host) && view.Unseen(holder.host))
       co_return MayHaveSoundCopy(holder.host);
-  }
-  if (record.holders.size() > 1) {
-    NEAP_CO_TRY(
-        RequireFormat(cluster, Format::kV3, "saving the sound parts of each replica's copy"));
   }
   co_return lost;
 }

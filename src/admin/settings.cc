@@ -139,10 +139,6 @@ Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
     return Fail(ErrorKind::kInvalid, "--family needs --default-ttl or --max-ttl");
   if (std::max(change.default_ttl, change.max_ttl) > kLongestTtl)
     return Fail(ErrorKind::kInvalid, "a TTL may be at most {}", FormatDuration(kLongestTtl));
-  if ((ttl || !change.add_families.empty()) && cluster.runtime().format() < Format::kV2) {
-    return Fail(ErrorKind::kInvalid,
-                "families can be added, or given a TTL, once `neap upgrade --finish` has run");
-  }
   return {};
 }
 

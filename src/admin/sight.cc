@@ -115,7 +115,6 @@ Failure NoSuchDatabase(const Survey& survey, const std::string& name) {
 
 Task<Result<purge::Kinship>> TraceKinship(Cluster& cluster, const Survey& survey) {
   purge::Kinship kinship({.catalog_read = survey.catalog.has_value(),
-                          .format = survey.format,
                           .lost = survey.marks.rebuilt || !survey.marks.reserved.empty(),
                           .rebuilt = survey.marks.rebuilt,
                           .upgraded = survey.marks.upgraded,

@@ -103,7 +103,6 @@ Task<Result<>> AwaitStored(Cluster& cluster, catalog::Database record) {
 }
 
 Task<Result<>> AwaitNodeStored(Cluster& cluster, NodeName name) {
-  if (cluster.runtime().format() < Format::kV3) co_return {};
   const std::string key = catalog::layout::NodeKey(name);
   NEAP_CO_LET(const auto value,
               co_await cluster.Persevere([&] { return cluster.catalog().consensus().Get(key); }));

@@ -14,7 +14,6 @@ namespace neap::admin {
 Task<Result<>> AwaitStored(Cluster& cluster, catalog::Database record);
 
 // Waits a few seconds for a host to store the node's drain, or its removal or the end of either.
-// Before format 3 that can't be told, and it returns at once.
 Task<Result<>> AwaitNodeStored(Cluster& cluster, NodeName name);
 
 // Fails while a rebuild has yet to hear from some host, whose settings a change would overrule.

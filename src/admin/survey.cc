@@ -33,29 +33,6 @@ Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views
   });
 }
 
-Task<Result<>> AskForTroubles(Cluster& cluster, HostView& host, Survey& survey) {
-  if (!host.report || host.report->format > Format::kV1) co_return {};
-  const auto troubles = co_await cluster.Call(host.node.name, host::DescribeTroubles{});
-  if (!troubles) co_return {};
-  host::HostReport& report = *host.report;
-  std::vector<host::Troubles::Unflushed> unflushed;
-  std::tie(report.disk_trouble, report.log_trouble, report.disk.free_inodes,
-           report.disk.total_inodes, report.unreachable_databases, report.folders,
-           report.missing_folders, report.has_unread_folder, unflushed) =
-      boost::pfr::structure_tie(*troubles);
-  for (const auto& [id, since] : unflushed) survey.unflushed[{id, host.node.name}] = since;
-  co_return {};
-}
-
-void NoteUnflushed(Survey& survey) {
-  for (DatabaseView& view : survey.databases) {
-    for (auto& [host, report] : view.replicas) {
-      const auto found = survey.unflushed.find({view.record.id, host});
-      if (found != survey.unflushed.end()) report.oldest_unflushed = found->second;
-    }
-  }
-}
-
 Task<Result<>> AskCatalogMembers(Cluster& cluster, Survey& survey) {
   survey.catalog_members = co_await cluster.catalog().consensus().Members();
   co_return {};
@@ -212,9 +189,6 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   asking.push_back(
       AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers, &WorkerView::stats));
   (void)co_await AllSucceed(std::move(asking));
-  (void)co_await ForEach(survey.hosts.size(), kCallsAtOnce, [&](std::size_t i) {
-    return AskForTroubles(cluster, survey.hosts[i], survey);
-  });
   survey.format = cluster.directory().format();
   for (const HostView& host : survey.hosts) {
     if (host.report) survey.format = std::max(survey.format, host.report->format);
@@ -252,7 +226,6 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
     return std::tie(view.record.name, view.record.created);
   });
   if (survey.catalog) survey.catalog = co_await ReadMissedDrops(cluster, survey);
-  NoteUnflushed(survey);
   co_await CheckReach(cluster, survey);
   co_return survey;
 }
@@ -283,7 +256,6 @@ Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name) {
               co_await SurveyDatabase(cluster, std::move(name), Dropped::kWillDo));
   Survey survey = co_await SurveyNodes(cluster);
   survey.databases.push_back(std::move(view));
-  NoteUnflushed(survey);
   co_await CheckReach(cluster, survey);
   co_return survey;
 }

@@ -57,9 +57,6 @@ struct Survey {
   std::map<DbId, std::uint64_t> missed_drops;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
-
-  // In format 1, the oldest write that each primary has in no file. Its report has no room for it.
-  std::map<std::pair<DbId, NodeName>, Instant> unflushed;
 };
 
 // These connect by themselves. The first leaves out the databases.

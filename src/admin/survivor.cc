@@ -135,11 +135,9 @@ class Override {
     if (given_ && record.accept_loss_on == survivor_) co_return {};
     Database next = record;
     next.accept_loss_on = survivor_;
-    if (cluster_.runtime().format() >= Format::kV3) {
-      next.loss_terms = terms_;
-      next.loss_terms->until = kept->wall_time.value_or(Instant{}) + replication::kOverrideLife +
-                               (cluster_.runtime().WallTime() - view.asked);
-    }
+    next.loss_terms = terms_;
+    next.loss_terms->until = kept->wall_time.value_or(Instant{}) + replication::kOverrideLife +
+                             (cluster_.runtime().WallTime() - view.asked);
     if (std::ranges::count(record.wanted, survivor_) == 0) {
       // It takes the place of the one that has least, and the last of those.
       const auto worth = [&](const NodeName& host) {

@@ -6,8 +6,8 @@
 //
 // A struct that has grown says how many fields it had in each format after which it grew:
 //
-//   static constexpr std::size_t kFieldsInV1 = 3;
-//   static constexpr std::size_t kFieldsInV2 = 5;
+//   static constexpr std::size_t kFieldsInV2 = 3;
+//   static constexpr std::size_t kFieldsInV3 = 5;
 //
 // Later fields are left out while they are at their defaults, so an earlier format can read the
 // struct until one is set. Set one only when the cluster is at its format. A report or a hint,
@@ -134,10 +134,6 @@ class Encoder {
       if (requires { T::kAdvisory; }) fields = std::min(fields, FieldsIn<T>(format_));
       // Even for an earlier format: a peer that heard first of the rise may have passed the field
       // on. The simulation checks that there is no other cause.
-      if (fields > kFirst) Rare<"codec: a field of format 2">();
-      if constexpr (requires { T::kFieldsInV2; }) {
-        if (fields > T::kFieldsInV2) Rare<"codec: a field of format 3">();
-      }
       if constexpr (requires { T::kFieldsInV3; }) {
         if (fields > T::kFieldsInV3) Rare<"codec: a field of format 4">();
       }

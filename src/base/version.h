@@ -1,6 +1,7 @@
 // base/version.h: the release that this program is.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/format.h"
@@ -10,11 +11,13 @@ namespace neap {
 // "0.4.0"
 [[nodiscard]] const char* Version();
 
-// The newest format, of those that this program knows, that a node of that version can read.
-[[nodiscard]] constexpr Format NewestFormatOf(std::string_view version) {
+// The newest format that a node of that version can read. Absent if this program does not know it.
+[[nodiscard]] constexpr std::optional<Format> NewestFormatOf(std::string_view version) {
   if (version.starts_with("0.1.")) return Format::kV1;
   if (version.starts_with("0.2.")) return Format::kV2;
-  return version.starts_with("0.3.") ? Format::kV3 : Format::kV4;
+  if (version.starts_with("0.3.")) return Format::kV3;
+  if (version.starts_with("0.4.")) return Format::kV4;
+  return std::nullopt;
 }
 
 }  // namespace neap

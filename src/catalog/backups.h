@@ -17,7 +17,7 @@ struct Backup {
   Instant begun{};  // The latest to that place.
 };
 
-// From format 3, the place that stands for any other backups of a database that the catalog has no
+// The place that stands for any other backups of a database that the catalog has no
 // record of, and that has been restored here.
 inline constexpr const char* kUnknownPlaces = "?";
 

@@ -177,7 +177,7 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus:
     NEAP_CO_LET(const DbId id, layout::FromValue<DbId>(guard.key, *guard.value));
     NEAP_CO_LET(Database owner, co_await Get(id));
     if (id == database.id || !owner.dropped) co_return Swapped{false, std::move(owner)};
-    if (runtime_.format() >= Format::kV2) NotePredecessor(database, owner);
+    NotePredecessor(database, owner);
   }
 }
 
@@ -263,7 +263,7 @@ Task<> Catalog::FollowUnder(std::string prefix, Changed changed, std::function<v
 
 Task<Result<>> Catalog::Register(Node node) {
   NEAP_CO_TRY(CheckName("node", node.name));
-  if (runtime_.format() > Format::kV1) NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
+  NEAP_CO_TRY(co_await RaiseFormat(runtime_.format()));
   co_return co_await Edit<std::optional<Node>>(
       layout::NodeKey(node.name), [&](auto& stored) -> Result<> {
         Node next = node;
@@ -297,9 +297,8 @@ Task<Result<>> Catalog::PutBack(ClusterSettings settings) {
   });
 }
 
-// Zero before format 3. A rebuild's mark is in microseconds, so no count of changes reaches it.
+// A rebuild's mark is in microseconds, so no count of changes reaches it.
 Task<Result<std::uint64_t>> Catalog::LeastVersion() {
-  if (runtime_.format() < Format::kV3) co_return 0;
   NEAP_CO_LET(const auto mark, co_await consensus_.Get(io::kRebuiltKey));
   co_return std::max<std::int64_t>(1, TimeIn(mark.value_or("")).time_since_epoch().count());
 }
@@ -348,10 +347,6 @@ Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {
         if (only_if_drained && Listed(stored) && stored->role == Role::kHost && !stored->draining) {
           return Fail(ErrorKind::kInvalid, "{} was undrained meanwhile, so it was not removed",
                       name);
-        }
-        if (runtime_.format() < Format::kV3) {
-          stored.reset();
-          return {};
         }
         if (!stored) stored = Node{.name = name};
         stored->removed = true;
@@ -410,8 +405,7 @@ Task<Result<ClusterSettings>> Catalog::UpdateSettings(Change<ClusterSettings> ch
   NEAP_CO_TRY(co_await Edit<ClusterSettings>(layout::kSettings, [&](auto& stored) -> Result<> {
     const ClusterSettings before = stored;
     NEAP_TRY(change(stored));
-    if (stored != before && runtime_.format() >= Format::kV2)
-      stored.version = std::max(stored.version + 1, least);
+    if (stored != before) stored.version = std::max(stored.version + 1, least);
     settings = stored;
     return {};
   }));

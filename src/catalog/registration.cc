@@ -29,8 +29,6 @@ Task<> Registration::Keep(Directory& directory) {
 
 Task<> Registration::Withdraw() {
   scope_.Cancel();
-  // A worker that went back to the last release would not clear the mark.
-  if (runtime_.format() < Format::kV2) co_return;
   std::ignore = co_await io::WithTimeout(runtime_, 1s, catalog_.SetDraining(self_.name, true));
 }
 

@@ -186,7 +186,6 @@ std::uint64_t Collection::RandomCursor() { return transaction_.Draw() >> kSpareB
 
 Result<> Collection::SaveHead(bool empty) {
   if (!std::exchange(root_.changed, false)) return {};
-  NEAP_TRY(CheckFormat(transaction_.format(), "collections"));
   if (empty) {
     transaction_.Delete(name_.family, name_.key);
     if (large()) transaction_.Delete(transaction_.hidden_family(), prefix_);

@@ -49,13 +49,6 @@ Failure KeyTooLong() {
               engine::kMaxKeyBytes / kKiB);
 }
 
-Result<> CheckFormat(Format format, std::string_view what) {
-  if (format >= Format::kV2) return {};
-  return Fail(ErrorKind::kInvalid,
-              "ERR {} cannot be used until the cluster's operator runs `neap upgrade --finish`",
-              what);
-}
-
 Type TypeOf(const engine::Value& value) {
   return value.typed ? Type{Decoder(value.bytes).Take<engine::Head>().type} : Type::kString;
 }

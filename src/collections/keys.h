@@ -36,7 +36,6 @@ struct Name {
 [[nodiscard]] Failure WritesTooMuch();
 [[nodiscard]] Failure KeyTooLong();
 [[nodiscard]] Result<> CheckKey(std::string_view key);
-[[nodiscard]] Result<> CheckFormat(Format format, std::string_view what);
 
 [[nodiscard]] Type TypeOf(const engine::Value& value);
 // As TYPE gives it.

@@ -209,11 +209,6 @@ Task<Result<>> AnnounceLoss(engine::Engine& engine, const engine::Manifest& mani
     if (hidden >= manifest.families.size()) co_return {};
     const std::vector<FileInfo> held = engine::Files({.families = {manifest.families[hidden]}});
     if (std::ranges::find_first_of(held, files, {}, &FileInfo::id) == held.end()) co_return {};
-    if (transaction.format() < Format::kV3) {
-      co_return Fail(
-          ErrorKind::kInvalid,
-          "giving up members of collections needs format 3: run `neap upgrade --finish`");
-    }
     transaction.Put(hidden, kUnmendedKey, "", std::nullopt);
     co_return {};
   };

@@ -11,7 +11,7 @@
 namespace neap::collections {
 
 // Call it before any of these files is given up. If they hold members, then until MendAll has
-// finished, commands fail whose answers it could overturn. That needs format 3.
+// finished, commands fail whose answers it could overturn.
 Task<Result<>> AnnounceLoss(engine::Engine& engine, const engine::Manifest& manifest,
                             std::span<const FileId> files);
 

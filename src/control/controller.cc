@@ -138,7 +138,7 @@ Task<bool> Controller::Answers(NodeName host) {
 Task<bool> Controller::Works(NodeName holder) {
   if (!co_await Answers(holder)) co_return false;
   const catalog::Node* node = directory_.Find(holder);
-  if (node == nullptr || runtime_.format() < Format::kV3) co_return true;
+  if (node == nullptr) co_return true;
   const Result<bool> cut_off =
       co_await dialer_.Call(rpc::Peer{node->peer, holder}, IsCutOff{self_}, IsCutOff::kLimit);
   co_return !cut_off.value_or(false) || !co_await ReachesCatalog();

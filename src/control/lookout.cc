@@ -56,7 +56,6 @@ bool Lookout::Silent(const NodeName& node) const {
 
 // While a fleet registers, the directory changes far more often than is worth following.
 Task<> Lookout::FollowRing() {
-  while (runtime_.format() < Format::kV2) co_await io::Sleep(runtime_, kSilenceLimit);
   while (true) {
     following_ = Nearest(directory_.nodes(), self_, kMostCharges,
                          [](const catalog::Node&, std::uint64_t ahead) { return ahead; });

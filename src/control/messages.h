@@ -17,8 +17,6 @@ struct Ping {
 };
 
 struct ReplicaUsage {
-  static constexpr std::size_t kFieldsInV1 = 4;
-  static constexpr std::size_t kFieldsInV2 = 5;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -33,7 +31,6 @@ struct ReplicaUsage {
 };
 
 struct Usage {
-  static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr bool kAdvisory = true;
 
   bool nearly_full = false;  // It should be given no more replicas, and be rid of some.

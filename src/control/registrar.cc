@@ -30,7 +30,7 @@ Task<Result<>> StrikeOff(io::Runtime& runtime, catalog::Catalog& catalog, Databa
   co_await io::Sleep(runtime, replication::kGrant);
   NEAP_CO_TRY(co_await catalog.Update(record.id, [&](Database& found) -> Result<> {
     NEAP_TRY(check(found));
-    purge::StrikeOff(found, host, runtime.format());
+    purge::StrikeOff(found, host);
     return {};
   }));
   co_return {};

@@ -185,7 +185,6 @@ Task<> Steward::GatherUsage() {
 // A host that has lost the catalog answers, but never hears of a replica that it is given. So those
 // must go elsewhere, and it is given no more.
 void Steward::NoteUnheard(const catalog::Node& host, Usage& usage) {
-  if (runtime_.format() < Format::kV3) return;
   const HostIndex index = map_.Index(host.name);
   std::set<DbId> unheard;
   for (const DbId id : map_.hosts()[index].databases) {

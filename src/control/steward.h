@@ -18,7 +18,7 @@ namespace neap::control {
 
 inline constexpr Duration kPingLimit = 2s;
 
-// To a host, from format 3. True if it can't reach the catalog. Also if it is the controller, most
+// To a host. True if it can't reach the catalog. Also if it is the controller, most
 // hosts seem silent to it, and so does the one that asks.
 struct IsCutOff {
   static constexpr rpc::Type kType = 92;

@@ -50,8 +50,7 @@ void Agenda::OnSettings() {
   const Shared& shared = context_.shared;
   const bool new_hours = std::exchange(pool_clock_, shared.pool_clock) != shared.pool_clock;
   const std::optional<schedule::Absence> absence = attendance_.Follow(
-      context_.manifest.schedule, {BasisOf(context_), shared.pool_paused, shared.runtime.format()},
-      context_.journal.Now());
+      context_.manifest.schedule, {BasisOf(context_), shared.pool_paused}, context_.journal.Now());
   if (absence) {
     // Their waits belong to the old schedule.
     for (auto& [id, entry] : entries_) {

@@ -342,9 +342,8 @@ std::optional<bool> Attempt::WrittenSince(FamilyIndex family, std::string_view k
 Task<> Attempt::AwaitPut(const Vigil& vigil) {
   // It may be the one that is holding writers off.
   if (!Outdated() && !context_.exclusive_since) {
-    // A subscriber takes no turn. Before format 3 a reader could not say that it has had its own.
-    const bool precedes =
-        vigil.takes || (vigil.family != hidden_family() && format() >= Format::kV3);
+    // A subscriber takes no turn.
+    const bool precedes = vigil.takes || vigil.family != hidden_family();
     co_await sleepers_.Await(vigil, precedes);
   }
   // What it read decides nothing that anyone is told, so it need not be run again.
@@ -445,7 +444,7 @@ table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
     bounded_ = true;
     if (bound) lives_.Add(*bound);
   }
-  if (!entry.expiry) entry.by_family = format() >= Format::kV3;
+  if (!entry.expiry) entry.by_family = true;
   entry.expiry = bound;
   return entry;
 }

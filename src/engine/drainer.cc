@@ -32,9 +32,7 @@ Drainer::Drainer(const Context& context, Tree& tree, Editor& editor)
       owed_(tree.families()),
       timer_(context.shared.runtime) {}
 
-bool Drainer::HasRoom(FamilyIndex family) const {
-  return context_.shared.runtime.format() >= Format::kV2 && tree_.top(family).size() < kFullHeight;
-}
+bool Drainer::HasRoom(FamilyIndex family) const { return tree_.top(family).size() < kFullHeight; }
 
 // Each slice's turn then comes round once in `height` flushes.
 void Drainer::Owe(FamilyIndex family, std::size_t slices) {

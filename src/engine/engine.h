@@ -89,7 +89,7 @@ class Engine {
   Task<Result<>> Flush();
   // Flushes, and returns a moment during the call.
   Task<Result<Snapshot>> TakeSnapshot();
-  // Puts it into the manifest. It needs format 3.
+  // Puts it into the manifest.
   Task<Result<>> StoreSetback(schedule::Setback setback);
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
   // finds none. With no `mend`, there is no other copy.

@@ -341,8 +341,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   }
   Counters& counters = context_.shared.counters;
   const std::uint64_t slice_bytes = context_.settings.slice_bytes;
-  const bool notes_uncut =
-      job.plan.slice_bytes <= slice_bytes && context_.shared.runtime.format() >= Format::kV3;
+  const bool notes_uncut = job.plan.slice_bytes <= slice_bytes;
   const bool rush = slowed_by_edits() && job.reason.purpose == pool::Purpose::kPeriodic;
   const std::uint64_t input_bytes = job.InputBytes();
   const std::uint64_t cap = context_.shared.worker_bytes_per_s;

@@ -43,7 +43,6 @@ struct EngineReport {
   std::uint64_t dead_bytes = 0;  // Of its files, from a sample.
   std::uint64_t largest_slice_bytes = 0;
 
-  static constexpr std::size_t kFieldsInV1 = 12;
   static constexpr bool kAdvisory = true;
 };
 

@@ -64,7 +64,7 @@ table::RangeSet Reach::Trim(const table::RangeSet& deleted) const {
 class RunBuilder::Packer {
  public:
   Packer(const Context& context, Reach older)
-      : writer_(context.settings.compression, context.shared.runtime.format()),
+      : writer_(context.settings.compression),
         reach_(std::move(older)),
         now_(ToExpiry(context.Horizon())) {}
 
@@ -114,7 +114,7 @@ RunBuilder::~RunBuilder() = default;
 
 Task<> RunBuilder::ChooseSymbols(const Excerpt& excerpt, RunSpan older) {
   io::Runtime& runtime = context_.shared.runtime;
-  if (runtime.format() < Format::kV2 || (!older.empty() && !older.back()->is_open())) co_return;
+  if (!older.empty() && !older.back()->is_open()) co_return;
   std::optional<table::Style> below;
   if (!older.empty()) below = older.back()->reader().style();
   const table::FlushStyling styling(context_.settings.compression, context_.settings.slice_bytes,
@@ -154,9 +154,7 @@ Task<Result<RunRef>> RunBuilder::Finish(table::RangeSet deleted) {
   if (!file_) co_return nullptr;
   NEAP_CO_LET(const files::WrittenFile written, co_await file_->Finish());
   Run record{written.info, packer_->counts()};
-  if (context_.shared.runtime.format() >= Format::kV2 && packer_->gone_by() < Expiry::max()) {
-    record.gone_by = packer_->gone_by();
-  }
+  if (packer_->gone_by() < Expiry::max()) record.gone_by = packer_->gone_by();
   auto run = std::make_shared<RunFile>(context_, record);
   NEAP_CO_TRY(co_await run->Open());
   co_return run;

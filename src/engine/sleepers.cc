@@ -68,7 +68,7 @@ Sleepers::Visit::Visit(FamilyIndex family, std::span<const std::string_view> key
 Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   Places& readers = precedes ? readers_ : listeners_;
   Sleeper sleeper(*this, vigil.takes ? takers_ : readers);
-  sleeper.returns = precedes && runtime_.format() >= Format::kV3;
+  sleeper.returns = precedes;
   // A put may leave a large stream's head as it was, so only its place tells what it has missed.
   const auto current = [&](const std::string& key) {
     const auto own = woken_.find({Hash(vigil.family, key), vigil.since});

@@ -3,7 +3,7 @@
 // From its first try until its answer, a client has a place at each of its keys: in line while a
 // vigil lasts, and among the woken otherwise. A place is given up only by a try that has taken
 // effect, or by the client's host as the wait ends in any other way. One whose host falls silent
-// lapses. Before format 3 a try can't say whose it is, so only a taker that a put woke keeps one.
+// lapses.
 #pragma once
 
 #include <cstdint>

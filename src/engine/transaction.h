@@ -78,7 +78,7 @@ struct Vigil {
 
 // How a blocked client's try has ended.
 struct TryOutcome {
-  std::optional<Instant> since;  // As in its Vigil. Before format 3 nobody knows whose try it is.
+  std::optional<Instant> since;  // As in its Vigil.
   bool waits_on = false;
   bool takes = false;
 };
@@ -125,7 +125,7 @@ class Transaction {
   [[nodiscard]] virtual DbId db() const { return {}; }
   // Its own reads and writes are charged to this. Once that has starved, nothing is logged.
   [[nodiscard]] virtual Meter& meter() const { return Meter::Unlimited(); }
-  // Typed values and the hidden family may be written only from format 2 on.
+  // What it may write: see base/format.h.
   [[nodiscard]] virtual Format format() const = 0;
   // It comes after the tenant's first families, and before those that were added.
   [[nodiscard]] virtual FamilyIndex hidden_family() const = 0;

@@ -26,7 +26,7 @@ bool ReachesInto(RunSpan left, RunSpan right) {
   return least && LeastKey(left) && GreatestKey(left) >= *least;
 }
 
-Splice Describe(Format written, const Change& change, bool apart) {
+Splice Describe(const Change& change, bool apart) {
   CheckOrder(change.after);
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
@@ -42,7 +42,7 @@ Splice Describe(Format written, const Change& change, bool apart) {
                 .apart = apart};
     for (const RunRef& run : stack.runs) {
       Run& record = slice.runs.emplace_back(run->record());
-      if (written >= Format::kV3 && record.gone_by) record.clean_from = run->clean_from;
+      if (record.gone_by) record.clean_from = run->clean_from;
     }
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
     if (!slice.runs.empty()) splice.after.push_back(std::move(slice));
@@ -147,7 +147,6 @@ Result<> Tree::CheckNeighbours(const Draft& draft) const {
 
 // No edit makes strays, so slices that were apart stay so.
 bool Tree::LeavesApart(const Change& change) const {
-  if (context_.shared.runtime.format() < Format::kV3) return false;
   if (std::ranges::all_of(change.before, &LiveSlice::apart)) return true;
   const SliceRef next = After(*change.before.back());
   const RunSpan beyond = next ? RunSpan(next->runs) : RunSpan();
@@ -162,7 +161,7 @@ Task<Result<>> Tree::Commit(Draft draft) {
   NEAP_CHECK(!std::exchange(committing_, true));
   Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
   for (const Change& change : draft.changes) {
-    Splice splice = Describe(context_.shared.runtime.format(), change, LeavesApart(change));
+    Splice splice = Describe(change, LeavesApart(change));
     if (splice.before.empty() && splice.after.empty()) continue;
     edit.splices.push_back(std::move(splice));
     for (const Stack& stack : change.after) {
@@ -183,13 +182,11 @@ Task<Result<>> Tree::Commit(Draft draft) {
   const std::uint64_t edits = edits_;
   Result<> committed;
   if (edit != Edit{}) {
-    // A database's first edit in format 3 notes what its schedule is for.
-    if (!edit.schedule && !context_.manifest.schedule.basis &&
-        context_.shared.runtime.format() >= Format::kV3) {
+    // A database's first edit notes what its schedule is for.
+    if (!edit.schedule && !context_.manifest.schedule.basis) {
       edit.schedule.emplace(context_.manifest.schedule).basis = BasisOf(context_);
     }
-    if (context_.job_bytes_per_s != context_.manifest.schedule.job_bytes_per_s &&
-        context_.shared.runtime.format() >= Format::kV3) {
+    if (context_.job_bytes_per_s != context_.manifest.schedule.job_bytes_per_s) {
       if (!edit.schedule) edit.schedule = context_.manifest.schedule;
       edit.schedule->job_bytes_per_s = context_.job_bytes_per_s;
     }

@@ -120,7 +120,6 @@ Task<Semaphore::Permit> Fetcher::AwaitSlot(const Transfer& transfer, Address sou
 ReadChunk Fetcher::Request(const Transfer& transfer, std::uint64_t offset,
                            std::size_t size_bytes) const {
   ReadChunk request{transfer.supply.db, transfer.info.id, offset};
-  if (runtime_.format() < Format::kV2) return request;
   request.within = transfer.errand->TimeToWrite(kChunksInFlight * size_bytes);
   request.size_bytes = size_bytes;
   return request;
@@ -168,7 +167,6 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
 }
 
 Task<Result<>> Fetcher::FollowRecipe(Transfer& transfer, Source source) {
-  if (runtime_.format() < Format::kV2) co_return {};
   const DbId db = transfer.supply.db;
   const auto ask = [&](std::uint64_t step) {
     return transfer.dialer.Call(source.address, ReadRecipe{db, transfer.info.id, step},

@@ -16,7 +16,6 @@ inline constexpr std::size_t kChunkBytes = 256 * kKiB;
 // Asks for the bytes at `offset`: as many as `size_bytes`, or the rest of the file.
 struct ReadChunk {
   static constexpr rpc::Type kType = 20;
-  static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr bool kAdvisory = true;
   using Reply = Bytes;
 
@@ -43,7 +42,7 @@ struct DoubtFile {
 };
 
 // Asks for up to kChunkBytes of a copy that may be damaged. The reply is short if the copy is, and
-// empty if there is none. Versions 0.1 and 0.2 refuse it.
+// empty if there is none.
 struct ReadRemains {
   static constexpr rpc::Type kType = 23;
   using Reply = Bytes;

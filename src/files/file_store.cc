@@ -144,8 +144,6 @@ Task<Result<FileRef>> FileStore::Mend(DbId db, FileInfo info, std::vector<Addres
   }
   const Uptime began = runtime_.Now();
   if (mending == Mending::kBest || began >= file->mend_after_) {
-    // A host of an earlier release refuses to be read. Only Mending::kWhole can do without it.
-    if (runtime_.format() < Format::kV3 && mending == Mending::kBest) peers.clear();
     const Result<> tried = co_await fetcher_.Mend(file, info, std::move(peers), mending,
                                                   std::move(mender), std::move(errand));
     file->mend_after_ =

@@ -71,8 +71,7 @@ class FileStore {
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
   // For a file that no peer has a sound copy of. Returns this host's copy, which may still be
-  // damaged, or null if it has none. With Mending::kWhole it rests between tries. With kBest it
-  // asks no peer before format 3.
+  // damaged, or null if it has none. With Mending::kWhole it rests between tries.
   Task<Result<FileRef>> Mend(DbId db, FileInfo info, std::vector<Address> peers, Mending mending,
                              Mender mender, ErrandRef errand = nullptr);
 

@@ -28,8 +28,6 @@ struct Excerpt {
 };
 
 struct Patch {
-  [[nodiscard]] static Patch Whole(Bytes bytes) { return {bytes.size(), std::move(bytes)}; }
-
   [[nodiscard]] std::size_t sent_bytes() const { return fresh.size() + steps.size(); }
 
   std::size_t size_bytes = 0;  // Of what it makes.

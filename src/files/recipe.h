@@ -15,7 +15,7 @@
 
 namespace neap::files {
 
-// From format 2. Fails with kNotFound if the file has no recipe, or that has no such step.
+// Fails with kNotFound if the file has no recipe, or that has no such step.
 struct ReadRecipe {
   static constexpr rpc::Type kType = 22;
   struct Reply {

@@ -34,8 +34,6 @@ struct FolderReport {
 };
 
 struct HostReport {
-  static constexpr std::size_t kFieldsInV1 = 18;
-  static constexpr std::size_t kFieldsInV2 = 32;
   static constexpr bool kAdvisory = true;
 
   NodeName name;
@@ -82,10 +80,7 @@ struct DescribeHost {
 
 // A host's copy of the directory, which outlasts the catalog.
 struct ClusterReport {
-  static constexpr std::size_t kFieldsInV1 = 2;
-  static constexpr std::size_t kFieldsInV2 = 3;
-
-  std::vector<catalog::Node> nodes;  // From format 3, also those that were removed.
+  std::vector<catalog::Node> nodes;  // Also those that were removed.
   catalog::ClusterSettings settings;
   Format format = Format::kV1;
   bool unsaved = false;  // Its disk has yet to store an operator's change.
@@ -117,8 +112,6 @@ struct DescribeLoad {
 enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
-  static constexpr std::size_t kFieldsInV1 = 13;
-  static constexpr std::size_t kFieldsInV2 = 19;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -148,7 +141,7 @@ struct ReplicaReport {
   // What its only clock would read, if that has been set back and the setback has yet to say so.
   std::optional<Instant> unstepped_time;
 
-  // It needs the record. Before format 3, one that is on its way to the disk counts.
+  // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {
     return record && stored_version.value_or(record->version) >= version;
   }
@@ -170,31 +163,7 @@ struct Reach {
   std::vector<NodeName> silent_peers;
 };
 
-// What HostReport and ReplicaReport have no room for in format 1.
-struct Troubles {
-  struct Unflushed {
-    DbId id{};
-    Instant since{};
-  };
-
-  std::string disk_trouble;
-  std::string log_trouble;
-  std::uint64_t free_inodes = 0;
-  std::uint64_t total_inodes = 0;
-  std::uint64_t unreachable_databases = 0;
-  std::vector<FolderReport> folders;
-  std::vector<std::string> missing_folders;
-  bool has_unread_folder = false;
-  std::vector<Unflushed> unflushed;  // In the databases that it leads.
-};
-
-// Since version 0.3, and only in format 1. Earlier releases refuse it.
-struct DescribeTroubles {
-  static constexpr rpc::Type kType = 73;
-  using Reply = Troubles;
-};
-
-// Version 0.1 refuses it. The host tries the catalog and these peers now.
+// The host tries the catalog and these peers now.
 struct CheckReach {
   static constexpr rpc::Type kType = 67;
   static constexpr Duration kLimit = 2s;
@@ -202,8 +171,8 @@ struct CheckReach {
   std::vector<NodeName> peers;
 };
 
-// Since version 0.3, whatever the cluster's format. Afterwards no earlier release starts on the
-// host's folders. Peers that hear of a rise first may send it data that such a release would spoil.
+// Afterwards no release that lacks the format starts on the host's folders. Peers that hear of a
+// rise first may send it data that such a release would spoil.
 struct PrepareForFormat {
   static constexpr rpc::Type kType = 79;
   using Reply = rpc::Done;
@@ -280,8 +249,8 @@ struct FindDatabase {
   std::string name;
 };
 
-// Flushes the database if the host leads it, and rids the host's log of what is flushed. Hosts of
-// format 1 may need this to finish a purge. Later ones do it unasked: see replication/scourer.h.
+// Flushes the database if the host leads it, and rids the host's log of what is flushed. The
+// drill and tests send it. A purge does not need to: see replication/scourer.h.
 struct Scour {
   static constexpr rpc::Type kType = 55;
   using Reply = ReplicaReport;
@@ -289,7 +258,6 @@ struct Scour {
 };
 
 struct Verified {
-  static constexpr std::size_t kFieldsInV1 = 5;
   static constexpr bool kAdvisory = true;
 
   LogIndex committed = 0;
@@ -303,15 +271,13 @@ struct Verified {
 // Reads every file of the replica, its checkpoint, and the host's log.
 struct Verify {
   static constexpr rpc::Type kType = 56;
-  static constexpr std::size_t kFieldsInV1 = 1;
-  static constexpr std::size_t kFieldsInV2 = 1;
   static constexpr bool kAdvisory = true;
   using Reply = Verified;
   DbId id{};
   std::vector<FileId> only;  // If there are any, it need read no more than those that it needs.
 };
 
-// To the primary, at format 2. Gives up what no replica can read of one of the files. With none
+// To the primary. Gives up what no replica can read of one of the files. With none
 // left, it repairs the indexes of sorted sets.
 struct Salvage {
   static constexpr rpc::Type kType = 68;
@@ -344,7 +310,7 @@ struct Export {
   DbId id{};
 };
 
-// These two are from format 3, on the channel of an Export. See host/sealing.h.
+// These two are sent on the channel of an Export. See host/sealing.h.
 struct Borrow {
   static constexpr rpc::Type kType = 69;
   struct Wanted {

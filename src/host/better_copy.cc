@@ -1,9 +1,7 @@
 #include "host/better_copy.h"
 
 #include <algorithm>
-#include <set>
 
-#include "base/checksum.h"
 #include "base/rare.h"
 #include "control/messages.h"
 #include "host/api.h"
@@ -16,7 +14,6 @@ using replication::Standing;
 
 // A host that is replaced for its slow network may need over a second for one round trip.
 constexpr Duration kAskLimit = 3s;
-constexpr std::size_t kFilesAtOnce = 64;
 
 template <class Message>
 Task<Result<typename Message::Reply>> Call(replication::Context& context, NodeName host,
@@ -62,57 +59,6 @@ Task<Result<>> HaveItRead(replication::Context& context, NodeName host,
   co_return Fail(ErrorKind::kDamaged, "{}", verified.problems.front());
 }
 
-// A file that the host does not have passes. If it needs that one, its next report says so.
-Task<Result<>> ReadFileOf(replication::Context& context, NodeName host, DbId db, FileInfo file,
-                          files::Errand& errand) {
-  RunningChecksum checksum;
-  for (std::uint64_t offset = 0; offset < file.size_bytes;) {
-    const Duration within =
-        Scale(errand.terms().within,
-              static_cast<double>(files::kChunkBytes) /
-                  static_cast<double>(errand.terms().read_bytes + files::kChunkBytes));
-    const Result<Bytes> chunk = co_await Call(
-        context, host, files::ReadChunk{db, file.id, offset, within}, replication::kCatchUp);
-    if (!chunk && chunk.error().kind == ErrorKind::kNotFound) co_return {};
-    NEAP_CO_TRY(chunk);
-    if (chunk->empty()) break;
-    checksum.Add(chunk->view());
-    offset += chunk->size();
-    co_await errand.TurnToRead(chunk->size());
-  }
-  if (checksum.value() == file.checksum) co_return {};
-  std::ignore = co_await Call(context, host, files::DoubtFile{db, file}, replication::kSilence);
-  co_return Fail(ErrorKind::kDamaged, "{} has a damaged copy", host);
-}
-
-// Before format 3 a host that is asked to verify reads all of its log, again for each database. So
-// its files are read from here, unless it has one whose checksum is unknown here.
-Task<Result<>> ReadFromHere(replication::Context& context, NodeName host,
-                            const replication::Stake& stake, std::vector<FileInfo> known) {
-  const DbId db = stake.record.id;
-  std::set<FileId> unknown(stake.files.begin(), stake.files.end());
-  std::erase_if(known, [&](const FileInfo& file) { return unknown.erase(file.id) == 0; });
-  for (const FileId id : unknown) {
-    const Result<Bytes> chunk =
-        co_await Call(context, host, files::ReadChunk{db, id}, replication::kCatchUp);
-    if (chunk) co_return co_await HaveItRead(context, host, stake);
-    if (chunk.error().kind != ErrorKind::kNotFound) NEAP_CO_TRY(chunk);
-  }
-  files::Terms terms{.within = files::Unhurried(stake.record.settings.interval).copy, .db = db};
-  for (const FileInfo& file : known) terms.read_bytes += file.size_bytes;
-  const files::ErrandRef errand = context.files.errands().Begin(terms);
-  // Small files go a chunk's worth at a time. A slow network has no time for a round trip each.
-  for (auto file = known.begin(); file != known.end();) {
-    std::vector<Task<Result<>>> readings;
-    for (std::uint64_t bytes = 0; file != known.end() && bytes < files::kChunkBytes; ++file) {
-      readings.push_back(ReadFileOf(context, host, db, *file, *errand));
-      bytes += std::max<std::uint64_t>(file->size_bytes, files::kChunkBytes / kFilesAtOnce);
-    }
-    NEAP_CO_TRY(co_await AllSucceed(std::move(readings)));
-  }
-  co_return {};
-}
-
 }  // namespace
 
 Task<bool> HasBetterCopy(const replication::Replica& leaver, NodeName host,
@@ -123,12 +69,7 @@ Task<bool> HasBetterCopy(const replication::Replica& leaver, NodeName host,
   // It knows only of the damage that it has met. To have fetched a file proves no more: that checks
   // the bytes that came, not those that the disk has kept.
   Rare<"host: a leaving replica had a member check its files">();
-  Task<Result<>> reading =
-      context.runtime.format() >= Format::kV3
-          ? HaveItRead(context, host, stake)
-          : io::WithTimeout(context.runtime, stake.reading_limit,
-                            ReadFromHere(context, host, stake, leaver.store().NeededFiles()));
-  co_return co_await WhenEither(std::move(reading), FailOnceSilent(context, host)) &&
+  co_return co_await WhenEither(HaveItRead(context, host, stake), FailOnceSilent(context, host)) &&
       co_await AskIfBetter(context, host, stake);
 }
 

@@ -93,7 +93,7 @@ void ClockDiary::Look() {
 Task<> ClockDiary::Keep() {
   Instant stored{};
   for (Uptime due{};; co_await io::Sleep(runtime_, kLookEvery)) {
-    if (!boot_time_ || runtime_.format() < Format::kV3) continue;
+    if (!boot_time_) continue;
     const Instant latest = *boot_time_;
     if (runtime_.Now() < due && abs(latest - stored) <= replication::kClockTolerance) continue;
     stored = latest;
@@ -103,7 +103,7 @@ Task<> ClockDiary::Keep() {
 }
 
 Task<Result<>> ClockDiary::Store() {
-  if (!boot_time_ || runtime_.format() < Format::kV3) co_return {};
+  if (!boot_time_) co_return {};
   const ClockMark mark = Mark(*boot_time_);
   const Bytes file(std::string(kClockSignature) + Encode(Sealed{Checksum(Encode(mark)), mark}));
   co_return co_await files::ReplaceFile(*disk_, kClockPath, file, io::Lane::kBulk);
@@ -115,7 +115,6 @@ ClockMark ClockDiary::Mark(Instant boot_time) const {
 }
 
 void ClockDiary::Stamp(Image& image, const replication::Replica& replica) const {
-  if (runtime_.format() < Format::kV3) return;
   image.manifest.schedule.setback = replica.store().setback();  // It may have yet to be stored.
   if (!HasOneClock(replica)) return;
   const Instant own = runtime_.WallTime() - runtime_.Now().time_since_epoch();

@@ -75,8 +75,7 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
   if (const auto edition = values_.find(layout::kEdition); edition != values_.end()) {
     const Item known{edition->first, edition->second};
     NEAP_CO_LET(auto listing, co_await catalog::ListSome(consensus_, {layout::kController}));
-    // Version 0.1 changes the directory without a new edition.
-    if (runtime_.format() >= Format::kV2 && listing.items.front().value == known.value) {
+    if (listing.items.front().value == known.value) {
       Rare<"host: its copy of the directory was current">();
       for (const auto& [key, value] : values_) listing.items.push_back({key, value});
       co_return listing;
@@ -105,7 +104,7 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
 
 void DirectoryCopy::KeepIfOverruled(const std::string& key, const std::string& before,
                                     const std::string& after) {
-  if (before.empty() || before == after || runtime_.format() < Format::kV3) return;
+  if (before.empty() || before == after) return;
   const auto kept = values_.extract(kOverruled + key);
   const std::string& latest = kept ? kept.mapped() : before;
   if (VersionOf(key, latest) > VersionOf(key, after)) values_[kOverruled + key] = latest;
@@ -124,14 +123,13 @@ std::optional<catalog::Node> DirectoryCopy::Recall(const NodeName& node) const {
 ClusterReport DirectoryCopy::Recall() const {
   ClusterReport report{.settings = SettingsIn(Latest(layout::kSettings)),
                        .format = runtime_.format()};
-  const bool full = report.format >= Format::kV3;
-  report.unsaved = full && saved_orders_ < orders_;
+  report.unsaved = saved_orders_ < orders_;
   for (const auto& [key, value] : values_) {
     if (!key.starts_with(layout::kNodes)) continue;
     const NodeName name = key.substr(std::string_view(layout::kNodes).size());
     catalog::Node node = Recall(name).value_or(catalog::Node{.name = name, .removed = true});
     node.draining |= node.version == 0 && drains_.contains(name);
-    if (full || !node.removed) report.nodes.push_back(std::move(node));
+    report.nodes.push_back(std::move(node));
   }
   return report;
 }

@@ -14,24 +14,6 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 }  // namespace
 
-Task<> ForwardFence::CallBack() {
-  co_await Ask();
-  asking_.Spawn(KeepAsking());
-}
-
-Task<> ForwardFence::Ask() {
-  const Uptime asked = runtime_.Now();
-  const Result<rpc::Done> answer = co_await channel_.Call(StillWaiting{}, kLease);
-  if (answer || answer.error().kind == ErrorKind::kInvalid) heard_ = asked;
-}
-
-Task<> ForwardFence::KeepAsking() {
-  while (true) {
-    co_await io::Sleep(runtime_, kLease / 4);
-    co_await Ask();
-  }
-}
-
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
   if (!lapsed_) return {};
@@ -53,10 +35,6 @@ Duration ChooseWindow(const replication::Link& link, Uptime now, bool hasty) {
 Uptime FenceClosed(const replication::Link& link, Uptime last_pong, Duration window) {
   return std::min(link.last_pong() + replication::AtMost(window),
                   last_pong + replication::AtMost(kLongestOpen));
-}
-
-Uptime CallBacksLapsed(const replication::Link& link, Uptime now) {
-  return (link.channel() == nullptr ? link.down_since() : now) + replication::AtMost(kLease);
 }
 
 }  // namespace neap::host

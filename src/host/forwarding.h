@@ -4,10 +4,6 @@
 // It is a lease in reverse. The forwarder echoes the time at which the primary sent its last Pong,
 // with the write and in each Ping. The primary logs the write only within the write's window of
 // such a time. The forwarder gives up no sooner than AtMost(window) after that Pong reached it.
-//
-// Format 1 has no room for those times. There the primary calls the forwarder back, over the
-// channel that the write came by, and counts from when it sent the last call that was answered. The
-// forwarder counts from when it last heard anything on that channel, which it has closed.
 #pragma once
 
 #include "engine/engine.h"
@@ -16,7 +12,7 @@
 
 namespace neap::host {
 
-// Any answer will do, even version 0.1's refusal of a message that it does not know.
+// From a primary to a forwarder, over the channel that a batch came by.
 struct StillWaiting {
   static constexpr rpc::Type kType = 71;
   using Reply = rpc::Done;
@@ -29,16 +25,12 @@ class ForwardFence final : public engine::Fence {
                Uptime heard, Duration window)
       : runtime_(runtime), sessions_(sessions), channel_(channel), heard_(heard), window_(window) {}
 
-  // For a write that came with no time. Returns once the forwarder has answered, or has failed to.
-  Task<> CallBack();
   [[nodiscard]] Result<> Pass() override;
   // Whether it has refused the write. The forwarder may then send it again.
   [[nodiscard]] bool lapsed() const { return lapsed_; }
 
  private:
   [[nodiscard]] Uptime Deadline() const;
-  Task<> Ask();
-  Task<> KeepAsking();
 
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
@@ -46,7 +38,6 @@ class ForwardFence final : public engine::Fence {
   Uptime heard_;
   Duration window_;
   bool lapsed_ = false;
-  Scope asking_;
 };
 
 // On the forwarder. If the primary dies, the tenant waits for the window to pass, so a `hasty`
@@ -56,8 +47,5 @@ class ForwardFence final : public engine::Fence {
 // On the forwarder, as soon as it stops waiting for a reply: when the fence has surely closed.
 // `last_pong` is the link's, as it was when the write was sent.
 [[nodiscard]] Uptime FenceClosed(const replication::Link& link, Uptime last_pong, Duration window);
-
-// The same for a write that was sent with no time, once its channel is closed.
-[[nodiscard]] Uptime CallBacksLapsed(const replication::Link& link, Uptime now);
 
 }  // namespace neap::host

@@ -97,8 +97,7 @@ bool Gait::TenantsActive() const {
 }
 
 bool Gait::Measuring() const {
-  return context_.runtime.format() >= Format::kV2 &&
-         (slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_);
+  return slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_;
 }
 
 Task<> Gait::Run() {

@@ -22,8 +22,6 @@ namespace neap::host {
 struct AskDrag {
   static constexpr rpc::Type kType = 82;
   struct Reply {
-    static constexpr std::size_t kFieldsInV1 = 3;
-    static constexpr std::size_t kFieldsInV2 = 3;
     static constexpr bool kAdvisory = true;
 
     Duration
@@ -41,7 +39,7 @@ class Gait {
   explicit Gait(replication::Replicas& replicas)
       : replicas_(replicas), context_(replicas.context()), disks_(replicas.contexts().size()) {}
 
-  // It measures only while tenants are active, here or on a peer, and only in format 2.
+  // It measures only while tenants are active, here or on a peer.
   void Start(rpc::Handlers& handlers);
 
   // What is slow and by how much, while the host counts as slow. Otherwise empty.

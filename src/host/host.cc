@@ -220,9 +220,6 @@ void Host::ServePeers() {
   router_.Serve(handlers_);
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
-  handlers_.On<DescribeTroubles>([this](rpc::Channel&, DescribeTroubles) -> Task<Result<Troubles>> {
-    co_return ReportTroubles();
-  });
   handlers_.On<DescribeCluster>(
       [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
         catalog_.consensus().CheckWatches();
@@ -387,18 +384,6 @@ LoadReport Host::ReportLoad() {
       report.strays.push_back({id, replica->record().name});
   }
   return report;
-}
-
-Troubles Host::ReportTroubles() {
-  const HostReport all = Report();
-  Troubles troubles{all.disk_trouble,      all.log_trouble,           all.disk.free_inodes,
-                    all.disk.total_inodes, all.unreachable_databases, all.folders,
-                    all.missing_folders,   all.has_unread_folder};
-  for (const auto& [id, replica] : replicas_.all()) {
-    const std::optional<Instant> since = replica->store().OldestUnflushed();
-    if (since && replica->primary() != nullptr) troubles.unflushed.push_back({id, *since});
-  }
-  return troubles;
 }
 
 HostReport Host::Report() {

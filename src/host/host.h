@@ -73,7 +73,6 @@ class Host {
   Task<Result<replication::Seed>> CopySource(catalog::Database record);
   void ServePeers();
   [[nodiscard]] LoadReport ReportLoad();
-  [[nodiscard]] Troubles ReportTroubles();
   [[nodiscard]] ClusterReport RecallCluster() const;
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();

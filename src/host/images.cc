@@ -107,7 +107,7 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
     const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
     NEAP_CO_TRY(co_await channel->Greeted(2s));
     NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
-    Borrower borrower(runtime, *channel, copy.image);
+    Borrower borrower(*channel, copy.image);
     NEAP_CO_TRY(co_await vet());
     std::set<FileId> earlier;
     for (const files::FileRef& file : copy.files) earlier.insert(file->id());

@@ -206,7 +206,7 @@ Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::strin
 // It follows every record, and keeps what it knew when the catalog went away. Unlike a search, this
 // dials only one host and those that it names.
 Task<std::optional<catalog::Database>> Locator::AskController(std::string name) {
-  if (context_.runtime.format() < Format::kV3 || SearchPatience() == 0s) co_return std::nullopt;
+  if (SearchPatience() == 0s) co_return std::nullopt;
   Semaphore::Permit turn = co_await searches_.Acquire();
   if (context_.runtime.Now() < ask_controller_after_) co_return std::nullopt;
   Result<std::vector<NodeName>> hosts =
@@ -218,14 +218,7 @@ Task<std::optional<catalog::Database>> Locator::AskController(std::string name) 
 }
 
 Task<std::optional<catalog::Database>> Locator::AskAllHosts(std::string name, Wanted wanted) {
-  Search::Outcome outcome;
-  if (context_.runtime.format() >= Format::kV3) {
-    outcome = co_await search_.Find(name, wanted);
-  } else {
-    for (const auto& [host, node] : context_.directory.nodes()) {
-      if (node.role == catalog::Role::kHost) outcome.untried.push_back(host);
-    }
-  }
+  Search::Outcome outcome = co_await search_.Find(name, wanted);
   if (outcome.untried.empty() || !CatalogGivenUp()) co_return outcome.newest;
   Rare<"host: every host was asked for a name">();
   co_return (co_await AskHosts(std::move(outcome.untried), name, std::move(wanted))).newest;

@@ -30,8 +30,7 @@ Task<> Probation::Begin(io::Disk& disk) {
   disk_ = &disk;
   const std::string count = (co_await disk_->ReadFiles({kPath})).front().value_or("");
   std::from_chars(count.data(), count.data() + count.size(), deaths_);
-  // Peers of format 1 can't be told, and would hand its databases straight back.
-  SetUnproven(deaths_ >= kLeastDeaths && replicas_.context().runtime.format() >= Format::kV2);
+  SetUnproven(deaths_ >= kLeastDeaths);
   scope_.Spawn(Serve());
 }
 

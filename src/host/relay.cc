@@ -39,8 +39,7 @@ Task<Result<Relay::Value>> Relay::Get(std::string key) {
   const Uptime now = context_.runtime.Now();
   if (forgiven_at_ <= now + kFreeReads * kForgivenessPeriod) co_return co_await store_.Get(key);
   if (now >= choose_at_) ChooseGatherer(0);
-  if (gatherer_ != context_.self && now >= relay_after_ &&
-      context_.runtime.format() >= Format::kV2) {
+  if (gatherer_ != context_.self && now >= relay_after_) {
     const NodeName asked = gatherer_;
     Result<Value> value = co_await context_.Call(asked, ReadKey{key}, kRelayLimit);
     if (value) co_return value;

@@ -42,11 +42,6 @@ Folders RollCall::Wanted() const {
   return {Sorted(std::move(used)), Sorted(volumes_.given_up()), noted_.came_empty};
 }
 
-// A new folder may have yet to store the rise.
-Format RollCall::ClusterFormat() const {
-  return std::max(context_.runtime.format(), directory_.format());
-}
-
 Task<> RollCall::Call(Promise<bool> opened) {
   io::Patience patience(context_.runtime, kFirstPause, kLongestPause);
   while (!co_await TryToCall(opened)) co_await patience.Pause();
@@ -88,11 +83,7 @@ Task<> RollCall::Keep() {
   for (std::uint64_t listings = std::max<std::uint64_t>(directory_.listings(), 1);;) {
     co_await io::Sleep(context_.runtime, kLongestPause);
     const std::uint64_t now = directory_.listings();
-    // In format 1 it goes on noting folders that have left, since no record can list them.
-    const bool changed = ClusterFormat() > Format::kV1
-                             ? noted_ != Wanted()
-                             : !Without(Wanted().used, noted_.used).empty();
-    if (!changed && now <= listings) continue;
+    if (noted_ == Wanted() && now <= listings) continue;
     const auto known = co_await catalog::ReadFolders(context_.catalog.consensus(), context_.self);
     if (known && co_await Note(*known, false)) listings = now;
     PassOnIds();
@@ -113,11 +104,8 @@ Task<Result<>> RollCall::Note(std::optional<Folders> known, bool starting) {
   if (known != next && !co_await context_.incarnation.Confirm()) {
     co_return Fail(ErrorKind::kUnavailable, "a later start may have noted its own");
   }
-  if (ClusterFormat() == Format::kV1) {
-    std::ranges::copy(left, std::back_inserter(next.used));
-    next.used = Sorted(std::move(next.used));
-  } else if (!left.empty() || !Without(next.given_up, before.given_up).empty() ||
-             (known && starting && !Without(next.used, before.used).empty())) {
+  if (!left.empty() || !Without(next.given_up, before.given_up).empty() ||
+      (known && starting && !Without(next.used, before.used).empty())) {
     NEAP_CO_TRY(co_await TellRecords(before, left));
   }
   if (known != next) {

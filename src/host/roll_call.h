@@ -24,14 +24,13 @@ class RollCall {
   // Call it once this start is in the catalog, before any replica hears from there. It waits for
   // the catalog for as long as that takes, and if anything has changed, for `opened`.
   Task<> Call(Promise<bool> opened);
-  // Calls again when a folder is added, the catalog may have been lost, or the format rises.
+  // Calls again when a folder is added, or the catalog may have been lost.
   Task<> Keep();
 
  private:
   using Ids = std::vector<FolderId>;
 
   [[nodiscard]] catalog::Folders Wanted() const;
-  [[nodiscard]] Format ClusterFormat() const;
   Task<Result<>> TryToCall(Promise<bool> opened);
   Task<> AwaitIds();
   // Those that the catalog has, so that their folders may be given replicas.

@@ -111,11 +111,8 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   if (forward.heard) {
     fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard,
                   forward.window.value_or(replication::kLease));
-  } else if (forward.batch.writes && replicas_.PrimaryOf(forward.id) != nullptr) {
-    const Uptime lapsed = context_.runtime.Now() - replication::kLease;
-    co_await fence
-        .emplace(context_.runtime, replicas_.sessions(), channel, lapsed, replication::kLease)
-        .CallBack();
+  } else if (forward.batch.writes) {
+    co_return Fail(ErrorKind::kUnavailable, "a forwarded write came with no time to fence it by");
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
@@ -441,7 +438,6 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Uptime sent = runtime.Now();
   const Uptime last_pong = link->last_pong();
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
-  const bool timed = link->answered() && runtime.format() >= Format::kV2;
   if (batch.writes) link->Renew(sent);
   Task<Result<Forwarded>> call =
       channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
@@ -479,9 +475,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
     }
     // Otherwise the primary itself said so, and is done with it.
     if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
-      if (!timed) channel->Close({ErrorKind::kUnknown, "a write was given up"});
-      const Uptime closed = timed ? fenced.value_or(FenceClosed(*link, last_pong, window))
-                                  : CallBacksLapsed(*link, runtime.Now());
+      const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
   }

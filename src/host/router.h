@@ -54,7 +54,6 @@ class Router final : public redis::Backend {
   };
   struct Forward {
     static constexpr rpc::Type kType = 70;
-    static constexpr std::size_t kFieldsInV1 = 2;
     static constexpr bool kAdvisory = true;
     using Reply = Forwarded;
     // A read is sent again instead.

@@ -64,9 +64,7 @@ Task<Result<files::FileRef>> WriteSealed(files::FileStore& store, DbId db, FileI
   co_return written.file;
 }
 
-Borrower::Borrower(io::Runtime& runtime, rpc::Channel& channel, const Image& image)
-    : channel_(channel) {
-  if (runtime.format() < Format::kV3) return;
+Borrower::Borrower(rpc::Channel& channel, const Image& image) : channel_(channel) {
   Borrow message;
   for (const FileInfo& file : engine::Files(image.manifest)) {
     std::string& key = wanted_[file.id].key = std::string(kKeyBytes, '\0');

@@ -20,7 +20,7 @@ Task<Result<files::FileRef>> WriteSealed(files::FileStore& store, DbId db, FileI
 // The borrower's side, for one Export. The channel must outlive it.
 class Borrower {
  public:
-  Borrower(io::Runtime& runtime, rpc::Channel& channel, const Image& image);
+  Borrower(rpc::Channel& channel, const Image& image);
 
   // It needs that file no more.
   void Have(FileId file);
@@ -34,7 +34,7 @@ class Borrower {
   };
 
   rpc::Channel& channel_;
-  std::map<FileId, Wanted> wanted_;  // Empty before format 3.
+  std::map<FileId, Wanted> wanted_;
 };
 
 }  // namespace neap::host

@@ -21,7 +21,7 @@ struct Sightings {
   std::vector<NodeName> unheard;
 };
 
-// From format 3. The host answers for itself, and asks `others` in turn.
+// The host answers for itself, and asks `others` in turn.
 struct Scout {
   static constexpr rpc::Type kType = 78;
   using Reply = Sightings;

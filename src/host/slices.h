@@ -22,7 +22,7 @@ struct ListedFamily {
   std::vector<Slice> slices;
 };
 
-// Of the databases that the host leads. From format 2 on.
+// Of the databases that the host leads.
 struct ListSlices {
   static constexpr rpc::Type kType = 62;
   using Reply = std::vector<ListedFamily>;

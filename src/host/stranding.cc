@@ -159,8 +159,7 @@ Task<> AwaitStranding(replication::Replicas& replicas) {
     const bool answered = now.answered > before.answered;
     const bool failed = now.failed > std::exchange(before, now).failed;
     if (answered) pause = kGlance;
-    // Format 1 can't tell its peers, which would hand its databases straight back.
-    if (answered || !failed || context.runtime.format() < Format::kV2) continue;
+    if (answered || !failed) continue;
     const std::vector<NodeName> workers = SomeWorkers(context);
     pause = std::max(pause, kSilence);
     if (workers.empty() || co_await ReachesAnyAtOnce(context, workers)) continue;

@@ -17,7 +17,6 @@ using replication::Replicas;
 // One disk that does not answer must not keep the others' replicas from starting.
 constexpr Duration kLabelLimit = 10s;
 constexpr Duration kEnrolPause = 100ms;
-constexpr Duration kFormatPause = 1s;
 
 bool Lists(const Label& label, std::optional<FolderId> id) {
   return id && std::ranges::count(label.folders, *id) > 0;
@@ -205,10 +204,8 @@ Task<> Volumes::KeepOne(Replicas& replicas, Context& context) {
   error.kind == ErrorKind::kNotFound ? replicas.GiveUp(context, error) : usurped_.Set(error);
 }
 
-// A folder has its id before any lists it, and is in every list before it has a replica. Version
-// 0.1 would see only one folder.
+// A folder has its id before any lists it, and is in every list before it has a replica.
 Task<> Volumes::Enrol(Replicas& replicas) {
-  while (runtime_.format() < Format::kV2) co_await io::Sleep(runtime_, kFormatPause);
   co_await AwaitLabels();
   std::vector<FolderId> ids;
   ids.reserve(volumes_.size());

@@ -110,9 +110,7 @@ Result<> Wardens::CheckWorthKeeping() const {
   Result<> worth;
   for (const Warden& warden : wardens_) {
     const Result<> own = CheckWorthKeeping(warden);
-    // In format 1 only one folder is in use, and nothing but this says that it has failed.
-    if (own && (warden.context.takes_replicas || warden.context.runtime.format() > Format::kV1))
-      return {};
+    if (own) return {};
     if (worth) worth = own;
   }
   return worth;

@@ -55,7 +55,6 @@ struct FolderEntry {
 };
 
 struct DiskSpace {
-  static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr bool kAdvisory = true;
 
   // The last few are kept for the files that flushes and rewrites need in order to remove others.

@@ -211,21 +211,15 @@ std::uint64_t ExtraWeight(const Record& record) {
   return kRecordWeight + half - std::min<std::uint64_t>(half, record.bytes.size());
 }
 
-BatchBuilder::BatchBuilder(Format format, Lsn first_lsn, Instant written)
-    : format_(format),
-      first_lsn_(first_lsn),
+BatchBuilder::BatchBuilder(Lsn first_lsn, Instant written)
+    : first_lsn_(first_lsn),
       next_lsn_(first_lsn),
       written_(written),
       bytes_(sizeof(BatchHeader), '\0') {}
 
-std::optional<Extent> BatchBuilder::Add(const Record& record, Duration keep_at_most) {
+Extent BatchBuilder::Add(const Record& record, Duration keep_at_most) {
   keep_at_most_ = std::min(keep_at_most_, keep_at_most);
   const Lsn lsn = next_lsn_++;
-  if (format_ == Format::kV1) {
-    NEAP_CHECK(record.intact && !record.wiped_before && record.unpacked_bytes == 0);
-    Encoder(bytes_).Put(WholeRecord{record.db, record.previous, record.data_from, record.bytes});
-    return std::nullopt;
-  }
   const Extent extent{bytes_.size(), sizeof(Word) + record.bytes.size()};
   // The heads come last, and must not make a large record be copied again.
   const std::size_t needed = extent.end() + heads_.size() + kKiB;
@@ -238,15 +232,16 @@ std::optional<Extent> BatchBuilder::Add(const Record& record, Duration keep_at_m
 }
 
 std::size_t BatchBuilder::size_bytes() const {
-  return bytes_.size() + (format_ == Format::kV1 ? 0 : heads_.size() + sizeof(Word));
+  return bytes_.size() + heads_.size() + sizeof(Word);
 }
 
 Bytes BatchBuilder::Finish(std::uint64_t salt, std::uint64_t offset) && {
-  if (format_ != Format::kV1) bytes_.append(heads_).append(BytesOf(Word(heads_.size())));
+  bytes_.append(heads_).append(BytesOf(Word(heads_.size())));
   Store(BatchHeader{salt, 0, bytes_.size() - sizeof(BatchHeader), first_lsn_,
                     written_.time_since_epoch().count(), keep_at_most_.count()},
         bytes_);
-  Store(Word(ChecksumOf(format_, bytes_, salt ^ offset)), bytes_, offsetof(BatchHeader, checksum));
+  Store(Word(ChecksumOf(kNewestFormat, bytes_, salt ^ offset)), bytes_,
+        offsetof(BatchHeader, checksum));
   return Bytes(std::move(bytes_));
 }
 

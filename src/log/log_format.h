@@ -43,11 +43,11 @@ struct Record {
   std::optional<Instant> data_from;
   std::string_view bytes;
 
-  // Only in format 2. If set, this is no record of the owner's, but a note that the database's
+  // If set, this is no record of the owner's, but a note that the database's
   // records in all segments before this one have been durably overwritten.
   std::optional<std::uint64_t> wiped_before;
   bool intact = true;  // If not, its bytes are torn, damaged or wiped, and are left out.
-  std::uint64_t unpacked_bytes = 0;  // Only in format 2. Unless it is zero, `bytes` are in LZ4.
+  std::uint64_t unpacked_bytes = 0;  // Unless it is zero, `bytes` are in LZ4.
 };
 
 // The same record in fewer bytes, which are in `scratch`, if that is worth doing.
@@ -85,17 +85,16 @@ struct Batch {
 
 class BatchBuilder {
  public:
-  BatchBuilder(Format format, Lsn first_lsn, Instant written);
+  BatchBuilder(Lsn first_lsn, Instant written);
 
   // The extent counts from the start of the batch.
-  std::optional<Extent> Add(const Record& record, Duration keep_at_most);
+  Extent Add(const Record& record, Duration keep_at_most);
   [[nodiscard]] std::size_t size_bytes() const;
   [[nodiscard]] Lsn last_lsn() const { return next_lsn_ - 1; }
   // The result is valid only at `offset` in the segment that has `salt`.
   [[nodiscard]] Bytes Finish(std::uint64_t salt, std::uint64_t offset) &&;
 
  private:
-  Format format_;
   Lsn first_lsn_;
   Lsn next_lsn_;
   Instant written_;

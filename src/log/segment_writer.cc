@@ -80,8 +80,8 @@ Placed SegmentWriter::Append(const Record& record, Duration keep_at_most) {
   if (spare_ && Used(7.0 / 8)) MoveOn();
   if (queue_.empty() || queue_.back().segment != current_) Enqueue(runtime_.WallTime());
   Queued& open = queue_.back();
-  std::optional<Extent> extent = open.batch.Add(record, keep_at_most);
-  if (extent) extent->offset += open.offset;
+  Extent extent = open.batch.Add(record, keep_at_most);
+  extent.offset += open.offset;
   const std::uint64_t end = open.offset + open.batch.size_bytes();
   const std::uint64_t added = end - std::exchange(current_->used_bytes, end);
   unrolled_bytes_ += added;
@@ -90,10 +90,7 @@ Placed SegmentWriter::Append(const Record& record, Duration keep_at_most) {
   return {next_lsn_++, current_->number, extent};
 }
 
-// A later segment never has an earlier format.
-Record SegmentWriter::Pack(const Record& record) {
-  return current_->format >= Format::kV2 ? log::Pack(record, packed_) : record;
-}
+Record SegmentWriter::Pack(const Record& record) { return log::Pack(record, packed_); }
 
 // Whether so much of the current segment is used, or it no longer suits.
 bool SegmentWriter::Used(double share) const {
@@ -104,8 +101,8 @@ bool SegmentWriter::Used(double share) const {
 
 void SegmentWriter::Enqueue(Instant written) {
   current_->has_batches = true;
-  queue_.push_back({current_, current_->used_bytes, runtime_.Now(),
-                    BatchBuilder(current_->format, next_lsn_, written)});
+  queue_.push_back(
+      {current_, current_->used_bytes, runtime_.Now(), BatchBuilder(next_lsn_, written)});
   queued_.NotifyAll();
 }
 

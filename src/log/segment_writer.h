@@ -36,7 +36,7 @@ class SegmentWriter {
                        std::function<void(const Record&, const Placed&)> copied);
 
   Placed Append(const Record& record, Duration keep_at_most);
-  // As log::Pack, where the format allows. The result is valid until the next call.
+  // As log::Pack. The result is valid until the next call.
   [[nodiscard]] Record Pack(const Record& record);
 
   // Later records go to another segment than any before.

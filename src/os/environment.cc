@@ -13,7 +13,7 @@ Result<std::unique_ptr<Environment>> Environment::Open(const Access& access) {
   RaiseOpenFileLimit();
   NEAP_LET(auto endpoints, ParseEndpoints(access.etcd));
   std::unique_ptr<Environment> made(new Environment);
-  made->runtime_.set_format(Format::kV1);  // Until it learns that the cluster is further on.
+  made->runtime_.set_format(kOldestLiveFormat);  // Until it learns that the cluster is further on.
   NEAP_LET(made->network_, Network::Open(made->runtime_, access));
   made->etcd_ = std::make_unique<Etcd>(made->runtime_, *made->network_, std::move(endpoints));
   return made;

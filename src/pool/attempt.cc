@@ -43,11 +43,6 @@ Task<Result<>> Enclose(table::Source& source, Offer::File& file) {
   co_return {};
 }
 
-Task<Result<rpc::Done>> Acknowledge(Task<Result<table::SymbolSet>> task) {
-  NEAP_CO_TRY(co_await task);
-  co_return rpc::Done{};
-}
-
 template <class T>
 Task<Result<T>> Ready(Result<T> result) {
   co_return result;
@@ -90,7 +85,6 @@ Line::Line(io::Runtime& runtime, io::Network& network, Address address)
   handlers.On<Started>(tell);
   handlers.On<InputDamaged>(tell);
   handlers.On<ReadInput>(ask);
-  handlers.On<WriteOutput>(ask);
   handlers.On<SkimInput>(ask);
   handlers.On<WritePiece>(ask);
   handlers.On<Ping>(ask);
@@ -102,9 +96,8 @@ Attempt::Attempt(io::Runtime& runtime, files::FileStore& store, Line& line, cons
       job_(job),
       progress_(std::make_shared<Progress>(runtime)),
       errand_(store.errands().Begin(TermsOf(job, runtime.Now()))),
-      format_(runtime.format()),
       inputs_(runtime, job, errand_),
-      output_(runtime, store, inputs_, job, format_, errand_, line.worker) {
+      output_(runtime, store, inputs_, job, errand_, line.worker) {
   line_.attempt = this;
 }
 
@@ -147,27 +140,20 @@ Task<Result<Bytes>> Attempt::On(SkimInput skim) {
   return Own(inputs_.Skim(skim.input, std::move(skim.stride)));
 }
 
-Task<Result<rpc::Done>> Attempt::On(WriteOutput write) {
-  return Acknowledge(output_.Write(
-      {.patch = files::Patch::Whole(std::move(write.piece.bytes)), .end = write.piece.end}));
-}
-
 Task<Result<table::SymbolSet>> Attempt::On(WritePiece write) {
   return output_.Write(std::move(write.piece));
 }
 
 Task<Result<Offer::Reply>> Attempt::Call(Offer offer) {
   const Watchdog watchdog(runtime_, *line_.channel, kOfferPulses, nullptr);
-  if (format_ >= Format::kV2) {
-    offer.plan.format = format_;
-    const auto pieces = [this](std::size_t count) {
-      return std::clamp(count * errand_->piece_bytes(), table::Plan::kLeastPieceBytes,
-                        kLargestPieceBytes);
-    };
-    // The host reads and writes in turns of its own, but its loop takes a message in one go.
-    offer.plan.piece_bytes = pieces(16);
-    offer.plan.message_bytes = pieces(2);
-  }
+  offer.plan.format = runtime_.format();
+  const auto pieces = [this](std::size_t count) {
+    return std::clamp(count * errand_->piece_bytes(), table::Plan::kLeastPieceBytes,
+                      kLargestPieceBytes);
+  };
+  // The host reads and writes in turns of its own, but its loop takes a message in one go.
+  offer.plan.piece_bytes = pieces(16);
+  offer.plan.message_bytes = pieces(2);
   co_return co_await line_.channel->Call(offer, kForever);
 }
 

@@ -62,7 +62,6 @@ class Attempt {
   Task<Result<Pong>> On(Ping ping);
   Task<Result<Bytes>> On(ReadInput read);
   Task<Result<Bytes>> On(SkimInput skim);
-  Task<Result<rpc::Done>> On(WriteOutput write);
   Task<Result<table::SymbolSet>> On(WritePiece write);
 
   Task<Result<Offer::Reply>> Call(Offer offer);
@@ -74,7 +73,6 @@ class Attempt {
   const Job& job_;
   std::shared_ptr<Progress> progress_;
   files::ErrandRef errand_;
-  Format format_;
   Inputs inputs_;
   OutputWriter output_;
   Scope scope_;

@@ -73,7 +73,6 @@ class HostFile final : public table::Source {
 
 std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Offer& offer,
                                                 Memory::Holding& memory) {
-  const bool skims = offer.plan.format >= Format::kV2;
   std::vector<std::vector<table::Input>> slices;
   std::uint32_t number = 0;
   for (const auto& files : offer.slices) {
@@ -81,7 +80,7 @@ std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Off
     for (const Offer::File& file : files) {
       const auto source = std::make_shared<HostFile>(channel, number, file, memory);
       inputs.push_back({source, file.checksum});
-      if (skims && !file.bytes) inputs.back().skim = std::bind_front(&HostFile::Skim, source);
+      if (!file.bytes) inputs.back().skim = std::bind_front(&HostFile::Skim, source);
       ++number;
     }
   }
@@ -90,8 +89,7 @@ std::vector<std::vector<table::Input>> InputsOf(rpc::Channel& channel, const Off
 
 class HostOutlet final : public table::Outlet {
  public:
-  HostOutlet(rpc::Channel& channel, Format format, Meter& meter)
-      : channel_(channel), format_(format), meter_(meter) {}
+  HostOutlet(rpc::Channel& channel, Meter& meter) : channel_(channel), meter_(meter) {}
 
   Task<> Pace(std::size_t input_bytes) override { return meter_.Pace(input_bytes); }
   void OnComputed(Duration time) override { meter_.OnComputed(time); }
@@ -99,15 +97,10 @@ class HostOutlet final : public table::Outlet {
   Task<Result<>> Write(table::Piece piece) override {
     if (writes_.size() == kWritesAhead) NEAP_CO_TRY(co_await AwaitOldest());
     meter_.OnOutput(piece.patch.size_bytes);
-    if (format_ == Format::kV1) {
-      const WriteOutput write{{std::move(piece.patch.fresh), piece.end}};
-      writes_.push_back(FindingNothing(channel_.Call(write, kHostLimit)));
-    } else {
-      // Most are found in the first piece, and then the host need not look any more.
-      std::erase_if(piece.sought,
-                    [this](char code) { return found_.find(code) != std::string::npos; });
-      writes_.push_back(channel_.Call(WritePiece{std::move(piece)}, kHostLimit));
-    }
+    // Most are found in the first piece, and then the host need not look any more.
+    std::erase_if(piece.sought,
+                  [this](char code) { return found_.find(code) != std::string::npos; });
+    writes_.push_back(channel_.Call(WritePiece{std::move(piece)}, kHostLimit));
     co_return {};
   }
 
@@ -117,11 +110,6 @@ class HostOutlet final : public table::Outlet {
   }
 
  private:
-  static Task<Result<table::SymbolSet>> FindingNothing(Task<Result<rpc::Done>> write) {
-    NEAP_CO_TRY(co_await write);
-    co_return table::SymbolSet();
-  }
-
   Task<Result<>> AwaitOldest() {
     NEAP_CO_LET(const table::SymbolSet found, co_await writes_.front());
     writes_.pop_front();
@@ -130,7 +118,6 @@ class HostOutlet final : public table::Outlet {
   }
 
   rpc::Channel& channel_;
-  Format format_;
   Meter& meter_;
   std::deque<Task<Result<table::SymbolSet>>> writes_;
   table::SymbolSet found_;
@@ -141,7 +128,7 @@ class HostOutlet final : public table::Outlet {
 Task<Result<>> Execute(io::Runtime& runtime, rpc::Channel& host, const Offer& offer, Meter& meter,
                        Memory& memory) {
   Memory::Holding holding(memory);
-  HostOutlet outlet(host, offer.plan.format, meter);
+  HostOutlet outlet(host, meter);
   co_return co_await table::Compact(runtime, offer.plan, InputsOf(host, offer, holding), outlet);
 }
 

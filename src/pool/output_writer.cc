@@ -9,13 +9,12 @@
 namespace neap::pool {
 
 OutputWriter::OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs,
-                           const Job& job, Format format, files::ErrandRef errand, Address worker)
+                           const Job& job, files::ErrandRef errand, Address worker)
     : runtime_(runtime),
       store_(store),
       inputs_(inputs),
       db_(job.claim.tenant),
       floor_(job.floor),
-      format_(format),
       errand_(std::move(errand)),
       worker_(std::move(worker)) {}
 
@@ -44,10 +43,7 @@ Task<Result<table::SymbolSet>> OutputWriter::Store(table::Piece piece) {
   NEAP_CO_TRY(health_);
   if (!file_) NEAP_CO_TRY(co_await BeginFile());
   const std::optional<table::Piece::End> end = piece.end;
-  table::Assembled made{piece.patch.fresh};
-  if (format_ >= Format::kV2) {
-    NEAP_CO_LET(made, co_await Assemble(std::move(piece)));
-  }
+  NEAP_CO_LET(table::Assembled made, co_await Assemble(std::move(piece)));
   NEAP_CO_TRY(co_await file_->Append(std::move(made.bytes)));
   if (end) NEAP_CO_TRY(co_await EndFile(*end));
   co_return std::move(made.found);
@@ -57,7 +53,7 @@ Task<Result<>> OutputWriter::BeginFile() {
   // Tenants' reads find the new files as warm as they found the old.
   if (!lane_) lane_ = inputs_.Cold() ? io::Lane::kCold : io::Lane::kBulk;
   NEAP_CO_LET(file_, co_await store_.Create(db_, floor_, errand_, *lane_));
-  if (auto ids = inputs_.ids(); ids && format_ >= Format::kV2) {
+  if (auto ids = inputs_.ids()) {
     recipe_ = store_.recipes().Begin(db_, file_->info().id, *std::move(ids));
   }
   co_return {};
@@ -85,9 +81,6 @@ Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
 Task<Result<>> OutputWriter::EndFile(table::Piece::End end) {
   NEAP_CO_LET(files::WrittenFile written, co_await file_->Finish());
   file_.reset();
-  if (format_ == Format::kV1 && written.info.checksum != end.checksum) {
-    co_return Fail(ErrorKind::kUnavailable, "a job's output was damaged on its way");
-  }
   outputs_.push_back({std::move(written.file), written.info, end.counts, std::move(recipe_)});
   co_return {};
 }

@@ -16,9 +16,8 @@ namespace neap::pool {
 // Destroying it removes whatever Finish has not returned.
 class OutputWriter {
  public:
-  // `format` is the job's.
   OutputWriter(io::Runtime& runtime, files::FileStore& store, Inputs& inputs, const Job& job,
-               Format format, files::ErrandRef errand, Address worker);
+               files::ErrandRef errand, Address worker);
 
   // Queues the piece at once. The task only waits for it, and may outlive the writer. It returns
   // those of the symbols sought that the piece uses.
@@ -40,7 +39,6 @@ class OutputWriter {
   Inputs& inputs_;
   DbId db_;
   Instant floor_;
-  Format format_;
   files::ErrandRef errand_;
   Address worker_;
 

@@ -34,8 +34,6 @@ constexpr int kHearsayLasts = 3;
 constexpr std::size_t kMarks =
     4;  // Of progress, about a pulse apart, by which its speed is judged.
 constexpr double kSlowestStretch = 1e4;
-// Of the allowed lateness. That is twice what a slice is cut to take, since a race does work twice.
-constexpr int kShareBeforeARace = 3;
 
 }  // namespace
 
@@ -109,7 +107,6 @@ Task<Result<Outcome>> Placement::Run() {
   NEAP_CO_LET(offer_, co_await MakeOffer(job_, commons_.runtime.Now() >= commons_.crowded_until));
   NEAP_CO_LET(current_, co_await Place());
   scope_.Spawn(LookAround());
-  if (commons_.runtime.format() < Format::kV2) scope_.Spawn(RaceOnceSlow());
   while (!current_->outcome) co_await ended_.Wait();
   scope_.Cancel();
   co_return Conclude(std::move(current_));
@@ -204,37 +201,8 @@ Task<> Placement::TryElsewhere(std::optional<Duration> within) {
   ended_.NotifyAll();
 }
 
-// In format 1 no worker tells its progress or its speed. So a job that is taking too long runs on
-// another that has a free slot too, and the first to finish it counts.
-Task<> Placement::RaceOnceSlow() {
-  io::Runtime& runtime = commons_.runtime;
-  const Duration patience = schedule::Allowance(job_.claim.interval) / kShareBeforeARace;
-  for (;;) {
-    co_await io::Sleep(runtime, std::max(patience - current_->Spent(), kPulse));
-    if (current_->Spent() < patience || !commons_.rescues.Spend(runtime.Now())) continue;
-    std::set<Address> tried = {current_->line->worker};
-    auto line = co_await commons_.lines.Take({.tried = tried, .paid = true, .desperate = true});
-    if (!line) continue;
-    std::unique_ptr<Try> rival = co_await Ask(std::move(*line), false);
-    // It may crawl as well.
-    for (const Duration limit = current_->Spent(); !rival->outcome && rival->Spent() < limit;)
-      co_await rival->progress().changed.Wait();
-    if (!rival->outcome) continue;
-    if (!*rival->outcome || (*rival->outcome)->refused) {
-      std::ignore = Conclude(std::move(rival));
-      continue;
-    }
-    Rare<"pool: a job was raced past a slow worker">();
-    commons_.lines.OnSlow(current_->line->worker);
-    current_ = std::move(rival);
-    co_return ended_.NotifyAll();
-  }
-}
-
 // How soon another worker would have to do the job, if the one that has it is too slow.
 std::optional<Duration> Placement::TimeToBeat() const {
-  // A worker of format 1 tells no progress, and would not be asked how fast it is.
-  if (commons_.runtime.format() < Format::kV2) return std::nullopt;
   const Duration spent = current_->Spent();
   if (spent < 2 * kPulse * (1 << moves_)) return std::nullopt;
   const Duration needed = current_->Needs(job_.InputBytes());

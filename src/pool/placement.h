@@ -40,7 +40,6 @@ class Placement {
                                  std::optional<Duration> within = {});
   Task<> LookAround();
   Task<> TryElsewhere(std::optional<Duration> within);
-  Task<> RaceOnceSlow();
   [[nodiscard]] std::optional<Duration> TimeToBeat() const;
   [[nodiscard]] Duration Patience() const;
   [[nodiscard]] double Speed(Duration time) const;

@@ -18,7 +18,6 @@ namespace neap::pool {
 // Host to worker. The reply comes when the job is refused or over, after all of its output.
 struct Offer {
   static constexpr rpc::Type kType = 31;
-  static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr bool kAdvisory = true;
 
   struct File {
@@ -27,7 +26,6 @@ struct Offer {
     std::optional<Bytes> bytes;  // A small job brings its inputs along.
   };
   struct Reply {
-    static constexpr std::size_t kFieldsInV1 = 2;
     static constexpr bool kAdvisory = true;
 
     bool refused = false;
@@ -47,7 +45,6 @@ struct Offer {
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.
 
 struct Pong {
-  static constexpr std::size_t kFieldsInV1 = 0;
   static constexpr bool kAdvisory = true;
 
   std::optional<Duration> held;  // How long the host has kept the job waiting so far.
@@ -56,7 +53,6 @@ struct Pong {
 // As soon as a job is queued, and then every kPulse until it is over.
 struct Ping {
   static constexpr rpc::Type kType = 32;
-  static constexpr std::size_t kFieldsInV1 = 0;
   static constexpr bool kAdvisory = true;
   using Reply = Pong;
 
@@ -82,20 +78,7 @@ struct InputDamaged {
   std::uint32_t input = 0;
 };
 
-// For a job of format 1. Answered once it is written. No more than kWritesAhead are unanswered.
-struct WriteOutput {
-  static constexpr rpc::Type kType = 36;
-  using Reply = rpc::Done;
-
-  struct Piece {
-    Bytes bytes;
-    std::optional<table::Piece::End> end;
-  };
-
-  Piece piece;
-};
-
-// In place of WriteOutput, from format 2.
+// Answered once it is written. No more than kWritesAhead are unanswered.
 struct WritePiece {
   static constexpr rpc::Type kType = 40;
   using Reply = table::SymbolSet;  // Those of the symbols sought that it uses.
@@ -103,7 +86,7 @@ struct WritePiece {
   table::Piece piece;
 };
 
-// From format 2, in place of ReadInput for all of an input's windows. See table::Skim.
+// In place of ReadInput for all of an input's windows. See table::Skim.
 struct SkimInput {
   static constexpr rpc::Type kType = 41;
   using Reply = Bytes;

@@ -14,7 +14,6 @@
 namespace neap::pool {
 
 struct WorkerStats {
-  static constexpr std::size_t kFieldsInV1 = 17;
   static constexpr bool kAdvisory = true;
 
   // Now.

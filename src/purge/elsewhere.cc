@@ -115,8 +115,6 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
     unknown.push_back(
         fmt::format("{} before the catalog was {} are unknown", kUnnoted,
                     gaps_.rebuilt ? "rebuilt at " + FormatTime(*gaps_.rebuilt) : "lost"));
-  } else if (gaps_.format < Format::kV3) {
-    unknown.push_back(fmt::format("{} before `neap upgrade --finish` may be unknown", kUnnoted));
   } else if (gaps_.upgraded && descends_from(before_upgrade_)) {
     unknown.push_back(fmt::format("{} before the upgrade at {} may be unknown", kUnnoted,
                                   FormatTime(*gaps_.upgraded)));

@@ -46,7 +46,6 @@ inline constexpr std::size_t kMostCopiesNamed = 20;
 // What the cluster has no way to know. See admin/sight.h.
 struct Gaps {
   bool catalog_read = true;
-  Format format = kNewestFormat;
   bool lost = false;  // A rebuild has at least begun.
   std::optional<Instant> rebuilt;
   std::optional<Instant> upgraded;  // To format 3.

@@ -2,7 +2,7 @@
 //
 // A folder that is unmounted or misspelled looks just like one that was wiped. Its host is refilled
 // either way. But the folder is listed in the record's `removed`, as a host is that was removed
-// while down, under a name that no node can have. So purges name it, in format 2 as well.
+// while down, under a name that no node can have. So purges name it.
 //
 // It is still a witness to the database's writes, should it return, until its host takes part from
 // another folder. It is then superseded, which its entry shows by having a `purged_at_most`.

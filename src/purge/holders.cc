@@ -49,9 +49,7 @@ void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached
   Put(record.holders, {host, reached});
 }
 
-void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most,
-                    Format format) {
-  if (format < Format::kV2) return;
+void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most) {
   for (Holder& holder : next.holders) {
     if (InSync(next, holder.host)) {
       holder.purged_at_most.reset();
@@ -61,9 +59,9 @@ void NoteDepartures(const catalog::Database& current, catalog::Database& next, I
   }
 }
 
-void StrikeOff(catalog::Database& record, const NodeName& host, Format format) {
+void StrikeOff(catalog::Database& record, const NodeName& host) {
   std::optional<Holder> holder = Take(record.holders, host);
-  if (holder && format >= Format::kV2) Put(record.removed, std::move(*holder));
+  if (holder) Put(record.removed, std::move(*holder));
 }
 
 void Reinstate(catalog::Database& record, const NodeName& host) {

@@ -1,9 +1,6 @@
 // purge/holders.h: the changes to a database's record that keep its list of holders true.
-//
-// Format 1 has no room for what is noted here about hosts that have left, so it goes unsaid there.
 #pragma once
 
-#include "base/format.h"
 #include "catalog/records.h"
 
 namespace neap::purge {
@@ -22,14 +19,13 @@ void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached
 
 // A holder that leaves the in-sync set gets no more rewrites, so it stays at `at_most` or before.
 // That is what shows it to be late while it is away. `next` may drop the database.
-void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most,
-                    Format format);
+void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most);
 
 // `host` was removed from the cluster before it had erased its replica. It no longer holds the
 // database's figure back, but is named until it has erased that, or an operator says it was wiped.
 // It must be no member, and have been none for a lease: elections count on any primary that may
 // have one being a holder.
-void StrikeOff(catalog::Database& record, const NodeName& host, Format format);
+void StrikeOff(catalog::Database& record, const NodeName& host);
 // It has rejoined the cluster, so it can be waited for again.
 void Reinstate(catalog::Database& record, const NodeName& host);
 // Whether `removed` has the host, or a former folder of its.

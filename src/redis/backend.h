@@ -25,7 +25,6 @@ struct Login {
 
 // Data commands that run as one transaction: a stretch of a pipeline, or a MULTI block.
 struct Batch {
-  static constexpr std::size_t kFieldsInV1 = 4;
   static constexpr bool kAdvisory = true;
 
   Bytes commands;  // In a form private to this folder. It crosses the wire when forwarded.

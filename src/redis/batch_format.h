@@ -24,9 +24,6 @@ struct WatchedKey {
 };
 
 struct Header {
-  static constexpr std::size_t kFieldsInV1 = 4;
-  static constexpr std::size_t kFieldsInV2 = 5;
-
   Protocol protocol = Protocol::kResp2;
   // The memory that the client's host has set aside for the replies.
   std::uint64_t room_bytes = 0;
@@ -51,7 +48,7 @@ inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that 
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
 inline constexpr std::string_view kCountStep = ":count";  // START: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
-inline constexpr std::string_view kTimeStep = ":time";    // From format 3.
+inline constexpr std::string_view kTimeStep = ":time";
 inline constexpr std::string_view kAwaitStep = ":await";  // A Blocked, encoded.
 
 struct Bookmark {
@@ -69,8 +66,6 @@ struct Blocked {
 };
 
 struct Footer {
-  static constexpr std::size_t kFieldsInV1 = 5;
-
   // Fewer than were sent if they took a turn's work or ran out of room. The rest did not run.
   std::uint64_t steps_done = 0;
   bool aborted = false;  // A watched key had changed.

@@ -48,9 +48,6 @@ class Wait {
   Task<> GivePlaceBack();
 
  private:
-  [[nodiscard]] bool has_place() const {
-    return seen_ && (numbered_ || runtime_.format() >= Format::kV3);
-  }
   // Returns false if it has answered with an error.
   Task<bool> KeepVigil();
 
@@ -58,7 +55,6 @@ class Wait {
   io::Runtime& runtime_;
   Uptime deadline_ = Uptime::max();
   std::optional<Blocked> seen_;  // By its latest try.
-  bool numbered_ = false;  // Its primary is at format 3, though this host may not have heard yet.
 };
 
 Task<> Wait::Answer(Access access, Args args) {
@@ -67,19 +63,14 @@ Task<> Wait::Answer(Access access, Args args) {
   std::optional<Uptime> waited_from;
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session_.batch.Add(access, session_.profile.family, words);
-    Header header{.may_wait = !has_place() || runtime_.Now() < deadline_};
-    if (has_place()) header.resumed = seen_->vigil.since;
+    Header header{.may_wait = !seen_ || runtime_.Now() < deadline_};
+    if (seen_) header.resumed = seen_->vigil.since;
     std::optional<Footer> footer =
         co_await RunAlone(session_, std::move(header), seen_.has_value());
     if (!footer) co_return;
     if (!footer->blocked) co_return seen_.reset();
 
-    const Instant since = seen_ ? seen_->vigil.since : runtime_.WallTime();
     Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
-    // Before format 3 the primary gives none.
-    const bool numbered = blocked.vigil.since != Instant{};
-    numbered_ = numbered_ || numbered;
-    if (!numbered) blocked.vigil.since = since;
     session_.waiting_bytes = KeptBytes(blocked, words);
     if (const Result<> held = session_.TryHold(); !held) {
       co_return session_.reply().Error(held.error().message);
@@ -93,10 +84,7 @@ Task<> Wait::Answer(Access access, Args args) {
       co_await io::Sleep(runtime_, kLeastWait);
     }
     waited_from = runtime_.Now();
-    if (*waited_from >= deadline_) {
-      if (has_place()) continue;
-      co_return session_.reply().NullArray();
-    }
+    if (*waited_from >= deadline_) continue;
     if (!co_await KeepVigil()) co_return;
   }
 }
@@ -126,7 +114,7 @@ Task<bool> Wait::KeepVigil() {
 }
 
 Task<> Wait::GivePlaceBack() {
-  if (!has_place()) co_return;
+  if (!seen_) co_return;
   seen_->vigil.most = 0s;
   std::ignore =
       co_await io::WithTimeout(runtime_, kFarewellLimit, AwaitChange(*session_.tenant, *seen_));
@@ -160,9 +148,7 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
     co_return {};
   }
   Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
-  if (call.transaction.format() >= Format::kV3) {
-    blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
-  }
+  blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
   std::size_t bytes = 0;
   for (const std::string_view key : keys) {
     bytes += sizeof(WatchedKey) + key.size();
@@ -189,7 +175,7 @@ Task<Result<>> AwaitChange(Call& call) {
   if (vigil.family >= call.transaction.all_families() || seen.digests.size() != vigil.keys.size()) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
   }
-  if (vigil.most == 0s && call.transaction.format() >= Format::kV3) {
+  if (vigil.most == 0s) {
     const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
     call.transaction.EndPrecedence(vigil.family, keys, {vigil.since});
     co_return {};

@@ -18,7 +18,7 @@ struct Session;
 // Ends a command that found nothing in these keys. Where it can't wait, its reply stands.
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = true);
 
-// The step that waits on the primary. From format 3, a vigil of no length gives its place back.
+// The step that waits on the primary. A vigil of no length gives its place back.
 Task<Result<>> AwaitChange(Call& call);
 
 // A wait ends at once while some transaction holds writers off, and that one needs the loop to end.

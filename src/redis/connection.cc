@@ -44,7 +44,7 @@ Connection::~Connection() {
 // behind. One that only sent a few commands and hung up has a patrol's time for them to be
 // finished.
 bool Connection::Unwanted() {
-  if (session_.tenant && (session_.tenant->revoked() || session_.deaf())) return true;
+  if (session_.tenant && session_.tenant->revoked()) return true;
   return std::exchange(seen_broken_, stream_->broken());
 }
 
@@ -169,8 +169,7 @@ void Connection::OfferToDesks() {
                     session_.seat.replies.TryHold(kDeskOutputBytes);
   std::optional<Pass> pass;
   if (lent && parser_.empty() && !session_.block) {
-    pass = {tenant->id(), tenant->login(), session_.profile.protocol, session_.profile.family,
-            commons_.runtime.format()};
+    pass = {tenant->id(), tenant->login(), session_.profile.protocol, session_.profile.family};
   }
   stream_->Await(lent, pass);
 }

@@ -18,7 +18,7 @@ bool NamesLimit(std::string_view message) {
 
 constexpr std::size_t kShortReplyBytes = 64;
 
-// Other names for commands of the first format.
+// Other names for some of `first`.
 std::span<const DataCommand> Aliases(const CommandTable<DataCommand>& first) {
   const auto alias = [&first](std::string_view name, std::string_view of) {
     DataCommand command = *first.Find(of);
@@ -120,7 +120,7 @@ bool Call::ReplyValue(const std::optional<engine::Value>& value) {
   return ReplyText(value ? std::optional(value->bytes.view()) : std::nullopt);
 }
 
-const CommandTable<DataCommand>& DataCommands(Format format) {
+const CommandTable<DataCommand>& DataCommands() {
   static const CommandTable<DataCommand> first{SetCommands(), StringCommands(), KeyCommands(),
                                                RangeCommands()};
   static const CommandTable<DataCommand> all{
@@ -129,7 +129,7 @@ const CommandTable<DataCommand>& DataCommands(Format format) {
       AlgebraCommands(),     MovingCommands(),      SortCommands(),      BitCommands(),
       SubsequenceCommands(), ScriptCommands(),      StreamCommands(),    StreamReadCommands(),
       StreamGroupCommands(), StreamClaimCommands(), pubsub::Commands(),  Aliases(first)};
-  return format == Format::kV1 ? first : all;
+  return all;
 }
 
 std::uint64_t Digest(const Found& value) {

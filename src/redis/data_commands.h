@@ -130,8 +130,7 @@ using Found = std::optional<engine::Value>;
 [[nodiscard]] std::uint64_t Digest(const Found& value);
 
 // Those that a session passes on as they come, and those that it makes up.
-// At format 1 there are only those that a primary of that release has.
-const CommandTable<DataCommand>& DataCommands(Format format = kNewestFormat);
+const CommandTable<DataCommand>& DataCommands();
 const CommandTable<DataCommand>& InternalSteps();
 
 std::span<const DataCommand> SetCommands();

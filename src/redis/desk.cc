@@ -18,8 +18,8 @@ constexpr Duration kLeastVisit = 50us;
 constexpr std::uint64_t kBatchesPerLesson = 64;
 
 // A read of particular keys. Whether a glance is enough for it shows only when it is tried.
-bool IsSimpleRead(Args args, Format format) {
-  const DataCommand* const command = DataCommands(format).Find(args[0]);
+bool IsSimpleRead(Args args) {
+  const DataCommand* const command = DataCommands().Find(args[0]);
   if (command == nullptr || command->flags != DataCommand::kNone) return false;
   const Signature& signature = command->signature;
   return signature.access == Access::kRead && signature.keys != Keys::kNone &&
@@ -161,8 +161,7 @@ bool Desk::Parse(Client& client, Question& question) {
     const RequestParser::Status status = parser_.Next(/*logged_in=*/true);
     if (status == RequestParser::Status::kIncomplete) break;
     const std::size_t end = client.input.size() - parser_.unparsed_bytes();
-    if (status == RequestParser::Status::kRequest &&
-        IsSimpleRead(parser_.args(), client.pass->format)) {
+    if (status == RequestParser::Status::kRequest && IsSimpleRead(parser_.args())) {
       ++reads;
       if (others_end > 0) continue;
       question.batch.Add(Access::kRead, client.pass->family, parser_.args());

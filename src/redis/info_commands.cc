@@ -122,13 +122,9 @@ void Role(Session& session, Args /*args*/) {
   reply.Array(0);
 }
 
-// This host's clock may be the one that is wrong. A primary of format 1 can't be asked.
+// This host's clock may be the one that is wrong.
 void Time(Session& session, Args /*args*/) {
-  const Format format = session.commons.runtime.format();
-  if (format == Format::kV1)
-    return session.reply().Bulks(TimeWords(session.commons.runtime.WallTime()));
-  std::vector<std::string_view> words{kTimeStep};
-  if (format == Format::kV2) words = {"eval_ro", "return redis.call('time')", "0"};
+  const std::array words{kTimeStep};
   session.batch.Add(Access::kRead, 0, words);
 }
 

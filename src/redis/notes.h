@@ -34,7 +34,6 @@ struct Pass {
   Login login;
   Protocol protocol = Protocol::kResp2;
   FamilyIndex family = 0;
-  Format format = Format::kV1;  // It decides which commands there are.
 };
 
 // ---- To a desk

@@ -34,11 +34,6 @@ Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& sign
   co_return engine::Removal{.later_puts = std::ranges::count(kErasing, signature.name) > 0};
 }
 
-// Before format 3 a further try looks like a first.
-bool WasBlocked(const Call& call) {
-  return call.resumed || (call.may_wait && call.transaction.format() < Format::kV3);
-}
-
 // Where the signature can't tell, any argument may be one.
 std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std::size_t most) {
   const auto [first, last, step] =
@@ -54,7 +49,7 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  if (WasBlocked(call)) co_return true;
+  if (call.resumed) co_return true;
   std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
   if (!removal) co_return true;
   engine::Transaction& transaction = call.transaction;
@@ -91,11 +86,11 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
 }
 
 void EndPrecedence(Call& call, const Signature& signature) {
-  if (call.footer.blocked && call.transaction.format() >= Format::kV3) {
+  if (call.footer.blocked) {
     const engine::Vigil& vigil = call.footer.blocked->vigil;
     const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
     call.transaction.EndPrecedence(call.family, keys, {vigil.since, true, vigil.takes});
-  } else if (WasBlocked(call) && call.transaction.has_waiters()) {
+  } else if (call.resumed && call.transaction.has_waiters()) {
     call.transaction.EndPrecedence(call.family, KeysOf(signature, call.args, SIZE_MAX),
                                    {call.resumed});
   }

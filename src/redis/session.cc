@@ -39,10 +39,6 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
       (signature.access != Access::kNone || signature.keys != Keys::kNone)) {
     return NoSuchFamily().value().message;
   }
-  const Format format = session.commons.runtime.format();
-  if (DataCommands().Find(args[0]) != DataCommands(format).Find(args[0])) {
-    return collections::CheckFormat(format, fmt::format("'{}'", signature.name)).error().message;
-  }
   if (!signature.KeysFit(args)) {
     ++session.commons.counters.limit_refusals;
     return collections::KeyTooLong().value().message;
@@ -157,7 +153,7 @@ Session::~Session() { LogOut(); }
 
 std::optional<Access> Session::Batchable(Args args) const {
   if (!tenant || block || only_listening() || lacks_family()) return std::nullopt;
-  const DataCommand* command = DataCommands(commons.runtime.format()).Find(args[0]);
+  const DataCommand* command = DataCommands().Find(args[0]);
   if (command == nullptr || (command->flags & DataCommand::kWaits) != 0 ||
       !command->signature.Accepts(args) || !command->signature.KeysFit(args)) {
     return std::nullopt;

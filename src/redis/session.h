@@ -59,7 +59,6 @@ struct Subscriptions {
   // Those that match a channel on which a sentinel announces, with that channel.
   std::multimap<pubsub::Topic, std::string_view> announced;
   std::shared_ptr<pubsub::Member> member;  // Of its host's listener.
-  bool unregistered = false;               // Some were made at a format that has no messages.
   std::string messages;                    // They wait here while a reply is being written.
 };
 
@@ -117,10 +116,6 @@ struct Session {
   }
   // It chose the family in another database, and must SELECT one of this one's.
   [[nodiscard]] bool lacks_family() const { return tenant && profile.family >= tenant->families(); }
-  // PUBLISH has come to exist since it subscribed, and does not know of it.
-  [[nodiscard]] bool deaf() const {
-    return subscriptions.unregistered && commons.runtime.format() >= Format::kV2;
-  }
   // What stays buffered for as long as the client likes.
   [[nodiscard]] std::size_t held_bytes() const {
     // EXEC sends a copy of the watched keys.

@@ -118,12 +118,7 @@ Task<Result<>> Register(Session& session, std::vector<Topic> topics, bool subscr
   Subscriptions& subscriptions = session.subscriptions;
   std::erase_if(topics, IsSentinels);
   if (topics.empty()) co_return {};
-  if (session.deaf()) session.quitting = true;
   if (session.quitting) co_return Fail(ErrorKind::kUnavailable, "the connection is closing");
-  if (session.commons.runtime.format() < Format::kV2) {
-    subscriptions.unregistered = true;
-    co_return {};
-  }
   // The listener's own requests are for all of its members, and so carry no login.
   if (!subscriptions.member) NEAP_CO_TRY(co_await session.tenant->Refresh());
   pubsub::Listener& listener = ListenerOf(session);

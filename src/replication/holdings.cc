@@ -288,8 +288,7 @@ Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
 // committed is better dropped than given such a file.
 Task<Result<>> Holdings::FetchRemains(FileInfo info, files::ErrandRef errand) {
   const Uptime began = context_.runtime.Now();
-  if (context_.runtime.format() < Format::kV3 || began < needed_.at(info.id).remains_after)
-    co_return {};
+  if (began < needed_.at(info.id).remains_after) co_return {};
   needed_.at(info.id).remains_after = began + kRemainsRest;
   std::vector<Address> peers;
   for (const NodeName& host : std::vector(record_.config.in_sync)) {

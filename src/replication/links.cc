@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "replication/witnesses.h"
 
@@ -12,11 +13,7 @@ constexpr int kTripsInMean = 8;
 
 }  // namespace
 
-// A peer of format 1 would not hear of a shorter one. A forwarded write's fence needs it to.
-Duration Link::lease() const {
-  if (runtime_.format() < Format::kV2) return kLease;
-  return std::clamp(kTripsPerLease * trip_, kShortLease, kLease);
-}
+Duration Link::lease() const { return std::clamp(kTripsPerLease * trip_, kShortLease, kLease); }
 
 void Link::Renew(Uptime now) {
   busy_until_ = now + kBusyFor;
@@ -52,6 +49,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
 }
 
 void Link::Drop(Uptime last_heard) {
+  NEAP_CHECK(last_heard <= runtime_.Now());
   changed_.NotifyAll();
   if (!std::exchange(up_, false)) return;
   down_since_ = last_heard;

@@ -25,8 +25,6 @@ struct Condition {
   bool disk_spent = false;  // Beside `disk_low`: it has room only for removals.
   bool stranded = false;    // It can't reach the pool, though its peers can.
 
-  static constexpr std::size_t kFieldsInV1 = 2;
-  static constexpr std::size_t kFieldsInV2 = 5;
   static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
 
@@ -36,7 +34,6 @@ struct Condition {
 
 struct Ping {
   static constexpr rpc::Type kType = 1;
-  static constexpr std::size_t kFieldsInV1 = 1;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
   std::optional<Uptime> heard;    // The last Pong's `answered`. See host/forwarding.h.
@@ -46,7 +43,6 @@ struct Ping {
 // Grants the sender of the Ping a lease on each database that is attached over this channel.
 struct Pong {
   static constexpr rpc::Type kType = 2;
-  static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
   Reading clock;
@@ -59,7 +55,6 @@ struct Attached {
   std::optional<catalog::Database> deposed_by;  // If set, the backup has not attached.
   Outline outline;
 
-  static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr bool kAdvisory = true;
 
   std::uint32_t folder = 0;  // Whose condition applies to it.
@@ -82,7 +77,6 @@ struct Append {
   LogIndex committed = 0;
   std::vector<Entry> entries;
 
-  static constexpr std::size_t kFieldsInV1 = 4;
   static constexpr bool kAdvisory = true;
 
   // Files that no copy has, once an operator has accepted loss. A backup can catch up without them.
@@ -116,13 +110,12 @@ struct Restore {
 };
 
 struct Stocked {
-  std::optional<Instant> purged_through;  // Of the whole replica. Only version 0.2 reads it.
+  std::optional<Instant> purged_through;  // Of the whole replica. No longer read.
 };
 
 // Has a backup fetch files that an edit is about to add.
 struct Stock {
   static constexpr rpc::Type kType = 8;
-  static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr bool kAdvisory = true;
   using Reply = Stocked;
   DbId db{};
@@ -146,13 +139,10 @@ struct Vote {
   bool led = false;      // It backs a live primary, or is one.
   bool willing = false;  // To lead.
 
-  static constexpr std::size_t kFieldsInV1 = 5;
   static constexpr bool kAdvisory = true;
 
   std::optional<LogIndex> furnished;  // It has its entries up to here, and the files that they add.
   bool willing_with_less = false;     // If it may drop the entries after that.
-
-  static constexpr std::size_t kFieldsInV2 = 7;
 
   std::optional<LogIndex> intact;  // And up to here, none of those files is known to be wrong.
 };
@@ -178,7 +168,7 @@ struct FlushSoon {
 };
 
 // Follows a link's first Ping, so that a peer that can't dial this host can call back over the
-// link. It is a call only so that versions 0.1 and 0.2 refuse it without hanging up.
+// link.
 struct Introduce {
   static constexpr rpc::Type kType = 18;
   using Reply = rpc::Done;
@@ -186,8 +176,7 @@ struct Introduce {
 };
 
 // Before a handover, since the heir will have to ask the catalog whether it is its host's latest
-// start. A host of version 0.1 does not ask, and refuses this with kInvalid. It fails with kSystem
-// if the heir can reach the catalog, but can't dial the caller.
+// start. It fails with kSystem if the heir can reach the catalog, but can't dial the caller.
 struct CouldLead {
   static constexpr rpc::Type kType = 19;
   using Reply = rpc::Done;

@@ -1,4 +1,4 @@
-// replication/parts.h: a transaction's writes as several entries, from format 2.
+// replication/parts.h: a transaction's writes as several entries.
 //
 // Every tenant's commits share a host's log and its links, and would wait behind one large entry at
 // each. So the primary cuts it into parts, and lets them out one at a time. Everything else treats

@@ -188,9 +188,7 @@ LogIndex Primary::Append(Bytes writes) {
                         context_.crowd.Beside(store_.id(), context_.runtime.Now()));
   }
   const std::size_t part_bytes = cutter_.PartBytes(writes.size());
-  if (part_bytes == writes.size() || context_.runtime.format() < Format::kV2) {
-    return Log(false, std::move(writes));
-  }
+  if (part_bytes == writes.size()) return Log(false, std::move(writes));
   const Instant now = Now();
   std::string_view rest = writes.view();
   for (; rest.size() > part_bytes; rest.remove_prefix(part_bytes)) {
@@ -370,11 +368,9 @@ std::optional<NodeName> Primary::ShortOfSpace() const {
   return std::nullopt;
 }
 
-// Before format 3 a follower can't say, so it is taken to have none.
 bool Primary::OutOfSlack() const {
-  const bool told = context_.runtime.format() >= Format::kV3;
   for (const Follower& follower : followers_) {
-    if (follower.short_of_space() && (!told || follower.condition().disk_spent)) return true;
+    if (follower.short_of_space() && follower.condition().disk_spent) return true;
   }
   return context_.condition.disk_spent;
 }

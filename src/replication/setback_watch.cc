@@ -107,7 +107,7 @@ void SetbackWatch::Keep() {
 Task<> SetbackWatch::StoreSetback() {
   co_await io::Yield(runtime_);  // It may have been the engine that asked for the time.
   while (store_.setback() != store_.history().manifest().schedule.setback) {
-    if (runtime_.format() < Format::kV3 || !co_await engine_->StoreSetback(store_.setback())) {
+    if (!co_await engine_->StoreSetback(store_.setback())) {
       co_await io::Sleep(runtime_, kRetry);
     }
   }

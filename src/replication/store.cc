@@ -172,7 +172,7 @@ void Store::NoteHolders(catalog::Database& next) const {
   const io::Runtime& runtime = context_.runtime;
   if (record_.config.in_sync.empty()) purge::NoteBeginning(next, runtime.WallTime());
   const Instant slices = engine::PurgedThrough(history_.manifest()).value_or(runtime.WallTime());
-  purge::NoteDepartures(record_, next, slices, runtime.format());
+  purge::NoteDepartures(record_, next, slices);
   purge::NoteSuperseded(next, context_.self, context_.id, runtime.WallTime());
 }
 

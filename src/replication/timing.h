@@ -11,8 +11,7 @@ namespace neap::replication {
 
 // Each heartbeat asks for a lease, which its sender trusts from sending it. The backup that
 // answers lets nobody else lead for AtMost(lease) from receiving it, which allows for clocks that
-// run at different rates. These are the longest, which a host that has restarted must assume, and
-// the only ones of format 1.
+// run at different rates. These are the longest, which a host that has restarted must assume.
 inline constexpr Duration kLease = 800ms;
 inline constexpr Duration kGrant = 900ms;
 static_assert(kLease < kGrant);

@@ -12,16 +12,17 @@ namespace {
 
 // Each side starts with the greeting, which carries the wire format's version. Then come frames,
 // each after a prefix of its size (4 bytes) and its checksum (8), little-endian.
-constexpr std::string_view kGreeting = "neap wire 1\n";
-// From format 3. Earlier releases hang up on it, and so count as down where they can't take part.
-constexpr std::string_view kLaterGreeting = "neap wire v3";
+// Versions before 0.3 hang up on this one, and so count as down.
+constexpr std::string_view kGreeting = "neap wire v3";
+// Version 0.3 greets so until it has learnt its cluster's format.
+constexpr std::string_view kEarlierGreeting = "neap wire 1\n";
 constexpr std::size_t kPrefixBytes = 12;
-static_assert(kGreeting.size() == kPrefixBytes && kLaterGreeting.size() == kPrefixBytes);
+static_assert(kGreeting.size() == kPrefixBytes && kEarlierGreeting.size() == kPrefixBytes);
 
 // A dialer's first message is a call with the name of the node that it wants. It is answered only
-// to refuse. A node of version 0.1 answers that it takes no such message, and carries on.
+// to refuse.
 constexpr Type kWantedType = 0;
-// The sender has begun to wind down. A node that does not know this message hangs up on it.
+// The sender has begun to wind down.
 constexpr Type kWindingDownType = 101;
 
 // Past this, waiting for more messages saves nothing.
@@ -69,7 +70,7 @@ Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const
       ending_(runtime),
       flush_(runtime) {
   stream_->Start(*this);
-  stream_->Write(Bytes(nullptr, runtime.format() < Format::kV3 ? kGreeting : kLaterGreeting));
+  stream_->Write(Bytes(nullptr, kGreeting));
 }
 
 Channel::~Channel() {
@@ -107,7 +108,6 @@ void Channel::Close(const Error& why) {
 
 void Channel::WindDown(const Error& why) {
   if (closed()) return;
-  if (runtime_.format() < Format::kV3) return Close(why);
   Write({Kind::kRequest, kWindingDownType, 0}, Done{});
   BeginWindingDown(why);
 }
@@ -267,7 +267,7 @@ Result<> Channel::Consume(std::string_view& bytes) {
   if (!std::exchange(greeted_, true)) {
     greeted_or_closed_.NotifyAll();
     const std::string greeting = std::exchange(prefix_, {});
-    if (greeting == kGreeting || greeting == kLaterGreeting) return {};
+    if (greeting == kGreeting || greeting == kEarlierGreeting) return {};
     return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format 1 or 3");
   }
   const auto* prefix = reinterpret_cast<const unsigned char*>(prefix_.data());

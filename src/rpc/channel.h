@@ -104,7 +104,6 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   void Close(const Error& why);
   // Closes it at both ends, except that lasting calls which have been sent go on for a while.
-  // Before format 3 it is the same as Close.
   void WindDown(const Error& why);
   [[nodiscard]] bool closed() const { return stream_ == nullptr || winding_down_; }
   Task<> Closed();

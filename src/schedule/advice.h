@@ -24,7 +24,6 @@ struct Drift {
 // Fractions are of a slice's gap. The defaults are for a worker that gives no advice. They waste
 // 1.5%, however often bursts come.
 struct Advice {
-  static constexpr std::size_t kFieldsInV2 = 6;
   static constexpr bool kAdvisory = true;
 
   // The fraction for a slice with this gap that was just displaced, and for one that flattens.

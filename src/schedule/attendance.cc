@@ -53,10 +53,10 @@ std::optional<Absence> Attendance::Follow(const DatabaseState& stored, const Con
   const bool witnessed = std::exchange(witnessed_, false) || !since;
   return Absence{.since = unseen_pause ? Instant{} : since.value_or(now),
                  .paused_until = starting && !stored.basis ? given.basis.pool_resumed : Instant{},
-                 .witnessed = witnessed && given.format >= Format::kV2,
+                 .witnessed = witnessed,
                  .cut = before.interval - given.basis.interval,
                  .new_phases = before.phases != given.basis.phases,
-                 .basis = given.format >= Format::kV3 ? std::optional(given.basis) : stored.basis};
+                 .basis = given.basis};
 }
 
 DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Duration interval,

@@ -8,7 +8,6 @@
 #include <span>
 #include <string_view>
 
-#include "base/format.h"
 #include "schedule/steering.h"
 
 namespace neap::schedule {
@@ -34,7 +33,6 @@ class Attendance {
   struct Conditions {
     Basis basis;
     bool paused = false;
-    Format format = kNewestFormat;
   };
 
   // `last_active` is the latest time at which the database is known to have been serving.

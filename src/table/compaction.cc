@@ -35,8 +35,8 @@ Result<> CheckPlan(const Plan& plan, std::size_t slices) {
     return Fail(ErrorKind::kInvalid, "a job is of a kind, or has a compression, that is unknown");
   }
   const auto [least, most] = std::minmax(plan.piece_bytes, plan.message_bytes);
-  if (plan.format > kNewestFormat || least < Plan::kLeastPieceBytes ||
-      most > Plan::kMostPieceBytes) {
+  if (plan.format < kOldestLiveFormat || plan.format > kNewestFormat ||
+      least < Plan::kLeastPieceBytes || most > Plan::kMostPieceBytes) {
     return Fail(ErrorKind::kInvalid, "a job has a format, or a size of piece, that is unknown");
   }
   if (plan.slice_bytes == 0) return Fail(ErrorKind::kInvalid, "a job has a slice size of zero");
@@ -74,7 +74,7 @@ Task<Result<Style>> StyleFor(io::Runtime& runtime, const Plan& plan,
       largest_bytes = run->source().size_bytes();
     }
   }
-  if (largest == nullptr || plan.format == Format::kV1) co_return Style{plan.compression};
+  if (largest == nullptr) co_return Style{plan.compression};
   const Style& present = largest->outline().style;
   if (present.compression == plan.compression &&
       largest_bytes < LeastRestyledBytes(plan.slice_bytes)) {
@@ -105,7 +105,7 @@ std::size_t WindowBytes(const Plan& plan, const Sweep& run, const Sweeps& runs, 
 Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs,
                      std::size_t& spare_bytes) {
   for (const auto& run : runs) {
-    const bool lends = plan.format >= Format::kV2 && style.Takes(run->outline().style);
+    const bool lends = style.Takes(run->outline().style);
     const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
     std::vector<Depth> depths(run->sections().size(), touched);
     if (lends) {

@@ -76,8 +76,7 @@ void Compactor::TakeFromLeader() {
   const std::optional<std::string_view> limit = merge_->limit();
   if (MayCopyWhole(run, limit)) {
     if (cursor.depth() == Depth::kIndex || cursor.Verify()) {
-      plan_.format == Format::kV1 ? writer_->CopyWhole(cursor.line(), cursor.fetched().view())
-                                  : writer_->BorrowWhole(cursor.line(), run.place());
+      writer_->BorrowWhole(cursor.line(), run.place());
       cursor.NextBlock();
     }
   } else if (const Block* block = cursor.Decoded()) {
@@ -153,7 +152,6 @@ void Compactor::StartOutput() {
         std::clamp<std::uint64_t>(plan_.slice_bytes / Plan::kLeastBlocksInSlice, 1, block_bytes);
   }
   writer_ = std::make_unique<Writer>(style_, block_bytes);
-  checksum_ = {};
 }
 
 void Compactor::CloseOutput() {
@@ -171,7 +169,7 @@ Piece Compactor::EndOutput(const SymbolSet& used) {
   const Counts counts = writer_->Finish(deleted, used);
   Piece last = TakePiece();
   last.sought.clear();
-  last.end = {plan_.format == Format::kV1 ? checksum_.value() : 0, counts};
+  last.end = {.counts = counts};
   earlier_output_bytes_ += writer_->size_bytes();
   awaits_symbols_ = false;
   StartOutput();
@@ -187,7 +185,6 @@ bool Compactor::PieceFills(std::size_t quarters) const {
 
 Piece Compactor::TakePiece() {
   Piece piece = writer_->TakePiece();
-  if (plan_.format == Format::kV1) checksum_.Add(piece.patch.fresh.view());
   if (style_.symbols) piece.sought = style_.symbols->all();
   return piece;
 }

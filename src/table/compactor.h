@@ -71,7 +71,6 @@ class Compactor {
 
   std::unique_ptr<Writer> writer_;
   bool awaits_symbols_ = false;
-  RunningChecksum checksum_;  // In format 1.
   std::uint64_t earlier_output_bytes_ = 0;
   std::vector<Piece> pieces_;
 };

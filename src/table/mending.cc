@@ -141,7 +141,6 @@ class Mender {
       for (const Compression compression :
            {Compression::kNone, Compression::kLz4, Compression::kZstd}) {
         for (const Layout layout : {Layout::kPacked, Layout::kLoose}) {
-          if (layout == Layout::kLoose && runtime_.format() < Format::kV2) continue;
           tails_.push_back(WithFooter(Encode(
               Trailer{compression, all.counts, all.first_key, all.last_key, extent, layout})));
         }

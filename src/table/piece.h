@@ -21,12 +21,12 @@ struct Piece {
     bool loose = false;
   };
   struct End {
-    std::uint64_t checksum = 0;  // Of the whole file, in format 1.
+    std::uint64_t unused = 0;  // Version 0.3 expects a field here.
     Counts counts;
   };
 
-  files::Patch patch;       // In format 1 it borrows nothing.
-  std::vector<Part> parts;  // From format 2, they cover all that the patch makes.
+  files::Patch patch;
+  std::vector<Part> parts;  // They cover all that the patch makes.
   SymbolSet sought;  // Those that the worker would like to hear of, if a value here uses them.
   std::optional<End> end;  // In a file's last piece.
 };

@@ -11,8 +11,6 @@
 namespace neap::table {
 
 struct Plan {
-  static constexpr std::size_t kFieldsInV1 = 4;
-
   enum class Kind : std::uint8_t {
     // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
     // turns expired entries into tombstones.
@@ -39,8 +37,7 @@ struct Plan {
   // A rewrite's outputs are as few, and as even, as fit this size.
   std::uint64_t slice_bytes = kGiB;
 
-  // From format 2, inputs are skimmed, outputs come as patches, and their blocks may be loose.
-  Format format = Format::kV1;
+  Format format = kOldestLiveFormat;  // The newest that the outputs may be in.
   // About how much of the files the host is asked to read or to write at a time,
   std::size_t piece_bytes = kMiB;
   // unless more than this would have to travel.

@@ -12,7 +12,7 @@ namespace neap::table {
 enum class Layout : std::uint8_t {
   // A block's values are compressed together. To drop one, a worker must have them all.
   kPacked,
-  // From format 2. Each value is coded by itself, so a host can copy it unread. See loose.h.
+  // Each value is coded by itself, so a host can copy it unread. See loose.h.
   kLoose,
 };
 

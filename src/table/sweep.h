@@ -101,8 +101,6 @@ class SweepCursor final : public Cursor {
   // The present block, as it is in the file.
   [[nodiscard]] const Child& line() const { return *line_; }
   [[nodiscard]] Depth depth() const { return window_.depth; }
-  // At that depth: its bytes, its skeleton or nothing.
-  [[nodiscard]] const Bytes& fetched() const { return fetched_; }
   // These two are for a block that is fetched, and is packed or a skeleton.
   [[nodiscard]] std::optional<Totals> totals() const;
   [[nodiscard]] bool Verify();

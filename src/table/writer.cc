@@ -25,9 +25,9 @@ Writer::Writer(Style style, std::size_t block_bytes)
   Write(kMagic);
 }
 
-Writer::Writer(Compression compression, Format format, std::size_t block_bytes)
+Writer::Writer(Compression compression, std::size_t block_bytes)
     : Writer(Style{compression}, block_bytes) {
-  choosing_ = format >= Format::kV2;
+  choosing_ = true;
 }
 
 void Writer::Add(const Entry& entry) {
@@ -55,13 +55,6 @@ std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to, f
   }
   block_.Copy(block, from, to, place);
   return to;
-}
-
-void Writer::CopyWhole(const Child& line, std::string_view verified) {
-  EndBlock();
-  MakeWayFor(line.extent.size_bytes);
-  out_.Append(verified);
-  AddLine(line);
 }
 
 void Writer::BorrowWhole(const Child& line, files::Place place) {

@@ -9,7 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/format.h"
 #include "base/ids.h"
 #include "table/block_builder.h"
 #include "table/entry.h"
@@ -22,8 +21,8 @@ class Writer {
  public:
   // `block_bytes` is at most kBlockBytes.
   explicit Writer(Style style, std::size_t block_bytes = kBlockBytes);
-  // It chooses a style by the first block, of those that `format` has.
-  Writer(Compression compression, Format format, std::size_t block_bytes = kBlockBytes);
+  // It chooses a style by the first block.
+  explicit Writer(Compression compression, std::size_t block_bytes = kBlockBytes);
 
   // Keys must increase, and keys and values be within their limits.
   void Add(const Entry& entry);
@@ -33,9 +32,8 @@ class Writer {
   // where it stopped, which is after `from`. See BlockBuilder::Copy. It lets a block grow by half,
   // so that the caller can end blocks where the input's did.
   std::size_t Copy(const Block& block, std::size_t from, std::size_t to, files::Place place);
-  // These end the block being filled, and add another file's as it is, with the index line that it
+  // Ends the block being filled, and adds another file's as it is, with the index line that it
   // has there. That file's style must match.
-  void CopyWhole(const Child& line, std::string_view verified);
   void BorrowWhole(const Child& line, files::Place place);
   // Whether a block of this weight had better not be copied whole: it is short, or the one being
   // filled is, and they fit together. Short blocks compress badly, and would stay for good.

@@ -60,11 +60,6 @@ class OneWrongClock : public ::testing::Test {
     rig.Fill(0, 20, "value");
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   }
-  void SetFormat(Format format) {
-    for (std::size_t host = 0; host < Rig::kHosts; ++host)
-      rig.machine(host).runtime().set_format(format);
-    rig.desk().runtime().set_format(format);
-  }
   void DeleteASecret() {
     ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
     ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
@@ -317,14 +312,6 @@ TEST_F(SharedClock, ThatIsSetBackInTwoStepsLeavesNoFalseClaim) {
   EXPECT_GT(claimed, deleted_ - 30s);
 }
 
-TEST_F(SharedClock, SparesNoDeletionFromAPurgeThatIsWatchedBeforeFormat3) {
-  SetFormat(Format::kV2);
-  SetError(0s);
-  rig.world().RunFor(4min + 50s);
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
-}
-
 // The clock has been set right, the primary has seen that, and then it has died.
 class SharedClockInAFailover : public SharedClock {
  protected:
@@ -343,15 +330,6 @@ TEST_F(SharedClockInAFailover, SparesNoDeletionFromAPurge) {
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
   EXPECT_LE(purge.requested, rig.world().WallTime());
   ExpectIdle();
-}
-
-TEST_F(SharedClockInAFailover, ShouldSpareNoneFromOneThatNobodyWatchesBeforeFormat3) {
-  SetFormat(Format::kV2);
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
-  rig.Start(0);
-  rig.world().RunFor(30s);
-  const bool gone = rig.Search("a-doomed-value").empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gone) << "bug 10.88", "bug 10.88");
 }
 
 TEST_F(SharedClockInAFailover, NorFromOneThatNobodyWatches) {
@@ -385,19 +363,6 @@ TEST_F(SharedClock, ClaimsNothingFalseJustAfterItsStep) {
   rig.world().RunFor(6min);
   SetError(0s);
   rig.world().RunFor(500ms);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
-}
-
-// Format 2 has nowhere to store the step, or to report it.
-TEST_F(SharedClock, ShouldClaimNothingFalseBeforeFormat3) {
-  SetFormat(Format::kV2);
-  SetError(0s);
-  rig.world().RunFor(6min);
-  const Instant claimed = rig.Show("acme").PurgedThrough();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(claimed, deleted_) << "bug 9.303", "bug 9.303");
-
-  SetFormat(Format::kV3);
-  rig.world().RunFor(5s);
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
 }
 

@@ -120,12 +120,11 @@ TEST_F(CopiesTest, ACloneThatIsHeldUpHasThePasswordOfItsOwnMoment) {
 }
 
 // A name gives its phases, so such a database is as like its source as a clone is.
-TEST_F(CopiesTest, OneThatIsMadeFromACloneOfItsNamesakeHasAPasswordOfItsOwnInFormatOne) {
+TEST_F(CopiesTest, OneThatIsMadeFromACloneOfItsNamesakeHasAPasswordOfItsOwn) {
   rig_.Change(
       [](catalog::Database& record) { record.settings.identity = schedule::IdentityOf("acme"); });
   rig_.Must(CloneDatabase(rig_.admin(), "acme", "old"));
   rig_.Must(DropDatabase(rig_.admin(), Rig::kDb));
-  rig_.desk().runtime().set_format(Format::kV1);
   std::vector<Created> created;
   rig_.Must(CreateDatabases(rig_.admin(), {.names = {"acme"}, .from = "old"}, created));
   EXPECT_NE(rig_.Show("acme").record.passwords, rig_.Show("old").record.passwords);

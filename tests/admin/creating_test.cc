@@ -147,7 +147,7 @@ TEST_F(CreatingTest, ARestoreThatWasCutOffTakesThePasswordOfItsRepeat) {
 
 TEST_F(CreatingTest, ABackupOfANewerFormatIsRefused) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  rig.desk().runtime().set_format(Format::kV1);
+  rig.desk().runtime().set_format(kOldestLiveFormat);
   const Result<Created> copy = rig.world().Run(RestoreAs("back"));
   ASSERT_FALSE(copy);
   EXPECT_THAT(copy.error().message, testing::HasSubstr("neap upgrade --finish"));

@@ -359,17 +359,7 @@ TEST_F(MendingBeforeALeave, ADrainReadsTheFilesOnceAndEndsPromptly) {
   EXPECT_EQ(read_bytes, size_);
 }
 
-class MendingBeforeFormat3 : public MendingBeforeALeave {
- protected:
-  MendingBeforeFormat3() { SetFormat(Format::kV2); }
-  void SetFormat(Format format) {
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-      rig_.machine(host).runtime().set_format(format);
-    }
-  }
-};
-
-TEST_F(MendingBeforeFormat3, ALeaverHasNoMemberReadItsWholeLog) {
+TEST_F(MendingBeforeALeave, ALeaverHasNoMemberReadItsWholeLog) {
   for (const std::size_t host : {0, 1}) {
     disk(host).conditions().failing_paths = "log/";
     disk(host).conditions().read_error_chance = 1;
@@ -379,7 +369,7 @@ TEST_F(MendingBeforeFormat3, ALeaverHasNoMemberReadItsWholeLog) {
   EXPECT_FALSE(Has(2));
 }
 
-TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersHaveMendedFromIt) {
+TEST_F(MendingBeforeALeave, ItKeepsTheLastSoundCopyUntilTheOthersHaveMendedFromIt) {
   const std::string sound = disk(0).Contents(path_);
   for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
   Want({"host-0", "host-1"});
@@ -388,13 +378,12 @@ TEST_F(MendingBeforeFormat3, ItKeepsTheLastSoundCopyUntilTheOthersHaveMendedFrom
   ExpectAllKeptAndHost2Erased();
 }
 
-TEST_F(MendingBeforeFormat3, AFileIsPutTogetherAsItWasWritten) {
+TEST_F(MendingBeforeALeave, AFileIsPutTogetherAsItWasWritten) {
   const std::string sound = disk(0).Contents(path_);
   for (std::size_t host = 0; host < 3; ++host) Spoil(host, 100 + (host * size_ / 4));
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::SizeIs(3));
   rig_.world().RunFor(20s);
   EXPECT_EQ(CountKept(), kKeys);
-  EXPECT_EQ(rig_.machine(0).runtime().format(), Format::kV2);
   for (std::size_t host = 0; host < 3; ++host) EXPECT_TRUE(disk(host).Contents(path_) == sound);
 }
 

@@ -290,22 +290,6 @@ TEST_F(NotedDropTest, IsNotUndoneByHostsThatWereOverruled) {
   ExpectItLeftOut();
 }
 
-// Hosts recall no notes then, so the command leaves none.
-TEST_F(NotedDropTest, ShouldNotBeUndoneBeforeFormat3) {
-  SetReplicas(2);
-  Kill({0, 1, 2});
-  EXPECT_NE(Refusal(DropDatabase(Operator(), Rig::kDb)), "");
-  for (const char* host : {"host-0", "host-1", "host-2"}) rig.Must(RemoveNode(Operator(), host));
-  admin::Cluster& dropping = Operator();
-  rig.desk().runtime().set_format(Format::kV2);
-  rig.Must(DropDatabase(dropping, Rig::kDb));
-  LoseTheCatalog();
-  Start({0, 1, 2});
-  Rebuild();
-  const bool back = world.Run(Operator().catalog().Find("acme")).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(back) << "bug 11.80", "bug 11.80");
-}
-
 TEST_F(NotedDropTest, NorByHostsThatWereRemovedEvenAfterTwoLosses) {
   SetReplicas(2);
   Kill({0, 1, 2});

@@ -219,13 +219,6 @@ class UnfinishedSalvage : public SalvagedCollections {
     DamageBlocks();
   }
 
-  void SetFormat(Format format) {
-    rig_.desk().runtime().set_format(format);
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-      rig_.machine(host).runtime().set_format(format);
-    }
-  }
-
   // How many of the members that ZREM removed, or called absent, are there after the mending.
   int CountReturns() {
     const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
@@ -263,19 +256,6 @@ class UnfinishedSalvage : public SalvagedCollections {
 
 TEST_P(UnfinishedSalvage, NoRemovedMemberComesBackOnOneCopy) {
   DamageTheOnlyCopy();
-  EXPECT_EQ(CountReturns(), 0);
-}
-
-TEST_P(UnfinishedSalvage, NoMemberIsGivenUpBeforeFormat3) {
-  DamageTheOnlyCopy();
-  SetFormat(Format::kV2);
-  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
-  const auto refused = rig_.world().Run(SalvageFiles(rig_.admin(), "acme", lost));
-  ASSERT_FALSE(refused);
-  EXPECT_THAT(refused.error().message, testing::HasSubstr("upgrade --finish"));
-  EXPECT_EQ(rig_.Must(FindLostFiles(rig_.admin(), "acme")), lost);
-
-  SetFormat(Format::kV3);
   EXPECT_EQ(CountReturns(), 0);
 }
 

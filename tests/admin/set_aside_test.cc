@@ -12,7 +12,7 @@ using testing::IsEmpty;
 using testing::Not;
 
 // Host 2 is down while "acme" is dropped.
-class MissedDropTest : public testing::TestWithParam<Format> {
+class MissedDropTest : public testing::TestWithParam<bool> {
  protected:
   MissedDropTest() {
     rig.Fill(0, 20, "dropped");
@@ -22,11 +22,12 @@ class MissedDropTest : public testing::TestWithParam<Format> {
 
   // By a clock that is an hour slow.
   void UseTheNameAgain() {
-    rig.desk().runtime().set_format(GetParam());
     std::vector<Created> created;
     rig.Must(CreateDatabases(rig.admin(), {.names = {"acme"}, .password = "secret"}, created));
     rig.Must(rig.admin().Update(created.at(0).record.id, [](catalog::Database& record) {
       record.created -= 1h;
+      // As version 0.1 made it.
+      if (!GetParam()) record.predecessors.clear();
       return Result<>();
     }));
     rig.Fill(0, 20, "live");
@@ -63,13 +64,13 @@ class MissedDropTest : public testing::TestWithParam<Format> {
   const std::map<NodeName, catalog::Node> nodes = rig.admin().nodes();
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, MissedDropTest, testing::Values(Format::kV1, Format::kV2));
+INSTANTIATE_TEST_SUITE_P(NotingPredecessors, MissedDropTest, testing::Bool());
 
 TEST_P(MissedDropTest, TheLiveNamesakeIsKeptWhateverTheClocksSay) {
   UseTheNameAgain();
   LoseTheCatalog();
   BringTheHostBack();
-  const bool proven = GetParam() == Format::kV2;
+  const bool proven = GetParam();
   EXPECT_EQ(Rebuild(false).frozen.size(), proven ? 0 : 1);
   Rebuild(true);
   rig.ExpectFilled(0, 20, "live");

@@ -135,11 +135,6 @@ TEST_F(SightTest, AndSoDoesOneOfWhatIsRestoredFromADatabaseThatItForgot) {
 }
 
 TEST_F(SightTest, APurgeAdmitsWhatEarlierFormatsDidNotNote) {
-  const catalog::Database record = rig.Record();
-  for (const Format format : {Format::kV1, Format::kV2}) {
-    EXPECT_THAT(purge::Kinship({.format = format}).Of(record).unknown,
-                ElementsAre(HasSubstr("neap upgrade --finish")));
-  }
   rig.Must(rig.admin().catalog().MarkUpgraded(world.WallTime()));
   EXPECT_THAT(Elsewhere("acme").unknown, ElementsAre(HasSubstr("before the upgrade at")));
   world.RunFor(1s);
@@ -148,11 +143,12 @@ TEST_F(SightTest, APurgeAdmitsWhatEarlierFormatsDidNotNote) {
 }
 
 TEST_F(SightTest, AndThatFormatOneNotedNoTemplates) {
-  rig.desk().runtime().set_format(Format::kV1);
   std::vector<Created> created;
   rig.Must(CreateDatabases(rig.admin(), {.names = {"staging"}, .from = "acme"}, created));
-  ASSERT_THAT(created.at(0).record.templates, IsEmpty());
-  rig.desk().runtime().set_format(Format::kV3);
+  rig.Must(rig.admin().Update(created.at(0).record.id, [](catalog::Database& record) {
+    record.templates.clear();
+    return Result<>();
+  }));
   rig.Must(rig.admin().catalog().MarkUpgraded(world.WallTime()));
   const auto admitted = ElementsAre(HasSubstr("`db create --from` before an upgrade from 0.1"));
   for (const char* name : {"acme", "staging"}) EXPECT_THAT(Elsewhere(name).unknown, admitted);

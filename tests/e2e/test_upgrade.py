@@ -1,4 +1,4 @@
-"""A running cluster of each earlier release is upgraded, taken back and upgraded, under load."""
+"""A running cluster of the last release is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import NamedTuple
 
 import pytest
 import redis
@@ -17,25 +16,12 @@ from tools.check.faults.cluster import HOSTS, NODES, WORKERS, Cluster, CommandFa
 from tools.check.faults.network import Loopback
 from tools.local_cluster import wait_until
 
-RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
+RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release")) / "0.3"
+OLD_VERSION = "0.3.0"
+OLD_FORMAT, NEW_FORMAT = 3, 4
 BUILD = Path(NEAP).parent
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
-
-
-class Release(NamedTuple):
-    version: str
-    format: int
-    folder: Path
-
-
-@pytest.fixture(params=[Release("0.1.0", 1, RELEASE), Release("0.2.0", 2, RELEASE / "0.2")],
-                ids=lambda release: release.version)
-def release(request):
-    if not (request.param.folder / "neap").exists():
-        stop = pytest.fail if os.environ.get("CI") else pytest.skip
-        stop(f"packaging/build-release has not built version {request.param.version}")
-    return request.param
 
 
 def answer(cluster, *words):
@@ -77,8 +63,11 @@ def purge_and_read(cluster, cold, changed):
 
 
 @pytest.fixture
-def old_cluster(release, tmp_path, port):
-    cluster = Cluster(BUILD, tmp_path, Loopback(), port, release.folder)
+def old_cluster(tmp_path, port):
+    if not (RELEASE / "neap").exists():
+        stop = pytest.fail if os.environ.get("CI") else pytest.skip
+        stop(f"packaging/build-release has not built version {OLD_VERSION}")
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASE)
     with contextlib.ExitStack() as running:
         for node in NODES:
             cluster.start(node)
@@ -88,7 +77,7 @@ def old_cluster(release, tmp_path, port):
     cluster.check_logs()
 
 
-def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tmp_path):
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
     cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
     old, new = cluster.earlier_program, cluster.program
     cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
@@ -98,17 +87,17 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tm
         client.mset(cold)
     phases = [family["phase"] for family in cluster.neap("db", "show", "acme")["families"]]
     load = [BUILD / "audit", "record", history, "--cluster", cluster.file, "--db", *TENANTS,
-            "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h",
-            "--format", str(release.format)]
+            "--password", PASSWORD, "--families", "2", "--think", "20ms", "--for", "1h"]
     with subprocess.Popen(load) as recorder:
         try:
             first = [*HOSTS[:3], WORKERS[0]]
             for node in first:
                 restart(cluster, node, new)
             purge_and_read(cluster, cold, 0)
+            assert cluster.neap("upgrade")["format"] == OLD_FORMAT
             waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
             assert waiting == {*HOSTS[3:], WORKERS[1]}
-            with pytest.raises(CommandFailed, match=f"host-3 runs {release.version}"):
+            with pytest.raises(CommandFailed, match=f"host-3 runs {OLD_VERSION}"):
                 cluster.neap("upgrade", "--finish")
 
             for node in first:
@@ -124,7 +113,7 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tm
                 cluster.neap("upgrade", "--finish")
             cluster.start("worker-1", new)
             wait_until(lambda: not cluster.neap("upgrade")["waiting_for"])
-            assert cluster.neap("upgrade", "--finish")["format"] == 3
+            assert cluster.neap("upgrade", "--finish")["format"] == NEW_FORMAT
             purge_and_read(cluster, cold, 2)
             restart(cluster, "host-0", new)
             purge_and_read(cluster, cold, 3)
@@ -161,7 +150,6 @@ def test_an_upgrade_brings_no_rewrite_forward(old_cluster):
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("release", [Release("0.2.0", 2, RELEASE / "0.2")], indirect=True)
 def test_a_file_that_is_damaged_everywhere_is_mended_beside_an_earlier_release(old_cluster):
     cluster = old_cluster
     cluster.neap("db", "create", "cold", "--password", PASSWORD)
@@ -185,24 +173,7 @@ def test_a_file_that_is_damaged_everywhere_is_mended_beside_an_earlier_release(o
         assert client.mget(list(COLD)) == list(COLD.values())
 
 
-@pytest.mark.xfail(reason="bug 2.4: format 2 does not say whose an expiry is", strict=False)
-@pytest.mark.parametrize("release", [Release("0.2.0", 2, RELEASE / "0.2")], indirect=True)
-def test_a_write_renews_a_familys_ttl_that_was_stored_before_the_upgrade(old_cluster):
-    cluster = old_cluster
-    cluster.neap("db", "create", "cold", "--password", PASSWORD)
-    cluster.neap("db", "set", "cold", "--default-ttl", "1h")
-    with cold_client(cluster) as client:
-        client.rpush("jobs", "old")
-        ends = client.execute_command("PEXPIRETIME", "jobs")
-    for node in (*WORKERS, *HOSTS):
-        restart(cluster, node, cluster.program)
-    cluster.neap("upgrade", "--finish")
-    with cold_client(cluster) as client:
-        client.rpush("jobs", "new")
-        assert client.execute_command("PEXPIRETIME", "jobs") > ends
-
-
-def test_after_the_upgrade_an_earlier_release_neither_starts_nor_counts_as_up(old_cluster):
+def test_after_the_upgrade_an_earlier_release_does_not_start_even_on_an_empty_folder(old_cluster):
     cluster = old_cluster
     cluster.neap("db", "create", "cold", "--password", PASSWORD)
     for node in (*WORKERS, *HOSTS):
@@ -214,12 +185,12 @@ def test_after_the_upgrade_an_earlier_release_neither_starts_nor_counts_as_up(ol
     host = cluster.neap("db", "show", "cold")["replicas"][-1]
     cluster.start(host, cluster.earlier_program)
     assert cluster.processes[host].wait(60) == 1
-    assert "format 3" in cluster.log(host).read_text().splitlines()[-1]
+    assert f"format {NEW_FORMAT}" in cluster.log(host).read_text().splitlines()[-1]
 
     shutil.rmtree(cluster.data(host))
-    starts = cluster.log(host).read_text().count("serving")
     cluster.start(host, cluster.earlier_program)
-    wait_until(lambda: cluster.log(host).read_text().count("serving") > starts)
+    assert cluster.processes[host].wait(60) == 1
+    assert f"format {NEW_FORMAT}" in cluster.log(host).read_text().splitlines()[-1]
     assert cluster.neap("status")["hosts"]["up"] < len(HOSTS)
 
     cluster.start(host, cluster.program)
@@ -230,5 +201,5 @@ def test_after_the_upgrade_an_earlier_release_neither_starts_nor_counts_as_up(ol
 
 def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):
     assert shared_cluster.json("upgrade") == {
-        "format": 3, "newest_format": 3, "finished": True, "waiting_for": []}
+        "format": NEW_FORMAT, "newest_format": NEW_FORMAT, "finished": True, "waiting_for": []}
     assert shared_cluster.json("upgrade", "--finish")["finished"]

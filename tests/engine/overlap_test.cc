@@ -16,7 +16,6 @@ std::string Key(std::uint64_t number) { return fmt::format("key{:06}", number); 
 class Overlap : public testing::Test {
  protected:
   Overlap() {
-    rig_.host().runtime().set_format(Format::kV2);
     for (std::uint64_t key = 0; key < kKeys; ++key) model_[Key(key)] = Noise(random_, 200);
     Store(model_);
     rig_.world.RunFor(5s);
@@ -33,7 +32,7 @@ class Overlap : public testing::Test {
     Store(shared);
     model_.insert(shared.begin(), shared.end());
     rig_.StopHost();
-    rig_.host().runtime().set_format(Format::kV3);
+    for (Slice& slice : slices()) slice.apart = false;  // Version 0.2 noted no such thing.
     std::vector<engine::Run>& runs = slices()[0].runs;
     NEAP_CHECK(runs.size() == 3);
     slices()[1].runs.insert(slices()[1].runs.begin(), runs.front());

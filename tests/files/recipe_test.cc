@@ -111,12 +111,6 @@ TEST_F(RecipeTest, DamageInABackupsInputNeverReachesTheFile) {
   EXPECT_EQ(Ship(), kSteps - 5);
 }
 
-TEST_F(RecipeTest, FormatOneSendsOnlyWholeFiles) {
-  const auto recipe = Keep(primary_.recipes());
-  backup_machine_.runtime().set_format(Format::kV1);
-  EXPECT_EQ(Ship(), kSteps);
-}
-
 TEST_F(RecipeTest, RecipesShareABudgetAndGiveItBack) {
   Recipes recipes(600);
   const auto count_steps = [&] {

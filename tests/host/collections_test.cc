@@ -52,15 +52,6 @@ INSTANTIATE_TEST_SUITE_P(Collections, Ending,
                                          Words{"DELRANGE", "s", "t"}, Words{"FLUSHDB"}),
                          [](const auto& test) { return test.param[0]; });
 
-TEST(Collections, WaitForTheUpgradeToFinish) {
-  Cluster cluster;
-  for (std::size_t host = 0; host < 3; ++host) {
-    cluster.machine(host).runtime().set_format(Format::kV1);
-  }
-  EXPECT_THAT(cluster.Do(1, {"HSET", "k", "f", "v"}), testing::HasSubstr("upgrade --finish"));
-  EXPECT_EQ(cluster.Do(1, {"EXISTS", "k"}), "0");
-}
-
 TEST(Collections, ARenamedOneKeepsItsMembersAndLosesItsOldName) {
   Cluster cluster;
   Fill(cluster, kAdders[3], "secret-name", "member", 600);

@@ -164,10 +164,9 @@ TEST(Crowded, AndWhileTheyAreWrittenAllOver) {
 }
 
 // On the hosts that are well, while the third takes `sync` to make anything durable.
-Duration LatenessBesideASlowBackup(Format format, Duration sync) {
+Duration LatenessBesideASlowBackup(Duration sync) {
   Cluster cluster(4);
   sim::World& world = cluster.world();
-  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(format);
   cluster.Fill(0, 200, "kept");
   Duration worst{};
   for (int second = 0; second < 120; ++second) {
@@ -181,17 +180,7 @@ Duration LatenessBesideASlowBackup(Format format, Duration sync) {
 }
 
 TEST(SlowBackup, MakesNoRewriteLate) {
-  EXPECT_LT(LatenessBesideASlowBackup(kNewestFormat, 900ms),
-            schedule::Allowance(Cluster::kInterval));
-}
-
-TEST(SlowBackup, NorInFormat1IfItIsOnlyRatherSlow) {
-  EXPECT_LT(LatenessBesideASlowBackup(Format::kV1, 300ms), schedule::Allowance(Cluster::kInterval));
-}
-
-TEST(SlowBackup, Bug8_98IsOpenForASlowerOneInFormat1) {
-  const Duration late = LatenessBesideASlowBackup(Format::kV1, 900ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(Cluster::kInterval)), "late");
+  EXPECT_LT(LatenessBesideASlowBackup(900ms), schedule::Allowance(Cluster::kInterval));
 }
 
 }  // namespace

@@ -425,29 +425,7 @@ class LargeFleet : public Failover {
   std::atomic<std::uint64_t>& searches_ = RarePaths()["host: every host was asked for a name"];
 };
 
-// Before format 3 there are no scouts, so a search would dial every host.
-TEST_F(LargeFleet, ASlowCatalogIsWaitedFor) {
-  cluster_.machine(3).runtime().set_format(Format::kV2);
-  MakeController("spare-0");
-  cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
-  const std::uint64_t before = searches_;
-  EXPECT_EQ(Refusals(), 0);
-  EXPECT_EQ(searches_, before);
-}
-
-TEST_F(LargeFleet, AnAnswerThatComesTooLateStillShowsThatTheCatalogIsThere) {
-  cluster_.machine(3).runtime().set_format(Format::kV2);
-  cluster_.machine(3).consensus().conditions().latency = {1100ms, 1200ms};
-  const std::uint64_t before = searches_;
-  for (int login = 0; login < 10; ++login) {
-    MakeController("spare-0");
-    EXPECT_THAT(cluster_.Do(3, {"GET", "k"}), HasSubstr("TRYAGAIN"));
-    world_.RunFor(1s);
-  }
-  EXPECT_EQ(searches_, before);
-}
-
-// From format 3 scouts set out meanwhile. They settle nothing for a name that no host has.
+// Scouts set out meanwhile. They settle nothing for a name that no host has.
 TEST_F(LargeFleet, ASlowCatalogIsWaitedForThoughScoutsAreOut) {
   MakeController("spare-0");
   cluster_.machine(3).consensus().conditions().latency = {700ms, 800ms};
@@ -506,12 +484,6 @@ TEST_F(LargeFleet, NorDoesItWaitIfTheControllerIsDownToo) {
   const std::uint64_t before = searches_;
   EXPECT_EQ(Refusals(), 0);
   EXPECT_EQ(searches_, before);
-}
-
-TEST_F(LargeFleet, BeforeFormat3HostsAreAskedOnceTheCatalogHasStayedDown) {
-  cluster_.machine(3).runtime().set_format(Format::kV2);
-  world_.consensus().SetDown(true);
-  EXPECT_LT(Refusals(), 15);
 }
 
 TEST_F(Failover, WithTheCatalogDownAllGoesOnButReconfiguration) {

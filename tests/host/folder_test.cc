@@ -137,11 +137,11 @@ TEST_F(FolderTest, NewCredentialsKeepTheFoldersEvenAfterTheCatalogWasReplaced) {
 
 TEST_F(FolderTest, AFolderThatIsTooNewIsRefusedAndLeftAlone) {
   Image image = Stop(0);
-  const std::string lines = "format 4\nhost host-0\nshards 8\n";
+  const std::string lines = "format 5\nhost host-0\nshards 8\n";
   image.files[kLabelPath] = fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
   StartOn(0, image);
   world.RunFor(5s);
-  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 4"));
+  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 5"));
   EXPECT_EQ(Stop(0).files, image.files);
 }
 
@@ -165,21 +165,21 @@ TEST_F(FolderTest, AHostStopsIfItsFolderIsSwappedUnderIt) {
 TEST_F(FolderTest, TheFormatRisesOnlyOnceItIsStoredAndThenNeedsNoCatalog) {
   io::Runtime& runtime = cluster.machine(5).runtime();
   Stop(5);
-  runtime.set_format(Format::kV1);
+  runtime.set_format(kOldestLiveFormat);
   cluster.machine(5).consensus().conditions().reachable = false;
   StartOn(5, {});
   world.RunFor(1s);
-  ASSERT_EQ(LabelOf(5).format, Format::kV1);
+  ASSERT_EQ(LabelOf(5).format, kOldestLiveFormat);
 
   disk(5).conditions().write_error_chance = 1;
   world.Heal();
   world.RunFor(10s);
-  EXPECT_EQ(runtime.format(), Format::kV1);
+  EXPECT_EQ(runtime.format(), kOldestLiveFormat);
   disk(5).conditions().write_error_chance = 0;
   ASSERT_TRUE(world.RunUntil([&] { return runtime.format() == kNewestFormat; }, 10s));
 
   const Image image = Stop(5);
-  runtime.set_format(Format::kV1);
+  runtime.set_format(kOldestLiveFormat);
   world.consensus().SetDown(true);
   StartOn(5, image);
   world.RunFor(1s);

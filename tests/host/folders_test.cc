@@ -506,29 +506,5 @@ TEST(AddingAFolder, SurvivesAPowerLossAtEveryStep) {
   }
 }
 
-TEST(FoldersInFormat1, AHostWhoseOneFolderInUseFailsIsReplaced) {
-  Cluster cluster(4);
-  cluster.Fill(1, kKeys, "value");
-  sim::Machine& machine = cluster.machine(2);
-  const auto restart = [&] {
-    machine.runtime().set_format(Format::kV1);
-    cluster.Start(2, cluster.OptionsOf(2), {0, 1});
-    cluster.world().RunFor(30s);
-  };
-  machine.Kill();
-  machine.disk().Restore({});
-  const std::string key = catalog::layout::kFormat;
-  ASSERT_TRUE(cluster.world().Run(cluster.worker().consensus().Swap(
-      {key, cluster.world().consensus().Get(key)}, {{key, std::nullopt}})));
-  restart();
-  ASSERT_THAT(cluster.InSync(), Contains("host-2"));
-  machine.Kill();
-  machine.disk().conditions().read_error_chance = machine.disk().conditions().name_error_chance = 1;
-  restart();
-  ASSERT_EQ(cluster.exit(2), "");
-  ASSERT_EQ(cluster.Report(2).format, Format::kV1);
-  EXPECT_THAT(cluster.InSync(), ElementsAre("host-0", "host-1", "host-3"));
-}
-
 }  // namespace
 }  // namespace neap::host

@@ -58,7 +58,7 @@ class Fencing : public Forwarding, public testing::WithParamInterface<Format> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, Fencing, testing::Values(Format::kV1, kNewestFormat));
+INSTANTIATE_TEST_SUITE_P(Formats, Fencing, testing::Values(kOldestLiveFormat, kNewestFormat));
 
 TEST_P(Fencing, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
   sim::Machine& primary = cluster_.machine(0);

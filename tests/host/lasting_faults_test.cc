@@ -91,8 +91,6 @@ TEST(ALastingFault, ThatKeepsSilencingAPrimarysLinksHasItStepAside) {
 TEST(ALastingFault, ThatLeavesAPrimaryNoRoomHasItReplacedThoughItHasHandedOver) {
   Cluster cluster(4);
   cluster.Fill(0, 20, "value");
-  // In this format it can't name the replicas that should leave.
-  cluster.machine(0).runtime().set_format(Format::kV1);
   cluster.machine(0).disk().conditions().inodes = cluster.machine(0).disk().Paths().size();
   cluster.world().RunFor(15s);
   EXPECT_THAT(cluster.InSync(), ElementsAre("host-1", "host-2", "host-3"));

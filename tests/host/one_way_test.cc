@@ -121,13 +121,6 @@ TEST_F(OneWayFromAll, AReplicaThatHasMovedAwayErasesItself) {
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), IsEmpty());
 }
 
-TEST_F(OneWayFromAll, AlsoBeforeFormat3) {
-  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
-  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
-  world.RunFor(5s);
-  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), IsEmpty());
-}
-
 TEST_F(OneWayFromAll, AndSoDoesOneThatWasReplacedWhileItWasAway) {
   cluster.machine(2).Kill();
   cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
@@ -229,37 +222,6 @@ TEST_F(CutFromThePool, ItShouldBeIfTheHeirIsCutOffToo) {
   const double over = SecondsOver({0, 1});
   EXPECT_EQ(cluster.Record().config.primary, "host-2");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(over, 0) << "bug 10.23", "bug 10.23");
-}
-
-TEST(OneWayInFormat2, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
-  Cluster cluster(4);
-  for (sim::Machine& machine : cluster.world().machines())
-    machine.runtime().set_format(Format::kV2);
-  cluster.Fill(0, kKeys, "secret");
-  cluster.machine(0).network().Bar(cluster.worker().network());
-  cluster.world().RunFor(Cluster::kInterval + 15s);
-  const catalog::Config config = cluster.Record().config;
-  EXPECT_EQ(config.primary, "host-1");
-  cluster.Fill(0, kKeys, "other");
-  cluster.world().RunFor(Cluster::kPurgeBound);
-  EXPECT_THAT(cluster.Search("secret"), testing::IsEmpty());
-  EXPECT_EQ(cluster.Record().config, config);
-  EXPECT_EQ(cluster.machine(0).runtime().format(), Format::kV2);
-
-  cluster.world().Heal();
-  cluster.world().RunFor(10s);
-  EXPECT_EQ(cluster.Record().config.primary, "host-0");
-}
-
-TEST(OneWayInFormat1, APrimaryThatCannotReachThePoolShouldHandOver) {
-  Cluster cluster(4);
-  for (sim::Machine& machine : cluster.world().machines())
-    machine.runtime().set_format(Format::kV1);
-  cluster.Fill(0, kKeys, "secret");
-  cluster.machine(0).network().Bar(cluster.worker().network());
-  cluster.world().RunFor(3 * Cluster::kInterval);
-  const NodeName primary = cluster.Record().config.primary;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 9.305", "bug 9.305");
 }
 
 class CutFromTheCatalog : public OneWay {

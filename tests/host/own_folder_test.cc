@@ -168,14 +168,14 @@ TEST_F(OwnFolder, ChecksFindDamageThatThePageCacheHides) {
   }
 }
 
-// Version 0.1 reads no label, and refuses only a log that has a later format.
+// So an earlier release refuses the folder, even if that has lost its labels.
 TEST_F(OwnFolder, TheLogHasTheNewFormatBeforeTheHostWritesInIt) {
   io::Runtime& runtime = cluster.machine(3).runtime();
   cluster.machine(3).LosePower();
-  runtime.set_format(Format::kV1);
+  runtime.set_format(kOldestLiveFormat);
   cluster.machine(3).consensus().conditions().reachable = false;
   StartOn(3, {});
-  ASSERT_EQ(runtime.format(), Format::kV1);
+  ASSERT_EQ(runtime.format(), kOldestLiveFormat);
   world.Heal();
   ASSERT_TRUE(world.RunUntil([&] { return runtime.format() == kNewestFormat; }, 10s));
 

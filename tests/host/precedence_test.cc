@@ -163,9 +163,9 @@ TEST_F(Precedence, HoweverManyOfThemThereAre) {
   EXPECT_EQ(client_.Do({"LPOP", "low"}), "(nil)");
 }
 
-TEST_F(Precedence, ItHoldsWhicheverHostHasHeardOfFormat3) {
-  for (const Format primarys : {Format::kV2, kNewestFormat}) {
-    for (const Format clients : {Format::kV2, kNewestFormat}) {
+TEST_F(Precedence, ItHoldsWhicheverHostHasHeardOfARiseInFormat) {
+  for (const Format primarys : {kOldestLiveFormat, kNewestFormat}) {
+    for (const Format clients : {kOldestLiveFormat, kNewestFormat}) {
       cluster_.machine(0).runtime().set_format(primarys);
       cluster_.machine(3).runtime().set_format(clients);
       EXPECT_EQ(Block({"BLMOVE", "l", "m", "LEFT", "LEFT", "0.1"}).Receive(), "(nil)");
@@ -176,14 +176,6 @@ TEST_F(Precedence, ItHoldsWhicheverHostHasHeardOfFormat3) {
       }
     }
   }
-}
-
-TEST_F(Precedence, AndForAWaitThatBeganInFormat2) {
-  for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(Format::kV2);
-  Tenant& waiter = Block({"BLPOP", "l", "0"});
-  for (const std::size_t host : {0, 3}) cluster_.machine(host).runtime().set_format(kNewestFormat);
-  EXPECT_LT(Pipeline({{"RPUSH", "l", "a"}, {"DEL", "l"}}), 100ms);
-  EXPECT_EQ(waiter.Receive(1s), "[l a]");
 }
 
 // The second in line stands by for the first job, finds nothing, and may be out of time by then.

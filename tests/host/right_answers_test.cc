@@ -84,10 +84,7 @@ TEST_F(AfterAFailedExec, ANewWatchStartsAfresh) {
 
 TEST_F(RightAnswers, TimeIsTheDatabasesAndNotAHostsWrongClock) {
   cluster_.machine(3).runtime().SetClockError(-1h);
-  for (const Format format : {Format::kV2, kNewestFormat}) {
-    cluster_.machine(3).runtime().set_format(format);
-    EXPECT_LE(std::abs(Error(Connect(3).Do({"TIME"}).substr(1))), 1);
-  }
+  EXPECT_LE(std::abs(Error(Connect(3).Do({"TIME"}).substr(1))), 1);
 }
 
 TEST_F(RightAnswers, WhileTwoClocksDifferNeitherTimeNorANewEntryIsBehind) {

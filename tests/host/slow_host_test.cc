@@ -303,9 +303,8 @@ TEST_F(SlowHostTest, SoShouldOneWhoseEveryRoundTripTakesSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased) << "bug 10.21", "bug 10.21");
 }
 
-TEST_F(SlowHostTest, AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat) {
+TEST_F(SlowHostTest, AlsoWhenItHasToFetchManySmallFilesForThat) {
   constexpr Duration kInterval = 8s;
-  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
   cluster.Change([&](catalog::Database& record) {
     record.settings.interval = kInterval;
     record.settings.slice_bytes = 4 * kKiB;
@@ -389,17 +388,6 @@ TEST_F(SlowHostTest, ButAWriteDoesNotWaitForAFrozenPrimaryThatHasBeenReplaced) {
     world.RunFor(10s);
     EXPECT_EQ(cluster.Do(via, {"GET", "k"}), "new");
   }
-}
-
-TEST_F(SlowHostTest, AWriteThroughOneWhoseSendingStallsShouldOnlyBeLateInFormat2) {
-  for (sim::Machine& machine : world.machines()) machine.runtime().set_format(Format::kV2);
-  WriteFor(5s, 2);
-  sim::Network& network = cluster.machine(2).network();
-  network.Cut(cluster.machine(0).network());
-  world.timeline().After(1500ms, [&] { network.HealAll(); });
-  const std::string reply = cluster.Do(2, {"SET", "k", "v"});
-  EXPECT_THAT(reply, testing::AnyOf("OK", "(unknown)"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "OK") << "bug 10.24", "bug 10.24");
 }
 
 // Host 2's disk can't keep up with the files that come and go, and its log has to compete with

@@ -30,10 +30,6 @@ class Subscribers : public ::testing::Test {
   void SlowTheForwarder() {
     cluster_.machine(kForwarder).network().conditions().latency = {20ms, 30ms};
   }
-  void SetFormat(Format format) {
-    for (std::size_t host = 0; host < 4; ++host)
-      cluster_.machine(host).runtime().set_format(format);
-  }
 
   Cluster cluster_{4};
   sim::World& world_ = cluster_.world();
@@ -148,15 +144,6 @@ TEST_F(Subscribers, OneIsClosedWhenItsDatabaseIsDropped) {
   Tenant& subscriber = Subscribe("news");
   cluster_.Change([](catalog::Database& record) { record.dropped = true; });
   EXPECT_EQ(subscriber.Receive(), "(closed)");
-}
-
-TEST_F(Subscribers, OneFromBeforeMessagesExistedIsClosedOnceTheyDo) {
-  SetFormat(Format::kV1);
-  Tenant& subscriber = Subscribe("news");
-  Tenant& of_sentinel = Subscribe("+switch-master");
-  SetFormat(kNewestFormat);
-  EXPECT_EQ(subscriber.Receive(), "(closed)");
-  EXPECT_EQ(of_sentinel.Do({"PING"}), "[pong ]");
 }
 
 TEST_F(Subscribers, APatternThatCouldNeverMatchIsRefused) {

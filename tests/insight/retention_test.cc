@@ -112,16 +112,6 @@ TEST_P(LongerRetention, IsOnTimeToo) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Values(1, 2, 3, 4, 5, 7, 10));
 
-TEST_F(ShortRetention, ShouldBeThroughAHandoverBeforeFormat3) {
-  for (std::size_t host = 0; host < Rig::kHosts; ++host)
-    rig_.machine(host).runtime().set_format(Format::kV2);
-  Write(2, 0.7);
-  TakeTheAdvice();
-  rig_.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
-  const Duration late = Write(1, 0.7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 7.12", "bug 7.12");
-}
-
 TEST_F(ShortRetention, AndThroughAHandover) {
   Write(2, 0.7);
   TakeTheAdvice();

@@ -20,7 +20,7 @@ class Workload {
  public:
   explicit Workload(std::uint64_t seed) : host(seed, {.max_bytes = 100 * kKiB}) {
     spdlog::set_level(spdlog::level::off);
-    if (seed % 4 == 0) host.machine.runtime().set_format(Format::kV1);
+    if (seed % 4 == 0) host.machine.runtime().set_format(kOldestLiveFormat);
   }
 
   Task<> Run(int steps) {
@@ -29,7 +29,7 @@ class Workload {
     CheckReplay();
     for (int step = 0; step < steps; ++step) {
       const DbId db{random_.Below(kDatabases)};
-      if (random_.Chance(0.002)) host.machine.runtime().set_format(Format::kV2);
+      if (random_.Chance(0.002)) host.machine.runtime().set_format(kNewestFormat);
       if (random_.Chance(0.03)) {
         host.machine.Spawn(Scour(db));
       } else if (!model_[db].erasing) {

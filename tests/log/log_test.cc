@@ -311,7 +311,7 @@ TEST_F(LogTest, AValueCannotPoseAsABatch) {
   const std::string segment = SegmentWith("real");
   std::uint64_t salt = 0;
   std::memcpy(&salt, &host.disk.Contents(segment)[32], sizeof(salt));
-  BatchBuilder forged(kNewestFormat, 2, host.world.WallTime());
+  BatchBuilder forged(2, host.world.WallTime());
   const std::string record = Encode(Records{"forged"});
   forged.Add({kB, 0, std::nullopt, record}, 1h);
   const Bytes bytes = std::move(forged).Finish(salt, 0);

@@ -124,17 +124,5 @@ TEST(Scouring, PowerMayFailAtEveryStep) {
   }
 }
 
-TEST(Scouring, FormatOneHasARoundAndWritesOnlyVersionOne) {
-  LoggedHost host;
-  host.machine.runtime().set_format(Format::kV1);
-  ASSERT_TRUE(host.Open());
-  Interleave(host);
-  ASSERT_TRUE(host.world.Run(host.log->Scour(kSmall)));
-  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
-  EXPECT_THAT(host.disk.Search("xxx"), ElementsAre(HasSubstr("checkpoints/")));
-  for (const std::string& path : host.disk.Search("neap."))
-    EXPECT_EQ(host.disk.Contents(path)[8], 1);
-}
-
 }  // namespace
 }  // namespace neap::log

@@ -197,27 +197,6 @@ TEST_F(PlacementTest, AJobLeavesTheOnlyWorkerThatHasToldItsSpeed) {
   EXPECT_LT(ToSeconds(times_.back()), 10);
 }
 
-TEST_F(PlacementTest, InFormat1AJobIsRacedPastAWorkerThatCrawls) {
-  hosts_[0].runtime.set_format(Format::kV1);
-  rate_ /= 100;
-  AddWorkers(1);
-  scope_.Spawn(Do(hosts_[0], table::AsInput(run_)));
-  world_.RunFor(1s);
-  rate_ *= 100;
-  AddWorkers(1);
-  Finish();
-  EXPECT_LT(times_.back(), schedule::Allowance(200s));
-}
-
-TEST_F(PlacementTest, AndLosesNoTimeThereIfTheOtherCrawlsToo) {
-  hosts_[0].runtime.set_format(Format::kV1);
-  rate_ /= 10;
-  AddWorkers(3);
-  scope_.Spawn(Do(hosts_[0], table::AsInput(run_)));
-  Finish();
-  EXPECT_LT(times_.back(), 11 * kJobTime);
-}
-
 TEST_F(PlacementTest, AFullPoolGetsNoHerdOfOffersAndDoesNothingTwice) {
   AddWorkers(10);
   Load(12, 5min);

@@ -167,50 +167,6 @@ TEST_F(PoolTest, DoesSmallAndLargeJobsAndCountsThem) {
   EXPECT_EQ(stats.running + stats.jobs_failed + stats.merge_input_bytes, 0);
 }
 
-// It knows only the messages of version 0.1.
-TEST_F(PoolTest, AHostAtFormatOneGetsWholeOutput) {
-  StartWorker(AddMachine());
-  const Bytes input = table::Build(Incompressible(20'000));
-  std::string output;
-  rpc::Handlers handlers;
-  handlers.On<Started>([](rpc::Channel&, Started) {});
-  handlers.On<ReadInput>([&](rpc::Channel&, ReadInput read) -> Task<Result<Bytes>> {
-    co_return input.Share(input.view().substr(read.offset, read.size_bytes));
-  });
-  handlers.On<WriteOutput>([&](rpc::Channel&, WriteOutput write) -> Task<Result<rpc::Done>> {
-    output += write.piece.bytes.view();
-    co_return rpc::Done{};
-  });
-  const auto channel = std::make_shared<rpc::Channel>(
-      host_.runtime(), host_.network().Dial(addresses_[0], io::Audience::kMembers), &handlers);
-  const Offer offer{{kDb}, {}, {{{input.size(), Checksum(input.view())}}}};
-  EXPECT_FALSE(world_.Run(channel->Call(offer, 1min)).value().refused);
-  EXPECT_TRUE(output == input.view());
-}
-
-TEST_F(PoolTest, AWorkerOfTheFirstReleaseGetsAPlainOffer) {
-  host_.runtime().set_format(Format::kV1);
-  sim::Machine& machine = AddMachine();
-  int offers = 0;
-  rpc::Handlers handlers;
-  handlers.On<Offer>([&](rpc::Channel& channel, Offer offer) -> Task<Result<Offer::Reply>> {
-    ++offers;
-    EXPECT_EQ(offer.plan.format, Format::kV1);
-    const Offer::File file = offer.slices.at(0).at(0);
-    channel.Send(Started{});
-    const table::Piece::End end{file.checksum, {.entries = 1}};
-    NEAP_CO_TRY(co_await channel.Call(WriteOutput{{file.bytes.value(), end}}, 1s));
-    co_return Offer::Reply{};
-  });
-  rpc::Server server(machine.runtime(), handlers);
-  ASSERT_TRUE(server.Listen(machine.network(), machine.name()));
-  const Model model{{{"key", {"value"}}}};
-  const Job job{.claim = {kDb}, .slices = {{table::AsInput(table::Build(model))}}};
-  EXPECT_EQ(Contents(Do(job)), model.cells);
-  EXPECT_EQ(Contents(Do(job)), model.cells);
-  EXPECT_EQ(offers, 2);
-}
-
 // The runs cover different parts of the keys, so that some sections are untouched and some not.
 TEST_F(PoolTest, MergesAndRewritesOfSkimmedRunsMatchTheModel) {
   StartWorker(AddMachine());

@@ -44,7 +44,7 @@ TEST_F(AccountTest, AHostThatFellSilentIsInDoubtUntilItsEvictionShowsItLate) {
 
   const catalog::Database before = record;
   record.config.in_sync.pop_back();
-  NoteDepartures(before, record, At(850), Format::kV2);
+  NoteDepartures(before, record, At(850));
   EXPECT_EQ(Now().Through(), At(10));
   EXPECT_EQ(Now().Overdue(), 50s);
   EXPECT_FALSE(Now().InDoubt());

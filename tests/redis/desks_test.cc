@@ -62,9 +62,6 @@ TEST(Desks, RepliesAreThoseOfTheLoopAlone) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Rig plain;
     Rig restless({.max_desks = 3, .restless = true, .seed = seed});
-    for (Rig* rig : {&plain, &restless}) {
-      if (seed % 4 == 0) rig->host.runtime().set_format(Format::kV1);
-    }
     ASSERT_TRUE(Converse(restless, seed) == Converse(plain, seed)) << seed;
     restless.world.RunFor(3s);
     EXPECT_GT(restless.server.desk_counters().commands, 0) << seed;

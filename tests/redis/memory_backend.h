@@ -24,7 +24,6 @@ struct MemoryDatabase {
   std::map<Key, engine::Value> values;
   std::map<Key, LogIndex> written_at;
   engine::Mark mark;
-  Format format = kNewestFormat;
   Random random{1};
   Whereabouts whereabouts{"10.0.0.1:7400", {"10.0.0.2:7400", "10.0.0.3:7400"}};
 
@@ -50,7 +49,7 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   [[nodiscard]] Instant now() const override { return now_; }
-  [[nodiscard]] Format format() const override { return database_.format; }
+  [[nodiscard]] Format format() const override { return kNewestFormat; }
   [[nodiscard]] FamilyIndex hidden_family() const override { return MemoryDatabase::kFamilies; }
   std::uint64_t Draw() override { return database_.random.Next(); }
   engine::Mark Watch(FamilyIndex /*family*/, std::string_view /*key*/) override {

@@ -20,8 +20,7 @@ Duration N(double intervals) { return Scale(kN, intervals); }
 // It is driven as an engine's agenda is, and its pool rewrites at once whatever it is asked to.
 struct Database {
   // All of its slices were loaded together.
-  Database(std::size_t count, std::uint64_t seed, Format given = kNewestFormat)
-      : identity{seed, ~seed}, format(given) {
+  Database(std::size_t count, std::uint64_t seed) : identity{seed, ~seed} {
     for (std::uint32_t number = 0; number < count; ++number)
       slices.emplace_back(FirstSlice(kStart)).number = number;
     Follow();
@@ -37,7 +36,7 @@ struct Database {
 
   void Follow() {
     const Attendance::Conditions conditions{BasisOf(identity, interval, nullptr, pool_resumed),
-                                            paused, format};
+                                            paused};
     if (const std::optional<Absence> absence = attendance.Follow(stored, conditions, now)) {
       const FamilySlices all{"a", slices};
       stored = Resume(stored, identity, interval, {&all, 1}, now, *absence);
@@ -73,7 +72,6 @@ struct Database {
   }
 
   Identity identity;
-  Format format;
   Duration interval = kN;
   Instant now = kStart;
   bool paused = false;
@@ -88,7 +86,7 @@ struct Database {
 TEST(Attendance, NoOutageOrPauseMovesATriggerThatIsStillToCome) {
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     Random random(seed);
-    Database db(1 + random.Below(30), seed, static_cast<Format>(1 + random.Below(3)));
+    Database db(1 + random.Below(30), seed);
     db.idle = random.Chance(0.5);
     db.Run(N(random.Chance(0.5) ? 0 : 10));
     for (int step = 0; step < 60; ++step) {
@@ -115,7 +113,7 @@ TEST(Attendance, NoOutageOrPauseMovesATriggerThatIsStillToCome) {
 TEST(Attendance, OutagesAndPausesThatKeepComingStarveNoSlice) {
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     Random random(seed);
-    Database db(1 + random.Below(30), seed, static_cast<Format>(1 + random.Below(3)));
+    Database db(1 + random.Below(30), seed);
     db.idle = random.Chance(0.5);
     db.Run(N(random.Chance(0.5) ? 0 : 10));
     const Duration period = kN / (3 + random.Below(30));

@@ -10,7 +10,7 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr Plan kRewrite{.kind = Plan::Kind::kRewrite, .now = kNow, .format = Format::kV2};
+constexpr Plan kRewrite{.kind = Plan::Kind::kRewrite, .now = kNow};
 
 std::size_t CountSteps(const files::Patch& patch) {
   std::size_t numbers = 0;
@@ -125,12 +125,8 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
       input_bytes += inputs.back().source->size_bytes();
     }
     Cells expected = Merged(models);
-    Plan plan{Plan::Kind::kRewrite,
-              kNow,
-              compression(),
-              4 * kMiB >> random.Below(12),
-              seed % 3 == 0 ? Format::kV1 : Format::kV2,
-              kMiB >> random.Below(7)};
+    Plan plan{Plan::Kind::kRewrite,         kNow,          compression(),
+              4 * kMiB >> random.Below(12), kNewestFormat, kMiB >> random.Below(7)};
     ASSERT_EQ(ReadAll(bench_.Compact(plan, {inputs}).value()), Live(expected));
     ASSERT_EQ(bench_.paced_bytes, input_bytes);
 
@@ -180,8 +176,8 @@ TEST_F(CompactionTest, ARewriteLeavesNoByteOfWhatItDrops) {
     const Bytes before = Build(older, compression, kBlockBytes, layout);
     ASSERT_GT(count_in(before), secrets.size() * 9 / 10);
 
-    const auto files = Rewrite({Build(newer), before},
-                               {Plan::Kind::kRewrite, kNow, compression, kGiB, Format::kV2});
+    const auto files =
+        Rewrite({Build(newer), before}, {Plan::Kind::kRewrite, kNow, compression, kGiB});
     ASSERT_THAT(files, SizeIs(1));
     EXPECT_EQ(count_in(files[0]), 0);
     EXPECT_EQ(ReadAll(files), Live(Merged({newer, older})));
@@ -196,9 +192,7 @@ TEST_F(CompactionTest, NoValueTravelsAndNothingThatWasDroppedIsBorrowed) {
     };
     Model model;
     for (std::uint64_t i = 0; i < 8000; ++i) model.cells[Key(i)] = {value()};
-    const auto flush = [](const Model& writes) {
-      return Build(writes, Writer(Compression::kLz4, Format::kV2));
-    };
+    const auto flush = [](const Model& writes) { return Build(writes, Writer(Compression::kLz4)); };
     Bytes file = flush(model);
     for (int generation = 0; generation < 5; ++generation) {
       Model changes;
@@ -254,8 +248,6 @@ TEST_F(CompactionTest, AFileIsLooseUnlessThatWouldMakeItMuchLarger) {
     const Bytes file = Rewrite({packed}, plan).at(0);
     EXPECT_LT(file.size(), packed.size() * 115 / 100);
     EXPECT_EQ(bench_.Read(file).cells, model.cells);
-    plan.format = Format::kV1;
-    EXPECT_FALSE(bench_.StyleOf(Rewrite({file}, plan).at(0)).loose());
     return bench_.StyleOf(file);
   };
   const Style noise = rewritten([&] { return Noise(random_, 100); });

@@ -64,7 +64,7 @@ class Forger {
   bool changed_ = false;
 };
 
-class DamageTest : public testing::TestWithParam<std::pair<Layout, Format>> {
+class DamageTest : public testing::TestWithParam<Layout> {
  protected:
   DamageTest() {
     for (std::uint64_t i = 0; i < 120; ++i) {
@@ -87,11 +87,10 @@ class DamageTest : public testing::TestWithParam<std::pair<Layout, Format>> {
   }
   Bytes Build(const Model& model, Compression compression = Compression::kLz4,
               std::size_t block_bytes = kBlockBytes) {
-    return table::Build(model, compression, block_bytes, GetParam().first);
+    return table::Build(model, compression, block_bytes, GetParam());
   }
   Result<std::vector<Bytes>> Rewrite(const Input& input) {
-    const Format format = GetParam().second;
-    return bench_.Compact({Plan::Kind::kRewrite, kNow, Compression::kLz4, kGiB, format},
+    return bench_.Compact({Plan::Kind::kRewrite, kNow, Compression::kLz4, kGiB},
                           {{AsInput(Build(changes_)), input}});
   }
   template <class T>
@@ -105,10 +104,7 @@ class DamageTest : public testing::TestWithParam<std::pair<Layout, Format>> {
   Model changes_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Layouts, DamageTest,
-                         testing::Values(std::pair(Layout::kPacked, Format::kV1),
-                                         std::pair(Layout::kPacked, Format::kV2),
-                                         std::pair(Layout::kLoose, Format::kV2)));
+INSTANTIATE_TEST_SUITE_P(Layouts, DamageTest, testing::Values(Layout::kPacked, Layout::kLoose));
 
 TEST_P(DamageTest, EveryFlippedByteIsFound) {
   const Bytes file = Build(model_, Compression::kLz4, 512);

@@ -169,7 +169,6 @@ class Bench final : Outlet {
     file_.clear();
     found_.clear();
     inputs_.clear();
-    format_ = plan.format;
     std::deque<Skimmer> skimmers;
     for (auto& inputs : slices) {
       for (Input& input : inputs) {
@@ -213,7 +212,6 @@ class Bench final : Outlet {
     co_return bytes;
   }
   Task<Result<>> Write(Piece piece) override {
-    NEAP_CHECK(format_ > Format::kV1 || piece.patch.excerpts.empty());
     if (tamper) tamper(piece);
     std::vector<Bytes> excerpts;
     for (const auto& [input, offset, size] : piece.patch.excerpts) {
@@ -226,7 +224,6 @@ class Bench final : Outlet {
     largest_piece_bytes = std::max(largest_piece_bytes, made.bytes.size());
     file_ += made.bytes.view();
     if (piece.end) {
-      NEAP_CHECK(format_ > Format::kV1 || piece.end->checksum == Checksum(file_));
       last_counts = piece.end->counts;
       files_.emplace_back(std::exchange(file_, {}));
     }
@@ -236,7 +233,6 @@ class Bench final : Outlet {
 
   io::Runtime& runtime_ = world.AddMachine("worker").runtime();
   std::vector<Input> inputs_;
-  Format format_{};
   SymbolSet found_;
   std::string file_;
   std::vector<Bytes> files_;

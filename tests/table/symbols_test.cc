@@ -43,8 +43,8 @@ TEST(Symbols, AnyTableSpellsAnyValue) {
 class SymbolPurgeTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kKeys = 6000;
-  static constexpr Plan kPlan{Plan::Kind::kRewrite, kNow,        Compression::kLz4,
-                              512 * kKiB,           Format::kV2, 32 * kKiB};
+  static constexpr Plan kPlan{Plan::Kind::kRewrite, kNow,          Compression::kLz4,
+                              512 * kKiB,           kNewestFormat, 32 * kKiB};
 
   // Every third value has the secret, so it is learnt as a symbol.
   SymbolPurgeTest() {

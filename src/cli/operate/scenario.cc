@@ -79,8 +79,6 @@ Json PoolJson(const admin::Survey& survey, double headroom) {
 
 Task<Result<std::string>> WriteScenario(admin::Cluster& cluster, const admin::Survey& survey,
                                         double room, std::string path) {
-  if (survey.format < Format::kV2)
-    co_return Fail(ErrorKind::kInvalid, "--scenario works once `neap upgrade --finish` has run");
   NEAP_CO_LET(Json head, Story(path));
   insight::Slices listed = co_await insight::ListSlices(cluster, survey);
   const Instant now = cluster.runtime().WallTime();

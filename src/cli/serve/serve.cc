@@ -110,7 +110,7 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
 
   NEAP_LET(const auto environment, os::Environment::Open(config.access));
   os::Runtime& runtime = environment->runtime();
-  runtime.set_format(config.first_format);
+  runtime.set_format(std::max(config.first_format, kOldestLiveFormat));
   os::StopSignals signals(runtime);
   // A host listens only after replaying its log, which is late to learn of a port in use.
   for (const Address& address : {config.peer, config.client}) {

@@ -67,12 +67,6 @@ engine::Expiry After(engine::Expiry start, Duration life) {
   return start + std::chrono::ceil<std::chrono::milliseconds>(life);
 }
 
-// Absent until the cluster may store or send it.
-template <class T>
-std::optional<T> FromV3(const Call& call, T value) {
-  return call.transaction.format() >= Format::kV3 ? std::optional(value) : std::nullopt;
-}
-
 Result<Interests> Live(const Call& call, const Bytes& stored) {
   NEAP_LET(Interests interests, Decode<Interests>(stored));
   const DbId db = call.transaction.db();
@@ -128,12 +122,11 @@ Task<Result<>> Restate(Call& call, std::string key, Interests mine) {
 
 Task<Result<>> Register(Call& call) {
   NEAP_CO_LET(const auto registration, Decode<Registration>(Bytes(nullptr, call.args[1])));
-  NEAP_CO_TRY(collections::CheckFormat(call.transaction.format(), "channels"));
   NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
   Interests patterns;
   for (const auto& [topic, subscribers] : registration.counts) {
     Interest mine{registration.listener, std::nullopt, subscribers, After(start, kRegistrationLife),
-                  FromV3(call, call.transaction.db())};
+                  call.transaction.db()};
     if (topic.is_pattern) {
       mine.pattern = topic.name.substr(0, kMaxChannelBytes);
       patterns.push_back(std::move(mine));
@@ -155,7 +148,7 @@ class Gathering {
   Gathering(Call& call, const Fetch& fetch)
       : call_(call),
         listener_(fetch.listener),
-        delivery_{.through = fetch.after, .unbroken = FromV3(call, true).has_value()} {}
+        delivery_{.through = fetch.after, .unbroken = true} {}
 
   Result<> Add(const engine::Page::Item& stored) {
     if (stored.key.size() != 1 + sizeof(std::uint64_t))
@@ -169,7 +162,7 @@ class Gathering {
     scanned_bytes_ += stored.value.size();
     call_.meter.Spend(kMessageBytes * (1 + message.addressees.size()));
 
-    Delivery::Message mine{.number = FromV3(call_, number)};
+    Delivery::Message mine{.number = number};
     for (const Interest& each : message.addressees) {
       if (each.listener != listener_) continue;
       mine.topics.push_back(
@@ -251,7 +244,7 @@ Task<Result<>> Publish(Call& call) {
     // A listener may hold a number that it took from the clock while there was no last message.
     const std::uint64_t next = 1 + std::max(number, LastNumber(call, std::nullopt).value());
     NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
-    message.previous = FromV3<std::uint64_t>(call, last ? number : 0);
+    message.previous = last ? number : 0;
     for (Interest& each : message.addressees) each.db.reset();
     Put(call, MessageKey(next), message, After(start, kMessageLife));
     Put(call, kLastKey, next, After(start, kRegistrationLife));

@@ -53,11 +53,7 @@ struct Fetch {
 };
 
 struct Delivery {
-  static constexpr std::size_t kFieldsInV2 = 2;
-
   struct Message {
-    static constexpr std::size_t kFieldsInV2 = 3;
-
     std::string_view channel;
     std::string_view text;
     std::vector<Topic> topics;  // The listener's that it matched.

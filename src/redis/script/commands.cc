@@ -49,7 +49,6 @@ Result<> TakeShebang(script::Job& job) {
 
 Task<Result<>> Perform(script::Job& job) {
   Call& call = job.call;
-  NEAP_CO_TRY(collections::CheckFormat(call.transaction.format(), "scripts"));
   NEAP_CO_TRY(TakeShebang(job));
   const auto [sandboxes, db, culprit] = call.venue;
   auto sandbox = sandboxes != nullptr ? sandboxes->Take(db) : std::make_unique<script::Sandbox>();
@@ -123,7 +122,6 @@ Task<Result<>> Script(Call& call) {
   if (!IsWord(call.args[1], "flush"))
     co_return UnknownSubcommand(call.args, "SCRIPT LOAD, EXISTS, FLUSH and KILL");
   if (!IsFlushMode(rest)) co_return Refusal("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-  NEAP_CO_TRY(collections::CheckFormat(transaction.format(), "scripts"));
   transaction.DeleteRange(transaction.hidden_family(),
                           {std::string(1, kScriptMark), std::string(1, kScriptMark + 1)});
   call.reply.Ok();

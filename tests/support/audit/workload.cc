@@ -127,7 +127,7 @@ class Workload::Connection {
     if (IsError(*reply)) {
       if (!reply->outcome_unknown()) {
         operation.outcome = Outcome::kRefused;
-      } else if (workload_.options_.format >= Format::kV2) {
+      } else {
         operation.outcome = Outcome::kLapsed;
       }
       co_return Fail(ErrorKind::kUnavailable, "{}", reply->text);
@@ -158,8 +158,8 @@ Workload::Workload(io::Runtime& runtime, io::Network& network, Options options)
       network_(network),
       options_(std::move(options)),
       planner_(options_.keys, options_.value_bytes),
-      collected_(options_.format >= Format::kV2 && options_.collectors > 0 ? kCollectedKeys : 0,
-                 options_.value_bytes, /*collected=*/true),
+      collected_(options_.collectors > 0 ? kCollectedKeys : 0, options_.value_bytes,
+                 /*collected=*/true),
       began_(runtime.Now()) {}
 
 void Workload::Start() {

@@ -25,14 +25,13 @@ class Workload {
     // second. By the time that a primary is deposed, the busy clients are all stuck in writes to
     // it. These are free to catch it in a stale read.
     std::size_t chasers = 16;
-    // From format 2, these work on collections and with scripts, and the first tenant has queues.
+    // These work on collections and with scripts, and the first tenant has queues.
     std::size_t collectors = 3;
     std::size_t keys = 1000;  // For each tenant.
     std::size_t value_bytes = 100;
     Duration think{};  // The most that a client waits between requests.
     // Longer than a host takes to refuse a request, or no refusal would ever be recorded.
     Duration patience = 5s;
-    Format format = kNewestFormat;  // The cluster's, when the load begins.
   };
 
   // Another database, which started as a tenant was at some moment from `from` to `to`.

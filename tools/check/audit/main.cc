@@ -106,8 +106,6 @@ void AddRecordCommand(CLI::App& app) {
   command.add_option("--families", options.families)->check(CLI::PositiveNumber);
   command.add_option("--clients", load.clients);
   command.add_option("--keys", load.keys, "In each database")->check(CLI::PositiveNumber);
-  command.add_option("--format", load.format,
-                     "The cluster's. At 1, an unknown write may land late");
   command.add_option("--copies", options.copies,
                      "Read at the end: a JSON list of {source, name, from, to}, each a copy that "
                      "was made between two Unix times. They are read too");

@@ -59,7 +59,7 @@ def main() -> None:
                         help="compressed slices of 8 MiB, and two tenants with 40 MB of cold rows")
     parser.add_argument("--build", type=Path, default=Path("build"), help="has neap and audit")
     parser.add_argument("--upgrade-from", type=Path, metavar="BUILD",
-                        help="nodes start on this earlier build, until their third restart")
+                        help="start on the last release's build, and upgrade in the storm")
     parser.add_argument("--dir", type=Path, help="for the data (default: the temporary folder)")
     parser.add_argument("--port", type=int, default=7600, help="the first of 25 that are free")
     given = parser.parse_args()

@@ -7,7 +7,6 @@ import re
 import shutil
 import signal
 import subprocess
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +22,6 @@ RESTLESS = HOSTS[::2]  # Their connections keep moving between threads, however 
 PASSWORD = "fault-run"
 # So little memory that flushes pile up runs, and the pool has merges to do.
 SMALL = ("--memory", "2MiB", "--cache", "1MiB")
-STARTS_BEFORE_UPGRADE = 3  # So that the two builds meet many faults together.
 CRASH = re.compile(r".*(Sanitizer|runtime error:|neap: bug at|terminate called).*")
 # Nothing outlives the thread that started it, even if the run is killed.
 MORTAL = ["setpriv", "--pdeathsig", "KILL"]
@@ -38,7 +36,8 @@ class Cluster:
                  earlier_build: Path | None = None, sizes: tuple[str, ...] = SMALL) -> None:
         self.program = str(build / "neap")
         self.earlier_program = str((earlier_build or build) / "neap")
-        self.starts: Counter[str] = Counter()
+        # These start on the earlier program, unless told otherwise.
+        self.outdated: set[str] = {*HOSTS, *WORKERS} if earlier_build else set()
         self.folder = folder
         self.network = network
         self.file = folder / "setup" / "cluster.json"
@@ -65,8 +64,7 @@ class Cluster:
 
     def second_folder(self, node: str) -> Path | None:
         """It lies in the first, so that a disk that is emptied or rolled back takes both."""
-        has_two = node in HOSTS[-2:] and self.earlier_program == self.program
-        return self.data(node) / "second" if has_two else None
+        return self.data(node) / "second" if node in HOSTS[-2:] else None
 
     def log(self, node: str) -> Path:
         return self.folder / "logs" / f"{node}.log"
@@ -89,9 +87,7 @@ class Cluster:
 
     def start(self, node: str, program: str | None = None) -> None:
         self.reap(node)
-        self.starts[node] += 1
-        upgraded = self.starts[node] > STARTS_BEFORE_UPGRADE
-        program = program or (self.program if upgraded else self.earlier_program)
+        program = program or (self.earlier_program if node in self.outdated else self.program)
         config = self.file.parent / "machines" / self.machines[node] / f"{node}.toml"
         second = self.second_folder(node)
         folders = ["--dir", str(self.data(node)), str(second)] if second else []

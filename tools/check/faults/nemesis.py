@@ -21,6 +21,8 @@ from .record import Record
 LONGEST_S = (0.5, 2, 2, 5, 12)
 # Long enough for a host to step aside.
 LIMP_S = (6, 12)
+# Of the storm. Then one node is upgraded after each fault, so the two builds meet faults together.
+SHARE_BEFORE_UPGRADE = 0.2
 
 
 @dataclass
@@ -65,6 +67,14 @@ class Nemesis:
                 if time.time() > end or self.record.failures:
                     return
                 fault()
+                if time.time() > end - seconds * (1 - SHARE_BEFORE_UPGRADE):
+                    self.upgrade_one()
+
+    def upgrade_one(self) -> None:
+        if outdated := sorted(self.cluster.outdated - self.held):
+            node = self.random.choice(outdated)
+            self.cluster.outdated.remove(node)
+            self.strike("stopped for the upgrade", signal.SIGTERM, [node])
 
     def wait(self, seconds: float) -> None:
         end = time.time() + seconds
@@ -75,9 +85,7 @@ class Nemesis:
             self.note_starts()
 
     def note_starts(self) -> None:
-        """A lame host may be ready without one of its disks. Earlier builds never tell of one."""
-        if self.cluster.earlier_program != self.cluster.program:
-            return
+        """A lame host may be ready without one of its disks."""
         for host in self.old_disks.keys() - self.held - self.lame:
             if self.old_disks[host].started == math.inf and self.cluster.ready(host):
                 self.old_disks[host].started = time.time()

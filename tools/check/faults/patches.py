@@ -70,7 +70,7 @@ class PatchNemesis(Nemesis):
 
     def garble_patches(self) -> None:
         worker = self.random.choice(WORKERS)
-        if worker not in self.held and self.cluster.earlier_program == self.cluster.program:
+        if worker not in self.held and worker not in self.cluster.outdated:
             before, end = garbled(self.cluster), time.time() + AIM_S
             self.cluster.start(worker, f"{self.cluster.program}-garbling")
             while garbled(self.cluster) == before and time.time() < end:

@@ -74,6 +74,7 @@ class Trial:
         self.phases: dict[str, list[float]] = {}
         self.merges = 0
         self.settled = math.inf
+        self.upgrading = bool(cluster.outdated)
 
     def run(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -116,7 +117,6 @@ class Trial:
             [*MORTAL, str(self.plan.build / "audit"), "record", str(self.history), "--cluster",
              str(self.cluster.file), "--db", *TENANTS, "--password", PASSWORD, "--families", "2",
              "--clients", "32", "--keys", "400", "--value-size", "500", "--think", "5ms",
-             "--format", "2" if self.cluster.earlier_program == self.cluster.program else "1",
              "--for", "1d", "--copies", str(self.copies)], stderr=subprocess.PIPE, text=True)
 
     def storm(self) -> None:
@@ -127,6 +127,7 @@ class Trial:
         for number, step in enumerate(steps):
             self.record.repeat(partial(step, random.Random(f"{self.plan.seed} step {number}")))
         self.record.repeat(self.count_merges)
+        self.record.repeat(self.try_to_finish_upgrade)
         self.nemesis.storm(self.plan.storm_s, self.plan.gap_s)
 
     def churn(self, chance: random.Random) -> None:
@@ -144,6 +145,20 @@ class Trial:
         with contextlib.suppress(CommandFailed):
             workers = self.cluster.neap("pool", "show")["workers"]
             self.merges = max(self.merges, sum(worker.get("merges") or 0 for worker in workers))
+
+    def try_to_finish_upgrade(self) -> None:
+        """It is refused while any node is old or silent."""
+        self.record.stopping.wait(0.3)
+        if not self.upgrading:
+            return
+        try:
+            self.cluster.neap("upgrade", "--finish", "--timeout", "5s")
+        except CommandFailed:
+            return
+        if self.cluster.outdated:
+            raise Broken(f"the upgrade was finished before that of {self.cluster.outdated}")
+        self.upgrading = False
+        self.record.say("OPERATOR upgrade --finish: done")
 
     def recover(self) -> None:
         self.record.say("the faults have stopped")
@@ -256,8 +271,10 @@ class Trial:
         """A run in which these never happened would prove nothing about them."""
         self.record.count("periodic rewrites", self.cluster.neap("rewrites")["rewrites"])
         self.record.count("merges, at least", self.merges)
+        if self.upgrading:
+            raise Broken("the upgrade was not finished in the storm: give it longer, with --for")
         needed = ["periodic rewrites", "markers seen on disk before their deletion"]
-        if self.plan.large and self.cluster.earlier_program == self.cluster.program:
+        if self.plan.large:
             needed.append("secrets learnt as symbols")
             self.record.count("patches garbled", garbled(self.cluster))
         for what in needed:

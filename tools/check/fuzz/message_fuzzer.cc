@@ -77,13 +77,12 @@ std::string Conversation(const auto&... messages) {
   return sender.tap->written;
 }
 
-pool::Offer SmallJob(Format format = Format::kV1) {
+pool::Offer SmallJob() {
   table::Writer writer(table::Style{});
   writer.Add({.key = "k", .value = "v"});
   writer.Finish();
   const Bytes run = writer.Take();
-  return {.plan = {.format = format},
-          .slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
+  return {.slices = {{{.size_bytes = run.size(), .bytes = run}, {.size_bytes = 100}}}};
 }
 
 using Request = std::function<void(rpc::Channel&, const catalog::Database&)>;
@@ -140,7 +139,7 @@ void Fuzz(std::string_view input) {
     take_over = true;
     into(for_replicas)(message);
   });
-  Take<r::Pong, r::Ack, pool::ReadInput, pool::WriteOutput, pool::WritePiece, pool::SkimInput>(
+  Take<r::Pong, r::Ack, pool::ReadInput, pool::WritePiece, pool::SkimInput>(
       handlers, [](const auto& message) { CheckRoundTrip(message); });
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
@@ -168,8 +167,8 @@ std::vector<std::string> Seeds() {
       Conversation(host::Scour{kDb}, host::Verify{kDb}, host::Export{kDb}, host::Import{kDb}),
       Conversation(files::ReadChunk{kDb, file.id}, files::DoubtFile{kDb, file},
                    control::GetUsage{}),
-      Conversation(SmallJob(), pool::ReadInput{}, pool::WriteOutput{}),
-      Conversation(SmallJob(Format::kV2), pool::WritePiece{}, files::ReadRecipe{kDb, file.id}),
+      Conversation(SmallJob(), pool::ReadInput{}),
+      Conversation(SmallJob(), pool::WritePiece{}, files::ReadRecipe{kDb, file.id}),
       Conversation(r::Ping{}, r::Pong{}, r::Attach{record, last},
                    r::Append{kDb, last, last + 2, {entry, edit}}, r::Ack{kDb, 2},
                    r::Stock{kDb, {file}}, r::Detach{record}),

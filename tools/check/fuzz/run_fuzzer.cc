@@ -67,13 +67,10 @@ void Fuzz(std::string_view input) {
     Expect(world.Run(Read(input, cache)));
   }
   Drain drain;
-  const Format format = input.size() % 2 == 0 ? Format::kV1 : Format::kV2;
-  Expect(world.Run(
-      table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow, .format = format},
-                     {{AsInput(input), AsInput(other)}}, drain)));
-  Expect(world.Run(
-      table::Compact(runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow, .format = format},
-                     {{AsInput(other), AsInput(input)}}, drain)));
+  Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow},
+                                  {{AsInput(input), AsInput(other)}}, drain)));
+  Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow},
+                                  {{AsInput(other), AsInput(input)}}, drain)));
 }
 
 std::vector<std::string> Seeds() {

@@ -38,7 +38,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--aimed", type=float, default=120, metavar="SECONDS",
                         help="time for mix-ups, ways out and lasting faults (default: 120)")
     parser.add_argument("--upgrade-from", metavar="PROGRAM",
-                        help="start on this program, 0.2 or later, and upgrade under load")
+                        help="start on the last release's program, and upgrade under load")
     parser.add_argument("--storm", type=float, default=120, metavar="SECONDS",
                         help="time for overlapping faults (default: 120)")
     # Tests deadlines with hundreds of slices due at once: the audit showed bug 6.12 only with it.

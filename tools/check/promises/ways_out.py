@@ -60,8 +60,7 @@ class WaysOut(Drills):
                            "sound copy")
             code, _, complaint = witness.neap("salvage", "--yes", "--timeout", "20s")
             gone = witness.read() if code == 0 else None
-            too_early = self.trial.options.upgrade_from and "upgrade --finish" in complaint
-            self.pen.probe("W24", too_early or (gone is not None and not any(gone.values())),
+            self.pen.probe("W24", gone is not None and not any(gone.values()),
                            f"a salvage of {lost} exits {code} ({complaint}), and leaves these: "
                            f"{[one for one in (gone or {}).items() if one[1]][:3]}")
             if gone is not None:

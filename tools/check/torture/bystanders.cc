@@ -74,10 +74,7 @@ Task<Result<>> Bystanders::Listen(const Tenant& tenant) {
     const Result<redis::Reply> count =
         co_await publisher->Call({"PUBLISH", channel, std::to_string(number)}, kPatience);
     if (!count) break;  // It may still come, after later ones.
-    // One that subscribed at format 1 is not counted, and is closed once its host hears of
-    // format 2.
-    const bool excused = cluster_.setup().first_format == Format::kV1 && count->integer == 0;
-    if (count->kind == Kind::kInteger && !excused) owed.insert(number);
+    if (count->kind == Kind::kInteger) owed.insert(number);
     if (count->kind == Kind::kError && !count->outcome_unknown()) refused.insert(number);
   }
 
@@ -127,7 +124,6 @@ Task<Result<>> Bystanders::GiveUp(const Tenant& tenant) {
 }
 
 Task<Result<>> Bystanders::KeepAQueue(const Tenant& tenant) {
-  if (cluster_.setup().first_format < Format::kV3) co_return {};
   const auto add_family = [](catalog::Database& record) -> Result<> {
     engine::Settings& settings = record.settings;
     if (settings.added_families > 0) return Fail(ErrorKind::kInvalid, "it has it");

@@ -87,7 +87,7 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
   redis::Client client(runtime_, cluster_.outside().network(), hosts[random.Below(hosts.size())]);
   NEAP_CO_TRY(co_await client.LogIn(tenant.name, tenant.password, kPatience));
   NEAP_CO_TRY(co_await Expect(client.Call({"SELECT", std::to_string(family)}, kPatience)));
-  if (cluster_.format >= Format::kV2 && random.Chance(0.4)) {
+  if (random.Chance(0.4)) {
     const std::string_view script = kCollectors[random.Below(kCollectors.size())];
     const std::string filler(random.Chance(0.8) ? kFillerBytes : 1, '.');
     NEAP_CO_TRY(co_await Expect(client.Call({"EVAL", script, "1", key, value, filler}, kPatience)));
@@ -140,8 +140,7 @@ Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from
 
 Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
                                     const catalog::Database& record, std::string_view claim) const {
-  if (host.former_folders.empty() || record.version == 0 ||
-      cluster_.setup().first_format == Format::kV1 || cluster_.catalog_losses > 0) {
+  if (host.former_folders.empty() || record.version == 0 || cluster_.catalog_losses > 0) {
     return {};
   }
   // The command may have read the record before the host noted anything.
@@ -164,9 +163,7 @@ Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
 Result<> Markers::CheckClaim(const catalog::Database& record, Instant time, std::string_view claim,
                              Instant asked) const {
   const auto excused = [&](const Node& host) {
-    // Format 1 has nowhere to name it.
     return asked < host.excused_until ||
-           (host.removed && cluster_.setup().first_format == Format::kV1) ||
            std::ranges::count(record.removed, host.name(), &catalog::Holder::host) > 0;
   };
   for (const Deleted& marker : deleted_) {

@@ -280,8 +280,8 @@ void Nemesis::BarDials(Node& host) {
 }
 
 void Nemesis::CutFromPool(Node& host) {
-  // No inquest knows of it, and in format 1 such a host can't say that others should lead.
-  if (persistent_ && (!alone_ || cluster_.format < Format::kV2)) return;
+  // No inquest knows of it.
+  if (persistent_ && !alone_) return;
   for (Node* worker : cluster_.workers()) sim::World::Cut(host.machine, worker->machine);
   Inflict(host.name() + " is cut off from the pool", [this, &host] {
     for (Node* worker : cluster_.workers()) {

@@ -53,7 +53,7 @@ Setup Setup::Draw(Random& random) {
   setup.piece_bytes =
       OneOf(random, {defaults.slice_bytes / 32, defaults.slice_bytes / 8, 128 * kKiB});
   if (random.Chance(0.4)) {
-    setup.first_format = OneOf(random, {Format::kV1, Format::kV2});
+    setup.first_format = kOldestLiveFormat;
     if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
   }
   setup.cores = OneOf<std::size_t>(random, {1, 2, 4});

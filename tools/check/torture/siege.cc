@@ -39,13 +39,9 @@ bool Siege::HasSpareHost() const {
   return std::ranges::count_if(cluster_.hosts(), sound) >= cluster_.setup().cluster.replicas;
 }
 
-// A host that says that its disk has failed is not waited for, but one that exits for it is. In
-// format 1, none can say that only its primary can't reach it.
+// A host that says that its disk has failed is not waited for, but one that exits for it is.
 bool Siege::OwesCopies() const {
   if (plight_.harm == Plight::kNone) return true;
-  const auto ends = std::ranges::count_if(
-      cluster_.hosts(), [this](const Node* host) { return !host->destroyed && CutOff(*host); });
-  if (ends > 1 && cluster_.format == Format::kV1) return false;
   const bool waited_for = plight_.harm == Plight::kAway || plight_.harm == Plight::kSlow ||
                           plight_.host->exits > exits_;
   return HasSpareHost() && (!waited_for || cluster_.setup().cluster.replace_after < kLength / 2);
@@ -104,13 +100,13 @@ Result<> Siege::Check() {
 }
 
 // The fault of a disk may bring a restart with it, but a host that has another folder must not
-// exit. In format 1 it uses only one.
+// exit.
 Result<> Siege::CheckStaysUp() {
   if (plight_.disk == nullptr) return {};
   const Node& host = *plight_.host;
   const bool serves = host.host != nullptr && host.host->replicas().listed();
   if (!serves && runtime_.Now() - began_ <= kLongestOutage) restarting_last_ = runtime_.Now();
-  if (host.exits == exits_ || host.folders == 1 || cluster_.format == Format::kV1) return {};
+  if (host.exits == exits_ || host.folders == 1) return {};
   return Fail(ErrorKind::kUnavailable, "a host exited for one of its two folders\n{}", host.name());
 }
 

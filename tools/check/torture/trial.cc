@@ -47,8 +47,7 @@ audit::Workload::Options LoadOn(const Cluster& cluster) {
           .chasers = setup.chasers,
           .keys = setup.keys,
           .value_bytes = setup.value_bytes,
-          .think = setup.think,
-          .format = setup.first_format};
+          .think = setup.think};
 }
 
 class Trial {
