@@ -70,6 +70,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Operators' commands](operations.md) | A command stores its wish, and then only watches | Any command can be killed and run again |
 | [Rotation](rotation.md) | Try the next credentials on every node before handing them out | A new authority with no outage |
 | [Formats](formats.md) | One number for the cluster's formats, raised by the operator | Nodes upgrade one at a time, and can go back until then |
+| [Old formats](old-formats.md) | Run only beside the last release, and read the data of every one | Ten known issues went, with the code that had them |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |

@@ -33,3 +33,5 @@ predecessors, which is proof or is nothing. With no proof, the loser of the name
 
 `make test` builds 27fa33d from the history. A loaded cluster of it is upgraded in part, taken back, upgraded whole and finished, with
 purges at each stage, and its clients' history must be linearizable.
+
+Since version 0.4, only the last release runs beside the new one: see [Old formats](old-formats.md).

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -46,8 +47,8 @@ def restart(cluster, node, program):
     settle(cluster)
 
 
-def cold_client(cluster):
-    return redis.Redis(*split_address(cluster.clients[0]), username="cold", password=PASSWORD,
+def cold_client(cluster, host=0):
+    return redis.Redis(*split_address(cluster.clients[host]), username="cold", password=PASSWORD,
                        socket_timeout=60)
 
 
@@ -203,3 +204,38 @@ def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):
     assert shared_cluster.json("upgrade") == {
         "format": NEW_FORMAT, "newest_format": NEW_FORMAT, "finished": True, "waiting_for": []}
     assert shared_cluster.json("upgrade", "--finish")["finished"]
+
+
+def test_waiting_clients_are_served_across_versions_and_through_the_finish(old_cluster):
+    cluster = old_cluster
+    cluster.neap("db", "create", "cold", "--password", PASSWORD)
+
+    def expect_service(meanwhile):
+        """Through every host, so whichever versions the forwarder and the primary run."""
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(cold_client(cluster, host))
+                       for host in range(len(HOSTS))]
+            subscribers = [stack.enter_context(client.pubsub()) for client in clients]
+            for subscriber in subscribers:
+                subscriber.subscribe("news")
+                assert subscriber.get_message(timeout=60)["type"] == "subscribe"
+            threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
+            pops = [threads.submit(client.blpop, "jobs", 50) for client in clients]
+            meanwhile()
+            jobs = [str(number).encode() for number in range(len(clients))]
+            for client, job in zip(clients, jobs):
+                assert client.publish("news", job) == len(subscribers)
+                client.rpush("jobs", job)
+            assert sorted(pop.result()[1] for pop in pops) == jobs
+            for subscriber in subscribers:
+                assert [subscriber.get_message(timeout=60)["data"] for _ in jobs] == jobs
+
+    for node in (*WORKERS, *HOSTS[::2]):
+        restart(cluster, node, cluster.program)
+    replicas = cluster.neap("db", "show", "cold")["replicas"]
+    for primary in replicas:
+        cluster.neap("db", "move", "cold", "--to", primary)
+        expect_service(lambda: None)
+    for node in HOSTS[1::2]:
+        restart(cluster, node, cluster.program)
+    expect_service(lambda: cluster.neap("upgrade", "--finish"))
