@@ -26,6 +26,10 @@ bool Reaches(const Sweep& run, const Child& section) {
 std::vector<bool> UntouchedSections(const Plan& plan, const Sweep& run,
                                     std::span<const std::unique_ptr<Sweep>> runs) {
   const bool keeps_all = KeepsAllEntries(plan, run.outline());
+  // A run of less than a block should join its neighbour's first or last, so both must be read.
+  const bool joins = runs.size() > 1 && std::ranges::any_of(runs, [](const auto& each) {
+                       return each->source().size_bytes() < kBlockBytes;
+                     });
   std::vector<bool> untouched;
   std::uint64_t start = 0;
   for (const Child& section : run.sections()) {
@@ -36,6 +40,7 @@ std::vector<bool> UntouchedSections(const Plan& plan, const Sweep& run,
                         std::ranges::none_of(runs, touches));
     start = section.extent.end();
   }
+  if (joins && !untouched.empty()) untouched.front() = untouched.back() = false;
   return untouched;
 }
 

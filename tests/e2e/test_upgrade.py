@@ -25,17 +25,12 @@ TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
 
 
-def answer(cluster, *words):
-    with contextlib.suppress(CommandFailed):
-        return cluster.neap(*words)
-
-
 def settle(cluster):
     def whole():
-        status = answer(cluster, "status")
-        return (status and status["hosts"]["up"] == len(HOSTS)
-                and len(answer(cluster, "pool", "show")["workers"]) == len(WORKERS)
-                and not cluster.unsettled())
+        with contextlib.suppress(CommandFailed):
+            return (cluster.neap("status")["hosts"]["up"] == len(HOSTS)
+                    and len(cluster.neap("pool", "show")["workers"]) == len(WORKERS)
+                    and not cluster.unsettled())
 
     wait_until(whole, 120, every=0.2)
 

@@ -1,6 +1,9 @@
 // Purges and drops that overwrite one database's records, in segments that others share.
 #include <gmock/gmock.h>
 
+#include <boost/endian/arithmetic.hpp>
+
+#include "base/checksum.h"
 #include "tests/log/logged_host.h"
 
 namespace neap::log {
@@ -122,6 +125,52 @@ TEST(Scouring, PowerMayFailAtEveryStep) {
     if (!claimed) ASSERT_TRUE(host.world.Run(host.log->Scour(kSmall)));
     ASSERT_THAT(host.disk.Search("secret"), IsEmpty());
   }
+}
+
+// The same batches, as version 0.1 wrote them. See docs/formats/log.md.
+std::string InFormat1(const std::string& segment) {
+  struct WholeRecord {
+    DbId db{};
+    Lsn previous = 0;
+    std::optional<Instant> data_from;
+    std::string_view bytes;
+  };
+  const auto word = [](boost::endian::little_uint64_t number) {
+    return std::string(reinterpret_cast<const char*>(number.data()), sizeof(number));
+  };
+  constexpr std::uint64_t kSalt = 0x1234'5678'9abc'def0;
+  std::string file = SegmentHeader(Format::kV1, kSalt);
+  const SegmentContents contents = ParseSegment(Bytes(std::string(segment))).value();
+  for (const Batch& batch : contents.batches) {
+    std::string records;
+    for (const Record& record : batch.records)
+      records += Encode(WholeRecord{record.db, record.previous, record.data_from, record.bytes});
+    const std::string checked = word(records.size()) + word(batch.first_lsn) +
+                                word(batch.written.time_since_epoch().count()) +
+                                word(batch.keep_at_most.count()) + records;
+    file += word(kSalt) + word(Checksum(checked, kSalt ^ file.size())) + checked;
+  }
+  return file;
+}
+
+TEST_F(ScouringTest, SegmentsOfFormatOneAreReplayedAndThenPurgedByARound) {
+  const Records large = host.records[kLarge];
+  host.machine.LosePower();
+  sim::Disk::Image image = host.disk.TakeImage();
+  for (auto& [path, contents] : image.files) {
+    if (ParseSegment(Bytes(std::string(contents)))) contents = InFormat1(contents);
+  }
+  host.disk.Restore(image);
+  ASSERT_TRUE(host.Open());
+  EXPECT_EQ(host.records[kLarge], large);
+  ASSERT_THAT(host.disk.Search("secret"), Not(IsEmpty()));
+
+  ASSERT_TRUE(host.world.Run(host.log->Scour(kSmall)));
+  EXPECT_THAT(host.disk.Search("secret"), IsEmpty());
+  EXPECT_THAT(host.disk.Search("xxx"), ElementsAre(CheckpointPath(kLarge)));
+  ASSERT_TRUE(host.Reboot());
+  EXPECT_EQ(host.records[kLarge], large);
+  EXPECT_FALSE(host.lost_any || !host.lost.empty());
 }
 
 }  // namespace

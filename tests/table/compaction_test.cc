@@ -98,7 +98,8 @@ TEST_F(CompactionTest, HoldsOneLargeValueAtATimeHoweverManyRunsHaveThem) {
     most_held_bytes = std::max(most_held_bytes, bench_.skimmed_bytes - written_bytes);
     written_bytes += piece.patch.size_bytes;
   };
-  const Plan plan{.kind = Plan::Kind::kRewrite, .now = kNow};
+  // In another compression nothing can be borrowed, so every value is fetched.
+  const Plan plan{Plan::Kind::kRewrite, kNow, Compression::kNone};
   EXPECT_TRUE(ReadAll(Rewrite(runs, plan)) == Merged(models));
   // Some are fetched ahead, and the four that are hidden count as held to the end.
   EXPECT_LT(most_held_bytes, 13 * kValueBytes);
