@@ -24,6 +24,8 @@ constexpr int kTenantUnsentBytes = 256 * kKiB;
 
 // A step of TLS takes about a millisecond, and heartbeats must get through a storm of them.
 constexpr int kHandshakeStepsPerTurn = 4;
+// Of a tenant's handshake, for one step. A usual one has under half as many.
+constexpr std::size_t kHandshakeStepBytes = 4 * kKiB;
 // Tiny records, or those with no data, take far longer to unwrap than their bytes account for. A
 // connection that sends them is read in sips. So are all that are open to anyone, for the rest of a
 // turn in which too many have begun to.
@@ -239,6 +241,7 @@ void Connection::OnEstablished() {
 
 void Connection::OnEvents(std::uint32_t events) {
   if (state_ == State::kConnecting) return writable_.NotifyAll();
+  if (step_ && (events & EPOLLRDHUP) != 0) return OnEnded();
   if (events != EPOLLIN) {
     Flush();
     WrapSome();
@@ -257,18 +260,22 @@ void Connection::OnEvents(std::uint32_t events) {
 }
 
 bool Connection::receiving() const {
-  return !ended_ && (closing_ || (receiver_ != nullptr && !paused_));
+  return !ended_ && !step_ && (closing_ || (receiver_ != nullptr && !paused_));
 }
 
 void Connection::UpdateWatch() {
   if (state_ == State::kConnecting || state_ == State::kBroken) return;
   const bool sending = !unsent_.empty() || (had_to_wait_ && state_ == State::kOpen);
   // A reset is reported even while nothing is being read, since work for it may be queued.
-  watch_->Want(EPOLLERR | (receiving() ? EPOLLIN : 0U) | (sending ? EPOLLOUT : 0U));
+  // A client that has hung up before its first step can never finish, so that step is saved.
+  watch_->Want(EPOLLERR | (receiving() ? EPOLLIN : 0U) | (sending ? EPOLLOUT : 0U) |
+               (step_ && step_->first ? EPOLLRDHUP : 0U));
 }
 
 void Connection::Receive() {
-  if (guard_ && state_ == State::kShakingHands) {
+  const bool shaking_hands = guard_ && state_ == State::kShakingHands;
+  const bool off_loop = shaking_hands && guard_->open_to_all();
+  if (shaking_hands && !off_loop) {
     if (shared_->handshake_steps == kHandshakeStepsPerTurn) return;  // epoll will say so again.
     ++shared_->handshake_steps;
     shared_->ResetAtNextTurn();
@@ -279,9 +286,13 @@ void Connection::Receive() {
   if (wasteful_ || (shared_->wasted > kMostWastePerTurn && guard_ && guard_->open_to_all())) {
     appetite = std::min(appetite, kSipBytes);
   }
+  if (off_loop) appetite = kHandshakeStepBytes;
   const ssize_t count =
       recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
-  if (count > 0) return Deliver({room.data(), static_cast<std::size_t>(count)});
+  if (count > 0) {
+    const std::string_view wire(room.data(), count);
+    return off_loop ? QueueHandshakeStep(wire) : Deliver(wire);
+  }
   if (count < 0) return errno == EAGAIN ? void() : Break(FromErrno(errno));
   OnEnded();
 }
@@ -308,15 +319,30 @@ Result<std::string_view> Connection::Unwrap(std::string_view wire, std::string& 
   return plain;
 }
 
+void Connection::QueueHandshakeStep(std::string_view wire) {
+  step_ = std::make_shared<Handshakes::Step>(
+      Handshakes::Step{.guard = guard_,
+                       .wire = std::string(wire),
+                       .first = !std::exchange(began_handshake_, true),
+                       .done = [this](Handshakes::Outcome outcome) {
+                         step_.reset();
+                         OnUnwrapped(outcome.plain, std::move(outcome.reply));
+                         WindDown();
+                         UpdateWatch();
+                       }});
+  shared_->handshakes.Add(step_);
+}
+
 void Connection::Deliver(std::string_view wire) {
-  Result<std::string_view> plain = wire;
-  if (guard_) {
-    std::string reply;
-    plain = Unwrap(wire, reply);
-    if (!reply.empty()) Send(Bytes(std::move(reply)));
-    if (!plain) return Break(plain.error());
-    if (state_ == State::kShakingHands && guard_->established()) OnEstablished();
-  }
+  std::string reply;
+  const Result<std::string_view> plain = guard_ ? Unwrap(wire, reply) : wire;
+  OnUnwrapped(plain, std::move(reply));
+}
+
+void Connection::OnUnwrapped(const Result<std::string_view>& plain, std::string reply) {
+  if (!reply.empty()) Send(Bytes(std::move(reply)));
+  if (!plain) return Break(plain.error());
+  if (guard_ && state_ == State::kShakingHands && guard_->established()) OnEstablished();
   if (!plain->empty() && receiver_ != nullptr) receiver_->OnData(*plain);
   if (guard_ && guard_->ended() && !ended_) OnEnded();
 }
@@ -392,6 +418,7 @@ void Connection::Flush() {
 void Connection::Break(Error why) {
   if (std::exchange(state_, State::kBroken) == State::kBroken) return;
   if (watch_) watch_->Want(0);
+  step_.reset();
   held_.clear();
   unsent_.clear();
   unsent_bytes_ = 0;

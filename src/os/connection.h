@@ -10,6 +10,7 @@
 #include "os/address.h"
 #include "os/descriptor.h"
 #include "os/guard.h"
+#include "os/handshakes.h"
 #include "os/runtime.h"
 
 namespace neap::os {
@@ -28,14 +29,15 @@ class Connection final {
 
     Runtime& runtime;
     ThreadPool& resolver;
+    Handshakes handshakes{runtime};
     // Every connection reads into these, so an idle one holds no buffer.
     std::unique_ptr<char[]> wire;
     std::unique_ptr<char[]> scratch;
     // Those whose streams are gone, while they send their last bytes.
     std::list<Connection> closing;
     std::size_t lingering = 0;  // Those of them that are waited for.
-    // In this turn of the loop: steps of handshakes, and the time that unwrapping took beyond
-    // what its bytes account for.
+    // In this turn of the loop: steps of members' handshakes, and the time that unwrapping took
+    // beyond what its bytes account for.
     int handshake_steps = 0;
     Duration wasted{};
     io::Timer next_turn{runtime};
@@ -67,7 +69,9 @@ class Connection final {
   void UpdateWatch();
 
   void Receive();
+  void QueueHandshakeStep(std::string_view wire);
   void Deliver(std::string_view wire);
+  void OnUnwrapped(const Result<std::string_view>& plain, std::string reply);
   Result<std::string_view> Unwrap(std::string_view wire, std::string& reply);
   void OnEnded();
 
@@ -84,12 +88,14 @@ class Connection final {
   void DestroyAfter(Duration delay);
 
   Shared* shared_;  // Null between two loops.
-  std::unique_ptr<Guard> guard_;
+  std::shared_ptr<Guard> guard_;
+  std::shared_ptr<Handshakes::Step> step_;  // While it is set, another thread may have the guard.
   Descriptor socket_;
   std::optional<Watch> watch_;
   io::Stream::Receiver* receiver_ = nullptr;
 
   State state_ = State::kConnecting;
+  bool began_handshake_ = false;
   bool paused_ = false;
   bool had_to_wait_ = false;
   bool said_farewell_ = false;

@@ -83,24 +83,37 @@ struct OpenTlsPort : StrangersTest {
       end.Write(std::move(records));
     }
 
+    // Whether its handshake is done, once what it has to say has been flushed.
+    bool Shake() {
+      const std::string heard = std::exchange(end.received, {});
+      BIO_write(SSL_get_rbio(session.get()), heard.data(), static_cast<int>(heard.size()));
+      return SSL_connect(session.get()) == 1;
+    }
+
     End end;
     Owned<SSL, SSL_free> session;
   };
 
-  Client& Connect() {
+  Client& Dial() {
     Client& client =
         *clients.emplace_back(new Client{End(plain->Dial(address, Audience::kTenants)),
                                          Owned<SSL, SSL_free>(SSL_new(context.get()))});
-    SSL* const session = client.session.get();
-    SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_bio(client.session.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    return client;
+  }
+  // Returns with the handshake's last bytes still to be flushed.
+  Client& NearlyConnect() {
+    Client& client = Dial();
     Until([&] {
-      const std::string heard = std::exchange(client.end.received, {});
-      BIO_write(SSL_get_rbio(session), heard.data(), static_cast<int>(heard.size()));
-      const bool done = SSL_connect(session) == 1;
+      if (client.Shake()) return true;
       client.Flush();
-      return done;
+      return false;
     });
-    SSL_write(session, "a", 1);
+    SSL_write(client.session.get(), "a", 1);
+    return client;
+  }
+  Client& Connect() {
+    Client& client = NearlyConnect();
     client.Flush();
     Until([&] { return std::exchange(accepted.back().received, {}) == "a"; });
     return client;
@@ -134,6 +147,26 @@ TEST_F(OpenTlsPort, TakesKeyUpdatesButNotAFloodOfThem) {
   UpdateKey(client, 1000);
   Until([&] { return server.closed || server.received.size() > 40; });
   EXPECT_THAT(server.closed, testing::Optional(HasSubstr("changes its key too often")));
+}
+
+TEST_F(OpenTlsPort, FinishesAHandshakeBeforeItBeginsThoseOfACrowd) {
+  constexpr std::size_t kCrowd = 400;
+  std::vector<Client*> crowd;
+  while (crowd.size() < kCrowd) crowd.emplace_back(&Dial())->Shake();
+  Until([&] { return accepted.size() == kCrowd; });
+  constexpr std::size_t kEarly = 20;
+  std::vector<Client*> early;
+  while (early.size() < kEarly) early.push_back(&NearlyConnect());
+
+  for (Client* const client : crowd) client->Flush();
+  for (Client* const client : early) client->Flush();
+  const auto answered = [&] {
+    return std::ranges::count_if(crowd, [](Client* each) { return !each->end.received.empty(); });
+  };
+  EachTurn(
+      [&] { return std::cmp_equal(std::ranges::count(accepted, "a", &End::received), kEarly); });
+  EXPECT_LT(answered(), kCrowd / 2);
+  Until([&] { return std::cmp_equal(answered(), kCrowd); });
 }
 
 TEST_F(OpenTlsPort, ReadsFewTinyRecordsInATurnOfTheLoop) {
