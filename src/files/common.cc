@@ -30,7 +30,10 @@ Task<Result<>> RemoveIfThere(io::Disk& disk, std::string path) {
 Task<Result<>> ReplaceFile(io::Disk& disk, std::string name, Bytes bytes, io::Lane lane) {
   const std::string part = name + std::string(kPartSuffix);
   NEAP_CO_LET(const std::shared_ptr<io::File> file, co_await disk.Create(part));
-  NEAP_CO_TRY(co_await file->WriteAndSync(0, std::move(bytes), lane));
+  if (const Result<> written = co_await file->WriteAndSync(0, std::move(bytes), lane); !written) {
+    std::ignore = co_await disk.Remove(part);  // There may be no next try to replace it.
+    co_return written;
+  }
   NEAP_CO_TRY(co_await disk.Rename(part, std::move(name)));
   co_return co_await disk.SyncFolder("");
 }
