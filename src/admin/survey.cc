@@ -62,9 +62,9 @@ Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
   co_return {};
 }
 
-// Format 1 has no versions. There it goes by how many hosts agree, and one that has restarted since
-// the catalog was lost, and so knows only the defaults, has no say, except that a doubt never stops
-// the purging.
+// Settings that format 1 stored have no version. Then it goes by how many hosts agree, and one that
+// has restarted since the catalog was lost, and so knows only the defaults, has no say, except that
+// a doubt never stops the purging.
 catalog::ClusterSettings Newest(const std::vector<catalog::ClusterSettings>& copies) {
   if (copies.empty()) return {};
   catalog::ClusterSettings newest = std::ranges::max(copies, {}, [&](const auto& copy) {

@@ -17,16 +17,13 @@ void Compare(Verification& verification) {
   }
 }
 
-// A host of format 1 does not say how much it has read, so it gets the benefit of the doubt.
 Task<> ShowProgress(Cluster& cluster, NodeName host) {
   for (std::optional<std::uint64_t> first, last;;) {
     if (const auto report = co_await cluster.Call(host, host::DescribeHost{})) {
-      const std::optional<std::uint64_t> read = report->verified_bytes;
-      first = first ? first : read;
-      if (!read) {
-        cluster.Report(fmt::format("{} is reading", host));
-      } else if (std::exchange(last, read).value_or(*read) != *read) {
-        cluster.Report(fmt::format("{} has read {}", host, FormatSize(*read - *first)));
+      const std::uint64_t read = report->verified_bytes.value_or(0);
+      first = first.value_or(read);
+      if (std::exchange(last, read).value_or(read) != read) {
+        cluster.Report(fmt::format("{} has read {}", host, FormatSize(read - *first)));
       }
     }
     co_await io::Sleep(cluster.runtime(), 500ms);

@@ -204,7 +204,7 @@ Label Folder::Wanted() const {
           place_};
 }
 
-// Version 0.1 reads no label, so it is the log that keeps it away from later formats. Another
+// The log keeps an earlier release away even if the labels are lost. Another
 // folder may have raised the format further meanwhile.
 Task<Result<>> Folder::Write(Label label, log::Log& log) {
   NEAP_CO_TRY(co_await WriteLabel(disk_, label));

@@ -76,7 +76,7 @@ Load LoadOf(const admin::Survey& survey) {
 std::uint64_t LargestSlice(const DatabaseView& view) {
   if (view.engine() == nullptr) return 0;
   std::uint64_t largest = view.engine()->largest_slice_bytes;
-  // A host of format 1 does not say.
+  // It is no less than any family's mean.
   for (const engine::FamilyReport& family : view.engine()->families) {
     if (family.slices > 0) largest = std::max(largest, family.bytes / family.slices);
   }
@@ -177,7 +177,7 @@ PoolHealth AssessPool(const admin::Survey& survey) {
     pool.running += stats.running;
     pool.slots_in_use += stats.slots_in_use.value_or(stats.running);
     pool.queued += stats.queued;
-    if (stats.job_bytes_per_s || stats.rate_bytes_per_s > 0) {  // Format 1 tells only the cap.
+    if (stats.job_bytes_per_s || stats.rate_bytes_per_s > 0) {  // Or else its cap.
       speeds.push_back(stats.job_bytes_per_s.value_or(static_cast<double>(stats.rate_bytes_per_s)));
     }
     if (!stats.capacity_bytes_per_s) continue;

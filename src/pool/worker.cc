@@ -23,7 +23,7 @@ constexpr Duration kSmallJobTime = 10ms;
 // Less than any core merges. It says how many slots a rate cap leaves work for.
 constexpr std::uint64_t kSlotBytesPerSecond = 100 * kMiB;
 
-// A host of format 1 gives none, and a later one may give one that is unknown here.
+// A later version may give one that is unknown here.
 Reason ReasonFor(const Offer& offer) {
   if (offer.reason && offer.reason->purpose <= Purpose::kDeadSpace) return *offer.reason;
   return {offer.claim.share == schedule::Share::kMerge ? Purpose::kMerge : Purpose::kPeriodic};

@@ -317,7 +317,7 @@ Task<bool> Membership::Sounded(NodeName heir) {
   // Its dial begins with the first question, and from a distant host may take a while.
   for (const Uptime until = runtime.Now() + kSilence;; co_await io::Sleep(runtime, kTick)) {
     const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
-    if (able || able.error().kind == ErrorKind::kInvalid) {
+    if (able) {
       rebuffs_.erase(heir);
       co_return true;
     }

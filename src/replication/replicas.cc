@@ -324,7 +324,7 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
       co_return Fail(ErrorKind::kUnavailable, "{} does not keep a replica of it", context_.self);
     }
     NEAP_CO_TRY(co_await replica->store().holdings().Stock(std::move(stock)));
-    co_return Stocked{replica->store().PurgedThrough()};
+    co_return Stocked{};
   });
   handlers.On<Poll>([this](rpc::Channel&, Poll poll) -> Task<Result<Vote>> {
     NEAP_CO_LET(const auto replica, Require(poll.record.id));

@@ -9,7 +9,6 @@ namespace {
 Condition Told(const Condition* own) {
   Condition told = *own;
   told.leaving |= told.failing || told.slow;
-  told.unproven |= told.stranded;  // Format 2 has only the first, which has the same effect.
   return told;
 }
 

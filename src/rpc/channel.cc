@@ -268,7 +268,7 @@ Result<> Channel::Consume(std::string_view& bytes) {
     greeted_or_closed_.NotifyAll();
     const std::string greeting = std::exchange(prefix_, {});
     if (greeting == kGreeting || greeting == kEarlierGreeting) return {};
-    return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format 1 or 3");
+    return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format");
   }
   const auto* prefix = reinterpret_cast<const unsigned char*>(prefix_.data());
   const std::size_t size = boost::endian::load_little_u32(prefix);

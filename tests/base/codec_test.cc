@@ -115,6 +115,22 @@ TEST(Codec, EachFormatGetsTheFieldsThatItHad) {
   EXPECT_EQ(Decode<LateGrower>(Bytes(Encode(LateGrower{true, 9}))).value().latest, 9);
 }
 
+struct GrownInFormat4 {
+  static constexpr std::size_t kFieldsInV3 = 1;
+
+  bool flag = false;
+  int latest = 0;
+};
+
+// By this count the simulation tells that a field was set before the upgrade was finished.
+TEST(Codec, CountsEachFieldOfFormat4ThatItWrites) {
+  const std::uint64_t before = rare_count<"codec: a field of format 4">;
+  EXPECT_EQ(Encode(GrownInFormat4{true}), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 4">, before);
+  EXPECT_NE(Encode(GrownInFormat4{true, 9}, Format::kV3), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 4">, before + 1);
+}
+
 TEST(Codec, TellsALaterVersionFromDamage) {
   const std::string whole = Encode(Sample());
   EXPECT_EQ(DecodeSound<Earlier>(Bytes(whole)).error().kind, ErrorKind::kTooNew);

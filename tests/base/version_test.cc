@@ -1,0 +1,19 @@
+#include "base/version.h"
+
+#include <gtest/gtest.h>
+
+namespace neap {
+namespace {
+
+TEST(Version, ThisOneReadsTheNewestFormatAndTheLastTheOldestLiveOne) {
+  EXPECT_EQ(NewestFormatOf(Version()), kNewestFormat);
+  EXPECT_EQ(NewestFormatOf("0.3.0"), kOldestLiveFormat);
+}
+
+TEST(Version, NothingIsAssumedOfOneThatIsUnknown) {
+  for (const char* version : {"", "0.10.0", "9.4.0"})
+    EXPECT_EQ(NewestFormatOf(version), std::nullopt) << version;
+}
+
+}  // namespace
+}  // namespace neap
