@@ -1,5 +1,4 @@
 // What a rebuild may conclude from stale records and silent hosts, and what it puts back.
-#include <gtest/gtest-spi.h>
 
 #include "admin/set_aside.h"
 #include "admin/settings.h"
