@@ -75,6 +75,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
 | [The object store](object-store.md) | Whole objects of bounded size, one try for each call, and nothing absent on a guess | No upload can leave bytes that a listing doesn't show |
+| [RDB files](rdb-files.md) | One reader for every encoding, and a writer of the plainest | Samples from six real servers read as those servers describe them |
 
 ## Bugs
 
