@@ -35,11 +35,6 @@ constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 // Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
 constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 
-// Of the 0.2 s by which a key may expire early, differences between clocks take 0.15 s.
-constexpr Duration kStaleAfter = 25ms;
-// A second run of anything longer might not fit into the time that a request may last.
-constexpr Duration kLongestRedone = 1s;
-
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
   if (meter.ShouldRest()) co_await meter.Rest();
@@ -49,7 +44,7 @@ Task<> PayForOrdering(Meter& meter) {
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
                  Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Sleepers& sleepers,
-                 Meter& meter, Series& series)
+                 Accesses& accesses, Meter& meter, Series& series)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
@@ -57,6 +52,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       gaps_(gaps),
       listings_(listings),
       sleepers_(sleepers),
+      accesses_(accesses),
       meter_(meter),
       series_(series),
       now_(context.journal.Now()),
@@ -64,6 +60,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
   meter_.Begin();
+  if (series.writes) writer_.emplace(accesses, began_);
 }
 
 Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_view key) {
@@ -81,7 +78,8 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
     if (hit->entry.tombstone || !Alive(hit->entry.expiry)) co_return std::nullopt;
-    if (!Hold(hit->entry.value.size())) co_return Meter::Starved();
+    if (!PayForValue(hit->entry.value.size())) co_return Meter::Starved();
+    if (writer_ && hit->entry.expiry && holder != &own_) time_use_.NoteFixed(*hit->entry.expiry);
     co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
                     hit->entry.by_family};
   }
@@ -93,7 +91,8 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
-  if (!Hold(found->value.size())) co_return Meter::Starved();
+  if (!PayForValue(found->value.size())) co_return Meter::Starved();
+  if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
   co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
 }
 
@@ -120,7 +119,7 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
 }
 
 // A flush or the cache may let go of a large value while the command that read it is resting.
-bool Attempt::Hold(std::size_t value_bytes) {
+bool Attempt::PayForValue(std::size_t value_bytes) {
   return value_bytes < kGradualBytes || held_value_.Resize(value_bytes).has_value();
 }
 
@@ -158,6 +157,7 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   if (torn()) co_return Fail(ErrorKind::kUnavailable, "a very large write came between");
   range.start = std::move(start);
   looked_at_ = context_.journal.last().index;
+  if (!members && accesses_.wanted()) accesses_.NoteFamily(family);
   View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
             {.values = limit, .visits = kVisitsPerCall});
@@ -370,7 +370,7 @@ Uptime Attempt::GivingWaySince() {
 Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
   const Uptime began = context_.shared.runtime.Now();
   series_.has_given_way = true;
-  if (series_.exclusive) {
+  if (series_.hold != Hold::kNobody) {
     // A slow one has kept them waiting for all of their time already.
     barged_ = barged_ || began - began_ < kPrecedence;
     co_return;
@@ -437,12 +437,12 @@ Retention Attempt::RetentionOf(FamilyIndex family) const {
 table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   const Retention retention = RetentionOf(family);
   if (retention == Retention{}) return entry;
-  if (!life_start_) life_start_ = LifeStart();
+  if (!life_start_) life_start_ = MovableLifeStart();
   const std::optional<Expiry> bound =
       retention.Bound(entry.expiry, life_start_->value_or(ToExpiry(now_)));
   if (bound != entry.expiry) {
     bounded_ = true;
-    if (bound) lives_.Add(*bound);
+    if (bound) time_use_.NoteLife(*bound);
   }
   if (!entry.expiry) entry.by_family = true;
   entry.expiry = bound;
@@ -540,33 +540,22 @@ bool Attempt::Backdated() const {
          first_to_expire_ <= ToExpiry(context_.journal.logged_time());
 }
 
-bool Attempt::Stale() const {
-  return timed_ && has_writes() && context_.shared.runtime.Now() - began_ > kStaleAfter;
+void Attempt::TakeEffect() {
+  writer_.reset();
+  RestartLives();
+  if (!accesses_.wanted()) return;
+  for (const KeyRead& read : key_reads_) accesses_.NoteKey(read.family, read.hash);
+  accesses_.NoteWrites(writes_, hidden_family());
 }
 
-bool Attempt::WorthRedoing(Duration worked) const {
-  return worked <= kStaleAfter || worked < std::min<Duration>(Age() - worked, kLongestRedone);
-}
-
-bool Attempt::FixesALife() {
-  if (deadlines_.all.empty() || !has_writes()) return false;
-  std::ranges::sort(deadlines_.all);
-  return std::ranges::any_of(
-      lives_.all, [this](Expiry each) { return std::ranges::binary_search(deadlines_.all, each); });
-}
-
+// Readers have not seen those keys yet.
 void Attempt::RestartLives() {
-  if (lives_.all.empty() || !Stale()) return;
+  if (!time_use_.has_lives() || Age() <= kOneMoment || time_use_.Dated()) return;
   const Instant now = context_.journal.Now();
   const Duration delay = now + std::min(context_.journal.Lag(), kMostLag) - (now_ + lag_);
   if (delay <= 0s) return;
   Rare<"engine: times to live were started again">();
-  std::ranges::sort(lives_.all);
-  std::ranges::sort(deadlines_.all);
-  PutOffExpiries(writes_, std::chrono::ceil<std::chrono::milliseconds>(delay), [this](Expiry each) {
-    return std::ranges::binary_search(lives_.all, each) &&
-           !std::ranges::binary_search(deadlines_.all, each);
-  });
+  time_use_.PutOffLives(writes_, std::chrono::ceil<std::chrono::milliseconds>(delay));
 }
 
 bool Attempt::Outdated() const {
@@ -581,7 +570,7 @@ bool Attempt::Outdated() const {
   if (memtables_.forgotten_index() > start_.index) {
     // It may have read writes that are later than its own time. That is harmless only if it does no
     // more than report the values of keys.
-    if (outflushed_ || timed_ || scans_ > 0 || has_writes()) return true;
+    if (outflushed_ || time_use_.told() || scans_ > 0 || has_writes()) return true;
     Rare<"engine: a read outlasted a flush">();
   }
   return OutdatedBy(*memtables_.active()) ||

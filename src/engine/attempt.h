@@ -12,13 +12,16 @@
 #include <optional>
 #include <string>
 
+#include "engine/accesses.h"
 #include "engine/changes.h"
 #include "engine/context.h"
 #include "engine/gaps.h"
 #include "engine/memtable.h"
 #include "engine/sleepers.h"
+#include "engine/time_use.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
+#include "engine/verdict.h"
 #include "engine/view.h"
 #include "engine/watchlist.h"
 
@@ -28,20 +31,23 @@ class Attempt final : public Transaction, public internal::Linked {
  public:
   // What all the attempts at one transaction share.
   struct Series {
+    bool writes = false;
     std::optional<Uptime> giving_way_since;
     bool has_given_way = false;
-    bool exclusive = false;  // This one holds writers off.
+    Hold hold = Hold::kNobody;  // Of the present one.
   };
 
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
-          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Meter& meter, Series& series);
+          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Accesses& accesses, Meter& meter,
+          Series& series);
 
   [[nodiscard]] Instant now() const override {
-    timed_ = true;
+    time_use_.NoteTold();
     return now_;
   }
+  [[nodiscard]] Instant PeekTime() const override { return now_; }
   void NoteExpiry(Expiry expiry, bool from_life_start) override {
-    (from_life_start ? lives_ : deadlines_).Add(expiry);
+    from_life_start ? time_use_.NoteLife(expiry) : time_use_.NoteFixed(expiry);
   }
   [[nodiscard]] Duration Lag() const override { return lag_; }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
@@ -75,7 +81,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<> GiveWay(FamilyIndex family, std::string_view key, Removal removal) override;
   Task<> GiveWayEverywhere(Removal removal) override;
   Task<> StandBy(FamilyIndex family, std::string_view key, Instant since) override {
-    if (!series_.exclusive) co_await sleepers_.StandBy(family, key, since);
+    if (series_.hold == Hold::kNobody) co_await sleepers_.StandBy(family, key, since);
   }
   Instant NewWait() override { return sleepers_.NewWait(now_); }
   void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
@@ -103,23 +109,18 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool Outdated() const;
   // Whether the log's time has passed the expiry of a key that it found alive.
   [[nodiscard]] bool Backdated() const;
-  // Whether it has writes that may depend on its time, and that time is well past.
-  [[nodiscard]] bool Stale() const;
+  // These two are explained in engine/verdict.h.
+  [[nodiscard]] bool Dated() const { return has_writes() && time_use_.Dated(); }
+  [[nodiscard]] bool Passed() const { return accesses_.Passed(writes_, hidden_family(), began_); }
   [[nodiscard]] Duration Age() const { return context_.shared.runtime.Now() - began_; }
-  // So far, apart from giving way.
-  [[nodiscard]] Duration Worked() const { return Age() - gave_way_for_; }
-  // Whether a first run of that length is worth repeating, for the time that it has waited since.
-  [[nodiscard]] bool WorthRedoing(Duration worked) const;
-  [[nodiscard]] bool gave_way() const { return gave_way_for_ > 0s; }
+  [[nodiscard]] Duration gave_way_for() const { return gave_way_for_; }
   // Whether it went ahead of a blocked client, which can't be served while writers are held off.
   [[nodiscard]] bool barged() const { return barged_; }
   // Whether a blocked client has been woken since it gave way everywhere. Then it must start again.
   [[nodiscard]] bool MustGiveWayAgain();
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
-  // Whether it has set a time to live whose end a client will know, so that it can't be put off.
-  [[nodiscard]] bool FixesALife();
-  // Makes each time to live that it has set start now. Readers have not seen those keys yet.
-  void RestartLives();
+  // Call it as it is logged. Unless it is dated, each time to live that it has set then starts.
+  void TakeEffect();
   // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
   // that got its family's TTL might outlive it by as much.
   [[nodiscard]] Result<> CheckAlive() const;
@@ -145,13 +146,7 @@ class Attempt final : public Transaction, public internal::Linked {
     std::uint32_t hash;
   };
 
-  struct Expiries {
-    void Add(Expiry expiry) {
-      if (all.empty() || all.back() != expiry) all.push_back(expiry);
-    }
-    absl::InlinedVector<Expiry, 2> all;
-  };
-
+  void RestartLives();
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
@@ -175,7 +170,7 @@ class Attempt final : public Transaction, public internal::Linked {
   // For a write. If it can't, the write is dropped, since nothing will be logged.
   bool Pay(std::size_t written_bytes);
   // Pays for a value that it has read, in place of the last.
-  bool Hold(std::size_t value_bytes);
+  bool PayForValue(std::size_t value_bytes);
   // Whether a value with this expiry is still there.
   bool Alive(const std::optional<Expiry>& expiry);
   Task<Result<View>> Look(FamilyIndex family, KeyRange range, std::size_t limit);
@@ -196,15 +191,15 @@ class Attempt final : public Transaction, public internal::Linked {
   Gaps& gaps_;
   Changes::List& listings_;
   Sleepers& sleepers_;
+  Accesses& accesses_;
   Meter& meter_;
   Series& series_;
   Meter::Loan held_value_{meter_};
   Instant now_;
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
   Uptime began_;
-  mutable bool timed_ = false;
-  Expiries lives_;
-  Expiries deadlines_;
+  std::optional<Accesses::Writer> writer_;
+  mutable TimeUse time_use_;
   Mark start_;
   Duration gave_way_for_{};
   bool barged_ = false;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare.h"
+#include "engine/accesses.h"
 #include "engine/agenda.h"
 #include "engine/attempt.h"
 #include "engine/chore_meter.h"
@@ -20,6 +22,7 @@
 #include "engine/salvager.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
+#include "engine/verdict.h"
 #include "engine/watchlist.h"
 #include "engine/writes.h"
 
@@ -27,10 +30,6 @@ namespace neap::engine {
 namespace {
 
 constexpr std::size_t kLargeWriteBytes = 16 * kKiB;
-// Half of the time that a request may last.
-constexpr Duration kLongestToRunTwice = 2s;
-// One that works no longer costs little to start again for blocked clients.
-constexpr Duration kQuick = 25ms;
 // A new primary may need this long to find out that it is pressed. If its top is due sooner, it
 // takes that for granted.
 constexpr Duration kTimeToFindOut = 1min;
@@ -65,6 +64,13 @@ class Turn {
 
   [[nodiscard]] bool held() const { return permit_ != nullptr; }
   Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(); }
+  // For a run at that time.
+  void HoldOff(Hold hold, Instant time) {
+    NEAP_CHECK(held() == (hold != Hold::kNobody));
+    if (!held()) return;
+    context_.exclusive_since = time;
+    context_.readers_held_off = hold == Hold::kEveryone;
+  }
   void Give() {
     if (!held()) return;
     context_.exclusive_since.reset();
@@ -86,12 +92,15 @@ struct Engine::Parts {
       : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
   Task<Result<LogIndex>> Try(Intent intent, Body body);
+  void Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const;
   [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
   Task<Result<>> Vet(Intent intent, Attempt& attempt);
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, Fence* fence);
+  LogIndex Append(Attempt& attempt);
+  LogIndex LastToAwait(const Attempt& attempt);
   void Absorb(LogIndex index, Instant time, Bytes writes);
   Task<> AbsorbGradually(LogIndex index, Instant time, Bytes writes);
 
@@ -100,6 +109,7 @@ struct Engine::Parts {
   Memtables memtables{KeyHasher(context.shared.runtime.random().Next())};
   Watchlist watchlist{context.shared.runtime.random().Next()};
   Gaps gaps;
+  Accesses accesses{context.shared.runtime, memtables};
   Tree tree{context};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
@@ -205,81 +215,74 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (meter.MustRest()) co_await meter.Rest();
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
+  using enum Verdict::Step;
   Turn turn(context);
-  bool fixes_a_life = loners.Has(intent);
-  if (fixes_a_life) co_await turn.Take(writers);
-  bool stood_back = false;
-  for (Attempt::Series series;;) {
-    const bool again = series.exclusive = turn.held();
-    while (!again && context.readers_held_off) co_await writers.Acquire();
+  Attempt::Series series{.writes = intent.writes,
+                         .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
+  for (bool first = true;; first = false) {
+    if (series.hold == Hold::kNobody) turn.Give();
+    if (series.hold != Hold::kNobody && !turn.held()) co_await turn.Take(writers);
+    while (!turn.held() && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
-    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, meter, series);
+    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, accesses, meter,
+                    series);
     attempts.push_back(attempt);
-    const bool alone = again && fixes_a_life;
-    if (again) {
-      context.exclusive_since = attempt.now();
-      context.readers_held_off = alone;
-    }
+    turn.HoldOff(series.hold, attempt.PeekTime());
+
     const Result<> ran = co_await body(attempt);
-    if (attempt.torn() && !meter.starved()) {
-      Rare<"engine: a very large entry came during a transaction">();
-      if (!turn.held()) co_await turn.Take(writers);
-      continue;
+    RunFacts run{.hold = series.hold, .first = first};
+    if (attempt.has_writes()) run.worked = attempt.Age() - attempt.gave_way_for();
+    if (meter.starved() || !(attempt.torn() || attempt.barged())) {
+      NEAP_CO_TRY(ran);
+      NEAP_CO_TRY(attempt.CheckSizes());
+      if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
+      if (meter.starved()) co_return Meter::Starved();
     }
-    if (attempt.barged() && !meter.starved()) {
-      Rare<"engine: a transaction gives up its turn for a blocked client">();
-      turn.Give();
-      continue;
-    }
-    NEAP_CO_TRY(ran);
-    NEAP_CO_TRY(attempt.CheckSizes());
-    fixes_a_life = attempt.FixesALife();
-    if (fixes_a_life && context.journal.Now() - attempt.now() > kLongestToRunTwice) {
-      loners.Add(intent);
-      if (!alone) {
-        co_return Fail(ErrorKind::kUnavailable,
-                       "it is slow and reads back an expiry that it sets, so it must be run alone");
+
+    Verdict verdict;
+    for (bool large = attempt.writes().size() >= kLargeWriteBytes;;) {
+      // Any number of others may have been let in with it, and have logged while it waited.
+      run.needs_room = large && (turn.held() || attempt.overtaken());
+      Examine(attempt, turn, run);
+      verdict = Decide(run);
+      if (verdict.step == kAwaitTurn) {
+        co_await turn.Take(writers);
+        // That wait was no time given to blocked clients.
+        if (run.worked <= kOneMoment && !series.has_given_way) series.giving_way_since.reset();
+      } else if (verdict.step == kAwaitRoom) {
+        large = false;
+        if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
+        if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
+      } else {
+        break;
       }
     }
-    const Duration worked = attempt.has_writes() ? attempt.Worked() : Duration{};
-    if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
-    if (meter.starved()) co_return Meter::Starved();
-    if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
-    // Any number of others may have been let in with it, and have logged while it waited.
-    if (attempt.writes().size() >= kLargeWriteBytes && (again || attempt.overtaken())) {
-      if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
-      if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
-      if (!turn.held() && MustWaitForTurn(attempt)) co_await turn.Take(writers);
+
+    const bool alone = series.hold == Hold::kEveryone || verdict.step == kRefuse;
+    if (alone && run.dated && run.worked > kLongestToRunTwice) loners.Add(intent);
+    if (verdict.step == kRefuse) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "it is slow, uses the time and shares its keys, so it must be run alone");
     }
-    if (!again && turn.held()) {
-      // The wait for its turn was no time given to blocked clients.
-      if (worked <= kQuick && !series.has_given_way) series.giving_way_since.reset();
-      if (attempt.MustGiveWayAgain()) {
-        turn.Give();
-        continue;
-      }
-    }
-    // Any time that it stores or tells would be from before its wait.
-    const bool kept_waiting =
-        (turn.held() || attempt.gave_way()) && attempt.Stale() && attempt.WorthRedoing(worked);
-    // Readers have found the key absent for a part of its life, which is now too late to put off.
-    const bool passed = fixes_a_life && !alone && attempt.Stale();
-    // With writers held off and expiry held still, the second attempt cannot be outdated.
-    if (!passed && (again || !(kept_waiting || attempt.Outdated()))) {
-      Result<LogIndex> logged = Log(attempt, intent.fence);
-      if (logged && attempt.visit()) sleepers.OnVisit(*attempt.visit());
-      co_return logged;
-    }
+    if (verdict.step == kLog) co_return Log(attempt, intent.fence);
+    if (run.torn) Rare<"engine: a very large entry came during a transaction">();
+    if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
     Rare<"engine: transaction run again">();
     ++context.shared.counters.transactions_rerun;
-    // If it held the turn for that long, those behind it would be run again too, without end.
-    if (!passed && worked > kQuick && !attempt.gave_way() && !attempt.Outdated() &&
-        !std::exchange(stood_back, true)) {
-      turn.Give();
-    } else if (!turn.held()) {
-      co_await turn.Take(writers);
-    }
+    series.hold = verdict.hold;
   }
+}
+
+// Fills in the facts that change while a run waits.
+void Engine::Parts::Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const {
+  const bool got_turn = turn.held() && run.hold == Hold::kNobody;
+  run.torn = attempt.torn();
+  run.must_give_way = attempt.barged() || (got_turn && attempt.MustGiveWayAgain());
+  run.needs_turn = !turn.held() && MustWaitForTurn(attempt);
+  run.outdated = attempt.Outdated();
+  run.dated = attempt.Dated();
+  run.passed = run.dated && attempt.Passed();
+  run.waited = got_turn ? attempt.Age() - run.worked : attempt.gave_way_for();
 }
 
 bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {
@@ -310,29 +313,40 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
 }
 
 Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
-  Journal& journal = context.journal;
   NEAP_TRY(attempt.CheckAlive());
   if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
     NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
-    attempt.RestartLives();
-    Bytes writes = attempt.TakeWrites();
-    context.shared.counters.logged_bytes += writes.size();
-    throttle.Charge(writes.size());
-    const LogIndex index = journal.Append(writes);
-    if (attempt.Backdated()) context.backdated_index = index;
-    attempt.meter().Logged(writes.size());
-    std::string_view rest = writes.view();
-    std::ignore = TakeWrites(rest);
-    if (rest.empty()) {
-      Absorb(index, journal.logged_time(), std::move(writes));
-    } else {
-      memtables.FallBehind();
-      absorbing.Spawn(AbsorbGradually(index, journal.logged_time(), std::move(writes)));
-    }
-    return index;
   }
+  attempt.TakeEffect();
+  const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);
+  if (attempt.visit()) sleepers.OnVisit(*attempt.visit());
+  return awaited;
+}
+
+LogIndex Engine::Parts::Append(Attempt& attempt) {
+  Journal& journal = context.journal;
+  Bytes writes = attempt.TakeWrites();
+  context.shared.counters.logged_bytes += writes.size();
+  throttle.Charge(writes.size());
+  const LogIndex index = journal.Append(writes);
+  if (attempt.Backdated()) context.backdated_index = index;
+  attempt.meter().Logged(writes.size());
+  std::string_view rest = writes.view();
+  std::ignore = TakeWrites(rest);
+  if (rest.empty()) {
+    Absorb(index, journal.logged_time(), std::move(writes));
+  } else {
+    memtables.FallBehind();
+    absorbing.Spawn(AbsorbGradually(index, journal.logged_time(), std::move(writes)));
+  }
+  return index;
+}
+
+// For a transaction that has written nothing.
+LogIndex Engine::Parts::LastToAwait(const Attempt& attempt) {
+  Journal& journal = context.journal;
   if (!attempt.last_expired()) return attempt.observed_index();
   // A later primary, whose clock may be behind, must not find the key alive again.
   if (attempt.last_expired() > ToExpiry(journal.logged_time())) return journal.Append({});
@@ -360,6 +374,8 @@ Task<> Engine::Parts::AbsorbGradually(LogIndex index, Instant time, Bytes writes
 std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock clock,
                                        Body body) const {
   if (parts_->memtables.behind() || parts_->context.readers_held_off) return std::nullopt;
+  // A glance can't note what it reads.
+  if (parts_->accesses.wanted()) return std::nullopt;
   engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, depth, clock);
   const std::optional<Result<>> ran = body(glance).RunAtOnce();
   if (!ran || !*ran || glance.gave_up()) return std::nullopt;

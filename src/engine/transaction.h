@@ -103,19 +103,18 @@ inline Failure ClocksDiffer(std::string_view cannot, Duration lag) {
 
 class Transaction {
  public:
-  // The database's time, fixed for the transaction.
+  // The database's time, fixed for the transaction. A write that asks takes effect at that time,
+  // and may have to be run again for it: see engine/verdict.h.
   [[nodiscard]] virtual Instant now() const = 0;
+  // The same, for a use that stays right if the transaction takes effect later.
+  [[nodiscard]] virtual Instant PeekTime() const { return now(); }
   // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
-  [[nodiscard]] Result<Expiry> LifeStart() const {
-    const Duration lag = Lag();
-    if (lag > kMostLag) return ClocksDiffer("set a time to live", lag);
-    return std::chrono::floor<std::chrono::milliseconds>(now()) +
-           std::chrono::ceil<std::chrono::milliseconds>(lag);
-  }
-  // An expiry that counts from LifeStart is put off if the transaction is logged late, unless a
-  // client also knows it as a time of day.
+  [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }
+  // The same for an expiry that is given to NoteExpiry, and used for nothing else.
+  [[nodiscard]] Result<Expiry> MovableLifeStart() const { return LifeStartAt(PeekTime()); }
+  // An expiry that counts from MovableLifeStart is put off if the transaction is logged late.
   virtual void NoteExpiry(Expiry /*expiry*/, bool /*from_life_start*/) {}
   [[nodiscard]] virtual bool HasTtl(FamilyIndex /*family*/) const { return false; }
   // Whether a write that leaves this value as it is must store it all the same, for its expiry.
@@ -212,6 +211,14 @@ class Transaction {
 
  protected:
   ~Transaction() = default;
+
+ private:
+  [[nodiscard]] Result<Expiry> LifeStartAt(Instant time) const {
+    const Duration lag = Lag();
+    if (lag > kMostLag) return ClocksDiffer("set a time to live", lag);
+    return std::chrono::floor<std::chrono::milliseconds>(time) +
+           std::chrono::ceil<std::chrono::milliseconds>(lag);
+  }
 };
 
 }  // namespace neap::engine

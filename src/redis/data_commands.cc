@@ -48,21 +48,23 @@ FamilyIndex Call::family_number() const {
   return family < transaction.hidden_family() ? family : family - 1;
 }
 
-Result<engine::Expiry> Call::LifeStart() const {
-  Result<engine::Expiry> start = transaction.LifeStart();
+Result<engine::Expiry> Call::LifeStart() const { return transaction.LifeStart(); }
+
+Result<engine::Expiry> Call::MovableLifeStart() const {
+  Result<engine::Expiry> start = transaction.MovableLifeStart();
   if (!start) Rare<"redis: a time to live is refused while clocks disagree">();
   return start;
 }
 
 void Call::Put(std::string_view name, std::string_view value,
                std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= now()) return transaction.Delete(family, name);
+  if (expiry && *expiry <= PeekTime()) return transaction.Delete(family, name);
   transaction.Put(family, name, value, expiry);
 }
 
 void Call::SetExpiry(std::string_view name, const engine::Value& old,
                      std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= now()) return Delete(name, old);
+  if (expiry && *expiry <= PeekTime()) return Delete(name, old);
   transaction.Put(family, {name, old.bytes.view(), expiry, false, old.typed});
 }
 

@@ -27,6 +27,9 @@ struct Call {
   [[nodiscard]] engine::Expiry now() const {
     return std::chrono::floor<std::chrono::milliseconds>(transaction.now());
   }
+  [[nodiscard]] engine::Expiry PeekTime() const {
+    return std::chrono::floor<std::chrono::milliseconds>(transaction.PeekTime());
+  }
 
   // The family that SELECT would pick. The error is a reply for the client.
   [[nodiscard]] Result<FamilyIndex> ToFamily(std::string_view number) const;
@@ -35,8 +38,9 @@ struct Call {
   // What SELECT calls `family`. A client's host knows a family only by this.
   [[nodiscard]] FamilyIndex family_number() const;
 
-  // See Transaction::LifeStart.
+  // See Transaction for these two.
   [[nodiscard]] Result<engine::Expiry> LifeStart() const;
+  [[nodiscard]] Result<engine::Expiry> MovableLifeStart() const;
 
   Task<Result<std::optional<engine::Value>>> Get(std::string_view name) {
     return transaction.Get(family, name);

@@ -76,7 +76,8 @@ Task<Result<>> Expire(Call& call) {
   if (!conditions) co_return call.Refuse(conditions.error().message);
   const auto amount = ParseInteger(call.args[2]);
   if (!amount) co_return call.Refuse(kNotAnInteger);
-  NEAP_CO_LET(const auto start, Unit.from_now && *amount > 0 ? call.LifeStart() : call.now());
+  NEAP_CO_LET(const auto start,
+              Unit.from_now && *amount > 0 ? call.MovableLifeStart() : call.PeekTime());
   const auto expiry = Unit.ToExpiry(*amount, start);
   if (!expiry) co_return call.Refuse(InvalidExpiry(call));
 
@@ -84,6 +85,11 @@ Task<Result<>> Expire(Call& call) {
   if (!value) co_return call.Answer(0);
   // Every key has its family's TTL, so NX asks whether it has one of its own.
   const auto old = conditions->has_none ? value->own_expiry() : value->expiry;
+  // The comparison holds only for the expiry as it is now.
+  if (old && (conditions->later || conditions->earlier)) {
+    call.transaction.NoteExpiry(*expiry, /*from_life_start=*/false);
+    call.transaction.NoteExpiry(*old, /*from_life_start=*/false);
+  }
   if (!conditions->Allow(old, *expiry)) co_return call.Answer(0);
   call.transaction.NoteExpiry(*expiry, Unit.from_now);
   co_await SetExpiryGradually(call, call.key(), *value, expiry);

@@ -6,7 +6,7 @@ namespace neap::redis {
 
 Task<> PutGradually(Call& call, std::string_view name, std::vector<std::string_view> pieces,
                     std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= call.now()) co_return call.Put(name, {}, expiry);
+  if (expiry && *expiry <= call.PeekTime()) co_return call.Put(name, {}, expiry);
   if (SizeBytes(pieces) < kGradualBytes) {
     co_return call.Put(name, fmt::to_string(fmt::join(pieces, "")), expiry);
   }

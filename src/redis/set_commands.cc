@@ -51,7 +51,7 @@ std::optional<Options> ParseOptions(Args words) {
 }
 
 Result<engine::Expiry> LifeStart(const Call& call, const Options& options) {
-  return options.unit && options.unit->from_now ? call.LifeStart() : call.now();
+  return options.unit && options.unit->from_now ? call.MovableLifeStart() : call.PeekTime();
 }
 
 // The error is a reply for the client.

@@ -1,8 +1,8 @@
 // Expiries, and writes that are logged long after their transactions began.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "redis/pending_batch.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -55,6 +55,30 @@ class LateWrites : public testing::Test {
     return reply;
   }
 
+  // Reads the key a moment from now.
+  Task<> Pass(std::string key) {
+    co_await io::Sleep(laptop.runtime(), 100ms);
+    co_await cluster.Send(0, {"GET", key});
+  }
+
+  // The commands as one block, which then works for half a second.
+  Task<> RunSlowly(std::vector<Command> commands) {
+    redis::PendingBatch steps;
+    for (const Command& command : commands) {
+      steps.Add(redis::Access::kGrow, 0,
+                std::vector<std::string_view>(command.begin(), command.end()));
+    }
+    const redis::Batch batch = steps.Seal({.room_bytes = kMiB, .block_steps = commands.size()});
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      ++slow_runs;
+      std::string replies;
+      NEAP_CO_TRY(co_await redis::Execute(batch, transaction, replies));
+      co_await io::Sleep(cluster.machine(0).runtime(), 500ms);
+      co_return {};
+    };
+    EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, body));
+  }
+
   void ExpectASecondLeft(const std::string& key) {
     EXPECT_NEAR(std::stod(client.Do({"PTTL", key})), 1000, 60) << key;
   }
@@ -63,6 +87,7 @@ class LateWrites : public testing::Test {
   sim::World& world = cluster.world();
   sim::Machine& laptop = world.AddMachine("laptop");
   Tenant client{cluster, laptop, 0};
+  int slow_runs = 0;
   Scope reading;
 };
 
@@ -103,8 +128,7 @@ TEST_F(LateWrites, OneThatWorkedForLongerThanItWaitedShouldToo) {
     co_return {};
   };
   ASSERT_TRUE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
-  const int left_ms = std::stoi(client.Do({"PTTL", "lock"}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(left_ms, 800) << "bug 11.5", "bug 11.5");
+  ExpectASecondLeft("lock");
 }
 
 TEST_F(LateWrites, ButManyOfThoseDoNotKeepEachOtherWaitingForGood) {
@@ -141,7 +165,7 @@ TEST_F(LateWrites, OneThatOnlyGaveWayTellsATimeFromAfterItsWait) {
 
 TEST_F(LateWrites, OneThatIsSlowByItselfHasItsExpiriesPutOff) {
   const auto body = [this](engine::Transaction& transaction) -> Task<Result<>> {
-    NEAP_CO_LET(const engine::Expiry start, transaction.LifeStart());
+    NEAP_CO_LET(const engine::Expiry start, transaction.MovableLifeStart());
     transaction.NoteExpiry(start + 1s, /*from_life_start=*/true);
     transaction.Put(0, "life", "v", start + 1s);
     transaction.Put(0, "deadline", "v", start + 1500ms);
@@ -191,6 +215,7 @@ TEST_F(LateWrites, IfItIsTooSlowToRunTwiceItIsRefusedAfterOneRun) {
     co_await io::Sleep(cluster.machine(0).runtime(), 3s);
     co_return {};
   };
+  reading.Spawn(Pass("life"));
   EXPECT_FALSE(world.Run(cluster.replica(0).primary()->Serve({.writes = true}, body)));
   EXPECT_EQ(runs, 1);
   EXPECT_EQ(client.Do({"GET", "life"}), "(nil)");
@@ -211,6 +236,7 @@ TEST_F(LateWrites, ButIsTakenWhenItIsSentAgainAndIsThenNotPassedByReaders) {
   const auto write = [&]() -> Task<> {
     EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve(intent, body));
   };
+  reading.Spawn(Pass("life"));
   ASSERT_FALSE(world.Run(cluster.replica(0).primary()->Serve(intent, body)));
   ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
   const auto of_its_size = [](engine::Transaction& transaction) -> Task<Result<>> {
@@ -225,6 +251,78 @@ TEST_F(LateWrites, ButIsTakenWhenItIsSentAgainAndIsThenNotPassedByReaders) {
     EXPECT_EQ(client.Do({"GET", "life"}), expected);
     world.RunFor(1s);
   }
+}
+
+const Command kTakeLock{
+    "EVAL",
+    "local t = redis.call('TIME') "
+    "redis.call('SET', 'lock', 'me', 'PXAT', t[1] * 1000 + math.floor(t[2] / 1000) + 1000)",
+    "0"};
+
+TEST_F(LateWrites, NoReaderMissesALockThatASlowScriptDates) {
+  for (const Command& read : {Command{"EXISTS", "lock"}, {"KEYS", "lock*"}, {"DBSIZE"}}) {
+    const std::string absent = client.Do(read);
+    Scope writing;
+    writing.Spawn(RunSlowly({kTakeLock}));
+    Instant last_absent;
+    for (Instant asked = world.WallTime(); client.Do(read) == absent; asked = world.WallTime()) {
+      last_absent = asked;
+      world.RunFor(5ms);
+    }
+    const Instant ends(std::chrono::milliseconds(std::stoll(client.Do({"PEXPIRETIME", "lock"}))));
+    EXPECT_GT(ends - last_absent, 950ms) << read[0];
+    world.RunFor(2s);
+  }
+}
+
+TEST_F(LateWrites, ASlowWritesTimeIsNotBeforeThatOfTheWriteThatItReplaces) {
+  Scope writing;
+  writing.Spawn(RunSlowly({kTakeLock}));
+  world.RunFor(400ms);
+  client.Do(kTakeLock);
+  const std::string replaced = client.Do({"PEXPIRETIME", "lock"});
+  world.RunFor(700ms);
+  EXPECT_GT(std::stoll(client.Do({"PEXPIRETIME", "lock"})), std::stoll(replaced));
+}
+
+TEST_F(LateWrites, ASlowWriteIsRunOnceUnlessItIsBothDatedAndPassed) {
+  reading.Spawn(Pass("other"));
+  world.Run(RunSlowly({kTakeLock}));
+  EXPECT_EQ(slow_runs, 1);
+  reading.Spawn(Pass("life"));
+  world.Run(RunSlowly({{"EVAL", "redis.call('SET', 'life', 'v', 'PX', 1000)", "0"}}));
+  EXPECT_EQ(slow_runs, 2);
+  ExpectASecondLeft("life");
+}
+
+TEST_F(LateWrites, AScriptThatCopiesATimeToLiveMovesNeitherExpiry) {
+  ASSERT_EQ(client.Do({"SET", "window", "0", "EX", "60"}), "OK");
+  const std::string ends = client.Do({"PEXPIRETIME", "window"});
+  world.Run(RunSlowly({{"EVAL",
+                        "redis.call('INCR', 'window') redis.call('SET', 'flag', 1, 'PX', "
+                        "redis.call('PTTL', 'window'))",
+                        "0"}}));
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "window"}), ends);
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "flag"}), ends);
+}
+
+TEST_F(LateWrites, NorDoesALifeThatHappensToEndWithAnOlderOne) {
+  ASSERT_EQ(client.Do({"SET", "window", "0", "EX", "60"}), "OK");
+  const std::string ends = client.Do({"PEXPIRETIME", "window"});
+  // One of these lives ends in the very same millisecond.
+  std::vector<Command> commands{{"INCR", "window"}};
+  for (int ms = 59'900; ms <= 60'000; ++ms) {
+    commands.push_back({"SET", "flag", "1", "PX", std::to_string(ms)});
+  }
+  world.Run(RunSlowly(commands));
+  EXPECT_EQ(client.Do({"PEXPIRETIME", "window"}), ends);
+}
+
+TEST_F(LateWrites, AnExpiryThatMayOnlyBeBroughtForwardIsNotPutOff) {
+  ASSERT_EQ(client.Do({"SET", "k", "v", "PX", "10000"}), "OK");
+  const std::string ends = client.Do({"PEXPIRETIME", "k"});
+  world.Run(RunSlowly({{"PEXPIRE", "k", "9800", "LT"}}));
+  EXPECT_LT(std::stoll(client.Do({"PEXPIRETIME", "k"})), std::stoll(ends));
 }
 
 TEST_F(LateWrites, KeysThatHaveTheirFamilysTimeLastItToo) {

@@ -80,7 +80,7 @@ Task<Result<>> Eval(Call& call) {
                   .read_only = ReadOnly};
   NEAP_CO_TRY(co_await Perform(job));
   if (ReadOnly || !job.compiled) co_return {};
-  const engine::Expiry until = call.LifeStart().value_or(call.now()) + kUnloadedLife;
+  const engine::Expiry until = call.MovableLifeStart().value_or(call.PeekTime()) + kUnloadedLife;
   if (!stored) {
     transaction.Put(transaction.hidden_family(), key, call.args[1], until);
   } else if (stored->expiry && *stored->expiry < until) {

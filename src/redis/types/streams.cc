@@ -133,7 +133,7 @@ Task<Result<>> Add(Call& call) {
   NEAP_CO_TRY(loan.Resize(2 * bytes));
   NEAP_CO_LET(Stream::Summary summary, co_await stream.GetSummary());
   // By the slower of two clocks, a new entry could look old enough to trim.
-  NEAP_CO_LET(const auto now, wanted.milliseconds ? call.now() : call.LifeStart());
+  NEAP_CO_LET(const auto now, wanted.milliseconds ? call.PeekTime() : call.LifeStart());
   NEAP_CO_LET(summary.last, wanted.After(summary.last, now));
   ++summary.added;
   NEAP_CO_TRY(co_await stream.Put(Shelf::Entries().KeyOf(summary.last),
