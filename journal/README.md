@@ -56,6 +56,7 @@ The [manual](../README.md#manual) has the current ones.
 | page | the decision | what it gained |
 | --- | --- | --- |
 | [The protocol](redis-protocol.md) | A pipeline is one transaction | One log entry and one forward for all of its commands |
+| [One moment](one-moment.md) | Run a dated write again only if somebody has used its keys | No lock is over before it is seen, and other slow writes hold up no reader |
 | [Collections](collections.md) | Find orphaned members before a rewrite; one counted tree for lists, sorted sets and streams | Redis's types, scripts and messages, all purged in one interval |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
 | [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |

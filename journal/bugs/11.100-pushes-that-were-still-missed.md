@@ -1,6 +1,6 @@
 # 11.100 to 11.102: three more ways for a blocked client to miss a push
 
-**Found by** a tester of clients. They are [bug 9.102](9.102-blocked-readers.md) by other ways in. 11.102 is open.
+**Found by** a tester of clients. They are [bug 9.102](9.102-blocked-readers.md) by other ways in.
 
 ## 11.100: a write that waited for its turn
 
@@ -10,6 +10,9 @@
 Its half second for giving way also ran during that wait, so behind a slower script even a `DEL` went first.
 
 **The fix.** To give way at a key counts as reading it. A transaction that gave way everywhere looks again once it has its turn. A quick one that has not given way yet then has all of its half second.
+
+That read was at first noted with its hash in the wrong field, so it outdated nothing, and could make the check read past the keys that were kept. The test passed only because every `SET` that had waited was run again.
+It failed once [that had stopped](../one-moment.md).
 
 **The test.** `Precedence.AWriteThatWaitsForItsTurnGivesWayForWhatIsPushedMeanwhile`.
 
@@ -34,6 +37,17 @@ Its half second for giving way also ran during that wait, so behind a slower scr
 **What was tried.** A key with a put that a woken client had yet to see was kept alive. That served the waiter, and lost data: with the waiter's host frozen, `KEYS` showed the list gone,
 an `RPUSH` then added to it, and that element expired with it. It was undone.
 
-Keeping it alive for the waiter alone was not built. Every read and listing would have to give way too, or a `BLMOVE` would bring back an element that others had seen expire.
+**The fix.** The key stays expired for everyone, and only a client that was waiting before the expiry is shown it. Its pop belongs just before the expiry, which no other client can contradict.
+`Sleepers` keeps the put while a woken client has yet to see it, since a flush drops what has expired. Without that, as after a failover, the try looks for the expired entry itself.
 
-**The test,** expected to fail, is `Precedence.AListThatExpiresAtOnceStillServesItsWaiter`.
+What is left of the list is kept in `Sleepers` for the next waiter, and the log gets a delete. Logging it with its past expiry was simpler, but a purge that had passed that expiry would then have claimed too much.
+
+`BLMOVE` gets `TRYAGAIN`, since it would bring back an element that others have seen expire. So does a pop from a large collection, whose members may have been removed already.
+
+**What is left.** A null, if the primary changes or the waiter's place lapses, and a flush also comes before its next try. That is linearizable, but not what Redis does.
+
+**Why the simulation missed it.** Such a null passes a check of linearizability.
+
+**The cost.** A blocked client's try that finds nothing looks the key up once more. Not measured.
+
+**The tests** are `ExpiredPush`, and `Precedence.AListThatExpiresAtOnceStillServesItsWaiter`.

@@ -17,7 +17,7 @@ and take some past the 4 s that a request may last.
 wait for it as well as writers. Nobody then finds the key absent after its life has begun, so the transaction takes effect at the start of that run. This is what Redis does: there too, a script that sets `PX 1000` and
 then works for 500 ms leaves 500. Guessing how long the second run will take, and starting the life that much later, lost because it is only as right as the guess.
 
-**What is left.** Expiries are matched by value, so that they follow a `RENAME`. An older one of the very same millisecond that the transaction stores again is therefore put off too.
+**What was left.** Expiries were matched by value, so that they follow a `RENAME`. An older one of the very same millisecond that the transaction stores again was therefore put off too: that became [12.3](12.3-an-expiry-that-moved.md).
 
 **The tests.** `LateWrites`, in `tests/host/late_writes_test.cc`.
 

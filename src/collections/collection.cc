@@ -89,8 +89,9 @@ Task<Result<>> Collection::CheckMended() {
   if (!large()) co_return {};
   NEAP_CO_LET(const auto unmended,
               co_await transaction_.Get(transaction_.hidden_family(), kUnmendedKey));
-  if (unmended) co_return Incomplete();
-  co_return {};
+  if (!unmended) co_return {};
+  transaction_.AskForMending();
+  co_return Incomplete();
 }
 
 Task<Result<>> Collection::Enlarge() {

@@ -39,6 +39,9 @@ class Collection {
   [[nodiscard]] bool large() const { return id_.has_value(); }
   // For a write that finds nothing to change. Its family's TTL starts again all the same.
   void Touch() { root_.changed = root_.changed || renews_; }
+  // Fails if mending may yet change its counts, or bring back a member that this command takes to
+  // be absent or removes.
+  Task<Result<>> CheckMended();
 
  protected:
   // Counts one step of work, and rests if it is time to.
@@ -47,9 +50,6 @@ class Collection {
   [[nodiscard]] Item Keep(const Item& item) {
     return {arena_.Keep(item.key), arena_.Keep(item.value)};
   }
-
-  // Fails if mending may yet bring back a member that this command takes to be absent or removes.
-  Task<Result<>> CheckMended();
 
   // Gives it an id, which all that follows needs.
   Task<Result<>> Enlarge();

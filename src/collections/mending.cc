@@ -229,4 +229,15 @@ Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
   co_return co_await engine.Flush();
 }
 
+Task<Result<>> MendIfAnnounced(io::Runtime& runtime, engine::Engine& engine) {
+  std::optional<engine::Value> unmended;
+  const auto look = [&](engine::Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(unmended, co_await transaction.Get(transaction.hidden_family(), kUnmendedKey));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await engine.Transact({}, look));
+  if (!unmended) co_return {};
+  co_return co_await MendAll(runtime, engine);
+}
+
 }  // namespace neap::collections

@@ -17,5 +17,7 @@ Task<Result<>> AnnounceLoss(engine::Engine& engine, const engine::Manifest& mani
 
 // Goes through all of the database's large collections, while they are in use. It may be repeated.
 Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine);
+// The same, if a loss has been announced and no MendAll has finished since.
+Task<Result<>> MendIfAnnounced(io::Runtime& runtime, engine::Engine& engine);
 
 }  // namespace neap::collections

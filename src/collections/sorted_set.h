@@ -15,6 +15,7 @@ class SortedSet : private Tree {
  public:
   using Visitor = absl::FunctionRef<bool(const Scored&)>;
 
+  using Tree::CheckMended;
   using Tree::existed;
   using Tree::large;
   using Tree::Load;

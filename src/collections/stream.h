@@ -78,6 +78,7 @@ class Stream : private Tree {
   static constexpr std::size_t kMaxNameBytes = kKiB;
 
   using Tree::At;
+  using Tree::CheckMended;
   using Tree::existed;
   using Tree::ForEach;
   using Tree::large;

@@ -44,7 +44,7 @@ Task<> PayForOrdering(Meter& meter) {
 
 Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
                  Watchlist& watchlist, Gaps& gaps, Changes::List& listings, Sleepers& sleepers,
-                 Accesses& accesses, Meter& meter, Series& series)
+                 Accesses& accesses, Census& census, Meter& meter, Series& series)
     : context_(context),
       memtables_(memtables),
       tree_(tree),
@@ -53,6 +53,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       listings_(listings),
       sleepers_(sleepers),
       accesses_(accesses),
+      census_(census),
       meter_(meter),
       series_(series),
       now_(context.journal.Now()),
@@ -63,8 +64,12 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
   if (series.writes) writer_.emplace(accesses, began_);
 }
 
-Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_view key) {
+Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string_view key,
+                                                 Expiry expired_after) {
   NEAP_CHECK(family < tree_.families());
+  const auto gone = [&](const std::optional<Expiry>& expiry) {
+    return !Alive(expiry) && expiry <= expired_after;
+  };
   if (meter_.MustRest()) co_await meter_.Rest();
   meter_.Spend(kGetCost + key.size());
   if (!meter_.Take(sizeof(KeyRead))) co_return Meter::Starved();
@@ -77,7 +82,7 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
   }
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
-    if (hit->entry.tombstone || !Alive(hit->entry.expiry)) co_return std::nullopt;
+    if (hit->entry.tombstone || gone(hit->entry.expiry)) co_return std::nullopt;
     if (!PayForValue(hit->entry.value.size())) co_return Meter::Starved();
     if (writer_ && hit->entry.expiry && holder != &own_) time_use_.NoteFixed(*hit->entry.expiry);
     co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
@@ -90,10 +95,26 @@ Task<Result<std::optional<Value>>> Attempt::Get(FamilyIndex family, std::string_
     NEAP_CO_LET(found, co_await tree_.Get(family, probe));
   }
   meter_.Spend(found->value.size());
-  if (found->kind != table::Found::Kind::kValue || !Alive(found->expiry)) co_return std::nullopt;
+  if (found->kind != table::Found::Kind::kValue || gone(found->expiry)) co_return std::nullopt;
   if (!PayForValue(found->value.size())) co_return Meter::Starved();
   if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
   co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
+}
+
+Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::string_view key,
+                                                       Instant since) {
+  // A flush drops what has expired, and a leftover was never logged.
+  std::optional<Value> value = sleepers_.Unseen(family, key);
+  if (!value) {
+    NEAP_CO_LET(value, co_await Read(family, key, ToExpiry(since)));
+  }
+  if (!value || !value->typed || Alive(value->expiry) || value->expiry <= ToExpiry(since)) {
+    co_return std::nullopt;
+  }
+  Rare<"engine: a blocked client is shown what has expired">();
+  got_expired_ = true;
+  value->by_family = false;  // Or putting it back would start its family's TTL again.
+  co_return value;
 }
 
 void Attempt::NoteRead(FamilyIndex family, const HashedKey& key) {
@@ -324,6 +345,22 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
   co_return tally;
 }
 
+Task<Result<Tally>> Attempt::CountAll(FamilyIndex family, std::string ticket) {
+  NEAP_CO_LET(const Census::Ticket parsed, census_.Parse(ticket));
+  std::optional<Census::Total> total;
+  // The census may need the writers' turn.
+  if (series_.hold == Hold::kNobody) {
+    NEAP_CO_LET(total, co_await census_.Advance(family, parsed, meter_));
+  }
+  lapses_ = memtables_.lapses();
+  if (!total) co_return Tally{.next = Census::TextOf(parsed)};
+  now_ = total->time;
+  lag_ = total->lag;
+  first_to_expire_ = total->first_to_expire;
+  observed_index_ = total->index;
+  co_return Tally{total->keys};
+}
+
 // The mark has committed by the time it is told, so every later primary's log has it too.
 Mark Attempt::Watch(FamilyIndex family, std::string_view key) {
   const KeyHistory history = HistoryOf(family, key);
@@ -381,7 +418,7 @@ Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
 
 Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, Removal removal) {
   // It may write the key unread, and a push that comes before it is logged changes who goes first.
-  if (meter_.Take(sizeof(KeyRead))) key_reads_.push_back({family, memtables_.Hash(key).hash});
+  if (meter_.Take(sizeof(KeyRead))) NoteRead(family, memtables_.Hash(key));
   removal.spared_puts -= std::min(removal.spared_puts, CountAwaitedPuts());
   if (const auto hash = sleepers_.Ahead(family, key, removal, GivingWaySince())) {
     co_await AwaitWay(*hash, removal);
@@ -591,6 +628,19 @@ bool Attempt::OutdatedBy(const Memtable& memtable) const {
     return keys != nullptr && keys->newest_index() > start_.index;
   };
   return std::any_of(scanned_.begin(), scanned_.end(), family_changed);
+}
+
+Bytes Attempt::TakeLeftover() {
+  if (!got_expired_) return {};
+  std::string_view rest = writes_;
+  const table::Entry first = TakeWrite(rest).entry;
+  // It may have had no use for that value, and have taken from a live key.
+  if (!rest.empty() || first.tombstone || !first.GoneAt(ToExpiry(now_))) return {};
+  Bytes leftover = TakeWrites();
+  rest = leftover.view();
+  const Write write = TakeWrite(rest);
+  AppendWrite(writes_, write.family, table::Entry::Tombstone(write.entry.key));
+  return leftover;
 }
 
 Bytes Attempt::TakeWrites() {

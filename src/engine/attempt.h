@@ -13,6 +13,7 @@
 #include <string>
 
 #include "engine/accesses.h"
+#include "engine/census.h"
 #include "engine/changes.h"
 #include "engine/context.h"
 #include "engine/gaps.h"
@@ -38,8 +39,8 @@ class Attempt final : public Transaction, public internal::Linked {
   };
 
   Attempt(const Context& context, const Memtables& memtables, Tree& tree, Watchlist& watchlist,
-          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Accesses& accesses, Meter& meter,
-          Series& series);
+          Gaps& gaps, Changes::List& listings, Sleepers& sleepers, Accesses& accesses,
+          Census& census, Meter& meter, Series& series);
 
   [[nodiscard]] Instant now() const override {
     time_use_.NoteTold();
@@ -62,11 +63,14 @@ class Attempt final : public Transaction, public internal::Linked {
   }
   std::uint64_t Draw() override { return context_.shared.runtime.random().Next(); }
 
-  Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
+  Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override {
+    return Read(family, key, Expiry::max());
+  }
   Task<Result<Page>> Scan(FamilyIndex family, KeyRange range, std::size_t limit,
                           Contents contents) override;
   Task<Result<Listing>> List(FamilyIndex family, Query query) override;
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
+  Task<Result<Tally>> CountAll(FamilyIndex family, std::string ticket) override;
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
@@ -83,6 +87,8 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<> StandBy(FamilyIndex family, std::string_view key, Instant since) override {
     if (series_.hold == Hold::kNobody) co_await sleepers_.StandBy(family, key, since);
   }
+  Task<Result<std::optional<Value>>> GetExpired(FamilyIndex family, std::string_view key,
+                                                Instant since) override;
   Instant NewWait() override { return sleepers_.NewWait(now_); }
   void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
                      const TryOutcome& outcome) override {
@@ -96,6 +102,9 @@ class Attempt final : public Transaction, public internal::Linked {
   void DeleteRange(FamilyIndex family, KeyRange range) override;
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
   void Undo(std::size_t written_bytes) override;
+  void AskForMending() override {
+    if (context_.shared.mend) context_.shared.mend(context_.db);
+  }
   void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
 
   // Call it before a flushed memtable is forgotten.
@@ -131,6 +140,9 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
+  // What it has put back of a value from GetExpired, as an encoded write. A delete takes its place,
+  // since a purge may count on the log to gain nothing that has expired.
+  [[nodiscard]] Bytes TakeLeftover();
   // The newest log entry that it read.
   [[nodiscard]] LogIndex observed_index() const { return observed_index_; }
   // The latest expiry among the keys that it found expired.
@@ -146,6 +158,9 @@ class Attempt final : public Transaction, public internal::Linked {
     std::uint32_t hash;
   };
 
+  // As Get, but it also gives a value that has expired later than `expired_after`.
+  Task<Result<std::optional<Value>>> Read(FamilyIndex family, std::string_view key,
+                                          Expiry expired_after);
   void RestartLives();
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
@@ -192,6 +207,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Changes::List& listings_;
   Sleepers& sleepers_;
   Accesses& accesses_;
+  Census& census_;
   Meter& meter_;
   Series& series_;
   Meter::Loan held_value_{meter_};
@@ -203,6 +219,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Mark start_;
   Duration gave_way_for_{};
   bool barged_ = false;
+  bool got_expired_ = false;
   std::optional<Removal> sweep_;  // Covers all for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
   std::size_t counted_bytes_ = 0;             // Of its writes.

@@ -8,6 +8,7 @@
 #include "engine/accesses.h"
 #include "engine/agenda.h"
 #include "engine/attempt.h"
+#include "engine/census.h"
 #include "engine/chore_meter.h"
 #include "engine/context.h"
 #include "engine/dead_space.h"
@@ -129,6 +130,7 @@ struct Engine::Parts {
   Quota quota{context, memtables, tree, flusher};
   Throttle throttle{context, flusher, agenda, dead_space};
   Changes::List listings;
+  Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
   Scope absorbing;
@@ -169,6 +171,7 @@ void Engine::OnEdit(const Edit& edit) {
   };
   if (!parts.tree.Apply(edit, changed)) return;
   parts.dead_space.OnChange();
+  parts.census.YieldToPurge();
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
     if (const std::shared_ptr<Memtable>& flushed = parts.memtables.frozen()) {
@@ -180,6 +183,7 @@ void Engine::OnEdit(const Edit& edit) {
 }
 
 void Engine::OnSettings() {
+  parts_->census.YieldToPurge();
   parts_->flusher.OnSettings();
   parts_->drainer.Wake();
   parts_->agenda.OnSettings();
@@ -224,8 +228,8 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (series.hold != Hold::kNobody && !turn.held()) co_await turn.Take(writers);
     while (!turn.held() && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
-    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, accesses, meter,
-                    series);
+    Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, accesses, census,
+                    meter, series);
     attempts.push_back(attempt);
     turn.HoldOff(series.hold, attempt.PeekTime());
 
@@ -327,6 +331,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
 
 LogIndex Engine::Parts::Append(Attempt& attempt) {
   Journal& journal = context.journal;
+  const Bytes leftover = attempt.TakeLeftover();
   Bytes writes = attempt.TakeWrites();
   context.shared.counters.logged_bytes += writes.size();
   throttle.Charge(writes.size());
@@ -341,6 +346,7 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
     memtables.FallBehind();
     absorbing.Spawn(AbsorbGradually(index, journal.logged_time(), std::move(writes)));
   }
+  if (!leftover.empty()) sleepers.OnWrites(leftover);
   return index;
 }
 
@@ -357,7 +363,7 @@ void Engine::Parts::Absorb(LogIndex index, Instant time, Bytes writes) {
   for (Changes& changes : listings) changes.OnWrites(writes);
   watchlist.OnWrites(writes.view(), index);
   gaps.OnWrites(writes.view());
-  sleepers.OnWrites(writes.view());
+  sleepers.OnWrites(writes);
   memtables.active()->Add(index, time, std::move(writes));
   flusher.OnMemory();
   dead_space.OnWrite();

@@ -50,6 +50,7 @@ class Glance final : public Transaction {
   void Delete(FamilyIndex, std::string_view) override { GiveUp(); }
   void DeleteRange(FamilyIndex, KeyRange) override { GiveUp(); }
   [[nodiscard]] std::size_t written_bytes() const override { return 0; }
+  void AskForMending() override { GiveUp(); }
   void Undo(std::size_t) override {}
 
   [[nodiscard]] bool gave_up() const { return allowance_.starved(); }

@@ -63,6 +63,8 @@ struct Shared {
   Waitlist waitlist;
   // Told of each periodic rewrite once it has committed. May be empty.
   std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
+  // Asked to mend a database's collections after a salvage. It does not wait. May be empty.
+  std::function<void(DbId)> mend;
   Counters counters;
   // One for all of a host's folders.
   std::shared_ptr<HeavyJobs> heavy_jobs = std::make_shared<HeavyJobs>();

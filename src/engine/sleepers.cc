@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/checksum.h"
-#include "engine/writes.h"
 
 namespace neap::engine {
 namespace {
@@ -84,10 +83,13 @@ Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   co_await sleeper.woken.Wait();
 }
 
-void Sleepers::OnWrites(std::string_view writes) {
-  while ((has_waiters() || !listeners_.empty()) && !writes.empty()) {
+void Sleepers::OnWrites(const Bytes& logged) {
+  for (std::string_view writes = logged.view();
+       (has_waiters() || !listeners_.empty() || !unseen_.empty()) && !writes.empty();) {
+    const std::string_view from = writes;
     const Write write = TakeWrite(writes);
     const std::uint64_t hash = Hash(write.family, write.entry.key);
+    ForgetUnseen(write, hash);
     for (auto& [place, precedence] : At(woken_, hash)) {
       if (!write.entry.tombstone) {
         if (precedence.puts++ == 0) precedence.woken = runtime_.Now();
@@ -103,7 +105,30 @@ void Sleepers::OnWrites(std::string_view writes) {
     while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
     while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
     WakeNextTaker(hash);
+    if (write.entry.expiry && At(woken_, hash)) {
+      unseen_[hash] = logged.Share(from.substr(0, from.size() - writes.size()));
+    }
   }
+}
+
+void Sleepers::ForgetUnseen(const Write& write, std::uint64_t hash) {
+  unseen_.erase(hash);
+  if (!write.deletes_range) return;
+  const std::uint64_t family = write.family;
+  for (auto at = unseen_.lower_bound(family << kFamilyShift);
+       at != unseen_.end() && at->first >> kFamilyShift == family;) {
+    const std::string_view key = EntryOf(at->second.view()).key;
+    const bool covered = key >= write.entry.key && (!write.end || key < *write.end);
+    at = covered ? unseen_.erase(at) : std::next(at);
+  }
+}
+
+std::optional<Value> Sleepers::Unseen(FamilyIndex family, std::string_view key) const {
+  const auto found = unseen_.find(Hash(family, key));
+  if (found == unseen_.end()) return std::nullopt;
+  const table::Entry entry = EntryOf(found->second.view());
+  if (entry.key != key) return std::nullopt;
+  return Value{found->second.Share(entry.value), entry.expiry, entry.typed};
 }
 
 void Sleepers::WakeNextTaker(std::uint64_t hash) {
@@ -222,6 +247,10 @@ void Sleepers::Sweep() {
     if (now - precedence.woken >= kPrecedence) lapsed.push_back(place);
   }
   for (const Place& place : lapsed) PassOn(place);
+  std::erase_if(unseen_, [this](const auto& each) {
+    return std::ranges::none_of(At(woken_, each.first),
+                                [](const auto& place) { return place.second.puts > 0; });
+  });
   precedence_ended_.NotifyAll();
   if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "engine/transaction.h"
+#include "engine/writes.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
@@ -39,7 +40,7 @@ class Sleepers {
   // One that `precedes` has precedence once it is woken.
   Task<> Await(const Vigil& vigil, bool precedes);
   // Call with each entry of writes as it is logged.
-  void OnWrites(std::string_view writes);
+  void OnWrites(const Bytes& logged);
   // Call once the try has taken effect, and after OnWrites.
   void OnVisit(const Visit& visit);
 
@@ -49,6 +50,8 @@ class Sleepers {
   }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
   [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) const;
+  // What was last put there, if it expires and some client has yet to see it.
+  [[nodiscard]] std::optional<Value> Unseen(FamilyIndex family, std::string_view key) const;
   // These give the hash of a key at which a command must give way now: this key, or the first past
   // `after`.
   [[nodiscard]] std::optional<std::uint64_t> Ahead(FamilyIndex family, std::string_view key,
@@ -71,6 +74,7 @@ class Sleepers {
     std::size_t puts = 0;
   };
 
+  void ForgetUnseen(const Write& write, std::uint64_t hash);
   void Expect(Place place, Precedence precedence);
   void WakeAhead(Places::iterator place, bool takes);
   void WakeNextTaker(std::uint64_t hash);
@@ -84,6 +88,7 @@ class Sleepers {
   Places readers_;
   Places listeners_;  // Readers that get no precedence.
   std::map<Place, Precedence> woken_;
+  std::map<std::uint64_t, Bytes> unseen_;  // Encoded puts, by the key's hash.
   Instant last_wait_{};
   Signal precedence_ended_;
   io::Timer sweep_;

@@ -149,6 +149,11 @@ class Transaction {
   virtual Task<Result<Listing>> List(FamilyIndex family, Query query) = 0;
   // Counts live keys from `start`. Each call does a bounded amount of work.
   virtual Task<Result<Tally>> Count(FamilyIndex family, std::string start) = 0;
+  // Counts all of a family's keys at one moment, which is not the transaction's, so it must do
+  // nothing else. The first is given no ticket, and each further one the last one's `next`.
+  virtual Task<Result<Tally>> CountAll(FamilyIndex family, std::string ticket) {
+    return Count(family, std::move(ticket));
+  }
   // A mark for asking WrittenSince about this key later, of this primary or another.
   virtual Mark Watch(FamilyIndex family, std::string_view key) = 0;
   // Whether `key` was put or deleted after `mark`, other than by a range. Absent if that is no
@@ -178,12 +183,23 @@ class Transaction {
   virtual Task<> StandBy(FamilyIndex /*family*/, std::string_view /*key*/, Instant /*since*/) {
     co_return;
   }
+  // For a blocked client that has just found the key absent: a collection that was put there, and
+  // has expired since the client began to wait. Putting back what is left of it shows that to other
+  // such clients alone. It must write nothing else, since it takes effect before that expiry.
+  virtual Task<Result<std::optional<Value>>> GetExpired(FamilyIndex /*family*/,
+                                                        std::string_view /*key*/,
+                                                        Instant /*since*/) {
+    co_return std::nullopt;
+  }
   // A Vigil::since that no other client has.
   virtual Instant NewWait() { return {}; }
   // Ends a client's precedence at these keys, if and when the transaction takes effect. One that
   // waits on keeps its place until its next vigil.
   virtual void EndPrecedence(FamilyIndex /*family*/, std::span<const std::string_view> /*keys*/,
                              const TryOutcome& /*outcome*/) {}
+
+  // It has been refused because a salvage has yet to mend the collections.
+  virtual void AskForMending() {}
 
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.

@@ -9,9 +9,17 @@ namespace neap::engine {
 
 View::View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
            std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
-    : family_(family), start_(range.start), rest_(std::move(range)), visits_left_(limits.visits) {
-  StopAt(place.bounds.end);
-  if (place.slice) runs_ = tree.Layers(*place.slice);
+    : View(family, std::move(range), place.slice ? tree.Layers(*place.slice) : Runs{},
+           place.bounds.end, memtables, limits) {}
+
+View::View(FamilyIndex family, KeyRange range, Runs runs, const std::optional<std::string>& end,
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
+    : family_(family),
+      start_(range.start),
+      rest_(std::move(range)),
+      visits_left_(limits.visits),
+      runs_(std::move(runs)) {
+  StopAt(end);
   for (const std::shared_ptr<Memtable>& memtable : memtables) {
     FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
     if (keys == nullptr) continue;

@@ -26,6 +26,9 @@ class View {
   // `place` is where the range starts. The memtables come newest first, and may be null.
   View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
        std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
+  // The runs speak for the keys before `end`.
+  View(FamilyIndex family, KeyRange range, Runs runs, const std::optional<std::string>& end,
+       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
 
   [[nodiscard]] FamilyIndex family() const { return family_; }
   [[nodiscard]] const std::string& start() const { return start_; }

@@ -111,6 +111,7 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
                 .restless = options_.restless}) {
   for (Volume& volume : volumes_.all()) {
     engine::Counters& counters = volume.engines.counters;
+    volume.engines.mend = [this](DbId db) { office_.MendSoon(db); };
     volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
                                                   schedule::Rewrite rewrite) {
       // A copy has an interval of its own for the older files that it came with.

@@ -208,6 +208,8 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
+    const Semaphore::Permit turn = co_await AwaitTurnToSalvage(request.id);
+    MendSoon(request.id);
     NEAP_CO_TRY(co_await collections::AnnounceLoss(engine, replica->store().history().manifest(),
                                                    request.files));
     NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
@@ -216,6 +218,28 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
   co_return salvaged;
+}
+
+Task<Semaphore::Permit> Office::AwaitTurnToSalvage(DbId id) {
+  return salvaging_.try_emplace(id, 1).first->second.Acquire();
+}
+
+void Office::MendSoon(DbId id) {
+  if (to_mend_.insert(id).second) mending_.Spawn(MendLater(id));
+}
+
+Task<> Office::MendLater(DbId id) {
+  // A salvage that is still running has sent its next step by then.
+  constexpr Duration kPause = 2s;
+  // It fails for as long as a damaged file is left, and each try reads every collection.
+  constexpr Duration kRestAfterFailure = 30s;
+  co_await io::Sleep(context_.runtime, kPause);
+  const auto mend = [&](engine::Engine& engine) -> Task<Result<>> {
+    const Semaphore::Permit turn = co_await AwaitTurnToSalvage(id);
+    co_return co_await collections::MendIfAnnounced(context_.runtime, engine);
+  };
+  if (!co_await UseEngine(id, mend)) co_await io::Sleep(context_.runtime, kRestAfterFailure);
+  to_mend_.erase(id);
 }
 
 Task<Result<rpc::Done>> Office::Answer(PrepareForFormat request) {

@@ -1,6 +1,9 @@
 // host/office.h: answers operators' calls about this host's replicas (host/api.h).
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "host/api.h"
 #include "host/clock_diary.h"
 #include "host/loans.h"
@@ -14,6 +17,8 @@ class Office {
       : replicas_(replicas), context_(replicas.context()), clock_(clock), loans_(replicas) {}
 
   void Serve(rpc::Handlers& handlers);
+  // Has the database's collections mended, in case the salvage that would do so was cut off.
+  void MendSoon(DbId id);
 
  private:
   Task<Result<std::vector<ReplicaReport>>> Answer(DescribeReplicas request);
@@ -25,6 +30,8 @@ class Office {
   // Fails unless the host leads the database throughout.
   Task<Result<rpc::Done>> Answer(PrepareForFormat request);
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
+  Task<> MendLater(DbId id);
+  Task<Semaphore::Permit> AwaitTurnToSalvage(DbId id);
   Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
   Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);
 
@@ -35,6 +42,10 @@ class Office {
   replication::Context& context_;
   const ClockDiary& clock_;
   Loans loans_;
+  // Mending must not end an announcement that was made for a file that has yet to be given up.
+  std::map<DbId, Semaphore> salvaging_;
+  std::set<DbId> to_mend_;
+  Scope mending_;
 };
 
 [[nodiscard]] std::uint64_t FileBytes(const replication::Replica& replica);

@@ -46,7 +46,7 @@ struct Step {
 // Steps that a session makes up. A client can't name them.
 inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that is known already.
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
-inline constexpr std::string_view kCountStep = ":count";  // START: fills Footer::tally.
+inline constexpr std::string_view kCountStep = ":count";  // TICKET: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
 inline constexpr std::string_view kTimeStep = ":time";
 inline constexpr std::string_view kAwaitStep = ":await";  // A Blocked, encoded.

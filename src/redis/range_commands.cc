@@ -157,11 +157,11 @@ Task<Result<>> ListKeys(Call& call) {
 
 Task<Result<>> CountFrom(Call& call) {
   NEAP_CO_LET(call.footer.tally,
-              co_await call.transaction.Count(call.family, std::string(call.args[1])));
+              co_await call.transaction.CountAll(call.family, std::string(call.args[1])));
   co_return {};
 }
 
-// Only inside MULTI. Elsewhere the session counts page by page, and writers get in between.
+// Only inside MULTI. Elsewhere the session asks for one page after another.
 Task<Result<>> DbSize(Call& call) {
   std::size_t keys = 0;
   for (std::optional<std::string> next = ""; next;) {

@@ -31,7 +31,7 @@ Task<> DbSize(Session& session, Args args) {
 
 }  // namespace
 
-// One batch for each page, so that writers get in between. Keys that exist throughout count once.
+// One batch for each page, so that no count is too long for a request. See engine/census.h.
 Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family) {
   std::uint64_t keys = 0;
   for (std::optional<std::string> next = ""; next;) {

@@ -251,6 +251,16 @@ class UnfinishedSalvage : public SalvagedCollections {
     rig_.Must(rig_.replica(0).primary()->Serve({.writes = true}, body));
   }
 
+  // As a salvage does that is cut off before its last step.
+  void GiveUpFiles() {
+    DamageBlocks();
+    const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+    for (std::size_t left = lost.size(); left > 0; --left) {
+      rig_.Must(
+          rig_.admin().Call(rig_.Record().config.primary, host::Salvage{Rig::kDb, lost}, 1min));
+    }
+  }
+
   void Finish() { rig_.Must(SalvageFiles(rig_.admin(), "acme", {})); }
 };
 
@@ -278,6 +288,33 @@ TEST_P(UnfinishedSalvage, AStreamRefusesWhatTheMendingCouldOverturn) {
   EXPECT_EQ(rig_.Do(0, {"XACK", "stream", "group", "1-151"}), "0");
   EXPECT_EQ(Count("stream"), kMembers);
   for (const auto& [command, reply] : replies) EXPECT_EQ(rig_.Do(0, command), reply) << command[0];
+}
+
+TEST_P(UnfinishedSalvage, CountsFailUntilThePrimaryHasMendedByItself) {
+  GiveUpFiles();
+  for (const Command& count : {Command{"HLEN", "hash"},
+                               {"SCARD", "set"},
+                               {"LLEN", "list"},
+                               {"RPUSH", "list", "~"},
+                               {"ZCARD", "zset"},
+                               {"ZCOUNT", "zset", "-inf", "inf"},
+                               {"XLEN", "stream"},
+                               {"XINFO", "STREAM", "stream"}}) {
+    EXPECT_THAT(rig_.Do(0, count), testing::HasSubstr("has yet to finish")) << count[0];
+  }
+  rig_.world().RunFor(10s);
+  for (const auto& [key, script] : kChecks) EXPECT_GT(Count(key), 0) << key;
+  EXPECT_LT(Count("hash"), kMembers);
+}
+
+TEST_P(UnfinishedSalvage, SoDoesTheNextPrimaryOnceACountHasFailed) {
+  GiveUpFiles();
+  rig_.RestartEverything();
+  ASSERT_TRUE(rig_.Settle());
+  rig_.Reconnect();
+  EXPECT_THAT(rig_.Do(0, {"HLEN", "hash"}), testing::HasSubstr("has yet to finish"));
+  rig_.world().RunFor(10s);
+  EXPECT_LT(Count("hash"), kMembers);
 }
 
 TEST_P(UnfinishedSalvage, NoDeletedConsumerComesBack) {

@@ -1,6 +1,5 @@
 // The places of blocked clients: none is lost while its client waits, and none is left afterwards.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -278,8 +277,90 @@ TEST_F(Precedence, AListThatExpiresAtOnceStillServesItsWaiter) {
   Tenant& waiter = Block({"BLPOP", "l", "1"});
   cluster_.machine(3).network().conditions().latency = {2ms, 2ms};
   Pipeline({{"MULTI"}, {"RPUSH", "l", "a"}, {"PEXPIRE", "l", "1"}, {"EXEC"}});
-  const std::string reply = waiter.Receive();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[l a]") << "bug 11.102", "bug 11.102");
+  EXPECT_EQ(waiter.Receive(), "[l a]");
+}
+
+class ExpiredPush : public Precedence {
+ protected:
+  // The waiters' host sees nothing of it until it has expired.
+  void Push(const Command& push) {
+    cluster_.machine(3).runtime().Pause();
+    Pipeline({{"MULTI"}, push, {"PEXPIRE", "k", "1"}, {"EXEC"}});
+    world_.RunFor(20ms);
+    EXPECT_EQ(client_.Do({"KEYS", "*"}), "[]");
+  }
+  void Resume() { cluster_.machine(3).runtime().Resume(); }
+  void Flush() {
+    const auto flush = [](engine::Engine& engine) { return engine.Flush(); };
+    ASSERT_TRUE(world_.Run(cluster_.replica(0).primary()->Use(flush)));
+  }
+};
+
+TEST_F(ExpiredPush, EachElementGoesToOneWaiterThoughAFlushHasDroppedIt) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.retention = {engine::Retention{.default_ttl = 1h}};
+  });
+  world_.RunFor(1s);
+  const std::vector waiters{&Block({"BLPOP", "k", "1"}), &Block({"BLPOP", "k", "1"}),
+                            &Block({"BLPOP", "k", "1"})};
+  Push({"RPUSH", "k", "a", "b"});
+  Flush();
+  Resume();
+  std::vector<std::string> replies;
+  for (Tenant* waiter : waiters) replies.push_back(waiter->Receive());
+  EXPECT_THAT(replies, testing::UnorderedElementsAre("[k a]", "[k b]", "(nil)"));
+  EXPECT_EQ(client_.Do({"KEYS", "*"}), "[]");
+}
+
+TEST_F(ExpiredPush, WhatIsLeftIsForNoLaterClient) {
+  Tenant& waiter = Block({"BZPOPMIN", "k", "1"});
+  Push({"ZADD", "k", "1", "a", "2", "b"});
+  Tenant& later = Connect(0);
+  later.Send({"BZPOPMIN", "k", "1"});
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[k a 1]");
+  EXPECT_EQ(later.Receive(), "(nil)");
+}
+
+TEST_F(ExpiredPush, ALaterPushStartsANewList) {
+  Tenant& waiter = Block({"BLPOP", "k", "1"});
+  Push({"RPUSH", "k", "a"});
+  EXPECT_EQ(client_.Do({"RPUSH", "k", "b", "c"}), "2");
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[k b]");
+  EXPECT_EQ(client_.Do({"PTTL", "k"}), "-1");
+}
+
+TEST_F(ExpiredPush, OneOfAnotherTypeIsAsGoodAsNone) {
+  Tenant& waiter = Block({"BLPOP", "k", "l", "1"});
+  Push({"SADD", "k", "a"});
+  EXPECT_EQ(client_.Do({"RPUSH", "l", "b", "c"}), "2");
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[l b]");
+  EXPECT_EQ(client_.Do({"LRANGE", "l", "0", "-1"}), "[c]");
+}
+
+TEST_F(ExpiredPush, ItServesAWaiterWhosePlaceHasLapsed) {
+  Tenant& waiter = Block({"XREAD", "BLOCK", "1500", "STREAMS", "k", "$"});
+  Push({"XADD", "k", "1-1", "f", "v"});
+  world_.RunFor(800ms);
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[[k [[1-1 [f v]]]]]");
+}
+
+TEST_F(ExpiredPush, OneThatCannotBeServedGetsAnError) {
+  Command many{"RPUSH", "k"};
+  many.resize(1000, std::string(100, 'v'));
+  for (const auto& [wait, push] :
+       {std::pair<Command, Command>{{"BLMOVE", "k", "to", "LEFT", "LEFT", "1"},
+                                    {"RPUSH", "k", "a"}},
+        {{"BLPOP", "k", "1"}, many}}) {
+    Tenant& waiter = Block(wait);
+    Push(push);
+    Resume();
+    EXPECT_THAT(waiter.Receive(), HasSubstr("-TRYAGAIN what was pushed expired")) << wait[0];
+    EXPECT_EQ(client_.Do({"KEYS", "*"}), "[]");
+  }
 }
 
 TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {

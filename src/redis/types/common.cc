@@ -12,6 +12,26 @@ constexpr std::size_t kItemCost = 32;
 
 }  // namespace
 
+Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purpose purpose) {
+  NEAP_CO_LET(Found value, co_await call.Get(key));
+  // A group goes with its stream, and its consumers are told so.
+  const bool expired = !value && purpose != Purpose::kReadInGroup;
+  if (expired) {
+    NEAP_CO_LET(value, co_await call.transaction.GetExpired(call.family, key, *call.resumed));
+  }
+  if (!value || collections::TypeOf(*value) != type) co_return std::nullopt;
+  if (!expired) co_return value;
+
+  // The members of a large one are soon removed, and a stream may have gained none.
+  const bool large = collections::IdOf(*value).has_value();
+  if (purpose == Purpose::kRead) {
+    co_return large&& call.transaction.UnseenPuts(call.family, key) == 0 ? std::nullopt : value;
+  }
+  // To move an element would bring back what others have seen expire.
+  if (purpose == Purpose::kTake && !large) co_return value;
+  co_return Refusal("TRYAGAIN what was pushed expired before it could be taken");
+}
+
 Result<Indexes> Indexes::Parse(std::string_view first, std::string_view last) {
   Indexes indexes;
   NEAP_LET(indexes.first, ToInteger(first));

@@ -29,11 +29,18 @@ Task<Result<Kind>> Open(Call& call, std::string_view key, Type type) {
   co_return collection;
 }
 
-// For a key that a command may wait for. Once it has waited, another type there is as good as none.
+// What a command means to do with what it waits for.
+enum class Purpose : std::uint8_t { kRead, kReadInGroup, kTake, kMove };
+
+// For a command that has waited. Another type at the key is then as good as none, and what came
+// meanwhile is there for it even if that has expired. If that can't be served, it fails.
+Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purpose purpose);
+
+// For a key that a command may wait for.
 template <class Kind>
-Task<Result<Kind>> OpenAwaited(Call& call, std::string_view key, Type type) {
-  NEAP_CO_LET(Found value, co_await call.Get(key));
-  if (call.resumed && value && collections::TypeOf(*value) != type) value.reset();
+Task<Result<Kind>> OpenAwaited(Call& call, std::string_view key, Type type, Purpose purpose) {
+  NEAP_CO_LET(Found value,
+              co_await (call.resumed ? GetAwaited(call, key, type, purpose) : call.Get(key)));
   Kind collection(call.transaction, {call.family, key}, type);
   NEAP_CO_TRY(collection.Load(std::move(value)));
   co_return collection;

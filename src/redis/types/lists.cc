@@ -37,6 +37,7 @@ template <Direction Side, bool Creates>
 Task<Result<>> Push(Call& call) {
   NEAP_CO_LET(Tree list, co_await OpenList(call, call.key()));
   if (!Creates && !list.existed()) co_return call.Answer(0);
+  NEAP_CO_TRY(co_await list.CheckMended());
   for (const std::string_view element : call.args.subspan(2)) {
     NEAP_CO_TRY(co_await PushOne(list, Side, element));
   }
@@ -60,7 +61,7 @@ Task<Result<>> Pop(Call& call) {
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction side,
                             std::optional<std::uint64_t> count, Duration timeout) {
   for (const std::string_view key : keys) {
-    NEAP_CO_LET(Tree list, co_await OpenAwaited<Tree>(call, key, Type::kList));
+    NEAP_CO_LET(Tree list, co_await OpenAwaited<Tree>(call, key, Type::kList, Purpose::kTake));
     if (!list.existed()) continue;
     call.reply.Array(2);
     call.ReplyBytes(key);
@@ -90,7 +91,8 @@ Task<Result<>> Move(Call& call) {
   NEAP_CO_LET(const Direction from_side, HasSides ? ToSide(call.args[3]) : kRight);
   NEAP_CO_LET(const Direction to_side, HasSides ? ToSide(call.args[4]) : kLeft);
   NEAP_CO_LET(const Duration timeout, Waits ? ToTimeout(call.args.back()) : Duration());
-  NEAP_CO_LET(Tree from, co_await OpenAwaited<Tree>(call, call.args[1], Type::kList));
+  NEAP_CO_LET(Tree from,
+              co_await OpenAwaited<Tree>(call, call.args[1], Type::kList, Purpose::kMove));
   if (!from.existed()) {
     call.reply.Null();
     co_return co_await WaitFor(call, call.args.subspan(1, 1), timeout);
@@ -107,7 +109,8 @@ Task<Result<>> Move(Call& call) {
 }
 
 Task<Result<>> Length(Call& call) {
-  NEAP_CO_LET(const Tree list, co_await OpenList(call, call.key()));
+  NEAP_CO_LET(Tree list, co_await OpenList(call, call.key()));
+  NEAP_CO_TRY(co_await list.CheckMended());
   co_return call.Answer(list.size());
 }
 
@@ -182,6 +185,7 @@ Task<Result<>> Insert(Call& call) {
   NEAP_CO_LET(Tree list, co_await OpenList(call, call.key()));
   NEAP_CO_LET(const auto found, co_await Find(call, list, call.args[3], {.most_matches = 1}));
   if (found.empty()) co_return call.Answer(list.existed() ? -1 : 0);
+  NEAP_CO_TRY(co_await list.CheckMended());
   NEAP_CO_TRY(co_await list.Insert(found.front() + (after ? 1 : 0), {{}, call.args[4]}));
   call.reply.Integer(list.size());
   co_return co_await list.Save();

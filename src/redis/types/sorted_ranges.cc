@@ -203,6 +203,7 @@ template <By Bounds, bool Removes>
 Task<Result<>> Count(Call& call) {
   NEAP_CO_LET(const Stretch stretch, Stretch::Parse(Bounds, call.args[2], call.args[3]));
   NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
+  if (!Removes) NEAP_CO_TRY(co_await set.CheckMended());
   NEAP_CO_LET(const Ranks ranks, co_await stretch.Within(set));
   const std::uint64_t before = set.size();
   if (Removes && Bounds == By::kMember) {

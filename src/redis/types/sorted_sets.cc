@@ -101,7 +101,8 @@ Task<Result<>> Remove(Call& call) {
 }
 
 Task<Result<>> Size(Call& call) {
-  NEAP_CO_LET(const SortedSet set, co_await OpenSortedSet(call, call.key()));
+  NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
+  NEAP_CO_TRY(co_await set.CheckMended());
   co_return call.Answer(set.size());
 }
 
@@ -121,6 +122,7 @@ template <Direction Way>
 Task<Result<>> Rank(Call& call) {
   NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
   NEAP_CO_LET(const auto rank, co_await RankOf(set, call.args[2]));
+  NEAP_CO_TRY(co_await set.CheckMended());
   if (rank) co_return call.Answer(Way == Direction::kUp ? *rank : set.size() - 1 - *rank);
   call.reply.Null();
   co_return {};
@@ -154,7 +156,8 @@ Task<Result<>> Pop(Call& call) {
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction direction,
                             std::optional<std::uint64_t> count, Duration timeout) {
   for (const std::string_view key : keys) {
-    NEAP_CO_LET(SortedSet set, co_await OpenAwaited<SortedSet>(call, key, Type::kSortedSet));
+    NEAP_CO_LET(SortedSet set,
+                co_await OpenAwaited<SortedSet>(call, key, Type::kSortedSet, Purpose::kTake));
     if (!set.existed()) continue;
     const Ranks ranks = Leading({0, set.size()}, direction, count.value_or(1));
     call.reply.Array(count ? 2 : 3);

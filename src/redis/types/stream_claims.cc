@@ -29,6 +29,7 @@ void EndArray(Call& call, std::size_t start, std::size_t items) {
 }
 
 Task<Result<>> Summarize(Call& call, Stream& stream, std::string_view group) {
+  NEAP_CO_TRY(co_await stream.CheckMended());
   const Shelf shelf = Shelf::Pendings(group);
   NEAP_CO_LET(const Ranks all, co_await stream.RanksOf(shelf));
   call.reply.Array(4);

@@ -93,6 +93,7 @@ void Field(Writer& reply, std::string_view name, std::string_view text) {
 }
 
 Task<Result<>> DescribeStream(Call& call, Stream& stream) {
+  NEAP_CO_TRY(co_await stream.CheckMended());
   NEAP_CO_LET(const Extent extent, co_await Extent::Of(stream));
   NEAP_CO_LET(const Ranks groups, co_await stream.RanksOf(Shelf::Groups()));
   Writer& reply = call.reply;
@@ -120,6 +121,7 @@ Task<Result<>> DescribeStream(Call& call, Stream& stream) {
 }
 
 Task<Result<>> DescribeGroups(Call& call, Stream& stream) {
+  NEAP_CO_TRY(co_await stream.CheckMended());
   NEAP_CO_LET(const Extent extent, co_await Extent::Of(stream));
   NEAP_CO_LET(const Ranks groups, co_await stream.RanksOf(Shelf::Groups()));
   Writer& reply = call.reply;
@@ -144,6 +146,7 @@ Task<Result<>> DescribeGroups(Call& call, Stream& stream) {
 }
 
 Task<Result<>> DescribeConsumers(Call& call, Stream& stream, std::string_view name) {
+  NEAP_CO_TRY(co_await stream.CheckMended());
   NEAP_CO_LET(const auto group, co_await stream.Get<Stream::Group>(Shelf::Groups().KeyOf(name)));
   if (!group) co_return NoGroup(call.args);
   const Shelf shelf = Shelf::Consumers(name);

@@ -86,7 +86,9 @@ void Reading::Begin(std::string_view key) {
 }
 
 Task<Result<>> Reading::Read(std::string_view key, std::string_view after) {
-  NEAP_CO_LET(Stream stream, co_await OpenAwaited<Stream>(call_, key, Type::kStream));
+  NEAP_CO_LET(Stream stream, co_await OpenAwaited<Stream>(
+                                 call_, key, Type::kStream,
+                                 request_.group ? Purpose::kReadInGroup : Purpose::kRead));
   if (const auto name = request_.group) {
     if (call_.resumed && !stream.existed()) {
       co_return Refusal("UNBLOCKED the stream key no longer exists");

@@ -157,6 +157,7 @@ Task<Result<>> Trim(Call& call) {
 
 Task<Result<>> Length(Call& call) {
   NEAP_CO_LET(Stream stream, co_await OpenStream(call, call.key()));
+  NEAP_CO_TRY(co_await stream.CheckMended());
   NEAP_CO_LET(const Ranks ranks, co_await stream.RanksOf(Shelf::Entries()));
   co_return call.Answer(ranks.size());
 }

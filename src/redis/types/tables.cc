@@ -98,7 +98,8 @@ Task<Result<>> List(Call& call) {
 
 template <Type Kind>
 Task<Result<>> Size(Call& call) {
-  NEAP_CO_LET(const Table table, co_await Open<Table>(call, call.key(), Kind));
+  NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
+  NEAP_CO_TRY(co_await table.CheckMended());
   co_return call.Answer(table.size());
 }
 

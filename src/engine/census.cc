@@ -1,0 +1,224 @@
+#include "engine/census.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/rare.h"
+#include "engine/view.h"
+
+namespace neap::engine {
+namespace {
+
+constexpr std::size_t kPageVisits = 8192;
+constexpr std::size_t kVisitCost = 48;
+
+constexpr Duration kPatrolPause = 100ms;
+// Twice the time that a request may last.
+constexpr Duration kAbandonedAfter = 8s;
+constexpr int kMostDrops = 4;
+
+// A primary of version 0.3 takes a ticket for the key to count from, so it comes before real ones.
+constexpr std::string_view kTicketMark{"\0\0\0\0\0\0\0\0", 8};
+
+Task<> Breathe(Meter& meter) {
+  meter.Spend(100 * kOperationCost);
+  if (meter.ShouldRest()) co_await meter.Rest();
+}
+
+LogIndex NewestIndex(const std::shared_ptr<Memtable>& memtable, FamilyIndex family) {
+  const FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
+  return keys != nullptr ? keys->newest_index() : 0;
+}
+
+}  // namespace
+
+Result<Census::Ticket> Census::Parse(std::string_view text) const {
+  const Ticket fresh{context_.journal.last().epoch, next_number_};
+  if (text.empty()) return fresh;
+  // Such a primary has counted a part already, and the client's host would add to that.
+  const Failure foreign = Fail(ErrorKind::kUnavailable, "its primary changed during the count");
+  if (!text.starts_with(kTicketMark)) return foreign;
+  const Result<Ticket> ticket = Decode<Ticket>(Bytes(nullptr, text.substr(kTicketMark.size())));
+  if (!ticket) return foreign;
+  return ticket->epoch == fresh.epoch && ticket->view <= fresh.view ? *ticket : fresh;
+}
+
+std::string Census::TextOf(Ticket ticket) { return std::string(kTicketMark) + Encode(ticket); }
+
+std::optional<Census::Total> Census::Find(FamilyIndex family, Ticket ticket) const {
+  const auto found = finished_.find(family);
+  if (found == finished_.end() || found->second.number < ticket.view) return std::nullopt;
+  return found->second.total;
+}
+
+Task<Result<std::optional<Census::Total>>> Census::Advance(FamilyIndex family, Ticket ticket,
+                                                           Meter& meter) {
+  const Semaphore::Permit turn = co_await counting_.Acquire();
+  if (const std::optional<Total> total = Find(family, ticket)) co_return total;
+  if (drops_ >= kMostDrops) {
+    drops_ = 0;
+    co_return Fail(ErrorKind::kUnavailable, "its files are purged faster than they can be counted");
+  }
+  asked_ = context_.shared.runtime.Now();
+  if (!pinned_) NEAP_CO_TRY(co_await Pin(family, meter));
+  const FamilyIndex counted = pinned_->family;
+  if (const Result<> done = co_await CountPage(meter); !done) {
+    if (!meter.starved()) pinned_.reset();
+    // The damage in one family is no reason not to count another.
+    if (counted == family) co_return Failure(done.error());
+  }
+  co_return Find(family, ticket);
+}
+
+Task<Result<>> Census::Pin(FamilyIndex family, Meter& meter) {
+  Journal& journal = context_.journal;
+  Pinned view{.family = family};
+  for (;;) {
+    // It opens the files, so that the second listing need not wait.
+    NEAP_CO_TRY(co_await ListParts(family));
+    // A key that has expired by now may be alive for one that holds writers off.
+    Semaphore::Permit turn;
+    if (context_.exclusive_since) turn = co_await writers_.Acquire();
+    const std::shared_ptr<Memtable> active = view.active = memtables_.active();
+    if (must_copy_) {
+      view.active = memtables_.NewMemtable();
+      co_await view.active->AddAll(*active, [&meter] { return Breathe(meter); });
+    }
+    const auto place = [&] { return std::pair(journal.last().index, context_.manifest.edits); };
+    const auto before = place();
+    NEAP_CO_LET(view.parts, co_await ListParts(family));
+    if (place() == before && active == memtables_.active() && !memtables_.behind() &&
+        !context_.exclusive_since) {
+      break;
+    }
+    while (memtables_.behind()) co_await memtables_.CaughtUp();
+  }
+  view.number = next_number_++;
+  view.frozen = memtables_.frozen();
+  view.newest_unflushed =
+      std::max(NewestIndex(view.active, family), NewestIndex(view.frozen, family));
+  view.total = {.time = journal.Now(), .lag = journal.Lag(), .index = journal.last().index};
+  // A write that is under way must not go on to renew a key that this will find expired.
+  if (accesses_.has_writers()) journal.Append({});
+  if (accesses_.wanted()) accesses_.NoteFamily(family);
+  pinned_ = std::move(view);
+  patrol_.Set(kPatrolPause, [this] { Patrol(); });
+  co_return {};
+}
+
+Task<Result<std::vector<Census::Part>>> Census::ListParts(FamilyIndex family) {
+  std::vector<Part> parts;
+  for (std::optional<std::string> start = ""; start;) {
+    NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *start));
+    Part& part = parts.emplace_back(KeyRange{*start, place.bounds.end});
+    if (place.slice) {
+      part.runs = tree_.Layers(*place.slice);
+      part.purged_through = place.slice->state.purged_through;
+    }
+    start = place.bounds.end;
+  }
+  // Those that will be rewritten soonest are counted first.
+  std::ranges::sort(parts, [](const Part& left, const Part& right) {
+    return std::tie(left.purged_through, left.keys.start) >
+           std::tie(right.purged_through, right.keys.start);
+  });
+  co_return parts;
+}
+
+Task<Result<>> Census::CountPage(Meter& meter) {
+  // The view may be dropped during any wait, and no other is taken meanwhile.
+  const FamilyIndex family = pinned_->family;
+  const std::shared_ptr<Memtable> active = pinned_->active;
+  const std::shared_ptr<Memtable> frozen = pinned_->frozen;
+  for (const auto& memtable : {active, frozen}) {
+    if (memtable) co_await memtable->Order(family, [&meter] { return Breathe(meter); });
+  }
+  if (!pinned_) co_return {};
+  if (std::max(NewestIndex(active, family), NewestIndex(frozen, family)) >
+      pinned_->newest_unflushed) {
+    Rare<"engine: a count started again on a copy of the memtable">();
+    must_copy_ = true;
+    pinned_.reset();
+    co_return {};
+  }
+
+  View view(family, pinned_->parts.back().keys, pinned_->parts.back().runs, {}, {active, frozen},
+            {.visits = kPageVisits});
+  Total total = pinned_->total;
+  std::optional<Expiry> last_expired = pinned_->last_expired;
+  const auto alive = [&](const std::optional<Expiry>& expiry) {
+    if (expiry && *expiry <= ToExpiry(total.time)) return false;
+    total.first_to_expire = std::min(total.first_to_expire, expiry.value_or(Expiry::max()));
+    return true;
+  };
+  std::optional<std::string> next = view.Beyond();
+  if (const table::Counts* counts = view.WholeRun(); counts && alive(counts->first_expiry)) {
+    total.keys += counts->entries - counts->tombstones;
+  } else {
+    const auto visit = [&](const table::Entry& entry) {
+      if (alive(entry.expiry)) {
+        ++total.keys;
+      } else {
+        last_expired = std::max(last_expired, entry.expiry);
+      }
+      return true;
+    };
+    NEAP_CO_LET(next, co_await view.Walk(Contents::kKeys, meter, visit));
+  }
+  meter.Spend(kOperationCost + view.memory_bytes() +
+              ((kPageVisits - view.visits_left()) * kVisitCost));
+  if (!pinned_ || meter.starved()) co_return {};
+
+  pinned_->total = total;
+  pinned_->last_expired = last_expired;
+  if (next) {
+    pinned_->parts.back().keys.start = *std::move(next);
+  } else {
+    pinned_->parts.pop_back();
+  }
+  if (pinned_->parts.empty()) Finish();
+  co_return {};
+}
+
+void Census::Finish() {
+  Journal& journal = context_.journal;
+  Total& total = pinned_->total;
+  // A later primary, whose clock may be behind, must not find those keys alive again.
+  if (pinned_->last_expired > ToExpiry(journal.logged_time())) journal.Append({});
+  if (pinned_->last_expired) total.index = journal.last().index;
+  finished_[pinned_->family] = {pinned_->number, total};
+  pinned_.reset();
+  patrol_.Clear();
+  must_copy_ = false;
+  drops_ = 0;
+}
+
+bool Census::HoldsUpPurge() const {
+  const Settings& settings = context_.settings;
+  const bool needs_space = context_.journal.ShortOfSpace().has_value();
+  const Instant due =
+      std::max(settings.purge_before, context_.journal.Now() + kPatrolPause - settings.interval);
+  const auto overstays = [&](const RunRef& run) {
+    if (!run->left || !run->file()) return false;
+    return needs_space || run->file()->floor().value_or(Instant::max()) < due;
+  };
+  return std::ranges::any_of(
+      pinned_->parts, [&](const Part& part) { return std::ranges::any_of(part.runs, overstays); });
+}
+
+void Census::YieldToPurge() {
+  if (!pinned_ || !HoldsUpPurge()) return;
+  Rare<"engine: a count let go of its view for a purge">();
+  pinned_.reset();
+  ++drops_;
+}
+
+void Census::Patrol() {
+  YieldToPurge();
+  if (context_.shared.runtime.Now() - asked_ > kAbandonedAfter) pinned_.reset();
+  if (pinned_) patrol_.Set(kPatrolPause, [this] { Patrol(); });
+}
+
+}  // namespace neap::engine

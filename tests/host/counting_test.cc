@@ -1,0 +1,106 @@
+// DBSIZE and INFO give a count that the database had, and keep no file from being purged.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+class Counting : public testing::Test {
+ protected:
+  // Several pages, with "a" before them all and "z" after.
+  static constexpr int kKeys = 30'000;
+
+  Counting() {
+    const char* const fill = "for i = 1, 5000 do redis.call('SET', 'm' .. ARGV[1] + i, 1) end";
+    for (int first = 0; first < kKeys; first += 5000) {
+      client_.Do({"EVAL", fill, "0", std::to_string(first)});
+    }
+    client_.Do({"SET", "a", "the-secret"});
+  }
+
+  void Flush() {
+    const auto flush = [](engine::Engine& engine) { return engine.Flush(); };
+    ASSERT_TRUE(world_.Run(cluster_.replica(0).primary()->Use(flush)));
+  }
+
+  // One of the requests that a count is made of.
+  engine::Tally Step(std::string ticket) {
+    engine::Tally tally;
+    const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(tally, co_await transaction.CountAll(0, ticket));
+      co_return {};
+    };
+    EXPECT_TRUE(world_.Run(cluster_.replica(0).primary()->Serve({}, body)));
+    return tally;
+  }
+  std::uint64_t Finish(engine::Tally tally) {
+    while (tally.next) tally = Step(*tally.next);
+    return tally.keys;
+  }
+
+  Task<> KeepRenaming() {
+    for (std::string from = "a", to = "z";; std::swap(from, to)) {
+      const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+        transaction.Delete(0, from);
+        transaction.Put(0, to, "v", std::nullopt);
+        co_return {};
+      };
+      EXPECT_TRUE(co_await cluster_.replica(0).primary()->Serve({.writes = true}, body));
+    }
+  }
+
+  Cluster cluster_{4};
+  sim::World& world_ = cluster_.world();
+  Tenant client_{cluster_, world_.AddMachine("laptop"), 3};
+};
+
+TEST_F(Counting, RenamesDoNotChangeTheCount) {
+  Scope renaming;
+  renaming.Spawn(KeepRenaming());
+  for (int round = 0; round < 10; ++round) {
+    if (round == 2) Flush();
+    EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys + 1));
+    EXPECT_THAT(client_.Do({"INFO", "keyspace"}),
+                testing::HasSubstr(fmt::format("db0:keys={}\r", kKeys + 1)));
+  }
+}
+
+TEST_F(Counting, ACountThatBeginsLaterSeesWhatWasWrittenBeforeIt) {
+  const engine::Tally earlier = Step("");
+  Flush();
+  ASSERT_EQ(client_.Do({"DEL", "m1", "m9999"}), "2");
+  EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys - 1));
+  EXPECT_THAT(Finish(earlier), testing::AnyOf(kKeys + 1, kKeys - 1));
+}
+
+TEST_F(Counting, KeysThatExpireTogetherAreCountedTogether) {
+  client_.Do(
+      {"EVAL", "for _, k in ipairs{'m1', 'm9999'} do redis.call('PEXPIRE', k, 500) end", "0"});
+  const engine::Tally begun = Step("");
+  world_.RunFor(1s);
+  EXPECT_EQ(Finish(begun), kKeys + 1);
+  EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys - 1));
+}
+
+TEST_F(Counting, ASlowCountKeepsNoFileFromAPurge) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.compression = Compression::kNone;
+    record.settings.interval = 1h;
+  });
+  world_.RunFor(1s);
+  Flush();
+  const engine::Tally begun = Step("");
+  ASSERT_TRUE(begun.next);
+  ASSERT_EQ(client_.Do({"DEL", "a"}), "1");
+  ASSERT_THAT(cluster_.Search("the-secret"), testing::Not(testing::IsEmpty()));
+  cluster_.Change(
+      [this](catalog::Database& record) { record.settings.purge_before = world_.WallTime(); });
+  world_.RunFor(5s);
+  EXPECT_THAT(cluster_.Search("the-secret"), testing::IsEmpty());
+  EXPECT_EQ(Finish(begun), kKeys);
+}
+
+}  // namespace
+}  // namespace neap::host
