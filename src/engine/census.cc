@@ -12,6 +12,7 @@ namespace neap::engine {
 namespace {
 
 constexpr std::size_t kPageVisits = 8192;
+constexpr std::size_t kVisitsPerSlice = 128;  // What it is worth to begin one.
 constexpr std::size_t kVisitCost = 48;
 
 constexpr Duration kPatrolPause = 100ms;
@@ -64,10 +65,15 @@ Task<Result<std::optional<Census::Total>>> Census::Advance(FamilyIndex family, T
   asked_ = context_.shared.runtime.Now();
   if (!pinned_) NEAP_CO_TRY(co_await Pin(family, meter));
   const FamilyIndex counted = pinned_->family;
-  if (const Result<> done = co_await CountPage(meter); !done) {
-    if (!meter.starved()) pinned_.reset();
+  // A request for each of many small slices would take so long that a purge might always come
+  // between.
+  for (std::size_t visits = 0; pinned_ && visits < kPageVisits && !meter.starved();) {
+    const Result<std::size_t> visited = co_await CountPage(meter);
+    visits += kVisitsPerSlice + visited.value_or(0);
+    if (visited || meter.starved()) continue;
+    pinned_.reset();
     // The damage in one family is no reason not to count another.
-    if (counted == family) co_return Failure(done.error());
+    if (counted == family) co_return Failure(visited.error());
   }
   co_return Find(family, ticket);
 }
@@ -127,7 +133,7 @@ Task<Result<std::vector<Census::Part>>> Census::ListParts(FamilyIndex family) {
   co_return parts;
 }
 
-Task<Result<>> Census::CountPage(Meter& meter) {
+Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   // The view may be dropped during any wait, and no other is taken meanwhile.
   const FamilyIndex family = pinned_->family;
   const std::shared_ptr<Memtable> active = pinned_->active;
@@ -135,13 +141,13 @@ Task<Result<>> Census::CountPage(Meter& meter) {
   for (const auto& memtable : {active, frozen}) {
     if (memtable) co_await memtable->Order(family, [&meter] { return Breathe(meter); });
   }
-  if (!pinned_) co_return {};
+  if (!pinned_) co_return 0;
   if (std::max(NewestIndex(active, family), NewestIndex(frozen, family)) >
       pinned_->newest_unflushed) {
     Rare<"engine: a count started again on a copy of the memtable">();
     must_copy_ = true;
     pinned_.reset();
-    co_return {};
+    co_return 0;
   }
 
   View view(family, pinned_->parts.back().keys, pinned_->parts.back().runs, {}, {active, frozen},
@@ -167,9 +173,9 @@ Task<Result<>> Census::CountPage(Meter& meter) {
     };
     NEAP_CO_LET(next, co_await view.Walk(Contents::kKeys, meter, visit));
   }
-  meter.Spend(kOperationCost + view.memory_bytes() +
-              ((kPageVisits - view.visits_left()) * kVisitCost));
-  if (!pinned_ || meter.starved()) co_return {};
+  const std::size_t visits = kPageVisits - view.visits_left();
+  meter.Spend(kOperationCost + view.memory_bytes() + (visits * kVisitCost));
+  if (!pinned_ || meter.starved()) co_return visits;
 
   pinned_->total = total;
   pinned_->last_expired = last_expired;
@@ -179,7 +185,7 @@ Task<Result<>> Census::CountPage(Meter& meter) {
     pinned_->parts.pop_back();
   }
   if (pinned_->parts.empty()) Finish();
-  co_return {};
+  co_return visits;
 }
 
 void Census::Finish() {

@@ -81,7 +81,8 @@ class Census {
   [[nodiscard]] std::optional<Total> Find(FamilyIndex family, Ticket ticket) const;
   Task<Result<>> Pin(FamilyIndex family, Meter& meter);
   Task<Result<std::vector<Part>>> ListParts(FamilyIndex family);
-  Task<Result<>> CountPage(Meter& meter);
+  // Of one slice. Returns how many entries it has visited.
+  Task<Result<std::size_t>> CountPage(Meter& meter);
   void Finish();
   [[nodiscard]] bool HoldsUpPurge() const;
   void Patrol();

@@ -67,6 +67,21 @@ TEST_F(Counting, RenamesDoNotChangeTheCount) {
   }
 }
 
+TEST_F(Counting, ManySmallSlicesAreCountedThoughOneIsAlwaysBeingPurged) {
+  cluster_.Change([](catalog::Database& record) {
+    record.settings.interval = 5s;
+    record.settings.slice_bytes = 4 * kKiB;
+  });
+  world_.RunFor(1min);
+  ASSERT_GT(cluster_.replica(0).store().history().manifest().families[0].slices.size(), 20);
+  Scope renaming;
+  renaming.Spawn(KeepRenaming());
+  for (int round = 0; round < 50; ++round) {
+    EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys + 1));
+    world_.RunFor(100ms);
+  }
+}
+
 TEST_F(Counting, ACountThatBeginsLaterSeesWhatWasWrittenBeforeIt) {
   const engine::Tally earlier = Step("");
   Flush();
@@ -88,9 +103,11 @@ TEST_F(Counting, ASlowCountKeepsNoFileFromAPurge) {
   cluster_.Change([](catalog::Database& record) {
     record.settings.compression = Compression::kNone;
     record.settings.interval = 1h;
+    record.settings.slice_bytes = kGiB;
   });
   world_.RunFor(1s);
   Flush();
+  ASSERT_EQ(client_.Do({"SET", "m1", "2"}), "OK");  // Or the run's summary would have the count.
   const engine::Tally begun = Step("");
   ASSERT_TRUE(begun.next);
   ASSERT_EQ(client_.Do({"DEL", "a"}), "1");

@@ -276,6 +276,7 @@ TEST_F(LateWrites, NoReaderMissesALockThatASlowScriptDates) {
 }
 
 TEST_F(LateWrites, ASlowWritesTimeIsNotBeforeThatOfTheWriteThatItReplaces) {
+  client.Do({"SCRIPT", "LOAD", kTakeLock[1]});  // Or storing it would outdate the slow one.
   Scope writing;
   writing.Spawn(RunSlowly({kTakeLock}));
   world.RunFor(400ms);

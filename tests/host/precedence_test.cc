@@ -306,8 +306,7 @@ TEST_F(ExpiredPush, EachElementGoesToOneWaiterThoughAFlushHasDroppedIt) {
   Push({"RPUSH", "k", "a", "b"});
   Flush();
   Resume();
-  std::vector<std::string> replies;
-  for (Tenant* waiter : waiters) replies.push_back(waiter->Receive());
+  const std::array replies{waiters[0]->Receive(), waiters[1]->Receive(), waiters[2]->Receive()};
   EXPECT_THAT(replies, testing::UnorderedElementsAre("[k a]", "[k b]", "(nil)"));
   EXPECT_EQ(client_.Do({"KEYS", "*"}), "[]");
 }
