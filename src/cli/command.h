@@ -68,7 +68,8 @@ CLI::Option* AddSize(CLI::App& command, const std::string& flag, Target& target,
 }
 
 // An empty path, as from a shell variable that is not set, would otherwise mean some folder or
-// none.
+// none. A part that only a shell would understand, as in ~/data, is refused unless a file has that
+// very name.
 Result<std::string> ParsePath(std::string_view text);
 
 template <class Target>

@@ -156,7 +156,7 @@ Result<model::Rule> ParseRule(std::string_view name) {
 void AddSimulateCommand(CLI::App& neap) {
   auto [command, options] =
       AddCommand(neap, "simulate", "Run the scheduler on a simulated fleet", RunScenario);
-  command.add_option("scenario", options.scenario, "A JSON file, such as examples/harbor.json")
+  AddPath(command, "scenario", options.scenario, "A JSON file, such as examples/harbor.json")
       ->required();
   AddParsed(command, "--policy", options.policy.rule, ParseRule,
             "steer is Neap's; the others are for comparison")

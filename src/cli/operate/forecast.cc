@@ -147,7 +147,7 @@ Json ForecastJson(const Forecast& forecast, const Health& health) {
 void AddForecastCommand(CLI::App& neap) {
   auto [command, options] = AddOperation(
       neap, "forecast", "Show the coming interval's demand on the pool", Predict, Needs::kNothing);
-  command.add_option("--scenario", options.scenario, "Write the fleet for `neap simulate`")
+  AddPath(command, "--scenario", options.scenario, "Write the fleet for `neap simulate`")
       ->type_name("FILE.json");
 }
 

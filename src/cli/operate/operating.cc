@@ -60,7 +60,7 @@ Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& 
 }
 
 void AddOperatingFlags(CLI::App& command, OperatingOptions& options) {
-  command.add_option("--cluster", options.cluster_file, "The cluster's cluster.json")
+  AddPath(command, "--cluster", options.cluster_file, "The cluster's cluster.json")
       ->envname("NEAP_CLUSTER")
       ->type_name("FILE");
   command.add_flag("--json", options.json, "Print the result as JSON");
