@@ -122,11 +122,19 @@ void NotifyStarted() {
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
+std::filesystem::path OwnProgram() {
+  constexpr const char* kLink = "/proc/self/exe";
+  // The file's own path is better while it lasts, since a process is named after what was run.
+  std::error_code error;
+  std::filesystem::path file = std::filesystem::read_symlink(kLink, error);
+  return std::filesystem::equivalent(file, kLink, error) ? file : kLink;
+}
+
 Result<> ExecuteAgain() {
   NEAP_LET(const std::string line, ReadFile("/proc/self/cmdline"));
   std::vector<std::string> words = absl::StrSplit(line, '\0');
   words.pop_back();
-  words.front() = std::filesystem::read_symlink("/proc/self/exe");
+  words.front() = OwnProgram();
   return Execute(words);
 }
 

@@ -30,7 +30,9 @@ Result<std::string> OutputOf(std::vector<std::string> command);
 
 // Turns this process into another program.
 [[nodiscard]] Failure Execute(std::vector<std::string> command);
-// The same, with this very program and its arguments.
+// A path that runs this very program, even if a package has replaced its file.
+[[nodiscard]] std::filesystem::path OwnProgram();
+// As Execute, with that and this process's arguments.
 Result<> ExecuteAgain();
 
 // Looks through PATH.

@@ -1,6 +1,7 @@
 """A host with two data folders, one of which is swapped for an empty one."""
 
 import contextlib
+import shutil
 import subprocess
 import time
 
@@ -14,9 +15,9 @@ NAMES = [f"db-{number}" for number in range(4)]
 
 
 @contextlib.contextmanager
-def serving(cluster, *flags, hosts=3):
+def serving(cluster, *flags, hosts=3, program=NEAP):
     config = cluster.dir / "config" / "host-0.toml"
-    with subprocess.Popen([NEAP, "serve", "host", "--config", config, *flags]) as host:
+    with subprocess.Popen([program, "serve", "host", "--config", config, *flags]) as host:
         try:
             wait_until(lambda: cluster.json("status")["hosts"]["up"] == hosts)
             yield
@@ -84,9 +85,12 @@ def test_a_folder_that_could_not_be_opened_is_taken_back_once_a_database_needs_i
     folders = needed_second_folder(cluster, second)
     second.rename(tmp_path / "aside")
     second.symlink_to(second)
+    program = shutil.copy(NEAP, tmp_path / "neap")
 
-    with serving(cluster, *folders, hosts=2):
+    with serving(cluster, *folders, hosts=2, program=program):
         wait_until(lambda: readable(cluster) == 2, timeout=120)
+        # The host starts itself again, though a package has replaced its program meanwhile.
+        shutil.copy(NEAP, tmp_path / "neap.new").rename(program)
         second.unlink()
         (tmp_path / "aside").rename(second)
         wait_until(lambda: readable(cluster) == len(NAMES), timeout=120)

@@ -75,7 +75,7 @@ Task<Result<>> DemoCluster::Run(std::vector<std::string> arguments) {
   const std::string name = arguments.front();
   const std::filesystem::path output = scratch_ / "command.log";
   std::filesystem::remove(output);
-  arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+  arguments.insert(arguments.begin(), os::OwnProgram());
   NEAP_CO_LET(command_, os::Spawn(std::move(arguments), output));
   int status = -1;
   while (waitpid(command_.pid, &status, WNOHANG) == 0) co_await io::Sleep(runtime_, kPollDelay);

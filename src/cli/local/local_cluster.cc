@@ -204,7 +204,7 @@ class Launch {
     for (Node* node : nodes) {
       if (IsRunning(*node)) continue;
       if (Started(*node)) return Fail(ErrorKind::kSystem, "{}", DescribeExit(*node));
-      const fs::path program = fs::read_symlink("/proc/self/exe");
+      const fs::path program = os::OwnProgram();
       NEAP_LET(
           const os::Process process,
           os::Spawn({program, "serve", node->role, "--config", ConfigPath(*node)}, LogPath(*node)));
