@@ -51,7 +51,10 @@ local t = {} for name in pairs(bit) do t[#t + 1] = name end table.sort(t) return
 local t = setmetatable({}, {__view=1}) rawset(t, 1, 'a') for k, v in pairs(t) do return {k, v} end
 redis.call('SADD', 's', 'cy', 'al', 'bo', 'di') return redis.call('SORT', 's', 'BY', 'nosort')
 return {('a b c'):gsub('%w', {a=1, b=false}), ('abc'):gsub('', '-'), ('ab'):gsub('.', string.upper)}
-""".strip().split("\n") + ["#!lua flags=no-writes\nreturn redis.pcall('DEL', 'a')"]
+""".strip().split("\n") + [f"#!lua{options}\nreturn redis.pcall('DEL', 'a')" for options in (
+    " flags=no-writes", " flags=no-write", " flags=allow-stale,no-writes\r", "\tflags=no-writes",
+    " flags=", " flags=no-writes,", " flags=not-no-writes", " flag=no-writes", " name=no-writes",
+    "  flags=no-writes  flags=no-cluster,allow-cross-slot-keys ", " flags=no-writes, allow-oom")]
 
 # It tries each function on a text and a pattern, and keeps only whether one fails.
 PATTERNS = """

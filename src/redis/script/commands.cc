@@ -32,17 +32,51 @@ Result<std::string> KeyOfText(Call& call, std::string_view text) {
   return KeyOf({sha.data(), sha.size()});
 }
 
+constexpr std::size_t kLongestShebang = 4 * kKiB;
+// Redis's. Only the first changes anything here.
+constexpr auto kFlags = std::to_array<std::string_view>(
+    {"no-writes", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys"});
+
+// Takes the text before the first of the `separators`, and that with it.
+std::string_view TakeWord(std::string_view& text, std::string_view separators) {
+  const std::string_view word = text.substr(0, text.find_first_of(separators));
+  text.remove_prefix(std::min(word.size() + 1, text.size()));
+  return word;
+}
+
+Result<> TakeOption(script::Job& job, std::string_view option) {
+  if (!option.starts_with("flags=")) {
+    return Fail(ErrorKind::kInvalid, "ERR Unknown lua shebang option: {}", Excerpt(option));
+  }
+  option.remove_prefix(option.find('=') + 1);
+  for (bool more = !option.empty(); more;) {
+    more = option.find(',') != std::string_view::npos;
+    const std::string_view flag = TakeWord(option, ",");
+    if (std::ranges::count(kFlags, flag) == 0) {
+      return Fail(ErrorKind::kInvalid, "ERR Unexpected flag in script shebang: {}", Excerpt(flag));
+    }
+    job.read_only = job.read_only || flag == kFlags.front();
+  }
+  return {};
+}
+
 // A first line such as "#!lua flags=no-writes". The line break stays, for the lines' numbers.
 Result<> TakeShebang(script::Job& job) {
   if (!job.text.starts_with("#!")) return {};
   const std::string_view line = job.text.substr(0, job.text.find('\n'));
-  if (line == job.text) return Refusal("ERR Invalid script shebang");
-  const std::string_view engine = line.substr(0, line.find(' '));
+  if (line == job.text || line.size() > kLongestShebang)
+    return Refusal("ERR Invalid script shebang");
+  constexpr std::string_view kBlanks = " \t\r";
+  std::string_view rest = line;
+  const std::string_view engine = TakeWord(rest, kBlanks);
   if (engine != "#!lua") {
     return Fail(ErrorKind::kInvalid, "ERR Unexpected engine in script shebang: {}",
                 Excerpt(engine));
   }
-  job.read_only = job.read_only || line.find("no-writes") != std::string_view::npos;
+  while (!rest.empty()) {
+    if (const auto option = TakeWord(rest, kBlanks); !option.empty())
+      NEAP_TRY(TakeOption(job, option));
+  }
   job.text.remove_prefix(line.size());
   return {};
 }
