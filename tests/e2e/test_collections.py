@@ -31,6 +31,8 @@ def canonical(command, reply):
         return [entry[:2] + entry[3:] for _, entry in items]  # Not how long each has been idle.
     if command[:2] == ["XINFO", "STREAM"] and kind != "-":
         return kind, items[:2] + items[6:]  # Not the size of Redis's radix tree.
+    if command[:2] == ["XINFO", "GROUPS"] and kind == "*":
+        return [fields[:8] for _, fields in items]  # Redis miscounts the rest: see check_lags.
     if command[0] not in UNORDERED or not isinstance(items, list) or not items:
         return reply
     if command[0].endswith("SCAN"):
@@ -51,6 +53,26 @@ def check(ours, theirs, commands):
         assert canonical(command, got) == canonical(command, wanted), str(command)[:500]
 
 
+def check_lags(ours, theirs, key):
+    """After a trim, Redis 7.0 gives a wrong lag and entries-read. So they are held to the entries
+    that it has."""
+    def fields(reply):
+        words = [word for _, word in reply[1]]
+        return dict(zip(words[::2], words[1::2], strict=True))
+
+    def parsed(text):
+        return tuple(map(int, text.split(b"-")))
+
+    stream = fields(theirs("XINFO", "STREAM", key))
+    ids = [parsed(entry[0][1]) for _, entry in theirs("XRANGE", key, "-", "+")[1]]
+    for group in map(fields, ours("XINFO", "GROUPS", key)[1]):
+        last = parsed(group[b"last-delivered-id"])
+        assert int(group[b"lag"]) == sum(each > last for each in ids)
+        whole = ids and ids[0] <= last > parsed(stream[b"max-deleted-entry-id"])
+        if whole and group[b"entries-read"]:
+            assert int(group[b"entries-read"]) + int(group[b"lag"]) == int(stream[b"entries-added"])
+
+
 def check_everything(ours, theirs):
     check(ours, theirs, [["SELECT", 0]])
     keys = sorted(theirs("KEYS", "*")[1])
@@ -61,6 +83,8 @@ def check_everything(ours, theirs):
         assert bool(ours("RANGE", key, key + b"\0")[1]) == (kind == b"string")
         name, *rest = READ_ALL[kind]
         check(ours, theirs, [[name, key, *rest], ["PEXPIRETIME", key]])
+        if kind == b"stream":
+            check_lags(ours, theirs, key)
 
 
 def connect(cluster, name, host, redis_server, protocol):

@@ -82,7 +82,7 @@ TEST_P(Transcript, Matches) {
 
 INSTANTIATE_TEST_SUITE_P(Redis, Transcript,
                          testing::Values("expiry", "faults", "handshake", "ranges", "scripts",
-                                         "sentinel", "strings", "transactions"),
+                                         "sentinel", "streams", "strings", "transactions"),
                          [](const auto& test) { return std::string(test.param); });
 
 }  // namespace

@@ -122,7 +122,6 @@ Task<Result<>> DescribeStream(Call& call, Stream& stream) {
 
 Task<Result<>> DescribeGroups(Call& call, Stream& stream) {
   NEAP_CO_TRY(co_await stream.CheckMended());
-  NEAP_CO_LET(const Extent extent, co_await Extent::Of(stream));
   NEAP_CO_LET(const Ranks groups, co_await stream.RanksOf(Shelf::Groups()));
   Writer& reply = call.reply;
   reply.Array(groups.size());
@@ -132,15 +131,16 @@ Task<Result<>> DescribeGroups(Call& call, Stream& stream) {
     const auto group = Stream::Parse<Stream::Group>(item.value);
     NEAP_CO_LET(const Ranks consumers, co_await stream.RanksOf(Shelf::Consumers(name)));
     NEAP_CO_LET(const Ranks pending, co_await stream.RanksOf(Shelf::Pendings(name)));
-    const bool counted = group.read && extent.summary.added > 0 && !extent.HasHolesFrom(group.last);
-    const auto read = counted ? group.read : extent.AddedThrough(group.last);
+    const std::optional<StreamId> next = group.last.Next();
+    NEAP_CO_LET(const Ranks unread,
+                next ? co_await stream.RanksOf(Shelf::Entries(), {*next}) : Ranks());
     reply.Map(6);
     Field(reply, "name", name);
     Field(reply, "consumers", consumers.size());
     Field(reply, "pending", pending.size());
     Field(reply, "last-delivered-id", TextOf(group.last));
     Field(reply, "entries-read", group.read);
-    Field(reply, "lag", read ? std::optional(extent.summary.added - *read) : std::nullopt);
+    Field(reply, "lag", unread.size());
   }
   co_return {};
 }

@@ -141,8 +141,10 @@ Task<Result<>> Reading::ReadNew(Stream& stream, std::string_view key, Stream::Gr
   }));
   NEAP_CO_TRY(co_await See(call_, stream, name, request_.consumer));
   for (const StreamId id : ids) {
-    group = {id,
-             group.read && !extent.HasHolesFrom(id) ? *group.read + 1 : extent.AddedThrough(id)};
+    // Counting on is right only if nothing after the group's last was trimmed or deleted.
+    const bool counts_on =
+        group.read && group.last >= extent.first && !extent.HasHolesFrom(group.last);
+    group = {id, counts_on ? *group.read + 1 : extent.AddedThrough(id)};
     if (request_.acknowledges)
       NEAP_CO_TRY(co_await stream.Assign(name, id, {request_.consumer, call_.now(), 1}));
   }
