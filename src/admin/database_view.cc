@@ -65,6 +65,19 @@ std::uint64_t DatabaseView::Bytes() const {
   return most;
 }
 
+std::optional<std::uint64_t> DatabaseView::UnflushedBytes() const {
+  if (engine() != nullptr) return engine()->unflushed_bytes;
+  const auto has_some = [](const auto& each) { return each.second.oldest_unflushed.has_value(); };
+  if (!Measured() || std::ranges::any_of(replicas, has_some)) return std::nullopt;
+  return 0;
+}
+
+std::optional<std::uint64_t> DatabaseView::TotalBytes() const {
+  const std::optional<std::uint64_t> unflushed = UnflushedBytes();
+  if (!Measured() || !unflushed) return std::nullopt;
+  return Bytes() + *unflushed;
+}
+
 // A flush is due within a quarter of the interval.
 Duration DatabaseView::Unflushed() const {
   const host::ReplicaReport* leader = primary();

@@ -44,9 +44,13 @@ struct DatabaseView {
   [[nodiscard]] Quota QuotaState() const;
   // Whether it is short of anything: service, a copy, a flush or a purge.
   [[nodiscard]] bool Ailing() const;
-  // Zero unless it is measured, which takes an answer from an in-sync replica.
+  // Of its files. Zero unless it is measured, which takes an answer from an in-sync replica.
   [[nodiscard]] std::uint64_t Bytes() const;
   [[nodiscard]] bool Measured() const;
+  // The memory that its unflushed writes take. Only a primary knows, unless there are none.
+  [[nodiscard]] std::optional<std::uint64_t> UnflushedBytes() const;
+  // The sum of the two, which is its size as people are told it.
+  [[nodiscard]] std::optional<std::uint64_t> TotalBytes() const;
 
   // How far it is purged. These two are short for the account's.
   [[nodiscard]] purge::Account Account() const;

@@ -25,6 +25,7 @@ void Count(Census& census, const Replica& replica, Instant now) {
   if (record.config.in_sync.size() < record.wanted.size()) ++census.degraded;
   if (!report.why_slowed.empty()) ++census.slowed;
   if (report.held_up > schedule::Allowance(interval)) ++census.late;
+  census.bytes += report.unflushed_bytes;
   census.due_bytes += report.due_bytes;
   census.catch_up_bytes += report.catch_up_bytes;
   for (const engine::FamilyReport& family : report.families) {

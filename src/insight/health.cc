@@ -56,6 +56,7 @@ void AddService(Health& health, const DatabaseView& view) {
   ++health.databases;
   if (!view.Measured()) ++health.unmeasured;
   health.bytes += view.Bytes();
+  health.unflushed_bytes += view.UnflushedBytes().value_or(0);
   if (!view.serving()) {
     health.unavailable.push_back({record.name, view.WhyNotServing()});
   } else if (view.LiveCopies() < record.wanted.size()) {

@@ -50,6 +50,7 @@ struct Health {
   // The bytes and the load leave these out, since none of their replicas answered.
   std::size_t unmeasured = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t unflushed_bytes = 0;  // Besides.
   std::vector<Trouble> unavailable;
   std::vector<Trouble> slowed;
   std::vector<Trouble> at_quota;

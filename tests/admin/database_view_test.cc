@@ -59,5 +59,16 @@ TEST_F(DatabaseViewTest, ACopyStillOnItsWayClaimsNothingAndShowsProgress) {
   EXPECT_EQ(Outstanding(view), "files copied from its source: 7");
 }
 
+TEST_F(DatabaseViewTest, ItsSizeCountsUnflushedWritesOrIsUnknown) {
+  view.replicas["a"].bytes = view.replicas["b"].bytes = 100;
+  view.replicas["a"].engine = engine::EngineReport{.unflushed_bytes = 20};
+  EXPECT_EQ(view.TotalBytes(), 120);
+  view.replicas.erase("a");
+  view.replicas["b"].standing = replication::Standing::kCurrent;
+  EXPECT_EQ(view.TotalBytes(), 100);
+  view.replicas["b"].oldest_unflushed = At(990);
+  EXPECT_EQ(view.TotalBytes(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace neap::admin

@@ -150,7 +150,8 @@ def test_the_live_fleet_is_tried_in_the_simulator(start_cluster, tmp_path):
             asked = [float(row[5]) for row in rows if row[0] == name]
             if abs(start + min(asked) * forecast["interval_s"] - family["next_rewrite"]) > 5:
                 return False
-        return simulated["fleet_bytes"] == sum(one["bytes"] for one in cluster.json("db", "list"))
+        return simulated["fleet_bytes"] == sum(one["bytes"] - one["unflushed_bytes"]
+                                               for one in cluster.json("db", "list"))
 
     wait_until(agree)
     outage = [{"at": 2, "kind": "pool_capacity", "factor": 0, "for": 1}]

@@ -120,7 +120,8 @@ def test_the_forecast_comes_true(start_cluster):
     store(cluster, "weekly", 100, "--interval", "7d")
     forecast = cluster.json("forecast")
     assert forecast["interval_s"] == 15 and "in the next 15s" in cluster.run("forecast").stdout
-    assert sum(forecast["phases"]) == cluster.json("status")["databases"]["bytes"]
+    databases = cluster.json("status")["databases"]
+    assert sum(forecast["phases"]) == databases["bytes"] - databases["unflushed_bytes"]
 
     wait_until(lambda: time.time() > forecast["start"] + 17)
     happened = cluster.json("rewrites", "--since", forecast["start"])["demand"]

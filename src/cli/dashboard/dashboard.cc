@@ -217,7 +217,8 @@ class Dashboard {
       if (!host.empty() && !Holds(view.record, host)) continue;
       const std::vector<State> states = StatesOf(view);
       if (std::ranges::none_of(states, in_state)) continue;
-      matches.emplace_back(name != part, states.front(), -static_cast<std::int64_t>(view.Bytes()),
+      matches.emplace_back(name != part, states.front(),
+                           -static_cast<std::int64_t>(view.TotalBytes().value_or(view.Bytes())),
                            &view);
     }
     std::ranges::sort(matches);
@@ -245,7 +246,7 @@ class Dashboard {
           {{"name", view.record.name},
            {"state", NameOf(states[i])},
            {"primary", view.record.config.primary},
-           {"bytes", view.Measured() ? Json(view.Bytes()) : Json()},
+           {"bytes", view.TotalBytes() ? Json(view.TotalBytes().value_or(0)) : Json()},
            {"purge_age_s", unknown ? Json() : Json(ToSeconds(view.asked - account.Through()))}});
     }
     co_return json;

@@ -85,7 +85,7 @@ async function showWhy() {
   fill(byId("why"), [
     element("div", { className: "heading" }, element("h3", {}, name), element("button", {}, "Close")),
     element("ul", { className: "findings" }, ...findingItems(why.findings)),
-    element("table", { hidden: families.length === 0 }, ...rows(["Family", "Size", "Phase", "Next rewrite", "Why then"], families)),
+    element("table", { hidden: families.length === 0 }, ...rows(["Family", "In files", "Phase", "Next rewrite", "Why then"], families)),
   ]);
 }
 

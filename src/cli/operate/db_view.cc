@@ -36,6 +36,10 @@ std::string RoleOf(const DatabaseView& view, const NodeName& host) {
   return std::ranges::count(view.record.config.in_sync, host) > 0 ? "backup" : "catching up";
 }
 
+std::string SizeText(std::optional<std::uint64_t> bytes) {
+  return bytes ? FormatSize(*bytes) : "unknown";
+}
+
 std::string SummaryText(const DatabaseView& view) {
   const catalog::Database& record = view.record;
   const std::string outstanding = admin::Outstanding(view);
@@ -47,6 +51,8 @@ std::string SummaryText(const DatabaseView& view) {
   table.Add({"primary", fmt::format("{} (epoch {}{})",
                                     record.config.primary.empty() ? "-" : record.config.primary,
                                     record.config.epoch, record.pinned ? ", pinned" : "")});
+  table.Add({"bytes", fmt::format("{} ({} unflushed)", SizeText(view.TotalBytes()),
+                                  SizeText(view.UnflushedBytes()))});
   table.Add({"purged through", PurgedText(view)});
   if (view.Overdue() > Duration::zero()) {
     table.Add(
@@ -57,7 +63,7 @@ std::string SummaryText(const DatabaseView& view) {
 }
 
 std::string FamiliesText(const DatabaseView& view) {
-  Table table({"FAMILY", "SELECT", "PHASE", "BYTES", "SLICES", "NEXT REWRITE"});
+  Table table({"FAMILY", "SELECT", "PHASE", "IN FILES", "SLICES", "NEXT REWRITE"});
   std::size_t number = 0;
   for (const engine::FamilyReport& family : Families(view)) {
     Table::Row row{family.name, std::to_string(number++), fmt::format("{:.4f}", family.phase)};
@@ -107,6 +113,8 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const ShowOptions& options) 
 
 Json BriefJson(const DatabaseView& view) {
   const catalog::Config& config = view.record.config;
+  const std::optional<std::uint64_t> bytes = view.TotalBytes();
+  const std::optional<std::uint64_t> unflushed = view.UnflushedBytes();
   Json phases = Json::object();
   for (const engine::FamilyReport& family : Families(view)) phases[family.name] = family.phase;
   return {{"name", view.record.name},
@@ -115,7 +123,8 @@ Json BriefJson(const DatabaseView& view) {
           {"primary", config.primary.empty() ? Json() : Json(config.primary)},
           {"replicas", Members(view.record)},
           {"in_sync", config.in_sync},
-          {"bytes", view.Measured() ? Json(view.Bytes()) : Json()},
+          {"bytes", bytes ? Json(*bytes) : Json()},
+          {"unflushed_bytes", unflushed ? Json(*unflushed) : Json()},
           {"interval_s", ToSeconds(view.record.settings.interval)},
           {"purged_through", TimeJson(view.PurgedThrough())}};
 }
@@ -133,8 +142,7 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& opti
       json.push_back(BriefJson(view));
     } else {
       table.Add({record.name, State(view), record.config.primary, Join(record.config.in_sync),
-                 view.Measured() ? FormatSize(view.Bytes()) : "unknown",
-                 FormatDuration(record.settings.interval)});
+                 SizeText(view.TotalBytes()), FormatDuration(record.settings.interval)});
     }
   }
   co_return Outcome{std::move(json), table.Text(), WarnIfPartial(survey)};

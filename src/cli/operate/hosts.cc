@@ -26,7 +26,7 @@ std::map<NodeName, Load> Loads(const admin::Survey& survey) {
         continue;
       }
       ++load.replicas;
-      load.bytes += view.Bytes();
+      load.bytes += view.TotalBytes().value_or(view.Bytes());
       if (holder.host == view.record.config.primary) ++load.primaries;
     }
   }

@@ -33,7 +33,8 @@ std::string DatabasesClause(const Health& health) {
       health.complete ? "" : ", and others may be out of sight",
       health.degraded > 0 ? fmt::format(", {} short of a copy", health.degraded) : "",
       health.at_quota.empty() ? "" : fmt::format(", {} at quota", health.at_quota.size()),
-      health.measured() ? AtLeast(health, FormatSize(health.bytes)) : "size unknown");
+      health.measured() ? AtLeast(health, FormatSize(health.bytes + health.unflushed_bytes))
+                        : "size unknown");
 }
 
 std::string PurgeClause(const Health& health) {
@@ -205,7 +206,8 @@ Json HealthJson(const Health& health) {
         {"serving", health.serving()},
         {"degraded", health.degraded},
         {"unmeasured", health.unmeasured},
-        {"bytes", if_measured(health.bytes)},
+        {"bytes", if_measured(health.bytes + health.unflushed_bytes)},
+        {"unflushed_bytes", if_measured(health.unflushed_bytes)},
         {"unavailable", TroublesJson(health.unavailable)},
         {"slowed", TroublesJson(health.slowed)},
         {"at_quota", TroublesJson(health.at_quota)},
