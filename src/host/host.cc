@@ -219,6 +219,10 @@ void Host::ServePeers() {
         [this] { return wardens_.CheckWorthKeeping(); });
   }
   router_.Serve(handlers_);
+  handlers_.On<ListClients>(
+      [this](rpc::Channel&, ListClients request) -> Task<Result<std::string>> {
+        co_return tenants_.ListClients(request.id);
+      });
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
   handlers_.On<DescribeCluster>(

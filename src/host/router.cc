@@ -81,6 +81,7 @@ class Router::Tenant final : public redis::Tenant {
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
+  [[nodiscard]] bool dropped() const override { return route_->record.dropped; }
   Task<Result<>> Refresh() override { return router_.Refresh(*this); }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out, redis::Caller* caller) override {
     return router_.Run(*this, batch, out, caller);

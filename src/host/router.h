@@ -7,6 +7,7 @@
 #include <string>
 
 #include "catalog/password.h"
+#include "host/client_lists.h"
 #include "host/locator.h"
 #include "host/logins.h"
 #include "io/patience.h"
@@ -32,6 +33,9 @@ class Router final : public redis::Backend {
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
   Task<Result<redis::Whereabouts>> Locate(std::string database, DbId id) override;
+  Task<Result<std::string>> ListClientsElsewhere(DbId id) override {
+    return host::ListClientsElsewhere(context_, id);
+  }
   [[nodiscard]] bool Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
                             std::string& out) const override;
   void OnGlanced(DbId db) override;

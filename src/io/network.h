@@ -61,6 +61,8 @@ class Stream {
   [[nodiscard]] virtual Packets packets() const { return {}; }
   // The connection has failed, so whatever is written is dropped.
   [[nodiscard]] virtual bool broken() const { return false; }
+  // For a stream that was dialled: the other machine said that nothing listens there.
+  [[nodiscard]] virtual bool refused() const { return false; }
   // For a stream that was accepted: the other side has stopped sending, or the connection has
   // failed, though what came before may be unread. It costs a system call. It may be asked on any
   // loop, wherever the stream is attached.

@@ -110,6 +110,7 @@ class Connection::Handle final : public io::Stream {
     return {info.tcpi_data_segs_out, std::int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups};
   }
   [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
+  [[nodiscard]] bool refused() const override { return connection.refused_; }
   [[nodiscard]] bool hung_up() const override {
     pollfd asked{.fd = accepted, .events = POLLRDHUP};
     return poll(&asked, 1, 0) > 0;
@@ -176,28 +177,32 @@ Task<> Connection::Connect(Address address, io::Audience audience) {
   if (!choices) co_return Break(choices.error());
 
   Result<> connected;
+  bool all_refused = true;
   for (const SocketAddress& choice : *choices) {
-    Task<Result<>> attempt = TryConnect(choice, audience);
+    int error = 0;
+    Task<Result<>> attempt = TryConnect(choice, audience, error);
     if (&choice != &choices->back()) {
       attempt = io::WithTimeout(shared_->runtime, kAddressLimit, std::move(attempt));
     }
     connected = co_await attempt;
     if (!connected) watch_.reset();
     if (connected) co_return OnConnected();
+    all_refused &= error == ECONNREFUSED;
   }
+  refused_ = all_refused;
   Break(connected.error());
 }
 
-Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audience) {
+Task<Result<>> Connection::TryConnect(SocketAddress address, io::Audience audience, int& error) {
   Descriptor socket = OpenSocket(address, audience);
   if (!socket ||
       (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
-    co_return Failure(FromErrno(errno));
+    error = errno;
+    co_return Failure(FromErrno(error));
   }
   Attach(std::move(socket));
   watch_->Want(EPOLLOUT);
   co_await writable_.Wait();
-  int error = 0;
   socklen_t size = sizeof(error);
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error == 0) co_return {};

@@ -60,7 +60,7 @@ class Connection final {
   void Join(Shared& shared);
 
   Task<> Connect(Address address, io::Audience audience);
-  Task<Result<>> TryConnect(SocketAddress address, io::Audience audience);
+  Task<Result<>> TryConnect(SocketAddress address, io::Audience audience, int& error);
   void Attach(Descriptor socket);
   void OnConnected();
   void OnEstablished();
@@ -97,6 +97,7 @@ class Connection final {
   State state_ = State::kConnecting;
   bool began_handshake_ = false;
   bool paused_ = false;
+  bool refused_ = false;  // At every address that it was dialled at.
   bool had_to_wait_ = false;
   bool said_farewell_ = false;
   bool lingers_ = false;

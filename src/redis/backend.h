@@ -89,6 +89,8 @@ class Tenant {
   // The password that it gave has been changed, and any overlap is over. Or its database was
   // dropped a while ago.
   [[nodiscard]] virtual bool revoked() const = 0;
+  // As far as this host has heard, which takes a few seconds at most.
+  [[nodiscard]] virtual bool dropped() const = 0;
 
   // Executes the batch on the primary, and appends its result to `out` once that is safe to tell.
   // kUnknown: its writes may take effect. kNotFound: the database was dropped. After any failure
@@ -110,6 +112,8 @@ class Backend {
                                                       std::string password) = 0;
   // kNotFound if the name has gone to another database than `id`.
   virtual Task<Result<Whereabouts>> Locate(std::string database, DbId id) = 0;
+  // What Server::ListClients gives on all other hosts. It fails rather than leave one out.
+  virtual Task<Result<std::string>> ListClientsElsewhere(DbId id) = 0;
 
   // As Tenant::Run, for a batch that only reads, during an annex's visit. Returns false if it can't
   // be answered here and at once, and `out` is then of no use.

@@ -21,12 +21,15 @@ namespace neap::redis {
 
 using ConnectionId = std::uint64_t;
 
+struct Session;
+
 // A tenant, while it has connections to this host.
 struct Presence {
   using Subscriber = std::function<void(std::string_view channel, std::string_view message)>;
 
   std::shared_ptr<tenancy::Share> share;
-  std::size_t connections = 0;
+  std::map<ConnectionId, const Session*> sessions;
+  Semaphore listing{1};  // CLIENT LIST calls every host, so its connections take turns.
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
 };
@@ -84,7 +87,7 @@ class Seat {
 
   // Whether the tenant may have another connection.
   [[nodiscard]] bool MayJoin(const Tenant& tenant) const;
-  void Join(const Tenant& tenant);
+  void Join(const Tenant& tenant, const Session& session);
   // What it still buffers stays on that tenant's account.
   void Leave();
 

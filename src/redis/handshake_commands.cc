@@ -10,6 +10,8 @@ namespace {
 constexpr std::string_view kNoUser = "default";
 // Slows guessing, and the catalog lookups that wrong names cause.
 constexpr Duration kWrongPasswordDelay = 20ms;
+// With its wait for the tenant's other listings.
+constexpr Duration kListingLimit = 5s;
 
 Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
                                                  std::string_view password) {
@@ -57,7 +59,7 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     const bool watching = session.watches.failed || !session.watches.keys.empty();
     session.LogOut();
     session.watches.failed = watching;
-    session.seat.Join(**tenant);
+    session.seat.Join(**tenant, session);
   }
   session.tenant = std::move(*tenant);
   co_return true;
@@ -154,7 +156,28 @@ Task<> Select(Session& session, Args args) {
   session.reply().Ok();
 }
 
-void Client(Session& session, Args args) {
+Task<Result<std::string>> GatherClients(Session& session) {
+  const Semaphore::Permit turn = co_await session.seat.presence().listing.Acquire();
+  const DbId db = session.tenant->id();
+  NEAP_CO_LET(const std::string elsewhere,
+              co_await session.commons.backend.ListClientsElsewhere(db));
+  co_return DescribeClients(session.commons, db) + elsewhere;
+}
+
+Task<> ListClients(Session& session) {
+  // Its own unread replies are no reason to refuse this one.
+  if (!co_await session.pipe.AwaitReader(kGuaranteedBytes / 2)) co_return;
+  const Result<std::string> lines =
+      co_await io::WithTimeout(session.commons.runtime, kListingLimit, GatherClients(session));
+  if (!lines) co_return session.reply().Error(NotDone(lines.error()));
+  Buffer& replies = session.seat.replies;
+  if (const std::size_t bytes = session.unread_bytes() + lines->size(); !replies.TryHold(bytes))
+    co_return session.reply().Error(session.OutOfMemory(replies.Refusal(bytes)));
+  session.reply().Text(*lines);
+}
+
+Task<> Client(Session& session, Args args) {
+  if (IsWord(args[1], "list") && args.size() == 2) co_return co_await ListClients(session);
   Writer reply = session.reply();
   const Profile& profile = session.profile;
   if (IsWord(args[1], "id") && args.size() == 2) {
@@ -165,11 +188,8 @@ void Client(Session& session, Args args) {
     if (SetName(session, args[2])) reply.Ok();
   } else if (IsWord(args[1], "setinfo") && args.size() == 4) {
     reply.Ok();
-  } else if ((IsWord(args[1], "info") || IsWord(args[1], "list")) && args.size() == 2) {
-    // RQ looks for its own connection in the list, and needs some address.
-    reply.Text(fmt::format("id={} addr=?:0 name={} db={} user={} resp={}\n", session.seat.id(),
-                           profile.name, profile.family, session.tenant->name(),
-                           profile.protocol == Protocol::kResp3 ? 3 : 2));
+  } else if (IsWord(args[1], "info") && args.size() == 2) {
+    reply.Text(DescribeClient(session));
   } else {
     UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO, INFO and LIST");
   }

@@ -137,7 +137,8 @@ std::string InfoText(Args wanted, const Session* session) {
   Fields clients;
   if (session != nullptr) {
     server.emplace_back("neap_database", session->tenant->name());
-    clients.emplace_back("connected_clients", std::to_string(session->seat.presence().connections));
+    clients.emplace_back("connected_clients",
+                         std::to_string(session->seat.presence().sessions.size()));
   }
   const std::vector<std::pair<std::string_view, Fields>> sections{
       {"Server", server},

@@ -98,6 +98,8 @@ Task<> Server::Drain() {
   return lobby_->Drain();
 }
 
+std::string Server::ListClients(DbId db) const { return DescribeClients(lobby_->commons, db); }
+
 Counters Server::counters() const {
   Counters counters = lobby_->commons.counters;
   counters.buffered_bytes = lobby_->commons.shares.held_bytes();

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string>
 
 #include "base/histogram.h"
 #include "io/network.h"
@@ -58,6 +59,9 @@ class Server {
   // Stops listening, answers the requests that have arrived, and closes each connection between
   // two of them. Returns when all are closed, which takes a couple of seconds at most.
   Task<> Drain();
+
+  // CLIENT LIST's lines for the database's connections to this server.
+  [[nodiscard]] std::string ListClients(DbId db) const;
 
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] DeskCounters desk_counters() const;

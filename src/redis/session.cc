@@ -25,6 +25,10 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   if (!session.tenant && (flags & SessionCommand::kBeforeLogin) == 0) {
     return "NOAUTH Authentication required.";
   }
+  // Even for what needs no primary, or a pool's health checks would keep the connection.
+  if (session.tenant && session.tenant->dropped() && (flags & SessionCommand::kBeforeLogin) == 0) {
+    return "ERR the database was dropped";
+  }
   if (session.block && (flags & SessionCommand::kNotInBlock) != 0) {
     return "ERR Command not allowed inside a transaction";
   }
@@ -147,6 +151,22 @@ void ConfirmQueued(Session& session) {
 std::string NotDone(const Error& error) {
   const bool passing = error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kUnknown;
   return fmt::format("{} {}", passing ? "TRYAGAIN" : "ERR", error.message);
+}
+
+// RQ needs some address.
+std::string DescribeClient(const Session& session) {
+  const Profile& profile = session.profile;
+  return fmt::format("id={} addr=?:0 name={} db={} user={} resp={}\n", session.seat.id(),
+                     profile.name, profile.family, session.tenant->name(),
+                     profile.protocol == Protocol::kResp3 ? 3 : 2);
+}
+
+std::string DescribeClients(const Commons& commons, DbId db) {
+  std::string lines;
+  if (const auto found = commons.present.find(db); found != commons.present.end()) {
+    for (const auto& [id, session] : found->second.sessions) lines += DescribeClient(*session);
+  }
+  return lines;
 }
 
 Session::~Session() { LogOut(); }

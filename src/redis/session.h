@@ -151,6 +151,11 @@ struct Session {
   bool quitting = false;
 };
 
+// Its line in CLIENT LIST. It must be logged in.
+[[nodiscard]] std::string DescribeClient(const Session& session);
+// The lines of all of the database's connections to this host.
+[[nodiscard]] std::string DescribeClients(const Commons& commons, DbId db);
+
 // The reply for something that surely was not done.
 [[nodiscard]] std::string NotDone(const Error& error);
 

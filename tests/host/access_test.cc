@@ -97,7 +97,8 @@ TEST_F(AccessTest, ADroppedTenantLearnsNothingOfItsNamesake) {
   DropAndMakeAgain();
   Connect(3, "another");
   Connect(3, "another");
-  EXPECT_THAT(Do(old, {"INFO", "clients"}), HasSubstr("connected_clients:1\r"));
+  EXPECT_EQ(Do(old, {"INFO", "clients"}), "ERR the database was dropped");
+  EXPECT_EQ(Do(old, {"CLIENT", "LIST"}), "ERR the database was dropped");
   EXPECT_THAT(Do(old, {"SENTINEL", "GET-MASTER-ADDR-BY-NAME", "acme"}), HasSubstr("dropped"));
 }
 

@@ -180,6 +180,8 @@ class MemoryBackend final : public Backend {
     co_return databases.at(database).whereabouts;
   }
 
+  Task<Result<std::string>> ListClientsElsewhere(DbId /*id*/) override { co_return ""; }
+
   // Only "acme" is led here.
   [[nodiscard]] bool Glance(DbId db, const Batch& batch, engine::GlanceDepth /*depth*/,
                             std::string& out) const override {
@@ -207,6 +209,7 @@ class MemoryBackend final : public Backend {
     [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
     [[nodiscard]] Login login() const override { return {}; }
     [[nodiscard]] bool revoked() const override { return false; }
+    [[nodiscard]] bool dropped() const override { return false; }
 
     Task<Result<>> Refresh() override { co_return {}; }
 

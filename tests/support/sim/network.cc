@@ -35,6 +35,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void Write(Bytes bytes);
   [[nodiscard]] std::size_t unsent_bytes() const;
   [[nodiscard]] bool broken() const { return broken_; }
+  [[nodiscard]] bool refused() const { return refused_; }
   [[nodiscard]] bool hung_up() const;
   [[nodiscard]] io::Stream::Packets packets() const { return packets_; }
 
@@ -79,6 +80,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   bool paused_ = false;
   bool closed_ = false;
   bool broken_ = false;
+  bool refused_ = false;
   bool ended_ = false;  // The owner has been told that nothing more will arrive.
   bool expecting_ = false;
   bool blocked_ = false;  // A write had to wait.
@@ -106,6 +108,7 @@ class Network::Stream final : public io::Stream {
   }
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
   [[nodiscard]] bool broken() const override { return socket_->broken(); }
+  [[nodiscard]] bool refused() const override { return socket_->refused(); }
   [[nodiscard]] bool hung_up() const override { return socket_->hung_up(); }
   [[nodiscard]] Packets packets() const override { return socket_->packets(); }
 
@@ -131,6 +134,7 @@ void Network::Socket::Connect(const Address& address, io::Audience audience, Dur
     return end.conditions_.refusing && audience == io::Audience::kMembers;
   };
   if (port.accept.expired() || refuses(home_) || refuses(*port.machine)) {
+    refused_ = true;
     return Break(Lag(), "Connection refused");
   }
   if (port.audience != audience) return Break(Lag(), "the handshake failed");

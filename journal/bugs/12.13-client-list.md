@@ -1,0 +1,18 @@
+# 12.13: `CLIENT LIST` showed only the connection that asked
+
+**How it showed.** Bull, which finds its workers by their names in that list, reported none.
+
+**Fix.** The host asks every other host for the database's connections, by its id, and a tenant's listings take turns. If one does not answer, the reply is `TRYAGAIN`.
+
+RQ's workers call it as they start, and give up on an error. So two cases get no error. A host whose machine refuses connections at its `client` address
+is not running, and has none. And until format 4, in which hosts of 0.3 can't be asked, the list is that of the one host.
+
+| option | why not |
+| --- | --- |
+| Leave out a silent host | One that is paused or cut off still has its connections. |
+| Take a refusal at the `peer` address as proof | A firewall may close that port alone. |
+| Hosts register with the primary, so that only they need answer | A login would wait for the primary, and a new primary would know nothing for a while. It is the cure if the cost below hurts. |
+
+**Tests.** `Connections.*`.
+
+**Cost.** One call to each host of the cluster. While any host's machine is silent, no tenant gets a list. A firewall that rejects all of a host's ports to other hosts hides its connections.

@@ -1,0 +1,85 @@
+// What a tenant is told of its own connections.
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "redis/client.h"
+#include "redis/limits.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+// Host 0 leads, 1 and 2 back it, and 3 only forwards.
+class Connections : public testing::Test {
+ protected:
+  static constexpr std::size_t kHosts = 4;
+
+  Connections() {
+    for (std::size_t host = 0; host < kHosts; ++host) Connect(host, "acme");
+  }
+  void Connect(std::size_t host, const std::string& database) {
+    redis::Client& client = clients_.emplace_back(laptop_.runtime(), laptop_.network(),
+                                                  cluster_.machine(host).name() + ":1");
+    EXPECT_TRUE(world_.Run(client.LogIn(database, "secret", 5s)));
+    EXPECT_TRUE(
+        world_.Run(client.Call({"CLIENT", "SETNAME", fmt::format("{}-{}", database, host)}, 5s)));
+  }
+  std::string List() { return world_.Run(clients_[0].Call({"CLIENT", "LIST"}, 9s)).value().text; }
+
+  Cluster cluster_{kHosts};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  std::deque<redis::Client> clients_;
+};
+
+TEST_F(Connections, AreListedFromEveryHostAndNoOtherTenantsAre) {
+  const catalog::Database acme = cluster_.Record();
+  catalog::Catalog catalog(laptop_.runtime(), laptop_.consensus());
+  ASSERT_TRUE(world_.Run(catalog.Create({.id = DbId{77},
+                                         .name = "other",
+                                         .settings = acme.settings,
+                                         .passwords = acme.passwords,
+                                         .wanted = acme.wanted})));
+  world_.RunFor(2s);
+  for (const std::size_t host : {0, 3}) Connect(host, "other");
+  const std::string list = List();
+  EXPECT_EQ(std::ranges::count(list, '\n'), kHosts);
+  EXPECT_THAT(list, AllOf(HasSubstr("name=acme-0"), HasSubstr("name=acme-1"),
+                          HasSubstr("name=acme-2"), HasSubstr("name=acme-3")));
+  clients_.clear();
+  Connect(1, "acme");
+  world_.RunFor(1s);
+  EXPECT_EQ(std::ranges::count(List(), '\n'), 1);
+}
+
+TEST_F(Connections, AreNotKnownWhileAHostIsPausedOrRefusesOnlyItsPeers) {
+  cluster_.machine(3).network().conditions().refusing = true;
+  EXPECT_THAT(List(), StartsWith("TRYAGAIN host-3 does not answer"));
+  cluster_.machine(3).network().conditions().refusing = false;
+  cluster_.machine(3).runtime().Pause();
+  EXPECT_THAT(List(), StartsWith("TRYAGAIN host-3 does not answer"));
+  cluster_.machine(3).runtime().Resume();
+  EXPECT_THAT(List(), HasSubstr("name=acme-3"));
+}
+
+TEST_F(Connections, EndWithTheirHostsProcess) {
+  cluster_.machine(3).Kill();
+  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), Not(HasSubstr("name=acme-3"))));
+}
+
+TEST_F(Connections, FailTheirHealthChecksOnceTheDatabaseIsDropped) {
+  cluster_.Change([](catalog::Database& record) { record.dropped = true; });
+  world_.RunFor(redis::kRevocationTime);
+  for (redis::Client& client : clients_) {
+    EXPECT_EQ(world_.Run(client.Call({"PING"}, 5s)).value().text, "ERR the database was dropped");
+  }
+}
+
+}  // namespace
+}  // namespace neap::host
