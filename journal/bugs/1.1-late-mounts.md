@@ -39,3 +39,22 @@ segment or checkpoint that goes; not measured. A file system without `RENAME_EXC
 - A host that starts in the middle of a copy finds just what it would in its own folder after some files were lost, and must then go on without an operator. It leaves its note once a file arrives that it did not write.
 
 **A wrong guess.** Treating every folder that was not the latest as no witness would have made this case need `accept-loss`. See 1.3.
+
+## A start in the middle of a copy
+
+The second of those could be fixed after all. The host must go on without an operator, but it need not destroy what it found. A start that finds a loss now first gives every
+segment, span and checkpoint a second name (`log/set_aside.h`). They go once each replica that was in the folder is a witness again, or erased. Until then they are the place `kLogSetAside`, of unknown age.
+
+| option | why not |
+| --- | --- |
+| refuse to start | A log that is really damaged must heal with no operator |
+| copy the files | Up to 2 GiB to write before the host serves, on a disk that may be full |
+| rename them as they are replaced | A crash between two renames leaves no checkpoint, and a crash in a round leaves segments that the next start removes |
+| keep only the damaged database's files | Its records share segments with the others', and their checkpoints must match those segments |
+| **hard links** | chosen. They take no room, and a `cp` that still has a file open goes on filling it |
+
+**Cost.** Two listings at each start, and one link for each file after a loss; not timed. While one replica waits for `accept-loss`, its neighbours' purges in that folder wait too, since
+their old values lie in the same segments. That is said, and deleting the two folders ends it.
+
+**Tests.** `tests/admin/incomplete_folder_test.cc`, and `test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it`, which follows the manual and reads the keys back.
+The simulation missed it because a file that it takes away never arrives later.

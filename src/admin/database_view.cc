@@ -149,6 +149,11 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
           fmt::format("{} is away, and holds old data until it returns or is removed", line.host));
     } else if (line.place == purge::Place::kSetAside) {
       lasting.push_back(fmt::format("{} keeps a {}", line.host, NameOf(line.place)));
+    } else if (line.place == purge::Place::kLogSetAside) {
+      lasting.push_back(fmt::format(
+          "{} found its log incomplete, and keeps it until every replica in that folder has caught "
+          "up, been dropped, or had its loss accepted",
+          line.host));
     } else if (!Contains(behind[line.place], line.host)) {
       behind[line.place].push_back(line.host);
     }

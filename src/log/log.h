@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "log/scouring.h"
+#include "log/set_aside.h"
 
 namespace neap::log {
 
@@ -74,6 +75,10 @@ class Log {
   // The databases whose erasure has yet to end. After Open, those that a crash interrupted.
   [[nodiscard]] std::vector<DbId> Erasing() const;
 
+  // The files that some start found incomplete. They stay until the owner removes them, and nothing
+  // else here counts them, or rids them of a database.
+  [[nodiscard]] SetAside& set_aside() { return set_aside_; }
+
   // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
   // again after Open.
   void ShortenKeep(Duration keep_at_most) { rounds_.ShortenKeep(keep_at_most); }
@@ -93,6 +98,7 @@ class Log {
   Checkpoints checkpoints_;
   Rounds rounds_;
   Scouring scouring_;
+  SetAside set_aside_{context_.disk};
   std::deque<std::pair<Lsn, Database*>> unannounced_;
   Semaphore verifying_{1};
   Scope scope_;

@@ -131,6 +131,12 @@ class Log::Recovery final : BatchVisitor {
     return {};
   }
 
+  Task<Result<>> OnRead(const FoundSegments& found) override {
+    NEAP_CO_TRY(co_await log_.set_aside_.Open());
+    if (!found.lost && found.next_lsn > checkpointed_ && broken_.empty()) co_return {};
+    co_return co_await log_.set_aside_.AddAll();
+  }
+
   void OnSegmentRead() override { ++context_.read_at_open; }
 
   Result<> Replay(const Batch& batch, std::uint64_t segment) override {

@@ -35,6 +35,7 @@ class SegmentReader {
     }
     NEAP_CO_TRY(co_await VisitHeld());
     KeepLastBatch();
+    NEAP_CO_TRY(co_await visitor_.OnRead(found_));
     NEAP_CO_TRY(co_await Tidy());
     co_return std::move(found_);
   }

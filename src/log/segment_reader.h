@@ -34,6 +34,8 @@ class BatchVisitor {
   virtual void OnSuperseded(const Batch& batch, std::uint64_t segment) = 0;
   // Whether it lacks the bytes of a record that is needed.
   [[nodiscard]] virtual bool Lacks(const Batch& batch) const = 0;
+  // All has been read, and no segment or span has been changed yet.
+  virtual Task<Result<>> OnRead(const FoundSegments& found) = 0;
 
  protected:
   ~BatchVisitor() = default;

@@ -32,7 +32,7 @@ enum class Place : std::uint8_t {
   // One of the host's data folders, which it can't use. That counts as the host being away.
   kFailedFolder,
   // The log and the checkpoints as a start found them, if they were incomplete. They may have any
-  // of the folder's databases. log::Log::has_files_set_aside answers.
+  // of the folder's databases. log::SetAside answers.
   kLogSetAside,
 };
 

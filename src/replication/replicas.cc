@@ -270,6 +270,7 @@ Task<> Replicas::Trace(DbId id) {
           replica->record().version == 0 && replica->store().PurgedThrough() &&
           co_await LackedByWholeCatalog(context_.catalog, id) && !replica->confirmed()) {
         replica->store().holdings().Clear();
+        replica->store().ForgoSetAside();
       }
     }
     if (replica->gone() && unlisted_.erase(id) > 0) {

@@ -2,9 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replication/replicas.h"
 
 namespace neap::replication {
+namespace {
+
+constexpr Duration kSetAsidePause = 500ms;
+
+}  // namespace
 
 Shelf::Shelf(Replicas& replicas, Commons& commons, Storage storage, std::uint32_t number,
              std::uint64_t log_bytes)
@@ -37,12 +44,29 @@ Task<Result<>> Shelf::Open() {
     if (Replica* replica = Find(db)) replica->store().holdings().OnDamage(file);
   });
   context_.opened = true;
+  if (log_->set_aside().any()) scope_.Spawn(RemoveSetAsideOnceReplaced());
   co_return {};
 }
 
 Task<Result<>> Shelf::FindFiles() {
   NEAP_CO_LET(found_files_, co_await context_.files.Open());
   co_return {};
+}
+
+// Each replica has then caught up with a peer, been let lead by `db accept-loss`, or been erased.
+Task<> Shelf::RemoveSetAsideOnceReplaced() {
+  log::SetAside& set_aside = log_->set_aside();
+  const auto awaits = [](const Replica* replica) { return replica->store().awaits_replacement(); };
+  while (set_aside.any()) {
+    co_await io::Sleep(context_.runtime, kSetAsidePause);
+    if (context_.failure) co_return;
+    const bool needed =
+        !replicas_.listed() || std::ranges::any_of(replicas_.AllIn(context_), awaits);
+    if (needed && !co_await set_aside.Vanished()) continue;
+    if (const Result<> removed = co_await set_aside.Remove(); !removed) {
+      spdlog::warn("cannot remove the log that was set aside yet: {}", removed.error().message);
+    }
+  }
 }
 
 // A log that was open would go on to store summaries of replicas that are no longer there.

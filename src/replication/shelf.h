@@ -39,6 +39,7 @@ class Shelf final : log::Owner {
 
   log::Log& MakeLog(const Services& services, const Storage& storage);
   Task<Result<>> FindFiles();
+  Task<> RemoveSetAsideOnceReplaced();
   [[nodiscard]] Replica* Find(DbId db) const;
   Replica& Claim(DbId db);
 
@@ -49,6 +50,7 @@ class Shelf final : log::Owner {
   // Until the log says which are needed. Letting go would remove them, even if Open fails or is
   // cancelled.
   std::map<DbId, std::vector<files::FileRef>> found_files_;
+  Scope scope_;
 };
 
 }  // namespace neap::replication

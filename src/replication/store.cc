@@ -69,6 +69,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   context_.load.Add(record_, context_.self);
   const auto holder = std::ranges::find(record_.holders, context_.self, &catalog::Holder::host);
   if (holder != record_.holders.end()) noted_on_disk_ = holder->purged_through;
+  opened_beside_set_aside_ = context_.log.set_aside().any();
   persisted_ = durable_ = history_.last().index;
   stored_version_ = record_.version;
   holdings_.Need(NeededFiles());
@@ -134,6 +135,7 @@ purge::Places Store::Places() const {
   };
   add_if_unknown(kLooseFiles, context_.files.Floor(id()));
   add_if_unknown(kLog, context_.log.OldestData(id()));
+  if (context_.log.set_aside().any()) places.push_back({kLogSetAside, purge::kUnknown});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())
       std::ranges::copy(other->Places(), std::back_inserter(places));
@@ -157,6 +159,8 @@ std::optional<Instant> Store::VouchedThrough() const {
   purge::Places places = KnownPlaces();
   std::erase_if(places, [](const purge::Bound& bound) { return bound.through == purge::kUnknown; });
   if (holdings_.has_leftovers()) places.push_back({purge::Place::kLooseFiles, noted_on_disk_});
+  if (opened_beside_set_aside_ && context_.log.set_aside().any())
+    places.push_back({purge::Place::kLogSetAside, noted_on_disk_});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())
       purge::Add(places, purge::Place::kDisk, other->VouchedThrough());
@@ -279,6 +283,11 @@ void Store::Disqualify() {
   WriteWhole();
 }
 
+bool Store::awaits_replacement() const {
+  if (!opened_beside_set_aside_ || forgoes_set_aside_) return false;
+  return standing_ == Standing::kUnsound || witness_lsn_ > context_.log.durable();
+}
+
 void Store::SetStripped(bool stripped) {
   if (std::exchange(stripped_, stripped) != stripped) progressed_();
 }
@@ -289,6 +298,7 @@ Task<Result<>> Store::Erase() {
   // The files go last, so that a crash leaves no manifest without them.
   NEAP_CO_TRY(co_await context_.log.Erase(id()));
   Replace(History());
+  ForgoSetAside();
   holdings_.Clear();
   unsynced_.clear();
   obsolete_.clear();

@@ -59,6 +59,8 @@ class Store {
   [[nodiscard]] bool complete() const;
   // It is current, has all of its files, and would come back from a crash as a witness.
   [[nodiscard]] bool sound() const;
+  // The log that was set aside may have entries of its that are nowhere else.
+  [[nodiscard]] bool awaits_replacement() const;
   // Where this host has any of the tenant's bytes, and how far each place is purged.
   [[nodiscard]] purge::Places Places() const;
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
@@ -101,6 +103,8 @@ class Store {
   // It is no witness until it has caught up.
   void Disqualify();
   void DoWithout(std::vector<FileId> lost) { lost_ = std::move(lost); }
+  // For one whose data may all go.
+  void ForgoSetAside() { forgoes_set_aside_ = true; }
   // Its files or its log have vanished from the disk. What it has in memory is still right.
   void SetStripped(bool stripped);
 
@@ -154,6 +158,8 @@ class Store {
   catalog::Database record_;
   bool member_ = false;
   bool erasing_ = false;
+  bool opened_beside_set_aside_ = false;
+  bool forgoes_set_aside_ = false;
   bool stripped_ = false;
   Standing standing_ = Standing::kUnsound;
   History history_;

@@ -1,0 +1,35 @@
+// log/set_aside.h: a log's files as a start found them, if they were incomplete.
+//
+// That start goes on to replace them. But the rest may only have been on its way, as in the middle
+// of an `mv`, which leaves no other copy. So each file first gets a second name, in a folder beside
+// its own. That takes no room, and changes nothing that the next start would read.
+#pragma once
+
+#include "io/disk.h"
+
+namespace neap::log {
+
+class SetAside {
+ public:
+  explicit SetAside(io::Disk& disk) : disk_(disk) {}
+
+  // True from before a file has its second name, until the removal of the last is durable.
+  [[nodiscard]] bool any() const { return any_; }
+
+  // Finds what earlier starts have left.
+  Task<Result<>> Open();
+  // Adds every segment, span and checkpoint. Durable on return.
+  Task<Result<>> AddAll();
+  // Whether an operator has removed them all.
+  Task<bool> Vanished();
+  // After a failure, call it again.
+  Task<Result<>> Remove();
+
+ private:
+  Task<Result<std::size_t>> Count();
+
+  io::Disk& disk_;
+  bool any_ = false;
+};
+
+}  // namespace neap::log
