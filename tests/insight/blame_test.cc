@@ -32,8 +32,9 @@ TEST_F(Blame, DoctorNamesADiskThatKeepsFailing) {
   ExpectBlamed("disk errors", "host-2");
 }
 
+// If a spare host's disk worked, the database would move there and flush.
 TEST_F(Blame, DoctorTellsOfADatabaseThatDoesNotFlush) {
-  for (const std::size_t host : {0, 1, 2}) {
+  for (std::size_t host = 0; host < admin::Rig::kHosts; ++host) {
     rig_.machine(host).disk().conditions() = {.write_error_chance = 1, .failing_paths = "files"};
   }
   ExpectBlamed("unflushed", "acme");
