@@ -32,3 +32,6 @@ old disk may have a replica that had left it: every database that was ever on th
 
 So the host must have stored something where others look, and `/ready` waits for just that and for its own registration. Until then a holder that can be asked already counts with what it has measured.
 `AndWhileItRunsWithoutTheCatalog` shows that, and `ShouldCountIfItsHostStartsAndDiesUnheard` shows the rest, and is expected to fail.
+
+**Later.** The figure of a holder that is away is a stated limit: `purges` names the host, and no purge ends without it. The test now checks that, as `IfItsHostStartsAndDiesUnheardItIsNamedAndNoPurgeEnds`.
+A silent host that is no longer a holder is [named too](../unread-folders.md).

@@ -20,3 +20,5 @@ as on time for the rest of an interval. A folder that fails while in use takes n
 that any node can see tells that disk from one that has merely died. To be right about the first, every database that was ever on the host would have to read as unknown, and its purges wait,
 whenever a disk is dead at a start. That would break the promise that a failed disk affects only the replicas on it. So such a replica is out of a purge's reach until the folder can be read, like
 a folder that its host no longer finds. `doctor` names the folder meanwhile. `OneThatCannotBeReadShouldCountForAReplicaThatHadLeftIt` shows it, and is expected to fail.
+
+**Later.** A purge can name that folder without waiting for it, and [now does](../unread-folders.md). The test is `OneThatCannotBeReadIsNamedForAReplicaThatHadLeftIt`.

@@ -6,6 +6,7 @@
 #include "admin/missed_drops.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
+#include "admin/unread.h"
 #include "admin/waiting.h"
 #include "catalog/password.h"
 #include "purge/holders.h"
@@ -258,8 +259,9 @@ Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey) {
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {
   NEAP_CO_LET(const Survey survey,
               co_await cluster.Persevere([&] { return SurveyCatalog(cluster); }));
-  NEAP_CO_LET(const purge::Kinship kinship,
+  NEAP_CO_LET(purge::Kinship kinship,
               co_await cluster.Persevere([&] { return TraceKinship(cluster, survey); }));
+  if (survey.hosts.empty()) co_await AskFormerHolders(cluster, record, kinship);
   co_return kinship.Of(record, SIZE_MAX);
 }
 

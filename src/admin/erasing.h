@@ -23,7 +23,8 @@ Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view);
 // The same for each database. It gives up once the catalog fails to answer.
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 
-// It lists the whole catalog, and asks every host if that was ever lost.
+// It lists the whole catalog, and asks the hosts that may once have held the database. It asks
+// every host if the catalog was ever lost.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
 
 struct Purge {

@@ -8,6 +8,7 @@
 
 #include "admin/sight.h"
 #include "admin/storing.h"
+#include "admin/unread.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "control/placement.h"
@@ -197,6 +198,7 @@ Task<Result<std::vector<Database>>> ListNaming(Cluster& cluster, const NodeName&
 }
 
 Task<Result<>> NoteWiped(Cluster& cluster, const NodeName& host) {
+  NEAP_CO_TRY(co_await ForgetFolders(cluster, host));
   NEAP_CO_LET(const std::vector<Database> naming, co_await ListNaming(cluster, host));
   co_return co_await ForEach(naming.size(), kUpdatesAtOnce, [&](std::size_t i) -> Task<Result<>> {
     NEAP_CO_TRY(co_await cluster.Update(naming[i].id, [&](Database& record) -> Result<> {
@@ -303,13 +305,16 @@ Task<Result<>> CheckRemovable(Cluster& cluster, NodeName host) {
 Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
   NEAP_CO_TRY(co_await CheckRemovable(cluster, name));
   if (Result<catalog::Node> host = cluster.FindHost(name)) {
+    const bool has_run = cluster.directory().Knows(name);
     // It is listed, and has never run or was not put back by a rebuild.
-    if (!cluster.directory().Knows(name)) {
+    if (!has_run) {
       if (wiped == Wiped::kNo) NEAP_CO_TRY(co_await CheckHidesNothing(cluster, name));
       host->draining = true;
       NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Register(*host); }));
     }
     NEAP_CO_TRY(co_await Empty(cluster, {name}, wiped));
+    if (has_run && wiped == Wiped::kNo)
+      NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteRemoval(cluster, name); }));
   }
   NEAP_CO_TRY(co_await cluster.Persevere(
       [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));

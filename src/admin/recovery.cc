@@ -231,6 +231,7 @@ class Rebuild {
       record.version = note->second;
     record.version += catalog::kLeap;
     EndOverride(record);
+    record.former_holders.reset();  // A later record, which was lost, may have had more.
     NoteLostFolders(record, *lost.view, displaced_, TimeOf(survey_));
     if (lost.kind != kWhole) Overrule(record, TimeOf(survey_));
     if (lost.kind == kDropped) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/unread.h"
 #include "base/units.h"
 
 namespace neap::admin {
@@ -123,6 +124,7 @@ Task<Result<purge::Kinship>> TraceKinship(Cluster& cluster, const Survey& survey
     kinship.Add(view.record, view.in_catalog || !survey.catalog);
   }
   for (const catalog::Database& record : survey.erased) kinship.Add(record);
+  NEAP_CO_TRY(co_await AddUnread(cluster, survey, kinship));
   if (!survey.catalog) co_return kinship;
   NEAP_CO_LET(auto backups, co_await catalog::ListBackups(cluster.catalog().consensus(), {}));
   for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));

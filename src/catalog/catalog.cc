@@ -154,6 +154,7 @@ Task<Result<>> Catalog::CheckLife(std::string life) {
 }
 
 Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus::Value life) {
+  if (database.version == 0 && runtime_.format() >= Format::kV4) database.former_holders.emplace();
   ++database.version;
   AddMissingHolders(database);
   // A name outlives its database, so a delayed try can never find it free a second time.

@@ -25,6 +25,7 @@ inline constexpr const char* kBackups = "neap/backup/";
 inline constexpr const char* kClones = "neap/clones/";
 inline constexpr const char* kSidelines = "neap/sidelines";
 inline constexpr const char* kFolders = "neap/folders/";
+inline constexpr const char* kFolderHistories = "neap/folder-history/";
 inline constexpr const char* kStarts = "neap/start/";
 inline constexpr const char* kTenures = "neap/tenures/";
 inline constexpr const char* kReserved = "neap/reserved/";

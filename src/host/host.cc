@@ -141,7 +141,6 @@ Task<Result<>> Host::Enlist() {
   const Enlistment::Holdings holdings{volumes_.labelled_seats(), [this] { return StoredRecords(); },
                                       [this](DbId id) { return CouldLead(id); }};
   NEAP_CO_TRY(co_await enlistment_.Begin(self, holdings));
-  volumes_.Settle();
   co_await roll_call_.Call(listening_);
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());

@@ -44,7 +44,12 @@ Folders RollCall::Wanted() const {
 
 Task<> RollCall::Call(Promise<bool> opened) {
   io::Patience patience(context_.runtime, kFirstPause, kLongestPause);
-  while (!co_await TryToCall(opened)) co_await patience.Pause();
+  // First, since the call takes a folder's id off the records when a copy of it has come back.
+  while (!co_await historian_.NoteChanges()) co_await patience.Pause();
+  volumes_.Settle();
+  while (!co_await TryToCall(opened) || !co_await historian_.NoteChanges()) {
+    co_await patience.Pause();
+  }
   PassOnIds();
   context_.commons.roll_called = true;
 }
@@ -52,7 +57,9 @@ Task<> RollCall::Call(Promise<bool> opened) {
 void RollCall::PassOnIds() {
   for (replication::Context& context : replicas_.contexts()) {
     const std::optional<FolderId> id = volumes_.of(context).folder.id();
-    if (id && std::ranges::count(noted_.used, *id) > 0) context.id = id;
+    if (!id || std::ranges::count(noted_.used, *id) == 0) continue;
+    context.id = id;
+    context.seat = catalog::HashOf({*id, volumes_.of(context).place});
   }
 }
 
@@ -84,6 +91,7 @@ Task<> RollCall::Keep() {
     co_await io::Sleep(context_.runtime, kLongestPause);
     const std::uint64_t now = directory_.listings();
     if (noted_ == Wanted() && now <= listings) continue;
+    if (!co_await historian_.Note()) continue;
     const auto known = co_await catalog::ReadFolders(context_.catalog.consensus(), context_.self);
     if (known && co_await Note(*known, false)) listings = now;
     PassOnIds();

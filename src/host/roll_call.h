@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "host/folder_historian.h"
 #include "host/volumes.h"
 
 namespace neap::host {
@@ -45,6 +46,7 @@ class RollCall {
   replication::Replicas& replicas_;
   catalog::Directory& directory_;
   replication::Context& context_;
+  FolderHistorian historian_{volumes_, context_};
   catalog::Folders noted_;
 };
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/rare.h"
+#include "catalog/folder_history.h"
 
 namespace neap::host {
 namespace {
@@ -105,11 +106,13 @@ Result<> Volumes::CallRoll() {
   for (const Volume& volume : volumes_) {
     const std::optional<FolderId> id = volume.folder.id();
     if (!id) continue;
-    if (std::ranges::count(given_up_, *id) > 0) {
+    // An original goes by another name once its host has run on a copy of it.
+    for (const FolderId name : {*id, FolderId{catalog::HashOf({*id, volume.place})}}) {
+      if (std::ranges::count(given_up_, name) == 0) continue;
       return Fail(ErrorKind::kInvalid,
                   "{} is folder {}, which was given up. If that is the wrong id, take it out of "
                   "--give-up-folder. If not, what it has is out of date: empty it",
-                  volume.path, ToString(*id));
+                  volume.path, ToString(name));
     }
     if (const auto [first, is_new] = found.try_emplace(*id, volume.path); !is_new) {
       return Fail(ErrorKind::kInvalid, "one of {} and {} is a copy of the other", first->second,

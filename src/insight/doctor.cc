@@ -218,7 +218,8 @@ void CheckFormerFolders(const Survey& survey, Findings& findings) {
   }
   former.Report(findings, "former folder",
                 "If that is a mistake, stop the host, mount or name the folder, and start it. If "
-                "the folder has been wiped or destroyed, restart it with `--give-up-folder ID`.");
+                "the folder has been wiped or destroyed, restart it with `--give-up-folder ID`. "
+                "If the host has moved to a copy of its folder, this is the original.");
 }
 
 void CheckRoom(const Survey& survey, Findings& findings) {

@@ -43,6 +43,9 @@ std::vector<std::string> Elsewhere::Clauses() const {
         fmt::format("{} no longer finds its data folder {}, which holds old data until it is wiped",
                     host, ToString(id)));
   }
+  for (const Unread& folders : unread) clauses.push_back(folders.Clause());
+  if (more_unread)
+    clauses.emplace_back("further data folders that may once have held it are unread");
   for (const NodeName& host : namesake_hosts) {
     clauses.push_back(fmt::format("{} has yet to erase an earlier database of this name", host));
   }
@@ -66,7 +69,11 @@ void Kinship::Add(const catalog::Database& record, bool in_catalog) {
   for (const std::uint64_t seed : record.templates) {
     if (seed != own) offspring_[seed].insert(own);
   }
-  if (!Lingers(record)) return;
+  if (!Lingers(record)) {
+    erased_by_seed_[own].push_back(&record);
+    for (const std::uint64_t seed : record.templates) erased_by_seed_[seed].push_back(&record);
+    return erased_by_name_[record.name].push_back(&record);
+  }
   if (!in_catalog) return strays_.push_back(&record);
   by_seed_[record.settings.identity.phase_seed].push_back(&record);
   for (const std::uint64_t seed : record.templates) {
@@ -80,6 +87,45 @@ void Kinship::Add(catalog::Backup backup) {
     from_strangers_.insert(backup.phase_seed);
   } else {
     backups_[backup.phase_seed].push_back(std::move(backup));
+  }
+}
+
+void Kinship::Add(Unread unread) { unread_.push_back(std::move(unread)); }
+
+void Kinship::AddUncounted(DbId id, NodeName host) { uncounted_.emplace(id, std::move(host)); }
+
+bool Kinship::Concerns(const Unread& unread, const catalog::Database& record) const {
+  const auto any_in = [&](const auto& index, const auto& key) {
+    const auto found = index.find(key);
+    return found != index.end() && std::ranges::any_of(found->second, [&](const auto* other) {
+             return unread.Concerns(*other);
+           });
+  };
+  return unread.Concerns(record) || any_in(erased_by_seed_, record.settings.identity.phase_seed) ||
+         any_in(erased_by_name_, record.name) || any_in(dropped_by_name_, record.name);
+}
+
+bool Kinship::MayHaveHeld(const catalog::Database& record, const NodeName& host) const {
+  return Concerns({host}, record);
+}
+
+void Kinship::AddUnread(const catalog::Database& record, Elsewhere& elsewhere,
+                        std::size_t most) const {
+  using enum Unread::Why;
+  for (auto [found, end] = uncounted_.equal_range(record.id); found != end; ++found) {
+    elsewhere.unread.insert({found->second, kUncounted});
+  }
+  // As a holder that is away, a host that was removed, or a former folder.
+  const auto named_already = [&](const Unread& unread) {
+    if (unread.why == kSilent) return Holds(record, unread.host);
+    if (unread.why == kRemoved) return std::ranges::count(elsewhere.removed_hosts, unread.host) > 0;
+    return unread.why == kLeft && elsewhere.former_folders.contains({unread.host, unread.folder});
+  };
+  for (const Unread& unread : unread_) {
+    if (!Concerns(unread, record) || named_already(unread)) continue;
+    elsewhere.more_unread = elsewhere.unread.size() >= most;
+    if (elsewhere.more_unread) return;
+    elsewhere.unread.insert(unread);
   }
 }
 
@@ -156,6 +202,7 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
       AddRemoved(elsewhere, *namesake);
     }
   }
+  AddUnread(record, elsewhere, most_copies);
   const auto kin = by_seed_.find(record.settings.identity.phase_seed);
   if (kin == by_seed_.end()) return elsewhere;
   for (const catalog::Database* copy : kin->second) {

@@ -11,6 +11,7 @@
 #include "catalog/backups.h"
 #include "catalog/records.h"
 #include "purge/former_folders.h"
+#include "purge/former_holders.h"
 
 namespace neap::purge {
 
@@ -31,6 +32,9 @@ struct Elsewhere {
   std::vector<std::string> strays;
   // Why there may be more, a clause for each reason.
   std::vector<std::string> unknown;
+  // Folders that have erased it, or a related database that is gone, and that nobody has read.
+  std::set<Unread> unread;
+  bool more_unread = false;
 
   // Only then may anything be said of "every copy".
   [[nodiscard]] bool empty() const { return Clauses().empty(); }
@@ -60,6 +64,12 @@ class Kinship {
   // Also those that have been erased, which tell who descends from whom.
   void Add(const catalog::Database& record, bool in_catalog = true);
   void Add(catalog::Backup backup);
+  void Add(Unread unread);
+  // `host` has some of the database, and is no holder of it.
+  void AddUncounted(DbId id, NodeName host);
+
+  // Whether Of would name the host if it were silent, so whether it needs to be asked.
+  [[nodiscard]] bool MayHaveHeld(const catalog::Database& record, const NodeName& host) const;
   [[nodiscard]] Elsewhere Of(const catalog::Database& record,
                              std::size_t most_copies = kMostCopiesNamed) const;
 
@@ -68,6 +78,9 @@ class Kinship {
 
   void AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const;
   void AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const;
+  void AddUnread(const catalog::Database& record, Elsewhere& elsewhere, std::size_t most) const;
+  // Of the record, of its kin that have been erased, and of earlier ones of its name.
+  [[nodiscard]] bool Concerns(const Unread& unread, const catalog::Database& record) const;
 
   Gaps gaps_;
   Records strays_;
@@ -82,6 +95,10 @@ class Kinship {
   std::map<std::uint64_t, Records> by_seed_;
   std::map<std::string_view, Records> dropped_by_name_;
   std::map<std::uint64_t, std::vector<catalog::Backup>> backups_;
+  std::map<std::uint64_t, Records> erased_by_seed_;
+  std::map<std::string_view, Records> erased_by_name_;
+  std::vector<Unread> unread_;
+  std::multimap<DbId, NodeName> uncounted_;
 };
 
 }  // namespace neap::purge

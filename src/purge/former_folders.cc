@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "purge/former_holders.h"
+
 namespace neap::purge {
 namespace {
 
@@ -10,6 +12,8 @@ using catalog::FolderId;
 using catalog::Holder;
 
 constexpr char kSeparator = '/';
+// A host whose folder seems to move at each start must not fill its records.
+constexpr std::ptrdiff_t kMostListed = 4;
 
 const Holder* Find(const std::vector<Holder>& holders, const NodeName& name) {
   const auto found = std::ranges::find(holders, name, &Holder::host);
@@ -21,6 +25,8 @@ std::optional<FormerFolder> Witness(const Holder& entry, const NodeName& host) {
   std::optional<FormerFolder> folder = FormerFolder::Of(entry);
   return folder && folder->host == host && !entry.purged_at_most ? folder : std::nullopt;
 }
+
+bool NeverWritten(const Database& record) { return record.config.epoch == 0 && !record.origin; }
 
 }  // namespace
 
@@ -51,10 +57,9 @@ void NoteLeft(Database& record, const NodeName& host, std::span<const FolderId> 
   const Holder* holder = Find(record.holders, host);
   if (holder == nullptr) holder = Find(record.removed, host);
   if (holder == nullptr) return;
-  const bool never_written = record.config.epoch == 0 && !record.origin;
   // While an earlier folder is still the witness, the host has been given nothing in a later one.
   const auto witness = [&](const Holder& entry) { return Witness(entry, host).has_value(); };
-  if (never_written || std::ranges::any_of(record.removed, witness)) return;
+  if (NeverWritten(record) || std::ranges::any_of(record.removed, witness)) return;
   Holder entry{.purged_through = holder->purged_through};
   // A copy's first files come with no primary to ask for them, and there is nothing to witness yet.
   if (record.config.in_sync.empty()) entry.purged_at_most = now;
@@ -62,6 +67,27 @@ void NoteLeft(Database& record, const NodeName& host, std::span<const FolderId> 
     entry.host = FormerFolder{host, id}.Name();
     if (Find(record.removed, entry.host) == nullptr) record.removed.push_back(entry);
   }
+}
+
+void NoteCopied(Database& record, const NodeName& host, const catalog::KnownFolder& original,
+                Instant now) {
+  const bool held = Holds(record, host) || Find(record.removed, host) != nullptr ||
+                    EntryOf(record, {host, original.id}) != nullptr;
+  FormerFolder folder{host, original.name()};
+  if (!held || NeverWritten(record) || EntryOf(record, folder) != nullptr) return;
+  const auto listed = std::ranges::count_if(record.removed, [&](const Holder& entry) {
+    return entry.host.starts_with(host + kSeparator);
+  });
+  if (listed >= kMostListed) folder.id = catalog::kFurtherFolders;
+  // The copy may be the older of the two, so nothing shows how far the original is purged.
+  if (EntryOf(record, folder) == nullptr) record.removed.push_back({folder.Name(), {}, now});
+}
+
+void NoteBackOnOriginal(Database& record, const NodeName& host, std::uint64_t seat) {
+  const FormerFolder original{host, FolderId{seat}};
+  if (EntryOf(record, original) == nullptr) return;
+  Unlist(record, original);
+  NoteFormerHolder(record, {host, seat});
 }
 
 bool WouldBeListedAgain(const Database& record, const FormerFolder& folder) {

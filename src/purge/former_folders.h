@@ -12,7 +12,7 @@
 #include <span>
 #include <string_view>
 
-#include "catalog/folders.h"
+#include "catalog/folder_history.h"
 #include "catalog/records.h"
 
 namespace neap::purge {
@@ -39,6 +39,12 @@ struct FormerFolder {
 // `host` has started without these. They are listed if they may have some of the database.
 void NoteLeft(catalog::Database& record, const NodeName& host,
               std::span<const catalog::FolderId> left, Instant now);
+// `host` has started on a copy of `original`. That is listed if it may have some of the database.
+// It is never a witness, since the copy has taken its vote.
+void NoteCopied(catalog::Database& record, const NodeName& host,
+                const catalog::KnownFolder& original, Instant now);
+// `host` has started on a folder that may be listed as an original, and answers for it again.
+void NoteBackOnOriginal(catalog::Database& record, const NodeName& host, std::uint64_t seat);
 // Whether NoteLeft would list the folder if it were taken off now, and left again.
 [[nodiscard]] bool WouldBeListedAgain(const catalog::Database& record, const FormerFolder& folder);
 // `host` is about to take part from the folder `home`.

@@ -72,6 +72,7 @@ std::optional<catalog::Database> Replica::Correction() const {
     purge::NoteSuperseded(next, context_.self, context_.id, context_.runtime.WallTime());
   }
   if (context_.id) {
+    purge::NoteBackOnOriginal(next, context_.self, context_.seat);
     const purge::FormerFolder home{context_.self, *context_.id};
     if (!store_.PurgedThrough() || purge::WouldBeListedAgain(next, home)) purge::Unlist(next, home);
   }

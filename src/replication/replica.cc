@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/rare.h"
 #include "io/patience.h"
+#include "purge/former_holders.h"
 #include "replication/override.h"
 #include "replication/timing.h"
 
@@ -260,6 +261,7 @@ Task<> Replica::Withdraw() {
       catalog::Database next = record();
       std::erase_if(next.holders,
                     [this](const auto& holder) { return holder.host == context_.self; });
+      purge::NoteFormerHolder(next, {context_.self, context_.seat});
       if (Result<catalog::Database> outcome = co_await context_.Swap(record(), std::move(next))) {
         Learn(std::move(*outcome));
         continue;

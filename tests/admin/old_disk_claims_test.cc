@@ -1,6 +1,5 @@
 // What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/admin/rig.h"
 
@@ -113,15 +112,16 @@ TEST_P(OldDiskClaims, AndWhileItRunsWithoutTheCatalog) {
   ExpectNoFalseClaimFor(15s);
 }
 
-// Nobody else can tell that from a host that has stayed down.
-TEST_P(OldDiskClaims, ShouldCountIfItsHostStartsAndDiesUnheard) {
+// Nobody else can tell that from a host that has stayed down, whose figure stands.
+TEST_P(OldDiskClaims, IfItsHostStartsAndDiesUnheardItIsNamedAndNoPurgeEnds) {
   rig.CutOff(2);
   StartOnTheOldDisk();
   world.Run(rig.host(2).Started());
   rig.machine(2).Kill();
   ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
-  const Instant claimed = Claimed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 4.1", "bug 4.1");
+  EXPECT_THAT(rig.Show("acme").away, testing::ElementsAre("host-2"));
+  rig.Reconnect({.patience = 10s});
+  EXPECT_FALSE(world.Run(PurgeDatabase(rig.admin(), "acme", true)));
 }
 
 TEST_P(OldDiskClaims, AndIfItHasOnlyFilesThatNoLogNames) {
@@ -321,14 +321,15 @@ TEST_P(OldFolderClaims, AndSoDoesOneThatSticks) {
 }
 
 // Nothing tells it from a disk that has merely died.
-TEST_P(OldFolderClaims, OneThatCannotBeReadShouldCountForAReplicaThatHadLeftIt) {
+TEST_P(OldFolderClaims, OneThatCannotBeReadIsNamedForAReplicaThatHadLeftIt) {
   rig.Change([](catalog::Database& record) { record.wanted.back() = "host-4"; });
   ASSERT_TRUE(world.RunUntil([&] { return !Holds(rig.Record(), "host-2"); }, 1min));
   disk.conditions().read_error_chance = 1;
   StartOnTheOldDisk();
   AwaitReady();
-  const Instant claimed = Claimed();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(claimed, deleted) << "bug 9.20", "bug 9.20");
+  EXPECT_THAT(
+      rig.Must(PurgeDatabase(rig.admin(), "acme", true)).elsewhere.Clauses(),
+      testing::ElementsAre("host-2 may once have held it, and has yet to read a data folder"));
 
   disk.conditions().read_error_chance = 0;
   rig.machine(2).Kill();

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -85,7 +86,7 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.1: no call writes to a file only if it is unchanged", strict=False,
+@pytest.mark.xfail(reason="a limit: no call writes to a file only if it is unchanged", strict=False,
                    raises=AssertionError)
 def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
         start_cluster, tmp_path):
@@ -114,23 +115,55 @@ def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
     assert not spoiled
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.1: files that have yet to come look lost", strict=False,
-                   raises=AssertionError)
-def test_a_host_that_starts_in_the_middle_of_a_copy_changes_none_of_it(start_cluster):
+@pytest.mark.parametrize("late", ["log", "checkpoints"])
+def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_cluster, late):
     cluster = start_cluster("--hosts", 1, "--replicas", 1)
-    cluster.create("acme").set("key", "value")
+    client = cluster.create("acme")
+    client.set("flushed", "value")
     cluster.run("db", "purge", "acme", "--wait")
+    client.set("logged", "value")
     folder = Path(cluster.node("host-0")["dir"])
     cluster.kill("host-0")
-    source = shutil.move(folder, folder.with_name("source"))
-    shutil.copytree(source, folder, ignore=shutil.ignore_patterns("log"))
+    rest = shutil.move(folder / late, folder.with_name("rest"))
     arrived = {path: content for path, content in contents(folder).items()
-               if path.parent.name in ("checkpoints", "files")}
+               if path.parent.name in ("log", "checkpoints", "files")}
+    started = time.time()
+    time.sleep(0.1)  # Files are dated by a coarse clock.
     cluster.run("up", "--dir", cluster.dir, "--detach", check=False)
-    cluster.run("db", "purge", "acme", "--wait", "--timeout", "5s", check=False)
-    changed = [path.name for path, _ in arrived.items() - contents(folder).items()]
-    assert not changed
+    said = cluster.run("db", "purge", "acme", "--wait", "--timeout", "5s", check=False)
+    assert "found its log incomplete" in said.stderr
+
+    # As the manual has it.
+    cluster.kill("host-0")
+    for path in rest.iterdir():
+        path.rename(folder / late / path.name)
+    if any(folder.glob("log-set-aside/*-*")):
+        next(folder.glob("log/*-*")).unlink()
+    for part in ("log", "checkpoints"):
+        for path in folder.glob(f"{part}-set-aside/*"):
+            path.rename(folder / part / path.name)
+        for path in list((folder / part).iterdir()):
+            if path.stat().st_mtime > started:
+                path.unlink()
+    assert arrived.items() <= contents(folder).items()
+    cluster.up()
+    assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
+
+
+def test_the_original_of_a_copied_folder_is_named_until_it_is_given_up(start_cluster):
+    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster.create("acme").set("key", "value")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    shutil.copytree(shutil.move(folder, folder.with_name("original")), folder)
+    cluster.up()
+    named, = cluster.json("db", "purge", "acme", "--wait")["elsewhere"]["former_folders"]
+    assert f"--give-up-folder {named['id']}" in cluster.log("host-0")
+
+    cluster.kill("host-0")
+    with serving(cluster.dir / "config/host-0.toml", "--give-up-folder", named["id"]):
+        wait_until(lambda: all_ready(cluster))
+        assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
 
 
 def test_two_folders_joined_by_a_comma_are_refused(tmp_path, port):

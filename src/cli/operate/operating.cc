@@ -146,7 +146,12 @@ Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
   for (const auto& [host, id] : elsewhere.former_folders) {
     folders.push_back({{"host", host}, {"id", ToString(id)}});
   }
-  return {{"copies", elsewhere.copies},           {"backups", std::move(backups)},
+  Json unread = Json::array();
+  for (const purge::Unread& folders_of_host : elsewhere.unread) {
+    unread.push_back({{"host", folders_of_host.host}, {"why", folders_of_host.Clause()}});
+  }
+  return {{"unread", std::move(unread)},          {"more_unread", elsewhere.more_unread},
+          {"copies", elsewhere.copies},           {"backups", std::move(backups)},
           {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
           {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
           {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};

@@ -26,7 +26,10 @@ struct Node {
     return host == nullptr ? nullptr : host->replicas().Find(id);
   }
 
-  void RollBack() { excused_until = Instant::max(); }
+  void RollBack(Instant now) {
+    went_back = now;
+    excused_until = Instant::max();
+  }
 
   [[nodiscard]] std::vector<sim::Disk*> disks() const;
   // Whether the disk has a folder that the host has been told is gone for good.
@@ -63,6 +66,7 @@ struct Node {
   // Claims that are asked for before this need not allow for a disk that went back. It is max()
   // until the host has started on that disk, and has told the catalog.
   Instant excused_until{};
+  Instant went_back{};
   // What it no longer finds: disks that were taken away whole.
   Images former_folders;
 };

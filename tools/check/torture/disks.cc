@@ -204,7 +204,7 @@ void Nemesis::RollBackDisk(Node& host) {
   }
   if (host.destroyed || !MayDamage(host)) return;
   Crash(host, true);
-  host.RollBack();
+  host.RollBack(world_.WallTime());
   const Images images = std::move(images_.extract(host.name()).mapped());
   const sim::Disk* const only = random_.Chance(0.3) ? nullptr : &AnyDisk(host);
   for (std::size_t i = 0; i < host.folders; ++i) {

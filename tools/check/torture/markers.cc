@@ -177,6 +177,23 @@ Result<> Markers::CheckClaim(const catalog::Database& record, Instant time, std:
   return {};
 }
 
+Result<> Markers::CheckEveryCopy(DbId database, const purge::Elsewhere& elsewhere,
+                                 Instant asked) const {
+  const auto went_back = [asked](const Node* host) { return host->went_back >= asked; };
+  if (!elsewhere.unread.empty() || !elsewhere.former_folders.empty() ||
+      !elsewhere.removed_hosts.empty() || !elsewhere.unknown.empty() ||
+      std::ranges::any_of(cluster_.hosts(), went_back)) {
+    return {};
+  }
+  for (const Deleted& marker : deleted_) {
+    if (marker.database != database || marker.when >= asked) continue;
+    for (const Node* host : cluster_.hosts()) {
+      NEAP_TRY(CheckAbsent(marker, *host, false, "db purge --wait named no folder"));
+    }
+  }
+  return {};
+}
+
 Result<> Markers::CheckHostsClaims() {
   for (Node* host : cluster_.hosts()) {
     if (host->host == nullptr || !host->host->replicas().listed()) continue;

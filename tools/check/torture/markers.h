@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "purge/elsewhere.h"
 #include "torture/cluster.h"
 
 namespace neap::torture {
@@ -27,6 +28,9 @@ class Markers {
   // the claim was `asked` for before its host had started on it.
   [[nodiscard]] Result<> CheckClaim(const catalog::Database& record, Instant time,
                                     std::string_view claim, Instant asked = {}) const;
+  // The same for a purge that names no folder. Then no disk that went back before is excused.
+  [[nodiscard]] Result<> CheckEveryCopy(DbId database, const purge::Elsewhere& elsewhere,
+                                        Instant asked) const;
   // Fails if a running host has anything that was deleted before its purged_through.
   [[nodiscard]] Result<> CheckHostsClaims();
   // Fails if any disk has anything that was deleted before `time`.

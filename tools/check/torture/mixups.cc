@@ -77,7 +77,7 @@ void Nemesis::RemoveLabel(Node& host) {
 // What the copy acknowledges is lost with it, so the host is left with an old disk.
 void Nemesis::StartCopy(Node& host) {
   if (host.host == nullptr || !MayDamage(host)) return;
-  host.RollBack();
+  host.RollBack(world_.WallTime());
   cluster_.copy_runs = true;
   copy_.record = host.record;
   copy_.record.peer = Cluster::kCopyPeer;
@@ -119,7 +119,7 @@ void Nemesis::MisplaceFolder(Node& host) {
   const Images others = std::exchange(host.former_folders, host.TakeImages());
   spdlog::warn("FAULT {} {}", host.name(),
                others.empty() ? "finds empty folders" : "has its former folders back");
-  if (!others.empty()) host.RollBack();
+  if (!others.empty()) host.RollBack(world_.WallTime());
   host.Restore(others);
 }
 

@@ -161,6 +161,7 @@ Task<Result<>> Operator::Purge(const Tenant& tenant) {
               }));
   Rare<"torture: a database was purged">();
   Note(markers_.CheckClaim(purge.view.record, asked, "db purge --wait returned too soon", asked));
+  Note(markers_.CheckEveryCopy(purge.view.record.id, purge.elsewhere, asked));
   co_return {};
 }
 

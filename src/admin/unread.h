@@ -1,0 +1,21 @@
+// admin/unread.h: finds the data folders that nobody has read. See purge/former_holders.h.
+#pragma once
+
+#include "admin/survey.h"
+#include "purge/elsewhere.h"
+
+namespace neap::admin {
+
+// Those that the catalog shows, and those of the hosts that the survey asked.
+Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
+
+// For a survey that asked no host: asks those that may once have held this one database.
+Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);
+
+// For a host that is about to be removed, and has no replica left. Its folders are forgotten if it
+// has just read them all. Otherwise purges go on naming it.
+Task<Result<>> NoteRemoval(Cluster& cluster, NodeName host);
+// Every folder that it ever had has been wiped.
+Task<Result<>> ForgetFolders(Cluster& cluster, NodeName host);
+
+}  // namespace neap::admin
