@@ -2,10 +2,10 @@
 
 **How it showed.** Bull, which finds its workers by their names in that list, reported none.
 
-**Fix.** The host asks every other host for the database's connections, by its id, and a tenant's listings take turns. If one does not answer, the reply is `TRYAGAIN`.
+**Fix.** The host asks every other host for the database's connections, by its id, and a tenant's listings take turns. If one does not answer, or can't be asked since it may be of 0.3,
+the list ends with a line that says `incomplete=1`. A host whose machine refuses connections at its `client` address is not running, and has none.
 
-RQ's workers call it as they start, and give up on an error. So two cases get no error. A host whose machine refuses connections at its `client` address
-is not running, and has none. And until format 4, in which hosts of 0.3 can't be asked, the list is that of the one host.
+The first fix gave `TRYAGAIN` for a silent host. RQ's workers call it as they start, and give up on an error, so one dead machine among 1,200 kept every tenant's new workers from starting.
 
 | option | why not |
 | --- | --- |
@@ -15,4 +15,4 @@ is not running, and has none. And until format 4, in which hosts of 0.3 can't be
 
 **Tests.** `Connections.*`.
 
-**Cost.** One call to each host of the cluster. While any host's machine is silent, no tenant gets a list. A firewall that rejects all of a host's ports to other hosts hides its connections.
+**Cost.** One call to each host of the cluster, and so a handshake with most of them. That was not measured in a large one. A firewall that rejects all of a host's ports to other hosts hides its connections.

@@ -1,5 +1,6 @@
 #include "host/client_lists.h"
 
+#include "redis/client_list.h"
 #include "redis/limits.h"
 
 namespace neap::host {
@@ -27,12 +28,11 @@ Task<bool> RefusesTenants(replication::Context& context, Address address) {
 }
 
 Task<Result<>> AddClientsOf(replication::Context& context, const catalog::Node& host, DbId id,
-                            std::string& lines) {
+                            std::string& lines, bool& incomplete) {
   const Result<std::string> more = co_await context.Call(host.name, ListClients{id}, kAskLimit);
   if (!more) {
-    if (co_await RefusesTenants(context, host.client)) co_return {};
-    co_return Fail(ErrorKind::kUnavailable, "{} does not answer, so its connections are not known",
-                   host.name);
+    if (!co_await RefusesTenants(context, host.client)) incomplete = true;
+    co_return {};
   }
   if (lines.size() + more->size() > redis::kMaxMessageBytes) {
     co_return Fail(ErrorKind::kInvalid, "the list of connections is too large: the limit is {} MiB",
@@ -45,18 +45,19 @@ Task<Result<>> AddClientsOf(replication::Context& context, const catalog::Node& 
 }  // namespace
 
 Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, DbId id) {
+  // Hosts of version 0.3 can't be asked.
+  if (context.runtime.format() < Format::kV4 || !context.directory.ready())
+    co_return std::string(redis::kIncompleteListLine);
   std::string lines;
-  // Hosts of version 0.3 can't be asked, and RQ's workers don't start if they get an error.
-  if (context.runtime.format() < Format::kV4) co_return lines;
-  if (!context.directory.ready())
-    co_return Fail(ErrorKind::kUnavailable, "the cluster's hosts are not known yet");
+  bool incomplete = false;
   std::vector<catalog::Node> hosts;
   for (const auto& [name, node] : context.directory.nodes()) {
     if (node.role == catalog::Role::kHost && name != context.self) hosts.push_back(node);
   }
   NEAP_CO_TRY(co_await ForEach(hosts.size(), kHostsAtOnce, [&](std::size_t i) {
-    return AddClientsOf(context, hosts[i], id, lines);
+    return AddClientsOf(context, hosts[i], id, lines, incomplete);
   }));
+  if (incomplete) lines += redis::kIncompleteListLine;
   co_return lines;
 }
 

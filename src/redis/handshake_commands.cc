@@ -1,5 +1,6 @@
 // The commands that set a connection up, test it and end it.
 #include "redis/arguments.h"
+#include "redis/client_list.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -11,7 +12,7 @@ constexpr std::string_view kNoUser = "default";
 // Slows guessing, and the catalog lookups that wrong names cause.
 constexpr Duration kWrongPasswordDelay = 20ms;
 // With its wait for the tenant's other listings.
-constexpr Duration kListingLimit = 5s;
+constexpr Duration kListingLimit = 3s;
 
 Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
                                                  std::string_view password) {
@@ -167,8 +168,11 @@ Task<Result<std::string>> GatherClients(Session& session) {
 Task<> ListClients(Session& session) {
   // Its own unread replies are no reason to refuse this one.
   if (!co_await session.pipe.AwaitReader(kGuaranteedBytes / 2)) co_return;
-  const Result<std::string> lines =
+  Result<std::string> lines =
       co_await io::WithTimeout(session.commons.runtime, kListingLimit, GatherClients(session));
+  if (!lines && lines.error().kind != ErrorKind::kInvalid) {
+    lines = DescribeClients(session.commons, session.tenant->id()).append(kIncompleteListLine);
+  }
   if (!lines) co_return session.reply().Error(NotDone(lines.error()));
   Buffer& replies = session.seat.replies;
   if (const std::size_t bytes = session.unread_bytes() + lines->size(); !replies.TryHold(bytes))

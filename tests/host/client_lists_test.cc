@@ -11,9 +11,9 @@ namespace neap::host {
 namespace {
 
 using testing::AllOf;
+using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
-using testing::StartsWith;
 
 // Host 0 leads, 1 and 2 back it, and 3 only forwards.
 class Connections : public testing::Test {
@@ -58,19 +58,37 @@ TEST_F(Connections, AreListedFromEveryHostAndNoOtherTenantsAre) {
   EXPECT_EQ(std::ranges::count(List(), '\n'), 1);
 }
 
-TEST_F(Connections, AreNotKnownWhileAHostIsPausedOrRefusesOnlyItsPeers) {
+TEST_F(Connections, AreSaidToBeIncompleteWhileAHostIsPausedOrRefusesOnlyItsPeers) {
   cluster_.machine(3).network().conditions().refusing = true;
-  EXPECT_THAT(List(), StartsWith("TRYAGAIN host-3 does not answer"));
+  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), EndsWith(" incomplete=1\n")));
   cluster_.machine(3).network().conditions().refusing = false;
   cluster_.machine(3).runtime().Pause();
-  EXPECT_THAT(List(), StartsWith("TRYAGAIN host-3 does not answer"));
+  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), EndsWith(" incomplete=1\n")));
   cluster_.machine(3).runtime().Resume();
-  EXPECT_THAT(List(), HasSubstr("name=acme-3"));
+  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-3"), Not(HasSubstr("incomplete"))));
 }
 
 TEST_F(Connections, EndWithTheirHostsProcess) {
   cluster_.machine(3).Kill();
-  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), Not(HasSubstr("name=acme-3"))));
+  EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), Not(HasSubstr("name=acme-3")),
+                            Not(HasSubstr("incomplete"))));
+}
+
+// As when a tenant's workers all start together.
+TEST_F(Connections, ManyListingsAtOnceAllGetAListWhileAHostIsSilent) {
+  cluster_.machine(3).runtime().Pause();
+  std::vector<Task<Result<redis::Reply>>> listings;
+  while (listings.size() < 10) {
+    Connect(0, "acme");
+    listings.push_back(clients_.back().Call({"CLIENT", "LIST"}, 9s));
+  }
+  for (const Result<redis::Reply>& list : world_.Run(WhenAll(std::move(listings))))
+    EXPECT_THAT(list.value().text, AllOf(HasSubstr("name=acme-0"), EndsWith(" incomplete=1\n")));
+}
+
+TEST_F(Connections, AreSaidToBeIncompleteUntilAnUpgradeIsFinished) {
+  cluster_.machine(0).runtime().set_format(Format::kV3);
+  EXPECT_THAT(List(), EndsWith(" incomplete=1\n"));
 }
 
 TEST_F(Connections, FailTheirHealthChecksOnceTheDatabaseIsDropped) {
