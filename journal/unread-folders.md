@@ -37,4 +37,5 @@ and makes two calls to each former holder, or to every host if its record rememb
 **What it can't know.** A copy on which no host has ever started, like any snapshot. The original of a copy that a host moved to under version 0.3. For a record of format 3, a folder that had erased it, and that its host left, or was removed with, before the upgrade.
 
 **Tests.** `tests/admin/unread_test.cc` and `tests/purge/former_holders_test.cc`. The simulation missed these because it excused a disk that had gone back until its host had started.
-It now excuses none from a purge that names no folder (`Markers::CheckEveryCopy`).
+It now excuses none from a purge that names no folder (`Markers::CheckEveryCopy`). That is a weak net: with the fix taken out, 201 seeds still passed. It needs a move, a disk
+that goes back and a purge to coincide. The tests above do fail then.
