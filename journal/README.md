@@ -75,6 +75,7 @@ The [manual](../README.md#manual) has the current ones.
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
 | [Unread folders](unread-folders.md) | A record remembers the folders that it has left, and a purge names those that nobody has read | "Every copy" is not said beside a copied, unreadable or silent folder |
+| [One clock](one-clock.md) | Keep expiries as times of day, give the log's time an offset, and log a mark of the clock before using it | A fast clock that is put right shortens no life, and leaves no false claim |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
 | [The object store](object-store.md) | Whole objects of bounded size, one try for each call, and nothing absent on a guess | No upload can leave bytes that a listing doesn't show |
 | [RDB files](rdb-files.md) | One reader for every encoding, and a writer of the plainest | Samples from six real servers read as those servers describe them |

@@ -18,3 +18,6 @@ order only writes through that host. A fixed deadline would fail writes that wai
 
 The checker had let an unknown write land at any time. Treating it as a move that must be made or skipped by its reply made the search give up in 3 of 600 seeds. It is now
 a spare move that lapses when a later command uses its keys, which missed under 1% of small wrong histories and blamed no sound one.
+
+**Bug 12.5.** Refusing began only a minute past a key's end by the faster clock, so a key was served 12 s after its end when two hosts returned with clocks 19 s apart.
+It now begins at 0.2 s. Only keys whose ends lie between the two clocks are refused, and only while nothing decides. The simulation's check of lives allowed for that minute.

@@ -16,3 +16,5 @@ A clone on the same machine is checked likewise. An image also has a step that i
 **Tests.** `OneMachine.RestoresNoFalseClaim` and `TheOnlyClockStillFast.NorDoesARestoreOfItsBackup`, in `tests/admin/clocks_test.cc`. Two more there show that a figure which can be checked is kept.
 
 **Cost.** A new field in a backup's index. Such a restore reads as `unknown` in `neap purges` for up to an interval, unless it is purged. A backup of a lone replica asks other hosts the time.
+
+**Since 0.4** a backup from before format 3 restores as unknown too, since it does not say how many clocks it had. The test is `MayHaveMadeABackupFromBeforeFormat3`.

@@ -12,3 +12,5 @@ In a replay, the primary of a database with two replicas wakes at 33.675 s. It r
 `Link::OnPong` asks again at once after a late reply, but the requests that waited out the pause run before that answer comes.
 
 **Not fixed** by [giving a transaction one moment](../one-moment.md): this one had one moment, and the doubt was about what time that was. A fix would have a primary that doubts the time by over 0.2 s wait for the next round trip before it starts a life.
+
+**Fixed** that way, with bug 12.5, whose refusals the same doubt would have brought on. A request waits up to 0.5 s for the doubt to end. The test is `ALife.IsNotDrawnOutByBeginningJustAfterAPause`.

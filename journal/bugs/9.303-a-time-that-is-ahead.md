@@ -78,3 +78,7 @@ A tester of the last fix found two more ways in, with no reboot.
   Doing so for several replicas was tried, and took true claims back when only one host's clock was wrong.
 
 That tester also found that builds of format 3 from before this fix can't read a copy's new `clock` field. No release is such a build.
+
+## Closed in 0.4
+
+[One clock](../one-clock.md) replaces the `clock` file and the followed clock with a mark in the log, and calls the figure unknown wherever that can't be checked. That closes all of the above.

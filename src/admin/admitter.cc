@@ -96,7 +96,7 @@ Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
   // Lateness counts from a database's creation, so one wrong clock should not date it.
   const Result<Instant> now = co_await CommonTime(cluster_, answered_);
   const Duration lead = now ? *now - cluster_.runtime().WallTime() : 0s;
-  if (abs(lead) >= replication::kClockSlack) lead_ = lead;
+  if (abs(lead) >= clock::kSlack) lead_ = lead;
   NEAP_CO_TRY(co_await CheckCatalogNotLost());
   NEAP_CO_LET(reserved_,
               co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));

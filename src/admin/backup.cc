@@ -15,8 +15,8 @@
 #include "catalog/backups.h"
 #include "catalog/password.h"
 #include "files/fetcher.h"
+#include "host/image_clock.h"
 #include "host/sealing.h"
-#include "replication/followed_clock.h"
 
 namespace neap::admin {
 namespace {
@@ -106,11 +106,11 @@ class Download {
     if (image.clock && !catalog::OnOneMachine(cluster_.nodes())) {
       // Other machines can vouch for a lone replica's clock, so a restore need not.
       const Result<Instant> now = co_await CommonTime(cluster_, record.wanted);
-      if (now && image.clock->time <= *now + replication::kLeastStep) image.clock.reset();
+      if (now) host::Vouch(image, *now);
     }
     std::vector<FileInfo> files;
     for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
-    summary_.moment = image.time;
+    summary_.moment = image.TimeOfDay();
     summary_.files = files.size();
     summary_.bytes = TotalBytes(files);
     // The host keeps these files for it until they are due to be purged.
@@ -276,7 +276,8 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
               co_await cluster.Persevere([&] { return cluster.catalog().SourceOf(record.id); }));
   if (!owner) {
     // Salts are random, so only a copy can share a password's hash, and it is made later.
-    co_return index.passwords == record.passwords && (!source || record.created < index.image.time);
+    co_return index.passwords == record.passwords &&
+        (!source || record.created < index.image.TimeOfDay());
   }
   // One that was restored from it, in the place of the dropped owner, carries on from there.
   NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
@@ -361,7 +362,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
           ErrorKind::kInvalid,
           "that folder holds the backup of {} database, named '{}', as of {}. Give each its own",
           owner || earlier->name != name ? "another" : "what may be another", earlier->name,
-          FormatTime(earlier->image.time));
+          FormatTime(earlier->image.TimeOfDay()));
     }
   }
   const catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
@@ -394,10 +395,12 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
                  .passwords = passwords,
                  .origin = catalog::Origin{}};
   Restored restored{
-      .source = index->name, .moment = index->image.time, .password_from = chosen.from};
+      .source = index->name, .moment = index->image.TimeOfDay(), .password_from = chosen.from};
   const std::uint64_t source = Fingerprint(*index);
   catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
-                       index->image.time};
+                       index->image.TimeOfDay()};
+  // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
+  if (index->format < Format::kV3) index->image.clock.emplace();
   Upload upload(cluster, backup, std::move(index->image));
   NEAP_CO_TRY(co_await upload.Check());
   NEAP_CO_TRY(co_await NoteDescent(cluster, backup, draft, std::move(note)));

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "admin/waiting.h"
+#include "clock/reading.h"
 #include "host/api.h"
-#include "replication/wary_clock.h"
 
 namespace neap::admin {
 namespace {
@@ -72,7 +72,7 @@ Task<Result<Instant>> CommonTime(Cluster& cluster, std::vector<NodeName> first) 
     co_return NotYet(
         "cannot tell the time: too few machines' hosts answer, so nothing is recorded");
   }
-  if (sorted.size() == 2 && sorted[1] - sorted[0] >= replication::kClockSlack) {
+  if (sorted.size() == 2 && sorted[1] - sorted[0] >= clock::kSlack) {
     co_return NotYet("cannot tell the time: only two clocks can be read, and they differ");
   }
   co_return leads.Now() + sorted[sorted.size() / 2];

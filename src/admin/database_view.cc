@@ -12,8 +12,8 @@ bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
 }
 
 purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
-  purge::Testimony testimony{report.places, report.wall_time, report.database_time, report.setback,
-                             report.unstepped_time};
+  purge::Testimony testimony{report.places,  report.wall_time,      report.database_time,
+                             report.setback, report.unstepped_time, report.unchecked};
   // A report that lists no places counts as one.
   if (report.places.empty())
     purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);
@@ -82,7 +82,7 @@ std::optional<std::uint64_t> DatabaseView::TotalBytes() const {
 Duration DatabaseView::Unflushed() const {
   const host::ReplicaReport* leader = primary();
   if (!serving() || !leader->oldest_unflushed) return {};
-  const Duration age = Account().now() - *leader->oldest_unflushed;
+  const Duration age = Account().now() - leader->setback.TimeOfDay(*leader->oldest_unflushed);
   const Duration interval = record.settings.interval;
   return age > interval / 4 + schedule::Allowance(interval) ? age : Duration::zero();
 }
@@ -127,13 +127,13 @@ purge::Account DatabaseView::Account() const {
     testimonies[holder.host] =
         replica == replicas.end() ? purge::Testimony{} : TestimonyOf(replica->second);
   }
-  if (in_catalog || away.empty()) return {record, testimonies, asked};
+  if (in_catalog || away.empty()) return {record, testimonies, asked, on_one_machine};
   // One that is away may have lowered its figure in the catalog, and no other host have heard.
   catalog::Database doubted = record;
   for (catalog::Holder& holder : doubted.holders) {
     if (Contains(away, holder.host)) holder.purged_through = purge::kUnknown;
   }
-  return {doubted, testimonies, asked};
+  return {doubted, testimonies, asked, on_one_machine};
 }
 
 std::string DatabaseView::WhyNotPurged(Instant target) const {
@@ -186,9 +186,8 @@ std::string DatabaseView::WhyOverdue() const {
   std::string why = WhyNotPurged(account.Due());
   if (!account.AnyDiscounted()) return why;
   return why + (why.empty() ? "" : "; ") +
-         "its clock was set back, which puts the times of earlier rewrites in doubt until the "
-         "next, "
-         "or a `neap db purge`";
+         "its only clock was set back or can't be checked, as after a reboot, which puts the times "
+         "of earlier rewrites in doubt until the next, or a `neap db purge`";
 }
 
 }  // namespace neap::admin

@@ -22,6 +22,7 @@ struct DatabaseView {
   std::map<NodeName, host::ReplicaReport> replicas;
   // Holders that did not answer. One that is in neither list has nothing of it.
   std::vector<NodeName> away;
+  bool on_one_machine = false;  // All of the cluster's hosts are.
 
   // Whether nothing can be told of what the holder has: it is away, or the folder can't be read.
   [[nodiscard]] bool Unseen(const NodeName& host) const;

@@ -168,7 +168,7 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
   if (reports && !reports->empty()) {
     const host::ReplicaReport& report = reports->front();
     if (report.database_time && report.last.epoch >= record.config.epoch) {
-      co_return Target{*report.database_time + replication::kInstant, true};
+      co_return Target{*report.database_time + clock::kInstant, true};
     }
   }
   if (record.wanted.size() == 1) {
@@ -176,7 +176,7 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
     if (report) co_return Target{report->wall_time};
   }
   // The primary's clock may be this far ahead of the others, and still be right.
-  co_await io::Sleep(cluster.runtime(), replication::kClockTolerance + 1ms);
+  co_await io::Sleep(cluster.runtime(), clock::kTolerance + 1ms);
   NEAP_CO_LET(const Instant time, co_await CommonTime(cluster, Members(record)));
   co_return Target{time};
 }

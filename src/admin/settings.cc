@@ -9,7 +9,7 @@
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
-#include "replication/wary_clock.h"
+#include "clock/reading.h"
 
 namespace neap::admin {
 namespace {

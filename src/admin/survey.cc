@@ -208,7 +208,9 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
 
   std::set<NodeName> answered;
   std::set<NodeName> unsure;
+  std::set<std::string> machines;
   for (const HostView& host : survey.hosts) {
+    machines.insert(MachineOf(host.node));
     if (host.report) answered.insert(host.node.name);
     if (host.report && host.report->has_unread_folder) unsure.insert(host.node.name);
   }
@@ -216,6 +218,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
     if (view.record.version == 0) continue;
     view.asked = survey.taken;
     view.starts = starts;
+    view.on_one_machine = machines.size() <= 1;
     for (const catalog::Holder& holder : view.record.holders) {
       const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
       if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
@@ -287,7 +290,8 @@ Task<DatabaseView> View(Cluster& cluster, Database record) {
   DatabaseView view{.record = std::move(record),
                     .in_catalog = true,
                     .asked = cluster.runtime().WallTime(),
-                    .starts = cluster.starts()};
+                    .starts = cluster.starts(),
+                    .on_one_machine = catalog::OnOneMachine(cluster.nodes())};
   std::set<NodeName> asked;
   // An answer may bring a newer record, with a holder that has yet to be asked.
   while (true) {

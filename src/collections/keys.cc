@@ -65,7 +65,7 @@ std::optional<engine::CollectionId> IdOf(const engine::Value& value) {
 
 Task<Result<engine::CollectionId>> ClaimId(engine::Transaction& transaction, Name name) {
   NEAP_CO_TRY(CheckKey(name.key));
-  const auto now_ms = static_cast<std::uint64_t>(transaction.now().time_since_epoch() / 1ms);
+  const auto now_ms = static_cast<std::uint64_t>(transaction.log_time().time_since_epoch() / 1ms);
   for (;;) {
     const engine::CollectionId id{(now_ms << kRandomIdBits) +
                                   (transaction.Draw() >> (64 - kRandomIdBits))};

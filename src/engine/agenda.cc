@@ -223,7 +223,9 @@ Instant Agenda::Trigger(const LiveSlice& slice) const {
   const Instant deadline = steering.Deadline(slice.state);
   if (HasNoChance(slice)) {
     // Only in case its oldest run does not leave.
-    const Instant gone = GoneBy(RunSpan(slice.runs).last(1)).value_or(ToExpiry(deadline));
+    const Duration offset = context_.manifest.schedule.setback.offset;
+    const Instant gone =
+        GoneBy(RunSpan(slice.runs).last(1)).value_or(ToExpiry(deadline - offset)) + offset;
     return std::max({trigger, deadline, gone + schedule::Allowance(context_.settings.interval)});
   }
   if (steering.Missed(slice.state)) return trigger;
@@ -245,7 +247,8 @@ bool Agenda::ShedsItsRuns(const LiveSlice& slice) const {
 // others must be short-lived too, or the job that they need would be found too late.
 bool Agenda::PurgesItself(const LiveSlice& slice) const {
   const RunSpan runs = slice.runs;
-  const Instant deadline = slice.state.purged_through + context_.settings.interval;
+  const Instant deadline = slice.state.purged_through + context_.settings.interval -
+                           context_.manifest.schedule.setback.offset;
   return ShedsItsRuns(slice) && GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
          CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
 }
@@ -414,7 +417,7 @@ void Agenda::Describe(EngineReport& report) const {
   if (report.due_slices == 0) return;
   if (context_.shared.pool_paused) {
     report.why_waiting = "the pool is paused";
-  } else if (const Instant now = context_.journal.Now();
+  } else if (const Instant now = context_.journal.Now() - context_.manifest.schedule.setback.offset;
              pool_clock_ && !rewrite_failure_.empty() && pool_clock_->Next(now).first <= now) {
     report.why_waiting =
         fmt::format("the pool is {}, until {}", schedule::Describe(pool_clock_->hours()),

@@ -35,6 +35,9 @@ constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 // Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
 constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 
+// With the leeway that a lag leaves out, no key is served 0.2 s after its end.
+constexpr Duration kUnnoticedLag = 150ms;
+
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
   if (meter.ShouldRest()) co_await meter.Rest();
@@ -56,7 +59,8 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       census_(census),
       meter_(meter),
       series_(series),
-      now_(context.journal.Now()),
+      log_time_(context.journal.Now()),
+      now_(context.journal.KeyTime(log_time_)),
       lag_(context.journal.Lag()),
       began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
@@ -308,7 +312,7 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
     if (listing.outcome != Listing::Outcome::kWhole) break;
     if (!changes.any()) continue;
     mark = context_.journal.last();
-    now = context_.journal.Now();
+    now = context_.journal.KeyNow();
     lag = context_.journal.Lag();
     NEAP_CO_TRY(co_await changes.Absorb(next));
   }
@@ -473,6 +477,7 @@ Retention Attempt::RetentionOf(FamilyIndex family) const {
 
 table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   const Retention retention = RetentionOf(family);
+  first_put_to_expire_ = std::min(first_put_to_expire_, entry.expiry.value_or(Expiry::max()));
   if (retention == Retention{}) return entry;
   if (!life_start_) life_start_ = MovableLifeStart();
   const std::optional<Expiry> bound =
@@ -483,6 +488,7 @@ table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   }
   if (!entry.expiry) entry.by_family = true;
   entry.expiry = bound;
+  first_put_to_expire_ = std::min(first_put_to_expire_, bound.value_or(Expiry::max()));
   return entry;
 }
 
@@ -565,16 +571,28 @@ bool Attempt::IndexSome() {
 
 Result<> Attempt::CheckAlive() const {
   if (bounded_ && life_start_) NEAP_TRY(*life_start_);
-  if (first_to_expire_ == Expiry::max()) return {};
-  const Duration lag = Lag();
-  if (first_to_expire_ > ToExpiry(now_ + lag - kMostLag)) return {};
+  Journal& journal = context_.journal;
+  // It would be taken for one of the keys that expired while the clock was fast.
+  if ((lag_ < 0s && first_put_to_expire_ <= ToExpiry(now_)) ||
+      (journal.Lag() < 0s && first_put_to_expire_ <= ToExpiry(journal.logged_key_time()))) {
+    Rare<"engine: a short life is refused after a step back">();
+    return Fail(
+        ErrorKind::kUnavailable,
+        "cannot set an expiry within the next {:.0f} s yet: the clock has been set back that "
+        "far, and keys that had expired by then are still to be removed",
+        ToSeconds(-std::min(lag_, journal.Lag())));
+  }
+  if (lag_ < 0s && last_expired_ > ToExpiry(journal.KeyNow())) {
+    return Fail(ErrorKind::kUnavailable, "the database went back to its clock during the command");
+  }
+  if (lag_ <= kUnnoticedLag || first_to_expire_ > ToExpiry(now_ + lag_ - kUnnoticedLag)) return {};
   Rare<"engine: a key may have expired while clocks disagree">();
-  return ClocksDiffer("tell whether a key has expired", lag);
+  return ClocksDiffer("tell whether a key has expired", lag_);
 }
 
 bool Attempt::Backdated() const {
   return first_to_expire_ != Expiry::max() &&
-         first_to_expire_ <= ToExpiry(context_.journal.logged_time());
+         first_to_expire_ <= ToExpiry(context_.journal.logged_key_time());
 }
 
 void Attempt::TakeEffect() {
@@ -588,7 +606,7 @@ void Attempt::TakeEffect() {
 // Readers have not seen those keys yet.
 void Attempt::RestartLives() {
   if (!time_use_.has_lives() || Age() <= kOneMoment || time_use_.Dated()) return;
-  const Instant now = context_.journal.Now();
+  const Instant now = context_.journal.KeyNow();
   const Duration delay = now + std::min(context_.journal.Lag(), kMostLag) - (now_ + lag_);
   if (delay <= 0s) return;
   Rare<"engine: times to live were started again">();

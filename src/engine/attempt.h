@@ -44,13 +44,19 @@ class Attempt final : public Transaction, public internal::Linked {
 
   [[nodiscard]] Instant now() const override {
     time_use_.NoteTold();
-    return now_;
+    return PeekTime();
   }
-  [[nodiscard]] Instant PeekTime() const override { return now_; }
+  [[nodiscard]] Instant PeekTime() const override { return now_ + std::min(lag_, Duration{}); }
+  [[nodiscard]] Instant log_time() const override {
+    time_use_.NoteTold();
+    return log_time_;
+  }
+  // Keys that end by this have expired. After a step back it is later than now().
+  [[nodiscard]] Instant key_time() const { return now_; }
   void NoteExpiry(Expiry expiry, bool from_life_start) override {
     from_life_start ? time_use_.NoteLife(expiry) : time_use_.NoteFixed(expiry);
   }
-  [[nodiscard]] Duration Lag() const override { return lag_; }
+  [[nodiscard]] Duration Lag() const override { return std::max(lag_, Duration{}); }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family) != Retention{};
   }
@@ -130,8 +136,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
   // Call it as it is logged. Unless it is dated, each time to live that it has set then starts.
   void TakeEffect();
-  // Fails if a key that it found alive may have expired more than kMostLag ago, or if one
-  // that got its family's TTL might outlive it by as much.
+  // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
+  // it stores could not be kept.
   [[nodiscard]] Result<> CheckAlive() const;
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
@@ -211,8 +217,10 @@ class Attempt final : public Transaction, public internal::Linked {
   Meter& meter_;
   Series& series_;
   Meter::Loan held_value_{meter_};
-  Instant now_;
+  Instant log_time_;
+  Instant now_;   // The keys' time.
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
+  Expiry first_put_to_expire_ = Expiry::max();
   Uptime began_;
   std::optional<Accesses::Writer> writer_;
   mutable TimeUse time_use_;

@@ -105,7 +105,7 @@ Task<Result<>> Census::Pin(FamilyIndex family, Meter& meter) {
   view.frozen = memtables_.frozen();
   view.newest_unflushed =
       std::max(NewestIndex(view.active, family), NewestIndex(view.frozen, family));
-  view.total = {.time = journal.Now(), .lag = journal.Lag(), .index = journal.last().index};
+  view.total = {.time = journal.KeyNow(), .lag = journal.Lag(), .index = journal.last().index};
   // A write that is under way must not go on to renew a key that this will find expired.
   if (accesses_.has_writers()) journal.Append({});
   if (accesses_.wanted()) accesses_.NoteFamily(family);
@@ -192,7 +192,7 @@ void Census::Finish() {
   Journal& journal = context_.journal;
   Total& total = pinned_->total;
   // A later primary, whose clock may be behind, must not find those keys alive again.
-  if (pinned_->last_expired > ToExpiry(journal.logged_time())) journal.Append({});
+  if (pinned_->last_expired > ToExpiry(journal.logged_key_time())) journal.Append({});
   if (pinned_->last_expired) total.index = journal.last().index;
   finished_[pinned_->family] = {pinned_->number, total};
   pinned_.reset();

@@ -22,9 +22,15 @@ namespace neap::engine {
 }
 
 struct Context {
-  // The time that files may be expired by. It needs no commit of its own: the edit that installs
-  // them is logged later, so at this time or after, and counts only once it has committed.
-  [[nodiscard]] Instant Horizon() const { return exclusive_since.value_or(journal.Now()); }
+  // The keys' time that files may be expired by. It needs no commit of its own: the edit that
+  // installs them is logged later, so at this time or after, and counts only once it has committed.
+  [[nodiscard]] Instant Horizon() const { return exclusive_since.value_or(journal.KeyNow()); }
+  // The database's time that goes with that.
+  [[nodiscard]] Instant LogHorizon() const {
+    const Instant now = journal.Now();
+    if (!exclusive_since) return now;
+    return now - std::max(journal.KeyTime(now) - *exclusive_since, Duration{});
+  }
 
   // Whether its rewrites have lately waited for the editor so long that they might be late. It then
   // writes no file that can be put off.

@@ -157,7 +157,7 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
 
   // Nothing suspends until every excerpt is cut, so they are all of this moment. So are the bounds:
   // a read that opens a repaired file moves one, and a key would then go to two slices or to none.
-  const Moment moment{context_.Horizon(), context_.journal.last().index};
+  const Moment moment{context_.LogHorizon(), context_.journal.last().index};
   std::vector<std::pair<SliceRef, Excerpt>> parts;
   std::erase_if(ready, [&](const Reserving& request) {
     std::optional<std::vector<Excerpt>> excerpts = Unflushed(request);

@@ -55,6 +55,17 @@ class Loners {
   std::map<std::size_t, Uptime> until_;  // By size.
 };
 
+void ToTimesOfDay(EngineReport& report, const clock::Setback& setback) {
+  const auto shift = [&](std::optional<Instant>& time) {
+    if (time) *time -= setback.offset;
+  };
+  shift(report.catch_up_until);
+  for (FamilyReport& family : report.families) {
+    shift(family.next_rewrite);
+    shift(family.next_deadline);
+  }
+}
+
 // A transaction's hold on Parts::writers.
 class Turn {
  public:
@@ -190,7 +201,7 @@ void Engine::OnSettings() {
   parts_->dead_space.OnChange();
 }
 
-Task<Result<>> Engine::StoreSetback(schedule::Setback setback) {
+Task<Result<>> Engine::StoreSetback(clock::Setback setback) {
   co_return co_await parts_->editor.Run([&]() -> Task<Result<>> {
     schedule::DatabaseState state = parts_->context.manifest.schedule;
     state.setback = setback;
@@ -231,7 +242,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, accesses, census,
                     meter, series);
     attempts.push_back(attempt);
-    turn.HoldOff(series.hold, attempt.PeekTime());
+    turn.HoldOff(series.hold, attempt.key_time());
 
     const Result<> ran = co_await body(attempt);
     RunFacts run{.hold = series.hold, .first = first};
@@ -355,7 +366,7 @@ LogIndex Engine::Parts::LastToAwait(const Attempt& attempt) {
   Journal& journal = context.journal;
   if (!attempt.last_expired()) return attempt.observed_index();
   // A later primary, whose clock may be behind, must not find the key alive again.
-  if (attempt.last_expired() > ToExpiry(journal.logged_time())) return journal.Append({});
+  if (attempt.last_expired() > ToExpiry(journal.logged_key_time())) return journal.Append({});
   return journal.last().index;
 }
 
@@ -456,6 +467,7 @@ EngineReport Engine::Report() const {
     report.catch_up_until = std::max(report.catch_up_until.value_or(now), now);
   }
   parts_->agenda.Describe(report);
+  ToTimesOfDay(report, context.manifest.schedule.setback);
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
   if (const std::optional<NodeName> full = parts_->quota.FullDisk()) {
     report.why_slowed = fmt::format("{} is short of disk space", *full);
@@ -477,6 +489,7 @@ std::vector<Upcoming> Engine::Forecast(Duration ahead) const {
         if (next >= now + ahead) break;
         asks.push_back(next);
       }
+      for (Instant& ask : asks) ask -= parts_->context.manifest.schedule.setback.offset;
       upcoming.push_back({SizeBytes(slice->runs), steering.SlicePhase(state), std::move(asks)});
     }
   }

@@ -89,8 +89,8 @@ class Engine {
   Task<Result<>> Flush();
   // Flushes, and returns a moment during the call.
   Task<Result<Snapshot>> TakeSnapshot();
-  // Puts it into the manifest.
-  Task<Result<>> StoreSetback(schedule::Setback setback);
+  // Puts it into the manifest, as format 3 has it.
+  Task<Result<>> StoreSetback(clock::Setback setback);
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
   // finds none. With no `mend`, there is no other copy.
   Task<Result<Salvaged>> Salvage(std::vector<FileId> files, Mend mend = nullptr);

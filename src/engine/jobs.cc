@@ -187,7 +187,8 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const Runs inputs = reservation->inputs();
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   const FamilyIndex family = slices.front()->family;
-  pool::Job job{.plan = {table::Plan::Kind::kRewrite, ToExpiry(reservation->moment.time),
+  pool::Job job{.plan = {table::Plan::Kind::kRewrite,
+                         ToExpiry(context_.journal.KeyTime(reservation->moment.time)),
                          context_.settings.compression, CutBytesFor(context_, cause, inputs)},
                 .floor = reservation->moment.time};
   slices.clear();
@@ -385,19 +386,20 @@ void Jobs::Measure(std::uint64_t bytes, schedule::Timing timing) {
 // One event for each slice, so that a neighbour that joined early shows as waste.
 void Jobs::Tell(FamilyIndex family, const Reservation& reservation, Ask ask, bool lapsed) {
   if (!context_.shared.on_rewrite) return;
+  const Duration offset = context_.manifest.schedule.setback.offset;
   for (const Reservation::Held& before : reservation.held) {
     const Instant deadline = before.state.purged_through + context_.settings.interval;
     if (ask.first > deadline) caught_up_ = context_.journal.Now();
     context_.shared.on_rewrite(context_.db, context_.settings.FamilyName(family),
                                {.slice = before.state.number,
                                 .bytes = lapsed ? 0 : SizeBytes(before.runs),
-                                .purged_through = before.state.purged_through,
-                                .asked = ask.first,
-                                .started = reservation.moment.time,
-                                .finished = context_.journal.Now(),
+                                .purged_through = before.state.purged_through - offset,
+                                .asked = ask.first - offset,
+                                .started = reservation.moment.time - offset,
+                                .finished = context_.journal.Now() - offset,
                                 .refusals = ask.refusals,
                                 .interval = context_.settings.interval,
-                                .in_service = context_.in_service});
+                                .in_service = context_.in_service - offset});
   }
 }
 

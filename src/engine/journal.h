@@ -21,9 +21,15 @@ class Journal {
  public:
   // The database's time. It never decreases, and is never before that of any entry in the log.
   [[nodiscard]] virtual Instant Now() = 0;
-  // How far the last Now() may be behind the truth. Zero unless the replicas' clocks disagree.
+  // The time of day by which keys expire, when the database's is `time`. The two differ only once a
+  // clock has been set far back, and this one may then fall. See clock/database_time.h.
+  [[nodiscard]] virtual Instant KeyTime(Instant time) const { return time; }
+  [[nodiscard]] Instant KeyNow() { return KeyTime(Now()); }
+  [[nodiscard]] Instant logged_key_time() const { return KeyTime(logged_time()); }
+  // How far the last KeyNow() may be behind the truth. It is positive only while the replicas'
+  // clocks disagree, and negative after they have been set back.
   [[nodiscard]] virtual Duration Lag() { return {}; }
-  // The last entry's time and place. Nothing may be seen to expire later than logged_time().
+  // The last entry's time and place. Nothing may be seen to expire later than logged_key_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;
   [[nodiscard]] virtual LogIndex committed() const = 0;

@@ -21,10 +21,11 @@ bool HidesNothing(const RunFile& run, RunSpan older) {
 }
 
 // The oldest stretch of such runs. Dropping it brings another look.
-Task<Result<>> DropFrom(SliceRef slice, Expiry now, Editor& editor) {
+Task<Result<>> DropFrom(const Context& context, SliceRef slice, Expiry now, Editor& editor) {
   if (!slice->gone && !HasLapsed(*slice->runs.back(), now)) {
     NEAP_CO_TRY(co_await OpenAllReadable(slice->runs));
   }
+  now = std::min(now, ToExpiry(context.Horizon()));  // The clock may have been set back.
   const RunSpan runs = slice->runs;
   for (std::size_t end = runs.size(); end > 0; --end) {
     std::size_t begin = end;
@@ -56,7 +57,7 @@ Task<Expiry> DropLapsedRuns(const Context& context, const Tree& tree, Editor& ed
         const table::Counts& counts = run->record().counts;
         any = any || (HasLapsed(*run, now) && (counts.first_expiry || run == slice->runs.back()));
       }
-      if (any) drops.push_back(DropFrom(slice, now, editor));
+      if (any) drops.push_back(DropFrom(context, slice, now, editor));
     }
   }
   co_return co_await RunSideBySide(drops) ? next : now;

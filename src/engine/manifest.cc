@@ -22,6 +22,14 @@ bool NewestFirst(const std::vector<TopRun>& top) {
   return std::ranges::adjacent_find(top, std::less_equal(), &TopRun::index) == top.end();
 }
 
+bool InRange(const clock::Record& record, const clock::Setback& setback) {
+  const auto sane = [](Duration time) { return time >= 0s && time < std::chrono::years(20'000); };
+  const clock::Mark mark = record.mark.value_or(clock::Mark{});
+  return sane(setback.offset) && sane(record.expired_through.time_since_epoch()) &&
+         sane(mark.time.time_since_epoch()) && sane(mark.uptime.time_since_epoch()) &&
+         sane(mark.unadjusted);
+}
+
 bool Sound(const Family& family) { return AllHaveRuns(family.slices) && NewestFirst(family.top); }
 
 bool Fits(const Manifest& manifest, const TopChange& change) {
@@ -82,7 +90,8 @@ void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) 
 
 Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex last) {
   if (manifest.families.size() > families || manifest.flushed_index > last ||
-      !std::ranges::all_of(manifest.families, Sound)) {
+      !std::ranges::all_of(manifest.families, Sound) ||
+      !InRange(manifest.clock, manifest.schedule.setback)) {
     return Fail(ErrorKind::kInvalid, "it has a manifest that no engine could make");
   }
   return {};
@@ -91,7 +100,9 @@ Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex 
 Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last) {
   const auto known = [families](const auto& change) { return change.family < families; };
   if (edit.flushed_index > last || !std::ranges::all_of(edit.splices, known) ||
-      !std::ranges::all_of(edit.tops, known)) {
+      !std::ranges::all_of(edit.tops, known) ||
+      (edit.clock &&
+       (edit != Edit{.clock = edit.clock} || !InRange(edit.clock->record, edit.clock->setback)))) {
     return Fail(ErrorKind::kInvalid, "it has an edit that no engine could make");
   }
   return {};
@@ -99,6 +110,12 @@ Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last) {
 
 std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
   std::vector<FileId> left;
+  const clock::Setback setback = manifest.schedule.setback;
+  if (edit.clock) {
+    manifest.clock = edit.clock->record;
+    manifest.schedule.setback = std::max(setback, edit.clock->setback);
+    return left;
+  }
   if (!Fits(manifest, edit)) return left;
   ++manifest.edits;
   // Backwards, so that each splice leaves the positions of the rest alone.
@@ -110,7 +127,11 @@ std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
                          [kept = Ids(change.after)](FileId id) { return !Has(kept, id); });
     manifest.families[change.family].top = change.after;
   }
-  if (edit.schedule) manifest.schedule = *edit.schedule;
+  if (edit.schedule) {
+    manifest.schedule = *edit.schedule;
+    // A change to the clock may have come between the making of this edit and its logging.
+    manifest.schedule.setback = std::max(setback, edit.schedule->setback);
+  }
   if (edit.flushed_index) {
     manifest.flushed_index = *edit.flushed_index;
     for (Family& family : manifest.families) {

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "clock/record.h"
 #include "schedule/steering.h"
 #include "table/summary.h"
 
@@ -68,10 +69,13 @@ struct Family {
 // The default is an empty database. Without the log entries after `flushed_index`, a manifest is
 // one moment of its database only right after a flush; see Engine::TakeSnapshot.
 struct Manifest {
+  static constexpr std::size_t kFieldsInV3 = 4;
+
   std::vector<Family> families;  // Those that never had a file may be missing from the end.
   LogIndex flushed_index = 0;
   schedule::DatabaseState schedule;
-  std::uint64_t edits = 0;  // How many have changed it.
+  std::uint64_t edits = 0;  // How many have changed it, other than by a ClockChange.
+  clock::Record clock;      // From format 4.
 
   bool operator==(const Manifest&) const = default;
 };
@@ -95,14 +99,24 @@ struct TopChange {
   bool operator==(const TopChange&) const = default;
 };
 
+// The primary logs it by itself, at any moment, and the engine takes no part.
+struct ClockChange {
+  clock::Record record;
+  clock::Setback setback;
+
+  bool operator==(const ClockChange&) const = default;
+};
+
 struct Edit {
   static constexpr std::size_t kFieldsInV1 = 3;
+  static constexpr std::size_t kFieldsInV3 = 4;
 
   // In order of family and position, which are those before the edit. No two overlap.
   std::vector<Splice> splices;
   std::optional<LogIndex> flushed_index;
   std::optional<schedule::DatabaseState> schedule;
-  std::vector<TopChange> tops;  // In order of family.
+  std::vector<TopChange> tops;       // In order of family.
+  std::optional<ClockChange> clock;  // From format 4. An edit that has this has nothing else.
 
   bool operator==(const Edit&) const = default;
 };

@@ -24,7 +24,7 @@ std::optional<CollectionId> IdNamedBy(const Bytes& value) {
 }  // namespace
 
 Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
-  const Instant began = context_.Horizon();
+  const Instant began = context_.LogHorizon();
   if (memtables_.behind()) co_await memtables_.CaughtUp();
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {

@@ -17,7 +17,7 @@ struct FamilyReport {
   std::uint64_t slices = 0;
   std::uint64_t runs = 0;
   // Each is the least over its slices, so absent if it has none.
-  std::optional<Instant> purged_through;
+  std::optional<Instant> purged_through;  // By the database's time. The others are times of day.
   std::optional<Instant> next_rewrite;
   std::optional<Instant> next_deadline;  // Of the slice that goes next.
 };

@@ -35,6 +35,7 @@ class Sleepers {
 
   // Each is later than the last, so that it names one client.
   [[nodiscard]] Instant NewWait(Instant now) {
+    if (last_wait_ > now + 1s) last_wait_ = {};  // The clock has been set back.
     return last_wait_ = std::max(now, last_wait_ + 1us);
   }
   // One that `precedes` has precedence once it is woken.

@@ -90,7 +90,7 @@ struct Removal {
   std::optional<FamilyIndex> only_family;  // For one that gives way everywhere.
 };
 
-// While clocks disagree, a key may outlive its time by this much. Beyond that, commands fail.
+// While clocks disagree, a time to live may start this late. Beyond that, commands fail.
 inline constexpr Duration kMostLag = 1min;
 
 inline Failure ClocksDiffer(std::string_view cannot, Duration lag) {
@@ -108,7 +108,9 @@ class Transaction {
   [[nodiscard]] virtual Instant now() const = 0;
   // The same, for a use that stays right if the transaction takes effect later.
   [[nodiscard]] virtual Instant PeekTime() const { return now(); }
-  // How far that may be behind the truth. Zero unless the replicas' clocks disagree.
+  // A time that never falls, even if the clock is set back, for numbers that must rise.
+  [[nodiscard]] virtual Instant log_time() const { return now(); }
+  // How far now() may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }

@@ -112,6 +112,7 @@ struct DescribeLoad {
 enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
+  static constexpr std::size_t kFieldsInV3 = 23;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -137,9 +138,11 @@ struct ReplicaReport {
   replication::Condition condition;             // Of its host.
   std::optional<std::uint64_t> stored_version;  // Of the latest record that is synced to its disk.
   std::optional<Instant> database_time;         // From a primary that serves.
-  schedule::Setback setback;  // The times above go by the database's, and do not allow for it.
+  clock::Setback setback;  // The times above go by the database's, and do not allow for it.
   // What its only clock would read, if that has been set back and the setback has yet to say so.
   std::optional<Instant> unstepped_time;
+  // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
+  bool unchecked = false;
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {
@@ -286,13 +289,6 @@ struct Salvage {
   std::vector<FileId> files;
 };
 
-// What a clock read at some time since its machine booted.
-struct ClockMark {
-  std::uint64_t kernel = 0;  // See catalog::Process.
-  Uptime uptime;
-  Instant time{};
-};
-
 // One moment of a database, all of it in files.
 struct Image {
   static constexpr std::size_t kFieldsInV1 = 2;
@@ -300,7 +296,9 @@ struct Image {
 
   engine::Manifest manifest;
   Instant time{};
-  std::optional<ClockMark> clock;  // The one that its times go by, if no other has checked it.
+  std::optional<clock::Mark> clock;  // The one that its times go by, if no other has checked it.
+
+  [[nodiscard]] Instant TimeOfDay() const { return manifest.schedule.setback.TimeOfDay(time); }
 };
 
 // To the primary. The files stay until the channel closes or falls idle: see host/loans.h.

@@ -23,7 +23,7 @@ std::vector<Instant> CommonTime::Clocks() const {
   replication::Witnesses witnesses(context_.links, context_.runtime.Now());
   witnesses.Complete();
   std::vector<Instant> clocks{context_.runtime.WallTime()};
-  for (const replication::Reading& clock : witnesses.clocks()) clocks.push_back(clock.earliest);
+  for (const clock::Reading& clock : witnesses.clocks()) clocks.push_back(clock.earliest);
   std::ranges::sort(clocks);
   return clocks;
 }

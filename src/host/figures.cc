@@ -30,7 +30,8 @@ void Count(Census& census, const Replica& replica, Instant now) {
   census.catch_up_bytes += report.catch_up_bytes;
   for (const engine::FamilyReport& family : report.families) {
     census.bytes += family.bytes;
-    const Duration age = now - family.purged_through.value_or(now);
+    const Duration age =
+        now - replica.store().setback().TimeOfDay(family.purged_through.value_or(now));
     census.oldest_purge = std::max(census.oldest_purge, ToSeconds(age) / ToSeconds(interval));
   }
 }

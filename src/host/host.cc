@@ -4,11 +4,14 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "base/rare.h"
 #include "base/version.h"
 #include "host/better_copy.h"
 #include "host/descriptors.h"
 #include "host/figures.h"
+#include "host/image_clock.h"
 #include "host/images.h"
 #include "host/missed_deadlines.h"
 #include "host/stranding.h"
@@ -97,12 +100,15 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
            [this](NodeName host, replication::Stake stake) {
              const replication::Replica& leaver = *replicas_.all().at(stake.record.id);
              return HasBetterCopy(leaver, std::move(host), std::move(stake));
-           }},
+           },
+           // Where the kernel does not name its boot, each start counts as another.
+           options_.process.kernel != 0 ? options_.process.kernel
+                                        : Checksum(Encode(runtime.Now()) + options_.self.name)},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),
                                  log::Log::Options{}.max_bytes),
            .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
-      office_(replicas_, clock_diary_),
+      office_(replicas_),
       router_(replicas_, shares_),
       peers_(runtime, handlers_),
       tenants_(runtime, router_, shares_,
@@ -173,7 +179,6 @@ Task<Result<>> Host::Serve() {
   const auto sound = std::ranges::find_if(folders, [](auto& folder) { return !folder.failure; });
   if (sound != folders.end()) {
     co_await probation_.Begin(volumes_.of(*sound).disk);
-    co_await clock_diary_.Begin(volumes_.of(*sound).disk);
   }
   scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
@@ -318,15 +323,15 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
+  const std::string source_machine = MachineOf(*primary);
   NEAP_CO_LET(CopiedImage copy,
               co_await CopyImage(runtime_, network_, FilesOf(record.id),
                                  {primary->peer, primary->name}, source.id, record.id,
                                  std::min(source.settings.interval, record.settings.interval),
                                  [&] { return MatchSource(catalog_, record, source.id); }));
-  // A source on another machine has had only the time of the copying to find its clock wrong.
-  if (clock_diary_.IsOfThisBoot(copy.image)) clock_diary_.Vet(copy.image);
-  co_return replication::Seed{std::move(copy.image.manifest), copy.image.time,
-                              std::move(copy.files)};
+  const catalog::Node* const own = directory_.Find(options_.self.name);
+  if (own != nullptr && MachineOf(*own) != source_machine) Vouch(copy.image, copy.exported);
+  co_return SeedOf(std::move(copy.image), std::move(copy.files), runtime_.format());
 }
 
 // How many databases would be held up if this host stopped now, and could be spared that.
@@ -338,10 +343,7 @@ std::size_t Host::CountDuties() const {
   });
 }
 
-Task<> Host::NoteOrderlyStop() {
-  co_await probation_.Forgive();
-  co_await clock_diary_.End();
-}
+Task<> Host::NoteOrderlyStop() { co_await probation_.Forgive(); }
 
 Task<> Host::HandOver() {
   replicas_.SetCondition(&replication::Condition::leaving, true);

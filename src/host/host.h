@@ -6,7 +6,6 @@
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
-#include "host/clock_diary.h"
 #include "host/directory_copy.h"
 #include "host/enlistment.h"
 #include "host/gait.h"
@@ -101,7 +100,6 @@ class Host {
   replication::Replicas replicas_;
   RollCall roll_call_{volumes_, replicas_, directory_};
   Probation probation_{replicas_};
-  ClockDiary clock_diary_{replicas_, options_.process.kernel};
   Gait gait_{replicas_};
   Wardens wardens_{volumes_, rewrites_, replicas_, gait_};
   Office office_;

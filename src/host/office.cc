@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "collections/mending.h"
 #include "host/figures.h"
+#include "host/image_clock.h"
 #include "host/images.h"
 #include "host/reach.h"
 #include "table/mending.h"
@@ -30,6 +31,21 @@ ReplicaReport DescribeUnseen(DbId id) {
   return {.id = id,
           .purged_through = purge::kUnknown,
           .places = {{purge::Place::kFailedFolder, purge::kUnknown}}};
+}
+
+void DescribeClock(const Replica& replica, ReplicaReport& report) {
+  const replication::Primary* const primary = replica.primary();
+  const clock::DatabaseTime* const time = primary != nullptr ? primary->clock().time() : nullptr;
+  const clock::Record& record = replica.store().history().manifest().clock;
+  if (const std::optional<clock::Mark> mark = time != nullptr ? time->followed() : record.mark) {
+    const clock::Mark own = replication::OwnMark(replica.context());
+    const std::optional<Instant> unstepped = clock::Unstepped(*mark, own);
+    report.unchecked = !unstepped;
+    if (unstepped > own.time + clock::kLeastStep) report.unstepped_time = unstepped;
+  } else if (time == nullptr && !record.vouched) {
+    report.unchecked = replication::SourceOf(replica.record(), replica.context().directory) !=
+                       clock::Source::kSeveralMachines;
+  }
 }
 
 ReplicaReport Describe(const Replica& replica, bool with_record) {
@@ -60,10 +76,7 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
   report.setback = store.setback();  // Last, since asking the time may bring one to light.
-  if (const auto unstepped = store.followed_clock().Unstepped();
-      unstepped && HasOneClock(replica)) {
-    report.unstepped_time = unstepped;
-  }
+  DescribeClock(replica, report);
   return report;
 }
 
@@ -266,7 +279,8 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
       loans_.Lend(channel, request.id, snapshot, primary->logged_time());
       image = {std::move(snapshot.manifest), primary->logged_time()};
-      clock_.Stamp(image, *replicas_.Find(request.id));
+      Stamp(image, *primary->clock().time(), replication::OwnMark(context_),
+            context_.runtime.format());
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(take));
@@ -283,8 +297,7 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
         std::vector<files::FileRef> files,
         co_await CopyFiles(replica->context().files, channel, image.manifest, request.stored_as,
                            request.id, replica->record().settings.interval));
-    clock_.Vet(image);
-    co_return replication::Seed{std::move(image.manifest), image.time, std::move(files)};
+    co_return SeedOf(std::move(image), std::move(files), context_.runtime.format());
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));
   co_return rpc::Done{};

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "host/api.h"
-#include "host/clock_diary.h"
 #include "host/loans.h"
 #include "replication/replicas.h"
 
@@ -13,8 +12,8 @@ namespace neap::host {
 
 class Office {
  public:
-  Office(replication::Replicas& replicas, const ClockDiary& clock)
-      : replicas_(replicas), context_(replicas.context()), clock_(clock), loans_(replicas) {}
+  explicit Office(replication::Replicas& replicas)
+      : replicas_(replicas), context_(replicas.context()), loans_(replicas) {}
 
   void Serve(rpc::Handlers& handlers);
   // Has the database's collections mended, in case the salvage that would do so was cut off.
@@ -40,7 +39,6 @@ class Office {
 
   replication::Replicas& replicas_;
   replication::Context& context_;
-  const ClockDiary& clock_;
   Loans loans_;
   // Mending must not end an announcement that was made for a file that has yet to be given up.
   std::map<DbId, Semaphore> salvaging_;

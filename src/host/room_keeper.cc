@@ -43,12 +43,13 @@ control::Usage RoomKeeper::Usage() const {
     const bool in_sync = std::ranges::count(store.record().config.in_sync, context_.self) > 0;
     // The controller still hears this host, so it would wait for ever.
     const bool shunned = replica->shunned_for() > context_.directory.settings().replace_after;
+    const std::optional<Instant> purged = store.PurgedThrough();
     usage.replicas.push_back(
         {.id = id,
          .bytes = FileBytes(*replica),
          .stayed_up = current && !context_.failure && !replica->Obstacle().empty(),
-         .purged_through =
-             store.setback().Discount(store.PurgedThrough().value_or(context_.runtime.WallTime())),
+         .purged_through = purged ? store.setback().Discount(*purged)
+                                  : store.setback().DiscountNoted(context_.runtime.WallTime()),
          .lacks_room = !store.holdings().lack_of_room().empty() ||
                        ((context_.condition.disk_low || shunned) && !in_sync),
          .unsound = store.standing() == replication::Standing::kUnsound});

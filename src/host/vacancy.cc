@@ -4,7 +4,6 @@
 #include <array>
 
 #include "files/common.h"
-#include "host/clock_diary.h"
 #include "host/label.h"
 
 namespace neap::host {
@@ -56,8 +55,6 @@ Recogniser RecogniserFor(const Found& file) {
   if (file.name == "directory") {
     return [](std::string_view head) { return head.find("neap/") != std::string_view::npos; };
   }
-  if (file.name == kClockPath)
-    return [](std::string_view head) { return head.starts_with(kClockSignature); };
   if (file.name == "starts")
     return [](std::string_view head) { return MadeOf(head, "0123456789"); };
   return nullptr;

@@ -9,6 +9,7 @@
 
 #include "admin/upgrade.h"
 #include "base/units.h"
+#include "clock/reading.h"
 #include "host/descriptors.h"
 #include "host/probation.h"
 #include "insight/catalog_store.h"
@@ -18,7 +19,6 @@
 #include "insight/suspects.h"
 #include "purge/former_folders.h"
 #include "replication/timing.h"
-#include "replication/wary_clock.h"
 
 namespace neap::insight {
 namespace {
@@ -103,12 +103,11 @@ void CheckClocks(const Survey& survey, Findings& findings) {
   for (const Clock& clock : clocks) {
     const Duration skew = clock.offset - median.offset;
     const Duration sure = abs(skew) - clock.doubt - median.doubt;
-    if (sure < replication::kClockSlack / 2) continue;
-    wrong.Add(
-        clock.name, ToSeconds(abs(skew)),
-        clock.host && sure > replication::kClockSlack ? Severity::kProblem : Severity::kWarning,
-        fmt::format("The clock of {} is {} {} the others.", clock.name, FormatDuration(abs(skew)),
-                    skew > 0s ? "ahead of" : "behind"));
+    if (sure < clock::kSlack / 2) continue;
+    wrong.Add(clock.name, ToSeconds(abs(skew)),
+              clock.host && sure > clock::kSlack ? Severity::kProblem : Severity::kWarning,
+              fmt::format("The clock of {} is {} {} the others.", clock.name,
+                          FormatDuration(abs(skew)), skew > 0s ? "ahead of" : "behind"));
   }
   wrong.Report(findings, "clock",
                "Fix its time service. One wrong clock harms no data, but two that agree can expire "

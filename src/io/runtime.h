@@ -31,6 +31,9 @@ class Runtime {
 
   [[nodiscard]] virtual Uptime Now() const = 0;
   [[nodiscard]] virtual Instant WallTime() const = 0;
+  // The time since boot by the machine's oscillator alone. A time daemon slews Now() with the
+  // clock.
+  [[nodiscard]] virtual Duration Unadjusted() const = 0;
   // The processor time that the loop has used.
   [[nodiscard]] virtual Duration Worked() const = 0;
   [[nodiscard]] virtual Random& random() = 0;

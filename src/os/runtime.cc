@@ -82,6 +82,11 @@ Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
 
 Instant Runtime::WallTime() const { return Instant(ReadClock(CLOCK_REALTIME)); }
 
+Duration Runtime::Unadjusted() const {
+  const Duration suspended = ReadClock(CLOCK_BOOTTIME) - ReadClock(CLOCK_MONOTONIC);
+  return ReadClock(CLOCK_MONOTONIC_RAW) + suspended;
+}
+
 Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
 
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {

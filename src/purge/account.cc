@@ -21,10 +21,21 @@ std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, In
   return clocks;
 }
 
+// Only a holder that is in the boot in which the times were noted can show that their clock has not
+// been set back since.
+bool Unchecked(const std::map<NodeName, Testimony>& testimonies, bool one_clock) {
+  for (const auto& [host, testimony] : testimonies) {
+    const bool speaks = testimony.database_time || (testimony.clock && !testimony.places.empty());
+    if (speaks && !testimony.unchecked) return false;
+    one_clock = one_clock || testimony.unchecked;
+  }
+  return one_clock;
+}
+
 }  // namespace
 
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
-                 Instant asked)
+                 Instant asked, bool on_one_machine)
     : created_(record.created), interval_(record.settings.interval) {
   if (record.undated_purges > 0) undated_ = record.settings.purge_before;
   // A holder that has nothing is purged through now, so one fast clock must not decide when that
@@ -39,7 +50,8 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   if (clocks.size() > 1 && record.wanted.size() == 1) {
     horizon_ = std::min(horizon_, asked + kLongestAsking);
   }
-  if (Ahead(created_)) created_ = kUnknown;
+  if (created_ > horizon_) created_ = kUnknown;
+  unchecked_ = Unchecked(testimonies, on_one_machine || record.wanted.size() == 1);
   Instant doubted{};
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
@@ -47,19 +59,21 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
     // The step counts unless some other clock is nearer to the old reading than to the new.
     if (const auto old = testimony.unstepped;
         old && testimony.clock && *old - clocks.back() > clocks.back() - *testimony.clock) {
-      doubted = std::max(doubted, *old);
+      doubted = std::max(doubted, *old + testimony.setback.offset);
     }
-    const std::optional<Instant> time = testimony.database_time;
-    if (!time) continue;
-    if (now_ > *time + kSurely) now_ = *time;
-    if (at_least_ > *time + kSurely) at_least_ = *time;
-    if (at_latest_ < *time - kSurely && !Ahead(*time)) at_latest_ = *time;
+    if (!testimony.database_time) continue;
+    const Instant time = *testimony.database_time - testimony.setback.offset;
+    if (now_ > time + kSurely) now_ = time;
+    if (at_least_ > time + kSurely) at_least_ = time;
+    if (at_latest_ < time - kSurely && time <= horizon_) at_latest_ = time;
   }
-  setback_ = setback_.With({doubted, doubted.time_since_epoch()});
+  if (doubted > Instant{}) setback_ = setback_.With(clock::Setback::Unmeasured(doubted));
 
   // A copy that has yet to get its first data will get its source's old deletions too.
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
-  for (const auto& [host, recorded, at_most] : record.holders) {
+  for (const auto& [host, noted, at_most] : record.holders) {
+    // The catalog has a time of day, unless the fast clock gave it.
+    const Instant recorded = noted > setback_.until ? noted + setback_.offset : noted;
     const auto testimony = testimonies.find(host);
     const bool silent = testimony == testimonies.end();
     if (silent ||
@@ -79,13 +93,17 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   }
 }
 
+Instant Account::Proved(const Line& line) const {
+  return unchecked_ || Ahead(line.through) ? kUnknown : setback_.Discount(line.through);
+}
+
 bool Account::AnyAhead() const {
   return std::ranges::any_of(lines_, [this](const Line& line) { return Ahead(line.through); });
 }
 
 bool Account::AnyDiscounted() const {
   return std::ranges::any_of(lines_, [this](const Line& line) {
-    return !Ahead(line.through) && Proved(line) < line.through;
+    return !Ahead(line.through) && Proved(line) < setback_.TimeOfDay(line.through);
   });
 }
 
@@ -114,7 +132,9 @@ std::vector<Line> Account::Behind(Instant target) const {
 
 Duration Account::Overdue() const {
   Instant least = at_least_;
-  for (const Line& line : lines_) least = std::min(least, line.at_most.value_or(least));
+  for (const Line& line : lines_) {
+    if (line.at_most) least = std::min(least, setback_.TimeOfDay(*line.at_most));
+  }
   return Lateness(least, at_least_);
 }
 

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "catalog/records.h"
+#include "clock/setback.h"
 #include "purge/places.h"
-#include "schedule/setback.h"
 
 namespace neap::purge {
 
@@ -19,11 +19,12 @@ struct Testimony {
   Places places;
   std::optional<Instant> clock;
   std::optional<Instant> database_time;  // If it is the primary.
-  schedule::Setback setback;
+  clock::Setback setback;
   std::optional<Instant> unstepped;  // What its clock would read, but for a step that is in doubt.
+  bool unchecked = false;  // Its times go by one clock, and it can't tell if that was set back.
 };
 
-// One place on one host.
+// One place on one host. Its times go by the database's.
 struct Line {
   NodeName host;
   Place place = Place::kDisk;
@@ -39,20 +40,20 @@ class Account {
  public:
   // A holder with no testimony is away. `asked` is by the asker's clock, which may be wrong.
   Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
-          Instant asked);
+          Instant asked, bool on_one_machine = false);
 
   // The time of the asking, as far as no one clock can put it forward.
   [[nodiscard]] Instant now() const { return now_; }
 
   // Whether every clock is well short of it. The database's time gets there if its only clock was
   // fast for a while. Such a time says nothing of when a place was purged.
-  [[nodiscard]] bool Ahead(Instant time) const { return time > horizon_; }
+  [[nodiscard]] bool Ahead(Instant time) const { return setback_.TimeOfDay(time) > horizon_; }
   [[nodiscard]] bool AnyAhead() const;
   // Whether the database's time is ahead there, or was.
   [[nodiscard]] bool TooLate(Instant time) const {
     return Ahead(time) || setback_.Discount(time) < time;
   }
-  // Whether a figure counts for less than it says, because a clock was fast and has been set back.
+  // Whether a figure counts for less than it says, because a clock was set back, or may have been.
   [[nodiscard]] bool AnyDiscounted() const;
 
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
@@ -64,15 +65,14 @@ class Account {
 
   // How long ago its oldest deletion should have been gone. Zero within the promised lateness.
   [[nodiscard]] Duration Overdue() const;
-  // What was deleted before this should be gone, if the time is as late as it may be.
-  [[nodiscard]] Instant Due() const { return at_latest_ - interval_; }
+  // What was deleted before this, by the database's time, should be gone if the time is as late as
+  // it may be.
+  [[nodiscard]] Instant Due() const { return at_latest_ + setback_.offset - interval_; }
   // It can't be shown to be on time, nor to be late.
   [[nodiscard]] bool InDoubt() const;
 
  private:
-  [[nodiscard]] Instant Proved(const Line& line) const {
-    return Ahead(line.through) ? kUnknown : setback_.Discount(line.through);
-  }
+  [[nodiscard]] Instant Proved(const Line& line) const;
   [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
 
   std::vector<Line> lines_;
@@ -81,7 +81,8 @@ class Account {
   Instant at_least_;
   Instant at_latest_;
   Instant horizon_ = Instant::max();
-  schedule::Setback setback_;
+  clock::Setback setback_;
+  bool unchecked_ = false;  // Its times go by one clock, and no holder that answered can check it.
   std::optional<Instant> undated_;
   Instant created_;
   Duration interval_;

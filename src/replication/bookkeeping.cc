@@ -39,7 +39,7 @@ Result<> Replica::CheckFolderIsNoted() {
 std::optional<Instant> Replica::Shortfall() const {
   if (estranged_) return std::nullopt;
   const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
-  const schedule::Setback setback = store_.setback();
+  const clock::Setback setback = store_.setback();
   std::optional<Instant> reached = context_.opened ? store_.VouchedThrough() : std::nullopt;
   if (reached) reached = setback.Discount(*reached);
   if (holder == record().holders.end()) return reached;
@@ -47,7 +47,7 @@ std::optional<Instant> Replica::Shortfall() const {
   if (!context_.opened) reached = purge::kUnknown;
   // An empty replica may have been noted by the clock that was fast.
   if (!reached && holder->purged_through <= setback.until)
-    reached = setback.Discount(setback.until);
+    reached = setback.DiscountNoted(setback.until);
   return reached && *reached < holder->purged_through ? reached : std::nullopt;
 }
 
@@ -61,8 +61,14 @@ std::optional<catalog::Database> Replica::Correction() const {
   if (primary_ && record().undated_purges > 0) {
     catalog::Database next = record();
     Instant& before = next.settings.purge_before;
-    before = std::max(before, store_.history().time() + kInstant);
+    before = std::max(before, store_.history().time() + clock::kInstant);
     next.undated_purges = 0;
+    return next;
+  }
+  if (const auto wanted = primary_ ? primary_->clock().purge_wanted() : std::nullopt;
+      wanted && *wanted > record().settings.purge_before) {
+    catalog::Database next = record();
+    next.settings.purge_before = *wanted;
     return next;
   }
   if (context_.failure || estranged_ || record().removed.empty()) return std::nullopt;

@@ -49,6 +49,7 @@ struct Services {
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
   // Whether that host shows, now, that its replica is in sync and has all that is at stake.
   std::function<Task<bool>(NodeName, Stake)> has_better_copy;
+  std::uint64_t boot = 0;  // See clock::Mark.
 };
 
 // What replication keeps once for the whole host.

@@ -11,10 +11,7 @@ namespace neap::replication {
 std::size_t Quorum(const catalog::Database& record) { return record.wanted.size() == 1 ? 1 : 2; }
 
 Followers::Followers(Context& context, const Store& store, Follower::Leader& leader)
-    : context_(context),
-      store_(store),
-      leader_(leader),
-      timekeeper_(store.history().time(), context.runtime.Now()) {
+    : context_(context), store_(store), leader_(leader) {
   Adopt(store.record());
 }
 
@@ -90,15 +87,7 @@ Task<> Followers::AwaitLease(Uptime at) {
   co_await io::WaitAtMost(context_.runtime, kLeasePause, link->renewed());
 }
 
-Reading Followers::Time() { return Hear(timekeeper_, context_.links.clock()); }
-
-Reading Followers::PeekTime() const {
-  Timekeeper timekeeper = timekeeper_;
-  WaryClock own = context_.links.clock();
-  return Hear(timekeeper, own);
-}
-
-Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
+clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
   if (quorum_ == 1) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
   const Uptime now = context_.runtime.Now();
   Witnesses witnesses(context_.links, now);
@@ -107,13 +96,13 @@ Reading Followers::Hear(Timekeeper& timekeeper, WaryClock& own) const {
     accompanied = accompanied || follower.link().channel() != nullptr;
     witnesses.Hear(follower.link());
   }
-  if (!accompanied) return timekeeper.Hear(now, own.Read(), {});
+  if (!accompanied) return estimate.Hear(now, own.Read(now, context_.runtime.WallTime()), {});
   witnesses.Complete();
-  const Reading reading = own.Read();
-  if (!witnesses.clocks().empty()) return timekeeper.Hear(now, reading, witnesses.clocks());
+  const clock::Reading reading = own.Read(now, context_.runtime.WallTime());
+  if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
   // Left on one machine, it has that one's clock, and what that would read without its error.
-  const Reading other{reading.earliest - own.error(), reading.latest - own.error()};
-  return timekeeper.Hear(now, reading, {&other, 1});
+  const clock::Reading other{reading.earliest - own.error(), reading.latest - own.error()};
+  return estimate.Hear(now, reading, {&other, 1});
 }
 
 // Its link may stay up though its folder has stuck, and its answer never come.

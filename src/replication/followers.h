@@ -4,8 +4,8 @@
 #include <list>
 #include <vector>
 
+#include "clock/estimate.h"
 #include "replication/follower.h"
-#include "replication/timekeeper.h"
 
 namespace neap::replication {
 
@@ -46,9 +46,7 @@ class Followers {
   // Waits until Leased(at) may have changed.
   Task<> AwaitLease(Uptime at);
   // The true time lies between these, if at most one clock is wrong.
-  [[nodiscard]] Reading Time();
-  // What that would return, without its learning anything.
-  [[nodiscard]] Reading PeekTime() const;
+  [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;
 
   // Returns once every required follower has the files, without suspending after it has checked.
   // Files that were made for the purpose `paced` may take about as long as their making was given.
@@ -57,7 +55,6 @@ class Followers {
   void Wake() { changed_.NotifyAll(); }
 
  private:
-  [[nodiscard]] Reading Hear(Timekeeper& timekeeper, WaryClock& own) const;
   Task<Result<Stocked>> OnceExcused(NodeName name);
 
   Context& context_;
@@ -69,7 +66,6 @@ class Followers {
   std::vector<std::shared_ptr<Link>> leavers_;
   std::vector<NodeName> in_sync_;
   std::size_t quorum_ = 0;
-  Timekeeper timekeeper_;
   Signal changed_;
 };
 

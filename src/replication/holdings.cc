@@ -333,7 +333,7 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
     if (!context_.files.Find(record_.id, info.id)) terms.write_bytes += info.size_bytes;
   }
   if (engine::TopIsLate(history_.manifest(), record_.settings.interval,
-                        context_.runtime.WallTime()))
+                        context_.runtime.WallTime() + history_.manifest().schedule.setback.offset))
     context_.files.errands().pace().OnLateJob();
   const files::Supply supply{
       .db = record_.id, .peers = {primary->peer}, .try_recipe = stock.of_job};

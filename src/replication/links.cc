@@ -38,7 +38,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   last_pong_ = now;
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
   // late.
-  const bool late = now - pong.sent > kClockTolerance;
+  const bool late = now - pong.sent > clock::kTolerance;
   if (!std::exchange(late_, late) && late) SendPing(now);
   if (up_ && condition_ == pong.condition && more_ == pong.more) return;
   up_ = true;
@@ -68,7 +68,7 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
       network_(network),
       directory_(directory),
       muted_(std::move(muted)),
-      clock_(runtime),
+      clock_(runtime.Now(), runtime.WallTime()),
       timer_(runtime) {
   handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
     by_channel_.at(&channel)->OnPong(pong, runtime_.Now());
@@ -98,7 +98,7 @@ void Links::Tick() {
   Locate();
   Witnesses witnesses(*this, runtime_.Now());
   witnesses.Complete();
-  clock_.Compare(witnesses.clocks());
+  clock_.Compare(runtime_.Now(), runtime_.WallTime(), witnesses.clocks());
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {

@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "catalog/directory.h"
+#include "clock/own_clock.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
-#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -52,7 +52,7 @@ class Link {
   [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
   // What the peer's clock reads. That is known only to within the time that a heartbeat took, and
   // what this host's own count may have drifted since. After a pause, that is much.
-  [[nodiscard]] Reading Clock(Uptime now) const {
+  [[nodiscard]] clock::Reading Clock(Uptime now) const {
     return {clock_.earliest + AtLeast(now - last_pong_), clock_.latest + AtMost(now - last_pong_)};
   }
 
@@ -87,7 +87,7 @@ class Link {
   Duration trip_{};  // A moving mean.
   Condition condition_;
   std::vector<Condition> more_;
-  Reading clock_;
+  clock::Reading clock_;
   Uptime last_pong_{};
   std::optional<Uptime> answered_;
 
@@ -126,7 +126,7 @@ class Links {
     co_return co_await link->channel()->Call(message, limit);
   }
 
-  [[nodiscard]] WaryClock& clock() { return clock_; }
+  [[nodiscard]] clock::OwnClock& clock() { return clock_; }
   // Whether every host of the cluster is on one.
   [[nodiscard]] bool one_machine() const { return one_machine_; }
   // Of links that are up. See witnesses.h.
@@ -154,7 +154,7 @@ class Links {
   io::Network& network_;
   const catalog::Directory& directory_;
   std::function<bool()> muted_;
-  WaryClock clock_;
+  clock::OwnClock clock_;
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
   std::map<const rpc::Channel*, Link*> by_channel_;

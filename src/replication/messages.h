@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "catalog/records.h"
+#include "clock/reading.h"
 #include "replication/history.h"
-#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -45,7 +45,7 @@ struct Pong {
   static constexpr rpc::Type kType = 2;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
-  Reading clock;
+  clock::Reading clock;
   Condition condition;  // Of its first folder.
   std::optional<Uptime> answered;
   std::vector<Condition> more;  // Of any others.

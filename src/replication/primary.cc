@@ -32,13 +32,12 @@ Duration FinishLimit(Duration interval) {
 }  // namespace
 
 Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
-                 std::function<void(catalog::Database)> heard, std::function<void()> set_back)
+                 std::function<void(catalog::Database)> heard, std::function<void()> review_record)
     : context_(context),
       store_(store),
       heard_(std::move(heard)),
       epoch_(store.record().config.epoch),
       first_index_(store.history().last().index + 1),
-      time_(store.history().time()),
       abandoned_(context.runtime.Now()),
       cutter_(context.files.errands().pace().piece_bytes()),
       dispatch_(context.runtime),
@@ -46,8 +45,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
       membership_(context, store, followers_, *this, lease_over),
       engine_(context.engines, store.id(), store.record().settings, store.history().manifest(),
               *this),
-      setback_watch_(
-          context.runtime, store, [this] { LookAtClock(); }, std::move(set_back)),
+      clock_(context, store, followers_, *this, std::move(review_record)),
       requests_(context.runtime, kRequestLimit, [this] { return Obstacle(); }),
       chores_(context.runtime, kChoreLimit, [this] { return Obstacle(); }) {
   NEAP_CHECK(store.record().config.primary == context.self);
@@ -64,8 +62,8 @@ Task<> Primary::Start(const Uptime& lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
   }
   started_ = true;
+  clock_.Start(engine_);
   engine_.Start();
-  setback_watch_.Start(engine_);
   readiness_.NotifyAll();
   // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
   if (had_parts) std::ignore = co_await engine_.Flush();
@@ -114,7 +112,10 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
                                 engine::Engine::Body body) {
   // What could not commit is not logged, so that the client can be told that it was not done.
   if (!serving()) membership_.Wake();
-  while (paused_ || !serving()) co_await readiness_.Wait();
+  while (paused_ || !serving() || clock_.Unsettled()) {
+    if (!paused_ && serving()) co_await io::Sleep(context_.runtime, kLeasePause);
+    if (paused_ || !serving()) co_await readiness_.Wait();
+  }
   const LogIndex before = last().index;
   request.begun = true;
   NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
@@ -135,11 +136,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
 
 bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const {
   if (paused_ || !leased()) return false;
-  const auto clock = [this]() -> std::optional<Instant> {
-    const Reading time = followers_.PeekTime();
-    const Instant now = std::max(time_, time.earliest);
-    return LagOf(now, time.latest) == Duration::zero() ? std::optional(now) : std::nullopt;
-  };
+  const auto clock = [this] { return clock_.PeekKeyTime(); };
   const std::optional<LogIndex> observed = engine_.Glance(depth, clock, body);
   return observed && *observed <= committed();
 }
@@ -162,22 +159,8 @@ Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&
   co_return co_await work(engine_);
 }
 
-Instant Primary::Now() {
-  const Reading time = followers_.Time();
-  time_ = std::max(time_, time.earliest);
-  // A time that is ahead of the clocks stands still, and a purge must not wait for them.
-  // A restart may have lost the steps for a few earlier ones.
-  const Instant purge = store_.record().settings.purge_before;
-  if (purge > time_ && purge - time_ <= (time_ > time.latest + kClockSlack ? 1ms : kInstant)) {
-    time_ = purge;
-  }
-  lag_ = LagOf(time_, time.latest);
-  setback_watch_.OnTime(time_, time, context_.links.one_machine());
-  return time_;
-}
-
-void Primary::LookAtClock() {
-  setback_watch_.OnTime(time_, followers_.PeekTime(), context_.links.one_machine());
+void Primary::LogEdit(Instant time, const engine::Edit& edit) {
+  Log({epoch_, time, true, Bytes(Encode(edit))});
 }
 
 engine::Mark Primary::last() const { return {epoch_, store_.history().last().index}; }
@@ -306,8 +289,8 @@ bool Primary::FinishJobs() {
   if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
   if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
     return true;
-  // An heir that has only just joined would not know of the step.
-  if (context_.links.one_machine() && setback_watch_.Unsettled()) return false;
+  clock_
+      .Review();  // An heir on another machine can't check this one's clock, but may vouch for it.
   if (context_.engines.pool.WindDown(store_.id(), now - finishing_.value_or(now))) {
     finishing_.reset();
     return true;

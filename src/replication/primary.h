@@ -11,19 +11,19 @@
 #include "engine/engine.h"
 #include "replication/membership.h"
 #include "replication/parts.h"
+#include "replication/primary_clock.h"
 #include "replication/requests.h"
-#include "replication/setback_watch.h"
 
 namespace neap::replication {
 
-class Primary final : engine::Journal, Membership::Leader {
+class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader {
  public:
   // The store must have every committed entry, and a record that names this host for a new epoch.
   // An earlier primary may serve reads until `lease_over`; if that changes, call OnLeaseOver.
   // `heard` is given any record that may be newer. It must not destroy the primary from inside.
-  // `set_back` is called when the store's setback has grown.
+  // `review_record` is called when its clock has something for the record: see PrimaryClock.
   Primary(Context& context, Store& store, const Uptime& lease_over,
-          std::function<void(catalog::Database)> heard, std::function<void()> set_back);
+          std::function<void(catalog::Database)> heard, std::function<void()> review_record);
 
   // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
   // failure but kUnknown, its writes never take effect.
@@ -57,16 +57,15 @@ class Primary final : engine::Journal, Membership::Leader {
   void OnLeaseOver() { OnFollowerChanged(); }
   void OnAck(const rpc::Channel& channel, const Ack& ack);
   void OnDetach(const rpc::Channel& channel);
-  void FlushSoon();
-  // Notices a step back. Unlike Now(), it does not tie an idle database to a clock that is wrong
-  // for a moment.
-  void LookAtClock();
+  void FlushSoon() override;
   // Tells the backups that it is over. Destroy it next. If this host leads the next epoch too, it
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
-  [[nodiscard]] Instant Now() override;
-  [[nodiscard]] Duration Lag() override { return lag_; }
+  [[nodiscard]] Instant Now() override { return clock_.Now(); }
+  [[nodiscard]] Instant KeyTime(Instant time) const override { return clock_.KeyTime(time); }
+  [[nodiscard]] Duration Lag() override { return clock_.lag(); }
+  [[nodiscard]] const PrimaryClock& clock() const { return clock_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
  private:
@@ -76,6 +75,9 @@ class Primary final : engine::Journal, Membership::Leader {
   LogIndex Append(Bytes writes) override;
   Task<> Ship(std::vector<FileInfo> files) override;
   Task<Result<>> Commit(engine::Edit edit) override;
+
+  // For the clock.
+  void LogEdit(Instant time, const engine::Edit& edit) override;
 
   // For the followers and the membership.
   void OnAck() override;
@@ -108,8 +110,6 @@ class Primary final : engine::Journal, Membership::Leader {
   std::function<void(catalog::Database)> heard_;
   std::uint64_t epoch_;
   LogIndex first_index_;
-  Instant time_;
-  Duration lag_{};
   bool started_ = false;
   bool paused_ = false;
   bool loop_crowded_ = false;        // Other tenants were active on this host at the last request.
@@ -125,7 +125,7 @@ class Primary final : engine::Journal, Membership::Leader {
   Followers followers_;
   Membership membership_;
   engine::Engine engine_;
-  SetbackWatch setback_watch_;
+  PrimaryClock clock_;
   Requests requests_;
   Requests chores_;
   Scope scope_;

@@ -20,7 +20,8 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   const Duration lease = std::clamp(ping.lease.value_or(kLease), kShortLease, kLease);
   session.granted_until_ = std::max(session.granted_until_, runtime_.Now() + AtMost(lease));
   session.heard_ = ping.heard;
-  Pong pong{ping.sent, clock_.Read(), Told(conditions_.front()), runtime_.Now()};
+  Pong pong{ping.sent, clock_.Read(runtime_.Now(), runtime_.WallTime()), Told(conditions_.front()),
+            runtime_.Now()};
   std::ranges::transform(conditions_ | std::views::drop(1), std::back_inserter(pong.more), Told);
   channel.Send(pong);
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });

@@ -8,9 +8,9 @@
 #include <memory>
 
 #include "catalog/directory.h"
+#include "clock/own_clock.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
-#include "replication/wary_clock.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -55,7 +55,7 @@ class Session {
 class Sessions {
  public:
   // There is a condition for each data folder. While `muted` returns true, it hangs up on everyone.
-  Sessions(io::Runtime& runtime, WaryClock& clock, std::vector<const Condition*> conditions,
+  Sessions(io::Runtime& runtime, clock::OwnClock& clock, std::vector<const Condition*> conditions,
            std::function<bool()> muted)
       : runtime_(runtime),
         clock_(clock),
@@ -76,7 +76,7 @@ class Sessions {
   void End(Session& session, bool silent);
 
   io::Runtime& runtime_;
-  WaryClock& clock_;
+  clock::OwnClock& clock_;
   std::vector<const Condition*> conditions_;
   std::function<bool()> muted_;
   std::list<Session> sessions_;

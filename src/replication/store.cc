@@ -198,7 +198,6 @@ void Store::SetRecord(catalog::Database record) {
 void Store::Append(Entry entry) {
   if (entry.is_edit) holdings_.Need(engine::NewFiles(EditOf(entry)));
   if (entry.has_writes()) context_.files.errands().pace().OnTenant(entry.body.size(), id());
-  NoteTime(entry.time);
   history_.Append(std::move(entry));
   CountMemory();
 }
@@ -237,9 +236,7 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
       Retire(holdings_.Release(dropped, floor));
       if (applied) applied(edit);
     };
-    const schedule::Setback known = setback();
     context_.reclaimer.Free(history_.Commit(next, on_edit));
-    if (setback() != known) followed_clock_.Settle();
     // After a crash the manifest must not go back to files that are gone, so they stay until the
     // commit is on disk. It also lets the log be rid of the writes that a flush covers.
     changed_ = true;

@@ -13,7 +13,6 @@
 
 #include "purge/places.h"
 #include "replication/context.h"
-#include "replication/followed_clock.h"
 #include "replication/history.h"
 #include "replication/holdings.h"
 
@@ -69,11 +68,9 @@ class Store {
   // The most that the catalog may say for this host, going by what is known of this disk alone.
   [[nodiscard]] std::optional<Instant> VouchedThrough() const;
   // The two above go by the database's time. A claim must allow for this.
-  [[nodiscard]] schedule::Setback setback() const {
+  [[nodiscard]] clock::Setback setback() const {
     return std::max(setback_, history_.manifest().schedule.setback);
   }
-  [[nodiscard]] FollowedClock& followed_clock() { return followed_clock_; }
-  [[nodiscard]] const FollowedClock& followed_clock() const { return followed_clock_; }
   // The time of the first write that no file has yet.
   [[nodiscard]] std::optional<Instant> OldestUnflushed() const;
   // Keeps what `next` says of its holders' purging true. See purge/holders.h.
@@ -81,14 +78,7 @@ class Store {
 
   void SetRecord(catalog::Database record);
   // It is in memory only, until the primary has put it into the manifest.
-  void AddSetback(schedule::Setback later) {
-    setback_ = setback().With(later);
-    followed_clock_.Settle();
-  }
-  // The database's time has reached this.
-  void NoteTime(Instant time) {
-    if (time > setback().until) followed_clock_.Follow(time);
-  }
+  void NoteSetback(clock::Setback setback) { setback_ = setback; }
   // These two are written by the next Persist, so that many entries make one record.
   void Append(Entry entry);
   void TruncateAfter(LogIndex index);
@@ -167,8 +157,7 @@ class Store {
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;
   Instant noted_on_disk_{};  // This host's figure in the record that it found at the start.
-  schedule::Setback setback_;
-  FollowedClock followed_clock_{context_.runtime};
+  clock::Setback setback_;
 
   LogIndex persisted_ = 0;  // The log has, or will have, these entries and no others.
   bool changed_ = false;    // In another way that the next Persist must record.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "clock/own_clock.h"
 
 namespace neap::replication {
 
@@ -16,9 +17,8 @@ inline constexpr Duration kLease = 800ms;
 inline constexpr Duration kGrant = 900ms;
 static_assert(kLease < kGrant);
 
-// While one clock counts `time`, another counts at least the first of these and at most the second.
-constexpr Duration AtLeast(Duration time) { return time * (kLease / 1ms) / (kGrant / 1ms); }
-constexpr Duration AtMost(Duration time) { return time * (kGrant / 1ms) / (kLease / 1ms) + 1us; }
+using clock::AtLeast;
+using clock::AtMost;
 
 // A dead primary's successor waits out the lease, so it is as short as the link allows: this, or
 // so many of its round trips.
@@ -40,6 +40,8 @@ inline constexpr Duration kTick = 100ms;
 inline constexpr int kTicksPerPing = 3;
 inline constexpr int kSilentTicks = 10;
 inline constexpr Duration kSilence = kSilentTicks * kTick;
+// A link that brings no newer reading of its peer's clock is dropped before a step is believed.
+static_assert(2 * kSilence <= clock::kDoubt);
 // A link that nothing uses is closed after this.
 inline constexpr int kUnusedTicks = 50;
 

@@ -19,13 +19,15 @@ class Witnesses {
   // Hears any other hosts that there are links to, until there are two clocks.
   void Complete();
 
-  [[nodiscard]] std::span<const Reading> clocks() const { return {clocks_.data(), clocks_.size()}; }
+  [[nodiscard]] std::span<const clock::Reading> clocks() const {
+    return {clocks_.data(), clocks_.size()};
+  }
 
  private:
   const Links& links_;
   Uptime now_;
   boost::container::small_vector<const Link*, 4> heard_;
-  boost::container::small_vector<Reading, 4> clocks_;
+  boost::container::small_vector<clock::Reading, 4> clocks_;
 };
 
 }  // namespace neap::replication

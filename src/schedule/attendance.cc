@@ -71,7 +71,7 @@ DatabaseState Resume(const DatabaseState& stored, const Identity& identity, Dura
     }
     return least;
   };
-  const Timeline time(interval, clock);
+  const Timeline time(interval, clock, stored.setback.offset);
   const Duration negligible = Scale(time.cycle(), kNegligibleOutage);
 
   // The database was away at least since its first missed trigger, unless it was there and refused.

@@ -160,10 +160,11 @@ std::pair<Instant, Instant> PoolClock::Next(Instant real) const {
   return {RealTimeOf(next) + margin(), RealTimeOf(next + 1)};
 }
 
-Timeline::Timeline(Duration interval, const PoolClock* clock)
+Timeline::Timeline(Duration interval, const PoolClock* clock, Duration offset)
     : interval_(interval),
       cycle_(clock != nullptr ? clock->Least(interval) : interval),
-      clock_(clock) {
+      clock_(clock),
+      offset_(offset) {
   if (cycle_ >= interval / 2) return;
   cycle_ = interval;
   clock_ = nullptr;
@@ -172,7 +173,8 @@ Timeline::Timeline(Duration interval, const PoolClock* clock)
 Instant Timeline::Limit(Instant real) const {
   const Instant deadline = real + interval_;
   if (clock_ == nullptr) return deadline;
-  const Duration put_back = std::min(clock_->PutBack(real, deadline), cycle_ / 2);
+  const Duration put_back =
+      std::min(clock_->PutBack(real - offset_, deadline - offset_), cycle_ / 2);
   return std::min(In(real) + cycle_ - put_back, In(deadline));
 }
 

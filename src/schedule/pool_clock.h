@@ -67,15 +67,20 @@ class PoolClock {
 class Timeline {
  public:
   // Deadlines come first, so it ignores hours that could take up over half of an interval.
-  Timeline(Duration interval, const PoolClock* clock);
+  // The database's time is `offset` ahead of the time of day, by which the hours go.
+  Timeline(Duration interval, const PoolClock* clock, Duration offset = {});
 
   [[nodiscard]] bool keeps_hours() const { return clock_ != nullptr; }
   [[nodiscard]] Duration interval() const { return interval_; }
   // The interval, or as much of it as is always left by the pool's clock.
   [[nodiscard]] Duration cycle() const { return cycle_; }
 
-  [[nodiscard]] Instant In(Instant real) const { return clock_ ? clock_->Read(real) : real; }
-  [[nodiscard]] Instant Out(Instant time) const { return clock_ ? clock_->When(time) : time; }
+  [[nodiscard]] Instant In(Instant real) const {
+    return clock_ ? clock_->Read(real - offset_) + offset_ : real;
+  }
+  [[nodiscard]] Instant Out(Instant time) const {
+    return clock_ ? clock_->When(time - offset_) + offset_ : time;
+  }
   // The last time that is within an interval of `real`.
   [[nodiscard]] Instant Limit(Instant real) const;
 
@@ -83,6 +88,7 @@ class Timeline {
   Duration interval_;
   Duration cycle_;
   const PoolClock* clock_;
+  Duration offset_;
 };
 
 }  // namespace neap::schedule

@@ -107,7 +107,7 @@ Steering::Steering(const Identity& identity, std::string_view family, Duration i
     : phase_(Phase(identity, family)),
       fan_turn_(Random(identity.copy_seed).Fraction()),
       band_(identity.band),
-      time_(interval, clock),
+      time_(interval, clock, database.setback.offset),
       database_(std::move(database)) {
   NEAP_CHECK(interval > 0s);
 }

@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "base/time.h"
+#include "clock/setback.h"
 #include "schedule/advice.h"
 #include "schedule/catch_up.h"
 #include "schedule/identity.h"
 #include "schedule/pool_clock.h"
-#include "schedule/setback.h"
 
 namespace neap::schedule {
 
@@ -57,7 +57,7 @@ struct DatabaseState {
   CatchUps catch_ups;  // The change, if there is one, and then the current, unless it is the same.
   std::optional<Basis> basis;         // From format 3.
   std::uint64_t job_bytes_per_s = 0;  // From format 3: see JobSize::measured_bytes_per_s.
-  Setback setback;                    // From format 3.
+  clock::Setback setback;             // From format 3.
 
   bool operator==(const DatabaseState&) const = default;
 };

@@ -1,8 +1,8 @@
 // One machine's wrong clock has one vote, whatever runs on that machine.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "admin/backup_folder.h"
 #include "admin/clocks.h"
 #include "admin/settings.h"
 #include "admin/survey.h"
@@ -31,7 +31,7 @@ class OneWrongClock : public ::testing::Test {
     rig.machine(host).Kill();
     host::Options options = rig.OptionsOf(host);
     if (host > 0) options.self.peer = fmt::format("host-0:{}", 10 + host);
-    options.process = {.kernel = 1, .token = rig.world().random().Next()};
+    options.process = {.kernel = boot_, .token = rig.world().random().Next()};
     options.runs = [](std::uint64_t) { return false; };
     rig.Start(host, options);
   }
@@ -64,6 +64,55 @@ class OneWrongClock : public ::testing::Test {
     ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
     ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
   }
+  // Sends it until the database no longer refuses it.
+  std::string DoSoon(const std::vector<std::string>& command) {
+    for (int i = 0; i < 50; ++i, rig.world().RunFor(200ms)) {
+      if (std::string reply = rig.Do(0, command); reply.find("TRYAGAIN") == std::string::npos)
+        return reply;
+    }
+    return "refused for 10 s";
+  }
+  std::string MillisecondsIn(Duration time) {
+    return std::to_string((rig.world().WallTime() + time).time_since_epoch() / 1ms);
+  }
+  void ExpectExactLives() {
+    ASSERT_EQ(DoSoon({"SET", "lock", "v", "EX", "1"}), "OK");
+    const std::string end = MillisecondsIn(3s);
+    ASSERT_EQ(rig.Do(0, {"SET", "session", "v", "PXAT", end}), "OK");
+    EXPECT_EQ(rig.Do(0, {"PEXPIRETIME", "session"}), end);
+    EXPECT_NEAR(std::stod(rig.Do(0, {"XADD", "stream", "*", "f", "v"})),
+                std::stod(MillisecondsIn(0s)), 200);
+    ASSERT_EQ(rig.Do(0, {"DEL", "stream"}), "1");
+    const std::string time = rig.Do(0, {"EVAL", "return redis.call('TIME')[1]", "0"});
+    EXPECT_NEAR(std::stod(time), ToUnixSeconds(rig.world().WallTime()), 1.2);
+    for (const auto& [wait, left] :
+         {std::pair(700ms, "2"), {500ms, "1"}, {1500ms, "1"}, {500ms, "0"}}) {
+      rig.world().RunFor(wait);
+      EXPECT_EQ(rig.Do(0, {"EXISTS", "lock", "session"}), left);
+    }
+  }
+  // The clock is ten minutes fast for a moment, in which one key expires.
+  void HaveAFastMoment() {
+    lasting_end_ = MillisecondsIn(15min);
+    ASSERT_EQ(rig.Do(0, {"SET", "lasting", "v", "PXAT", lasting_end_}), "OK");
+    ASSERT_EQ(rig.Do(0, {"SET", "brief", "v", "EX", "300"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    SetError(10min);
+    rig.world().RunFor(5s);
+    ASSERT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
+    SetError(0s);
+  }
+  void ExpectOldKeysAsTheyWere() {
+    EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
+    EXPECT_EQ(rig.Do(0, {"PEXPIRETIME", "lasting"}), lasting_end_);
+    EXPECT_NEAR(std::stod(rig.Do(0, {"PTTL", "lasting"})),
+                std::stod(lasting_end_) - std::stod(MillisecondsIn(0s)), 200);
+  }
+  void KeepOneReplica() {
+    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+    ASSERT_TRUE(rig.Settle());
+    rig.world().RunFor(30s);
+  }
   void ExpectIdle() {
     rig.world().RunFor(20s);
     const LogIndex before = rig.replica(0).store().history().last().index;
@@ -72,6 +121,8 @@ class OneWrongClock : public ::testing::Test {
   }
 
   Rig rig;
+  std::uint64_t boot_ = 1;
+  std::string lasting_end_;
   std::vector<sim::Machine*> beside_{&rig.machine(0), &rig.desk()};
 };
 
@@ -386,6 +437,15 @@ class OneMachine : public OneWrongClock {
     rig.world().RunFor(kLength);
     for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().SetDrift(0);
   }
+  void KillAll() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+  }
+  void Reboot() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
+    ++boot_;
+    ShareTheBootClock();
+    RestartAll();
+  }
   void RestartAll() {
     for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
     rig.world().RunFor(1min);
@@ -410,6 +470,10 @@ class OneMachine : public OneWrongClock {
   void ExpectAPurgeToEndTheDoubt(const std::string& name = "acme") {
     rig.Must(PurgeDatabase(rig.admin(), name, /*wait=*/true));
     EXPECT_GT(rig.Show(name).PurgedThrough(), deleted_);
+  }
+  void RecordFigure() {
+    const DatabaseView view = rig.Show("acme");
+    rig.world().Run(RecordPurgedThrough(rig.admin(), view));
   }
   void RestoreAsBack() { rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {})); }
 
@@ -460,7 +524,7 @@ TEST_F(OneMachine, SeesAStepWhileItIsIdle) {
   DeleteAfterARewrite(5s);
   SetError(0s);
   rig.world().RunFor(5s);
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
+  KillAll();
   rig.world().RunFor(1min);
   RestartAll();
   ExpectNoFalseClaimFor(1s);
@@ -506,14 +570,49 @@ TEST_F(OneMachine, RestoresNoFalseClaim) {
   ExpectAPurgeToEndTheDoubt("back");
 }
 
-TEST_F(OneMachine, ShouldRestoreARightClaimAfterAReboot) {
+// Its backup is byte for byte one that a fast clock could have made a little earlier.
+TEST_F(OneMachine, RestoresNoClaimAfterAReboot) {
   DeleteAfterARewrite(0s);
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  rig.RestartEverything();
-  rig.world().RunFor(1min);
+  Reboot();
   RestoreAsBack();
-  const bool known = rig.Show("back").PurgedThrough() > deleted_ - 10s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known) << "bug 10.89", "bug 10.89");
+  EXPECT_EQ(rig.Show("back").PurgedThrough(), purge::kUnknown);
+}
+
+TEST_F(OneMachine, ClaimsNothingFalseWhileItsHostsStayDownOrAfterAReboot) {
+  DeleteAfterARewrite(15s);
+  RecordFigure();
+  KillAll();
+  SetError(0s);
+  rig.world().RunFor(1min);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+  Reboot();
+  ExpectNoFalseClaimFor(1s);
+  ExpectAPurgeToEndTheDoubt();
+}
+
+TEST_F(OneMachine, NorIfItsHostsAreKilledJustAfterTheirFirstRewriteByAFastClock) {
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  SetError(5s);
+  rig.world().RunFor(3s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  deleted_ = rig.world().WallTime();
+  KillAll();
+  SetError(0s);
+  rig.world().RunFor(1min);
+  RestartAll();
+  ExpectNoFalseClaimFor(1s);
+}
+
+TEST_F(OneMachine, KeepsExpiriesExactOnceAFastClockIsRight) {
+  HaveAFastMoment();
+  ExpectExactLives();
+  ExpectOldKeysAsTheyWere();
+  RestartAll();
+  ExpectExactLives();
+  ExpectOldKeysAsTheyWere();
+  ExpectIdle();
 }
 
 TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {
@@ -590,7 +689,39 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
 }
 
-TEST_F(TheOnlyClock, ClaimsNothingUntilTheClocksCatchUp) {
+// Format 3 has no room for an offset, so the database's time waits.
+class TheOnlyClockAtFormat3 : public TheOnlyClock {
+ protected:
+  TheOnlyClockAtFormat3() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).runtime().set_format(Format::kV3);
+    }
+  }
+};
+
+TEST_F(TheOnlyClockAtFormat3, RefusesALifeThatItCouldNotKeep) {
+  EXPECT_THAT(rig.Do(0, {"SET", "k", "v", "EX", "1"}), HasSubstr("TRYAGAIN cannot set an expiry"));
+  EXPECT_THAT(rig.Do(0, {"PEXPIREAT", "k", MillisecondsIn(1min)}), HasSubstr("TRYAGAIN"));
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "600"}), "OK");
+  EXPECT_EQ(rig.Do(0, {"TTL", "k"}), "600");
+}
+
+TEST_F(TheOnlyClock, HasATimeThatRunsOnSoThatAPurgeEndsTheDoubt) {
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GE(purge.view.PurgedThrough(), deleted_);
+  EXPECT_LE(purge.view.PurgedThrough(), purge.requested + 1s);
+  rig.Change([](catalog::Database& record) { record.settings.interval = Rig::kInterval; });
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(Rig::kPurgeBound + Rig::kInterval);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_GT(view.PurgedThrough(), deleted_);
+  EXPECT_FALSE(view.Ailing());
+  EXPECT_LE(view.engine()->families[0].next_rewrite, view.asked + Rig::kInterval);
+}
+
+TEST_F(TheOnlyClockAtFormat3, ClaimsNothingUntilTheClocksCatchUp) {
   rig.world().RunFor(10s);
   const DatabaseView view = rig.Show("acme");
   EXPECT_LE(view.PurgedThrough(), deleted_);
@@ -667,19 +798,17 @@ TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
 
 // Its host takes the start for a reboot. Its disk and its clock are then just what a right clock
 // and a shorter stop would have left.
-TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseIfTheStopOutlastsTheError) {
+TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseIfTheStopOutlastsTheError) {
   rig.world().RunFor(6min);
   rig.Start(0);
   rig.world().RunFor(10s);
-  const bool sound = Sound();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+  EXPECT_TRUE(Sound());
 }
 
 // The catalog's figure went by the fast clock, and nobody who knows of the step answers.
-TEST_F(TheOnlyClockUnseen, ShouldClaimNothingFalseWhileItsHostIsDown) {
+TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseWhileItsHostIsDown) {
   rig.world().RunFor(6min);
-  const bool sound = Sound();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.303", "bug 9.303");
+  EXPECT_TRUE(Sound());
 }
 
 // An idle database's time follows the clock only once it is used.
@@ -759,6 +888,126 @@ TEST_F(TheOnlyClockStillFast, NorDoesARestoreOfItsBackup) {
   rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
   EXPECT_LE(rig.Show("back").PurgedThrough(), deleted_);
 }
+
+TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  // The time since boot is slewed with it.
+  rig.machine(0).runtime().SetDrift(-0.05);
+  for (Duration error = 5min; error > 5min - 10s; error -= 10ms) {
+    SetError(error);
+    rig.world().RunFor(200ms);
+  }
+  rig.machine(0).runtime().SetDrift(0);
+  SetError(0s);
+  rig.world().RunFor(6min);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ + 300ms);
+}
+
+TEST_F(OneWrongClock, ThatWasALoneReplicasKeepsExpiriesExactOnceItIsRight) {
+  KeepOneReplica();
+  Rest();
+  HaveAFastMoment();
+  ExpectExactLives();
+  ExpectOldKeysAsTheyWere();
+
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "100"}), "OK");
+  const Instant backed_up = rig.world().WallTime();
+  EXPECT_LT(abs(rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk())).moment - backed_up), 5s);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  rig.Must(Restore(rig.admin(), "acme", rig.desk().disk(), "secret"));
+  EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+  ExpectExactLives();
+  ExpectOldKeysAsTheyWere();
+}
+
+TEST_F(OneWrongClock, RevivesNoKeyWhileThereIsNoWorkerToRemoveIt) {
+  KeepOneReplica();
+  Rest();
+  HaveAFastMoment();
+  rig.worker().runtime().Pause();
+  for (int i = 0; i < 2; ++i) {
+    rig.world().RunFor(5s);
+    EXPECT_THAT(rig.Do(0, {"SET", "lock", "v", "EX", "1"}), HasSubstr("TRYAGAIN"));
+    ExpectOldKeysAsTheyWere();
+    rig.machine(0).Kill();
+    rig.Start(0);
+  }
+  rig.worker().runtime().Resume();
+  rig.world().RunFor(20s);
+  ExpectExactLives();
+  ExpectOldKeysAsTheyWere();
+}
+
+TEST_F(OneWrongClock, MayHaveMadeABackupFromBeforeFormat3) {
+  Rest();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackupFolder folder(rig.desk().disk());
+  BackupIndex index = rig.Must(folder.ReadIndex()).value();
+  index.format = Format::kV2;
+  rig.Must(folder.Commit(index));
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
+  EXPECT_EQ(rig.Show("back").PurgedThrough(), purge::kUnknown);
+}
+
+// The only clock steps at random, among restarts, reboots and purges. Odd seeds have one replica.
+class AWanderingClock : public OneMachine, public ::testing::WithParamInterface<std::uint64_t> {
+ protected:
+  void Write(int round) {
+    const std::string secret = fmt::format("doomed-{}-value", round);
+    if (rig.Do(0, {"SET", "secret", secret}) != "OK") return;
+    if (random_.Chance(0.5)) rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    if (rig.Do(0, {"DEL", "secret"}) == "1") secrets_[secret] = rig.world().WallTime();
+    const std::string key = fmt::format("key-{}", round);
+    const std::string life = std::to_string(1 + random_.Below(60));
+    if (rig.Do(0, {"SET", key, "v", "EX", life}) == "OK") expired_[key] = false;
+  }
+  void Upset(Duration error) {
+    const bool stop = random_.Chance(0.4);
+    if (stop) KillAll();
+    SetError(error);
+    rig.world().RunFor(random_.Between(3s, 20s));
+    if (!stop) return;
+    boot_ += random_.Below(2);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+    rig.world().RunFor(15s);
+  }
+  void ExpectNoKeyBack() {
+    for (auto& [key, expired] : expired_) {
+      const std::string reply = rig.Do(0, {"EXISTS", key});
+      EXPECT_FALSE(expired && reply == "1") << key;
+      expired = expired || reply == "0";
+    }
+  }
+
+  Random random_{GetParam()};
+  std::map<std::string, Instant> secrets_;
+  std::map<std::string, bool> expired_;
+};
+
+TEST_P(AWanderingClock, LeavesNoWrongAnswerOnceItIsRight) {
+  if (GetParam() % 2 == 1) KeepOneReplica();
+  const std::string end = MillisecondsIn(48h);
+  ASSERT_EQ(rig.Do(0, {"SET", "lasting", "v", "PXAT", end}), "OK");
+  constexpr std::array<Duration, 7> kErrors = {700ms, 3s, 15s, 5min, 24h, -3s, -1h};
+  for (int round = 0; round < 12; round += 2) {
+    Upset(kErrors[random_.Below(kErrors.size())]);
+    Write(round);
+    ExpectNoKeyBack();
+    Upset(0s);
+    if (random_.Chance(0.5)) Write(round + 1);
+    ExpectNoKeyBack();
+    const Instant claimed = rig.Show("acme").PurgedThrough();
+    for (const auto& [secret, deleted] : secrets_) {
+      if (claimed > deleted + 200ms) EXPECT_THAT(rig.Search(secret), IsEmpty()) << secret;
+    }
+    EXPECT_EQ(rig.Do(0, {"PEXPIRETIME", "lasting"}), end);
+  }
+  rig.world().RunFor(10s);
+  ExpectExactLives();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AWanderingClock, ::testing::Range<std::uint64_t>(0, 8));
 
 TEST_F(OneWrongClock, IsNotSuspectedInALoneReplicasBackupIfOtherMachinesAgreed) {
   rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });

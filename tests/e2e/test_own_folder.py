@@ -16,8 +16,7 @@ from tools.local_cluster import is_running, wait_until
 
 
 def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*")
-            if path.is_file() and path.name != "clock.part"}
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 def plant(folder, name):

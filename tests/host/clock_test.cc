@@ -100,6 +100,23 @@ TEST(Clocks, WhileNothingDecidesAKeyThatMayBeLongGoneIsNotServed) {
   EXPECT_EQ(cluster.Do(0, {"EXISTS", "k"}), "0");
 }
 
+TEST(Clocks, NorIsOneThatMayHaveExpiredAMomentAgo) {
+  Cluster cluster;
+  ASSERT_EQ(cluster.Do(0, {"SET", "token", "v", "EX", "20"}), "OK");
+  ASSERT_EQ(cluster.Do(0, {"SET", "lasting", "v", "EX", "40"}), "OK");
+  for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
+  cluster.world().RunFor(10s);
+  cluster.machine(1).runtime().SetClockError(-9s);
+  for (const std::size_t host : {0, 1}) cluster.Start(host);
+  cluster.world().RunFor(9s + 500ms);
+  EXPECT_EQ(cluster.Do(0, {"GET", "token"}), "v");
+  cluster.world().RunFor(700ms);
+  EXPECT_THAT(cluster.Do(0, {"GET", "token"}), HasSubstr("TRYAGAIN cannot tell whether"));
+  EXPECT_EQ(cluster.Do(0, {"GET", "lasting"}), "v");
+  cluster.world().RunFor(10s);
+  EXPECT_EQ(cluster.Do(0, {"GET", "token"}), "(nil)");
+}
+
 // Right clocks keep within 49 ms of the truth. Host 0 leads.
 class ALife : public ::testing::Test {
  protected:
@@ -156,6 +173,22 @@ TEST_F(ALife, IsNotCutShortByAPausedPrimaryWhoseTimeSinceBootRunsFast) {
   for (const std::size_t host : {1, 2}) cluster_.machine(host).runtime().Resume();
   world_.RunFor(100ms);
   EXPECT_LT(Early() / 1ms, 200);
+}
+
+// The answer to its last heartbeat has waited out the pause.
+TEST_F(ALife, IsNotDrawnOutByBeginningJustAfterAPause) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(10s);
+  world_.consensus().SetDown(true);
+  cluster_.machine(1).runtime().Pause();
+  world_.RunFor(400ms);
+  cluster_.machine(0).runtime().Pause();
+  cluster_.machine(1).runtime().Resume();
+  world_.RunFor(5s);
+  cluster_.machine(1).network().conditions().latency = {20ms, 20ms};
+  cluster_.machine(0).runtime().Resume();
+  Begin();
+  EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 200ms) / 1ms);
 }
 
 TEST_F(ALife, IsNoLongerThanWasSetWhileClocksAgree) {

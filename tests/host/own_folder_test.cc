@@ -69,7 +69,7 @@ TEST_F(OwnFolder, AHostStopsIfAnotherOfItsFoldersIsCopiedOverThisOne) {
 }
 
 TEST_F(OwnFolder, AFolderWithAStrangersFileIsRefusedAndLeftAlone) {
-  for (const char* path : {"label", "directory", "starts", "clock", "files/video.mp4.part",
+  for (const char* path : {"label", "directory", "starts", "files/video.mp4.part",
                            "log/0000000000000007", "checkpoints/3fa91c07be5d2e48"}) {
     Image image;
     image.folders.insert({"files", "log", "checkpoints"});

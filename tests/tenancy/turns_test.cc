@@ -125,6 +125,7 @@ class HeldLoop final : public io::Runtime {
  public:
   [[nodiscard]] Uptime Now() const override { return now; }
   [[nodiscard]] Instant WallTime() const override { return {}; }
+  [[nodiscard]] Duration Unadjusted() const override { return Now().time_since_epoch(); }
   [[nodiscard]] Duration Worked() const override { return worked; }
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration /*delay*/, Callback /*callback*/) override { return {}; }

@@ -90,7 +90,7 @@ std::uint64_t Subscribers(const Interests& interests) {
 // Numbers follow the clock, so they still rise after the last has expired.
 Result<std::uint64_t> LastNumber(const Call& call, const Found& stored) {
   if (stored) return Decode<std::uint64_t>(stored->bytes);
-  return call.transaction.now().time_since_epoch() / 1us;
+  return call.transaction.log_time().time_since_epoch() / 1us;
 }
 
 // Puts `mine` in place of the listener's interests at the key that have the same patterns.

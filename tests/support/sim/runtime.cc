@@ -21,6 +21,9 @@ Uptime Runtime::Now() const {
 
 Instant Runtime::WallTime() const { return kGenesis + timeline_.now() + clock_error_; }
 
+// Only its differences matter, and it is never zero.
+Duration Runtime::Unadjusted() const { return timeline_.now() + 1s; }
+
 Duration Runtime::Worked() const { return worked_ + Scale(timeline_.now() - loaded_at_, load_); }
 
 void Runtime::SetLoad(double load) {

@@ -15,6 +15,7 @@ class Runtime final : public io::Runtime {
 
   [[nodiscard]] Uptime Now() const override;
   [[nodiscard]] Instant WallTime() const override;
+  [[nodiscard]] Duration Unadjusted() const override;
   [[nodiscard]] Duration Worked() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;

@@ -1,4 +1,4 @@
-// replication/timekeeper.h: what a primary knows of the true time, given that at most one wall
+// clock/estimate.h: what a primary knows of the true time, given that at most one wall
 // clock is wrong.
 //
 // Three clocks settle it among themselves. Two that differ can't, so it also reckons, from what it
@@ -9,20 +9,19 @@
 #include <optional>
 #include <span>
 
-#include "replication/wary_clock.h"
+#include "clock/reading.h"
 
-namespace neap::replication {
+namespace neap::clock {
 
-// How long after `now` a life must start, if the true time may be as late as `latest`.
-[[nodiscard]] Duration LagOf(Instant now, Instant latest);
-
-class Timekeeper {
+class Estimate {
  public:
   // `passed` is a time that is known to have passed.
-  Timekeeper(Instant passed, Uptime now) : earliest_(passed), reckoned_(now) {}
+  Estimate(Instant passed, Uptime now) : earliest_(passed), reckoned_(now) {}
 
   // The true time lies between the two that it returns. The first may fall, if two clocks do.
   Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
+  // The machine has been paused with its clocks, so more time has passed than it has counted.
+  void OnStoodStill() { latest_.reset(); }
 
  private:
   [[nodiscard]] bool Behind(const Reading& clock) const;
@@ -34,4 +33,4 @@ class Timekeeper {
   Uptime reckoned_;
 };
 
-}  // namespace neap::replication
+}  // namespace neap::clock

@@ -1,41 +1,36 @@
-#include "replication/wary_clock.h"
+#include "clock/own_clock.h"
 
 #include <algorithm>
 
 #include "base/rare.h"
-#include "replication/timing.h"
 
-namespace neap::replication {
+namespace neap::clock {
 namespace {
 
-// A link that brings no newer reading for kSilence is dropped.
-constexpr Duration kDoubt = 2 * kSilence;
-
-bool Agree(Instant a, Instant b) { return std::chrono::abs(a - b) < kClockTolerance; }
+bool Agree(Instant a, Instant b) { return std::chrono::abs(a - b) < kTolerance; }
 
 }  // namespace
 
-Reading WaryClock::Read() {
-  const Uptime now = runtime_.Now();
-  const Instant boot_time = BootTime();
+Reading OwnClock::Read(Uptime now, Instant wall) {
+  const Instant boot_time = wall - now.time_since_epoch();
   const bool same_step = doubted_ && Agree(boot_time, doubted_->boot_time);
   if (Agree(boot_time, believed_) || (same_step && now - doubted_->seen >= kDoubt)) {
     if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
     believed_ = boot_time;
     doubted_.reset();
   } else if (!same_step) {
-    Rare<"replication: a step of the clock was doubted">();
+    Rare<"clock: a step of the clock was doubted">();
     doubted_ = {boot_time, now};
   }
   const auto [earliest, latest] = std::minmax(believed_, boot_time);
   return {earliest + now.time_since_epoch(), latest + now.time_since_epoch()};
 }
 
-void WaryClock::Compare(std::span<const Reading> others) {
-  const Instant own = Read().earliest;
+void OwnClock::Compare(Uptime now, Instant wall, std::span<const Reading> others) {
+  const Instant own = Read(now, wall).earliest;
   if (doubted_ || others.empty()) return;
   const auto agrees = [own](const Reading& other) {
-    return own >= other.earliest - kClockTolerance && own <= other.latest + kClockTolerance;
+    return own >= other.earliest - kTolerance && own <= other.latest + kTolerance;
   };
   if (std::ranges::any_of(others, agrees)) {
     seconded_ = true;
@@ -45,4 +40,4 @@ void WaryClock::Compare(std::span<const Reading> others) {
   }
 }
 
-}  // namespace neap::replication
+}  // namespace neap::clock

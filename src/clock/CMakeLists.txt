@@ -1,0 +1,1 @@
+neap_part(clock USES neap_base)

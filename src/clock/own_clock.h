@@ -1,0 +1,44 @@
+// clock/own_clock.h: a host's wall clock, as a witness to a database's time.
+//
+// A primary knows a peer's clock only as of the last heartbeat. So a clock that was wrong a moment
+// ago could seem to agree with one that went wrong just now, and together they would expire keys
+// for good. After a step this one gives both readings, until any such memory has faded.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "clock/reading.h"
+
+namespace neap::clock {
+
+// How long both readings are given.
+inline constexpr Duration kDoubt = 2s;
+
+class OwnClock {
+ public:
+  // Each call is given the time since boot, and what the wall clock reads.
+  OwnClock(Uptime now, Instant wall) : believed_(wall - now.time_since_epoch()) {}
+
+  // It can't know of a step that is undone between two calls, so call it with every heartbeat.
+  Reading Read(Uptime now, Instant wall);
+
+  // Call it with the clocks of other machines, for as long as any can be read.
+  void Compare(Uptime now, Instant wall, std::span<const Reading> others);
+  // How far ahead it may be: by its steps since another clock last agreed with it, or if none ever
+  // has, by the one that contradicted it.
+  [[nodiscard]] Duration error() const { return error_; }
+
+ private:
+  struct Step {
+    Instant boot_time;
+    Uptime seen;
+  };
+
+  Instant believed_;  // What the clock read at boot. It changes only when the clock steps.
+  std::optional<Step> doubted_;
+  bool seconded_ = false;
+  Duration error_{};
+};
+
+}  // namespace neap::clock
