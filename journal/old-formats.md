@@ -51,7 +51,7 @@ These cases of fixed bugs started 0.1 or 0.2, and then ran the new program on th
 | 1.17 | `old_release_starts_on_format_2_data` | `test_after_the_upgrade_an_earlier_release_does_not_start_even_on_an_empty_folder` in `test_upgrade.py`, and `OwnFolder.TheLogHasTheNewFormatBeforeTheHostWritesInIt` |
 | 2.7 | `a_subscriber_from_before_upgrade_finish_is_deaf_for_good`, `subscriber_from_before_the_upgrade_finished_hears_nothing` | Every live format has messages. `test_upgrade.py` keeps a subscriber through `--finish`, and the simulation no longer excuses any |
 | 4.2 | `receipt_omits_a_host_removed_before_the_upgrade` | A host can now be removed only at a format that names it. `SightTest.APurgeAdmitsWhatEarlierFormatsDidNotNote` covers one that was removed earlier |
-| 2.4 | `a_busy_queue_from_before_the_upgrade_is_wiped` | The upgrade of a stopped cluster, in `test_formats.py` |
+| 2.4 | `a_busy_queue_from_before_the_upgrade_is_wiped` | The upgrade of a stopped cluster, in [`test_migration.py`](offline-migration.md#tests) |
 
 Tests of what an old release *stored* now make that state by hand: a record with no predecessors or templates, and slices that are not
 known to be apart. Tests of a rise in format go from 3 to 4.

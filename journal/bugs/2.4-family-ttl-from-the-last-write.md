@@ -10,12 +10,28 @@ So were counters.
 
 **The test.** `FamilyTtl.EveryWriteStartsItAgainButLeavesTheTenantsOwn` and `ANewPrimaryKnowsWhoseExpiryItIsAndAWriteEndsOneThatWasEnded`.
 
-**The cost.** Format 3, and up to 3 bytes for each such key in a run. An expiry that was stored earlier has no bit, so it counts as the
-tenant's and runs out once; `PERSIST` gives the key the family's.
+**The cost.** Format 3, and up to 3 bytes for each such key in a run.
 
 **What lost.** A flag in a collection's head leaves out `INCR` and `APPEND`. Renewing every expiry would break a rate limiter's `INCR` and
 `EXPIRE`. A record beside each key would double the writes.
 
-**What no fix can reach.** Under a default TTL of an hour, `RPUSH` alone, and `RPUSH` followed by an `EXPIRE` of an hour, leave the same entry in formats 1 and 2.
-The next write must renew the first and must not renew the second, so any rule is wrong for one of them. The same holds for what is written before
-`upgrade --finish`, since a node may still go back. `test_a_write_renews_a_familys_ttl_that_was_stored_before_the_upgrade` is expected to fail.
+## Expiries from format 2
+
+Under a default TTL of an hour, `RPUSH` alone, and `RPUSH` followed by an `EXPIRE` of an hour, leave the same entry in format 2.
+The next write must renew the first and must not renew the second, so any rule is wrong for one of them. Version 0.3 took them all for the tenant's, and still wiped a busy queue once.
+
+**The fix.** The operator says which, for each family with a TTL, and the answer is stored with that TTL. If it is "the family's", an expiry with no mark is read as that.
+From then on the tenant's own get a mark too, in that family alone, so no other pays for it. The answer is stored before the format rises, so a command that is cut off can't lose the question.
+
+| option | why it lost |
+| --- | --- |
+| rewrite the family's keys with format 3's bit | The database could take no write until that had ended, and a disk or clone from before would need it again |
+| take expiries up to some time for the family's | A tenant's new, short TTL falls before that time too |
+| go by the expiry's distance from now | The time of the write is not stored, and the TTL may have been changed |
+
+**Who is asked.** Such entries outlast an upgrade to format 3, and rewrites, clones and backups. Format 3's own unmarked expiries can't be told from them, and share their answer.
+So the question comes for a database older than `neap/upgraded`; for one that was restored from another cluster's backup; for any copy of either, as its phase seed or templates show; and for all, if the catalog was rebuilt and so may have lost that mark.
+A cluster that began at format 3, and has only its own data, is never asked.
+The first version followed `origin`, which is cleared once a copy is whole. A test with a clone showed that.
+
+**The test.** `OldExpiries`, and two tests in `tests/e2e/test_migration.py` on data from the real 0.2. The simulation missed it since its check of a queue began only at format 3.

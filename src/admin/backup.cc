@@ -375,7 +375,8 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
 }
 
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                               std::optional<std::string> password, std::string place) {
+                               std::optional<std::string> password, std::string place,
+                               AskAboutExpiries ask) {
   BackupFolder backup(folder);
   NEAP_CO_LET(auto index, co_await backup.ReadIndex());
   if (!index)
@@ -394,6 +395,9 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
                  .settings = index->settings,
                  .passwords = passwords,
                  .origin = catalog::Origin{}};
+  NEAP_CO_LET(auto original,
+              co_await RecordOf(cluster, (co_await backup.ReadOwner()).value_or(std::nullopt)));
+  NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, std::move(original), draft, ask));
   Restored restored{
       .source = index->name, .moment = index->image.TimeOfDay(), .password_from = chosen.from};
   const std::uint64_t source = Fingerprint(*index);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "admin/creating.h"
+#include "admin/old_expiries.h"
 #include "io/disk.h"
 
 namespace neap::admin {
@@ -46,6 +47,7 @@ struct Restored {
 // changes nothing if any of it is damaged. It never takes the backup's password, which may have
 // been replaced because it leaked.
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,
-                               std::optional<std::string> password, std::string place = "a folder");
+                               std::optional<std::string> password, std::string place = "a folder",
+                               AskAboutExpiries ask = CheckAnswered);
 
 }  // namespace neap::admin

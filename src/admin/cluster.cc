@@ -4,6 +4,7 @@
 
 #include "admin/sight.h"
 #include "base/checksum.h"
+#include "catalog/old_format.h"
 #include "control/lookout.h"
 
 namespace neap::admin {
@@ -53,6 +54,14 @@ Task<Result<>> Cluster::Connect(Duration keep_trying) {
     co_await io::Sleep(runtime_, kLongestPause);
   }
   NEAP_CO_TRY(catalog::CheckReadable(directory_.format()));
+  // It is format 1 too if the catalog is new, or was lost.
+  if (directory_.format() < kOldestLiveFormat && !directory_.nodes().empty()) {
+    const Result<> checked = co_await io::WithTimeout(runtime_, kConnectLimit,
+                                                      catalog::CheckNotOld(catalog_.consensus()));
+    if (!checked && checked.error().kind == ErrorKind::kInvalid) live_ = checked;
+    NEAP_CO_TRY(checked);
+  }
+  live_ = {};
   std::erase_if(hearsay_, [&](const auto& entry) { return directory_.Knows(entry.first); });
   directory_complete_ = hearsay_.empty();
   hearsay_.insert(directory_.nodes().begin(), directory_.nodes().end());

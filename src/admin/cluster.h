@@ -44,6 +44,8 @@ class Cluster {
 
   // Reads the catalog's list of nodes. Only a survey can do without it.
   Task<Result<>> Connect(Duration keep_trying = {});
+  // Connect's refusal, if it has found the cluster at a format that must first be migrated.
+  [[nodiscard]] const Result<>& live() const { return live_; }
 
   [[nodiscard]] io::Runtime& runtime() { return runtime_; }
   [[nodiscard]] io::Network& network() { return network_; }
@@ -181,6 +183,7 @@ class Cluster {
   catalog::Catalog catalog_;
   catalog::Directory directory_;
   std::shared_ptr<const catalog::Starts> starts_ = std::make_shared<catalog::Starts>();
+  Result<> live_;
   bool directory_complete_ = false;
   std::map<NodeName, catalog::Node> hearsay_;
   rpc::Dialer dialer_;

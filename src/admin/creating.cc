@@ -37,7 +37,8 @@ bool SameSettings(const engine::Settings& a, const engine::Settings& b) {
                     of.max_operations_per_s);
   };
   return chosen(a) == chosen(b) && std::ranges::all_of(a.families, [&](const std::string& name) {
-           return a.RetentionOf(name) == b.RetentionOf(name);
+           return a.RetentionOf(name).default_ttl == b.RetentionOf(name).default_ttl &&
+                  a.RetentionOf(name).max_ttl == b.RetentionOf(name).max_ttl;
          });
 }
 

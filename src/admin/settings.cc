@@ -44,7 +44,7 @@ Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record)
   settings.retention.resize(settings.families.size());
   for (std::size_t i = 0; i < settings.families.size(); ++i) {
     if (change.family.value_or(settings.families[i]) != settings.families[i]) continue;
-    auto& [default_ttl, max_ttl] = settings.retention[i];
+    auto& [default_ttl, max_ttl, old_expiries] = settings.retention[i];
     default_ttl = change.default_ttl.value_or(default_ttl);
     max_ttl = change.max_ttl.value_or(max_ttl);
     if (max_ttl == 0s || default_ttl <= max_ttl) continue;

@@ -2,20 +2,25 @@
 
 #include <fmt/format.h>
 
+#include "admin/storing.h"
+#include "admin/waiting.h"
 #include "base/version.h"
 
 namespace neap::admin {
 namespace {
 
 constexpr std::size_t kStragglersNamed = 5;
+constexpr std::size_t kWaitsAtOnce = 32;
 
-// Format 1 kept no note of backups or removed hosts, and format 2 none of having followed format 1.
-// Purges must go on saying so.
-Task<Result<>> NoteUpgrade(Cluster& cluster) {
-  NEAP_CO_LET(const auto records, co_await cluster.catalog().List());
-  Instant latest = cluster.runtime().WallTime();
-  for (const catalog::Database& record : records) latest = std::max(latest, record.created);
-  co_return co_await cluster.catalog().MarkUpgraded(latest);
+// The catalog must have every database that the operator is to be asked about.
+Result<> CheckNoStrays(const Survey& survey) {
+  for (const HostView& host : survey.hosts) {
+    if (!host.report || host.report->strays == 0) continue;
+    return Fail(ErrorKind::kInvalid,
+                "{} has databases that the catalog does not know. Run `neap catalog rebuild` first",
+                host.node.name);
+  }
+  return {};
 }
 
 Task<Result<>> PrepareHosts(Cluster& cluster) {
@@ -27,6 +32,16 @@ Task<Result<>> PrepareHosts(Cluster& cluster) {
                      answers[i].error().message);
   }
   co_return {};
+}
+
+Task<Result<>> PutInForce(Cluster& cluster, std::vector<ExpiryAnswers> answers) {
+  NEAP_CO_LET(const auto records, co_await StoreAnswers(cluster, std::move(answers)));
+  co_return co_await ForEach(records.size(), kWaitsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    Result<> heard = co_await AwaitHeard(cluster, records[i]);
+    if (heard) heard = co_await AwaitStored(cluster, records[i]);
+    const bool dropped = !heard && heard.error().kind == ErrorKind::kNotFound;
+    co_return dropped ? Result<>() : heard;
+  });
 }
 
 Task<Result<>> CheckHostsRose(Cluster& cluster) {
@@ -66,7 +81,7 @@ std::string DescribeStragglers(const Upgrade& upgrade) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
-Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
+Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
   const Survey survey = co_await SurveyNodes(cluster);
   NEAP_CO_TRY(survey.catalog);
   if (!cluster.directory_complete()) {
@@ -80,10 +95,15 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster) {
                    "the upgrade can't be finished: {}. Start each on version {}, or remove it",
                    DescribeStragglers(upgrade), Version());
   }
-  if (!upgrade.finished())
+  if (!upgrade.finished()) {
+    NEAP_CO_TRY(CheckNoStrays(survey));
+    NEAP_CO_LET(auto answers, co_await AskAboutDatabases(cluster, Format::kV3, std::move(ask)));
+    // From here on no host can go back, so the records may have fields of the new format.
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
-  if (survey.format < Format::kV3)
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
+    NEAP_CO_TRY(co_await PutInForce(cluster, std::move(answers)));
+    // One may have been cloned or restored meanwhile.
+    NEAP_CO_TRY(co_await AskAboutDatabases(cluster, Format::kV3, CheckAnswered));
+  }
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHostsRose(cluster); }));

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/old_expiries.h"
 #include "admin/survey.h"
 #include "base/format.h"
 
@@ -18,7 +19,7 @@ struct Upgrade {
 
   [[nodiscard]] bool finished() const { return format == kNewestFormat; }
 
-  Format format = Format::kV1;
+  Format format = kOldestLiveFormat;
   std::vector<Straggler> stragglers;  // None once it is finished.
 };
 
@@ -26,9 +27,9 @@ struct Upgrade {
 // "host-1 runs 0.1.0, worker-0 does not answer"
 [[nodiscard]] std::string DescribeStragglers(const Upgrade& upgrade);
 
-// Fails, changing nothing, while there are stragglers. Returns once every host that answers is
-// writing the newest format.
-Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster);
+// Fails, changing nothing, while there are stragglers or if `ask` does. Returns once every host
+// that answers is writing the newest format.
+Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask = CheckAnswered);
 
 // For a command that can't work before the upgrade is finished. `what` names it in the error.
 [[nodiscard]] Result<> RequireFormat(Cluster& cluster, Format format, std::string_view what);

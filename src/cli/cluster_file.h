@@ -27,7 +27,7 @@ struct ClusterFile {
   };
 
   os::Access access;
-  Format first_format = kNewestFormat;  // The cluster's, when it was set up.
+  Format first_format = kNewestFormat;  // The cluster's, when it was set up or migrated.
   // As of set-up. The catalog knows better, but this list still works while etcd is down.
   std::vector<Node> nodes;
 };

@@ -89,8 +89,9 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
     if (hit->entry.tombstone || gone(hit->entry.expiry)) co_return std::nullopt;
     if (!PayForValue(hit->entry.value.size())) co_return Meter::Starved();
     if (writer_ && hit->entry.expiry && holder != &own_) time_use_.NoteFixed(*hit->entry.expiry);
-    co_return Value{Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
-                    hit->entry.by_family};
+    co_return Value{
+        Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
+        hit->entry.expiry && context_.settings.IsFamilys(family, hit->entry.expiry_owner)};
   }
 
   const table::Probe probe(key, meter_);
@@ -102,7 +103,8 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   if (found->kind != table::Found::Kind::kValue || gone(found->expiry)) co_return std::nullopt;
   if (!PayForValue(found->value.size())) co_return Meter::Starved();
   if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
-  co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
+  co_return Value{std::move(found->value), found->expiry, found->typed,
+                  found->expiry && context_.settings.IsFamilys(family, found->expiry_owner)};
 }
 
 Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::string_view key,
@@ -478,7 +480,9 @@ Retention Attempt::RetentionOf(FamilyIndex family) const {
 table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   const Retention retention = RetentionOf(family);
   first_put_to_expire_ = std::min(first_put_to_expire_, entry.expiry.value_or(Expiry::max()));
-  if (retention == Retention{}) return entry;
+  if (entry.expiry && retention.old_expiries == table::ExpiryOwner::kFamily)
+    entry.expiry_owner = table::ExpiryOwner::kTenant;
+  if (!retention.has_ttl()) return entry;
   if (!life_start_) life_start_ = MovableLifeStart();
   const std::optional<Expiry> bound =
       retention.Bound(entry.expiry, life_start_->value_or(ToExpiry(now_)));
@@ -486,7 +490,7 @@ table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
     bounded_ = true;
     if (bound) time_use_.NoteLife(*bound);
   }
-  if (!entry.expiry) entry.by_family = true;
+  if (!entry.expiry) entry.expiry_owner = table::ExpiryOwner::kFamily;
   entry.expiry = bound;
   first_put_to_expire_ = std::min(first_put_to_expire_, bound.value_or(Expiry::max()));
   return entry;

@@ -58,7 +58,7 @@ class Attempt final : public Transaction, public internal::Linked {
   }
   [[nodiscard]] Duration Lag() const override { return std::max(lag_, Duration{}); }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
-    return RetentionOf(family) != Retention{};
+    return RetentionOf(family).has_ttl();
   }
   [[nodiscard]] DbId db() const override { return context_.db; }
   [[nodiscard]] Meter& meter() const override { return meter_; }

@@ -42,7 +42,8 @@ Task<Result<std::optional<Value>>> Glance::Get(FamilyIndex family, std::string_v
   if (found->kind != table::Found::Kind::kValue) co_return std::nullopt;
   // Before a key is seen to have expired, the log may have to record the time.
   if (found->expiry && *found->expiry <= ToExpiry(now())) co_return GiveUp();
-  co_return Value{std::move(found->value), found->expiry, found->typed, found->by_family};
+  co_return Value{std::move(found->value), found->expiry, found->typed,
+                  found->expiry && context_.settings.IsFamilys(family, found->expiry_owner)};
 }
 
 std::optional<table::Found> Glance::Find(FamilyIndex family, std::string_view key) {
@@ -55,7 +56,7 @@ std::optional<table::Found> Glance::Find(FamilyIndex family, std::string_view ke
     const table::Entry& entry = hit->entry;
     if (entry.tombstone) return table::Found{table::Found::Kind::kDeleted};
     return table::Found{table::Found::Kind::kValue, Bytes(nullptr, entry.value), entry.expiry,
-                        entry.typed, entry.by_family};
+                        entry.typed, entry.expiry_owner};
   }
   return tree_.Glance(family, table::Probe(key, allowance_), depth_);
 }

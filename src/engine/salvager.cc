@@ -271,8 +271,8 @@ Task<Result<>> Salvager::HideOlder(Copying& copying, table::KeyRange span, bool 
       if (!found || found->kind == table::Found::Kind::kDeleted) {
         builder.Add(table::Entry::Tombstone(entry.key));
       } else if (found->kind == table::Found::Kind::kValue) {
-        builder.Add(
-            {entry.key, found->value.view(), found->expiry, false, found->typed, found->by_family});
+        builder.Add({entry.key, found->value.view(), found->expiry, false, found->typed,
+                     found->expiry_owner});
       }
       if (builder.full()) NEAP_CO_TRY(co_await builder.Spill());
       context_.chores.Spend(kOperationCost);

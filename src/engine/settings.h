@@ -20,6 +20,9 @@ inline constexpr std::string_view kHiddenFamilyName = "(members)";
 
 // How long a family's keys may live from when they are written. Zero means no limit.
 struct Retention {
+  static constexpr std::size_t kFieldsInV3 = 2;
+
+  [[nodiscard]] bool has_ttl() const { return default_ttl > 0s || max_ttl > 0s; }
   // The expiry that is stored for a key that is written at `now` with this one.
   [[nodiscard]] std::optional<table::Expiry> Bound(std::optional<table::Expiry> expiry,
                                                    table::Expiry now) const {
@@ -33,6 +36,9 @@ struct Retention {
 
   Duration default_ttl{};
   Duration max_ttl{};
+  // An operator's word on whose the expiries are that do not say, in a family that may have some
+  // from before format 3. Once it is kFamily, each new one that is the tenant's own says so.
+  table::ExpiryOwner old_expiries = table::ExpiryOwner::kUnsaid;
 
   bool operator==(const Retention&) const = default;
 };
@@ -57,6 +63,12 @@ struct Settings {
     const auto number =
         static_cast<std::size_t>(std::ranges::find(families, family) - families.begin());
     return number < retention.size() ? retention[number] : Retention{};
+  }
+  // Whether an expiry that is stored with this mark came from the family's TTL.
+  [[nodiscard]] bool IsFamilys(FamilyIndex family, table::ExpiryOwner stored) const {
+    if (stored == table::ExpiryOwner::kUnsaid && !retention.empty())
+      stored = RetentionOf(FamilyName(family)).old_expiries;
+    return stored == table::ExpiryOwner::kFamily;
   }
 
   std::vector<std::string> families;

@@ -18,6 +18,8 @@ enum class Kind : std::uint8_t {
   kPutTypedExpiring,
   kPutByFamily,
   kPutTypedByFamily,
+  kPutByTenant,
+  kPutTypedByTenant,
 };
 
 // The most that a write's numbers take.
@@ -25,8 +27,16 @@ constexpr std::size_t kOverheadBytes = 24;
 
 Kind KindOfPut(const table::Entry& entry) {
   if (!entry.expiry) return entry.typed ? Kind::kPutTyped : Kind::kPut;
-  if (entry.by_family) return entry.typed ? Kind::kPutTypedByFamily : Kind::kPutByFamily;
+  if (entry.expiry_owner == table::ExpiryOwner::kFamily)
+    return entry.typed ? Kind::kPutTypedByFamily : Kind::kPutByFamily;
+  if (entry.expiry_owner == table::ExpiryOwner::kTenant)
+    return entry.typed ? Kind::kPutTypedByTenant : Kind::kPutByTenant;
   return entry.typed ? Kind::kPutTypedExpiring : Kind::kPutExpiring;
+}
+
+table::ExpiryOwner OwnerIn(Kind kind) {
+  if (kind < Kind::kPutByFamily) return table::ExpiryOwner::kUnsaid;
+  return kind < Kind::kPutByTenant ? table::ExpiryOwner::kFamily : table::ExpiryOwner::kTenant;
 }
 
 Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view key) {
@@ -48,13 +58,14 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
     write.entry.expiry = decoder.Take<table::Expiry>();
   }
   write.entry.tombstone = kind == Kind::kDelete || kind == Kind::kDeleteRange;
-  write.entry.typed = kind >= Kind::kPutTyped && kind != Kind::kPutByFamily;
-  write.entry.by_family = kind >= Kind::kPutByFamily;
+  write.entry.typed =
+      kind >= Kind::kPutTyped && kind != Kind::kPutByFamily && kind != Kind::kPutByTenant;
+  write.entry.expiry_owner = OwnerIn(kind);
   if (!write.entry.tombstone) decoder.Get(write.entry.value);
   write.deletes_range = kind == Kind::kDeleteRange;
   if (write.deletes_range) decoder.Get(write.end);
   rest = decoder.rest();
-  return kind <= Kind::kPutTypedByFamily && !decoder.failed();
+  return kind <= Kind::kPutTypedByTenant && !decoder.failed();
 }
 
 bool WithinLimits(const Write& write) {

@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/old_format.h"
 #include "files/common.h"
+#include "host/old_folder.h"
 #include "host/vacancy.h"
 #include "io/patience.h"
 
@@ -16,6 +18,8 @@ namespace {
 using catalog::Database;
 
 constexpr Duration kCheckPause = 1s;
+// A new host starts even while the catalog is out of reach.
+constexpr Duration kCatalogLimit = 500ms;
 
 bool Lost(const Result<Label>& label) {
   return !label && label.error().kind == ErrorKind::kDamaged;
@@ -82,12 +86,13 @@ Task<Result<>> Folder::Open(std::optional<Duration> limit) {
   Task<Result<std::optional<Label>>> reading = Read();
   if (limit) reading = io::WithTimeout(runtime_, *limit, std::move(reading));
   NEAP_CO_LET(const std::optional<Label> label, co_await reading);
-  if (!label) co_return {};
+  if (!label) co_return co_await AdmitUnlabelled(limit);
   const Label& found = *label;
   if (found.cluster.value_or(cluster_) != cluster_) {
     NEAP_CO_TRY(co_await Insist([&] { return CheckWasOurs(*found.cluster); }));
   }
   NEAP_CO_TRY(CheckHost(found));
+  NEAP_CO_TRY(co_await Admit(found.format));
   proven_ = found.cluster.has_value();
   stored_ = found;
   id_ = found.folder ? *found.folder : FolderId{runtime_.random().Next()};
@@ -96,6 +101,32 @@ Task<Result<>> Folder::Open(std::optional<Duration> limit) {
   place_ = found.place;
   runtime_.set_format(std::max(runtime_.format(), found.format));
   co_return {};
+}
+
+Task<Result<>> Folder::Admit(Format found) {
+  if (found >= kOldestLiveFormat) co_return {};
+  NEAP_CO_LET(const Format format,
+              co_await Insist([&] { return AdmitOldFolder(catalog_.consensus(), found); }));
+  old_ = true;
+  Raise(format);
+  co_return {};
+}
+
+// It is from version 0.1, has lost its label, or is new.
+Task<Result<>> Folder::AdmitUnlabelled(std::optional<Duration> limit) {
+  Task<Result<std::optional<Format>>> reading = ReadLogFormat(disk_);
+  if (limit) reading = io::WithTimeout(runtime_, *limit, std::move(reading));
+  NEAP_CO_LET(const std::optional<Format> found, co_await reading);
+  if (found) co_return co_await Admit(*found);
+  const Result<> checked =
+      co_await io::WithTimeout(runtime_, kCatalogLimit, catalog::CheckNotOld(catalog_.consensus()));
+  co_return !checked && checked.error().kind == ErrorKind::kInvalid ? checked : Result<>();
+}
+
+Task<Result<>> Folder::RaiseIfOld(log::Log& log) {
+  if (!old_) co_return {};
+  Rare<"host: it raised a folder from an old format">();
+  co_return co_await Write(Wanted(), log);
 }
 
 Result<> Folder::CheckHost(const Label& label) const {

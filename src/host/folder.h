@@ -27,12 +27,15 @@ class Folder {
   // Call it before anything else touches the folder. It changes nothing there, fails if the label
   // is another's or too new, or if the folder has a stranger's files, and raises the runtime's
   // format to the label's. If the credentials are not those that the label was written under, it
-  // waits for the catalog. It waits for the disk no longer than `limit`.
+  // waits for the catalog. So it does if the folder is at a format that no longer runs, and then
+  // it fails unless the cluster has been migrated. It waits for the disk no longer than `limit`.
   Task<Result<>> Open(std::optional<Duration> limit);
   // Call it with the records in the folder's log, before acting on any. They show whose a folder
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
-  // Waits until one of those two has shown that the host may use the folder.
+  // Once it is adopted: takes such a folder's label and log to the cluster's format.
+  Task<Result<>> RaiseIfOld(log::Log& log);
+  // Waits until Open or Adopt has shown that the host may use the folder.
   Task<> Accepted();
   // Writes the label, and again whenever it is lost or out of date. Returns if Check fails for
   // good.
@@ -64,6 +67,8 @@ class Folder {
  private:
   Task<bool> Lacks(const char* path);
   Task<Result<std::optional<Label>>> Read();
+  Task<Result<>> Admit(Format found);
+  Task<Result<>> AdmitUnlabelled(std::optional<Duration> limit);
   [[nodiscard]] Result<> CheckHost(const Label& label) const;
   Task<Result<>> CheckWasOurs(catalog::ClusterId cluster);
   Task<bool> CopiesDiffer();
@@ -83,6 +88,7 @@ class Folder {
 
   Promise<bool> held_up_;
   Promise<bool> accepted_;
+  bool old_ = false;     // It was found at a format that no longer runs.
   bool proven_ = false;  // To be of this cluster.
   Format format_ = Format::kV1;
   std::optional<FolderId> id_;

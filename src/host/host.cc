@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "base/version.h"
+#include "catalog/old_format.h"
 #include "host/better_copy.h"
 #include "host/descriptors.h"
 #include "host/figures.h"
@@ -141,6 +142,7 @@ Task<> Host::Started() { co_await WhenEither(listening_.Get(), volumes_.held_up(
 
 Task<Result<>> Host::Enlist() {
   co_await volumes_.Accepted();
+  NEAP_CO_TRY(co_await catalog::AwaitNotOld(runtime_, catalog_.consensus()));
   const catalog::Successor self{{{.peer = options_.self.peer}, options_.process, volumes_.seats()},
                                 options_.runs,
                                 options_.stopped_at};
@@ -172,6 +174,7 @@ bool Host::CouldLead(DbId id) const {
 }
 
 Task<Result<>> Host::Serve() {
+  rewrites_.Start();
   co_await wardens_.MakeRoomToStart();
   NEAP_CO_TRY(co_await replicas_.Open());
   NEAP_CO_TRY(co_await volumes_.Adopt(replicas_));

@@ -22,9 +22,10 @@ class RewriteLog {
   };
 
   RewriteLog(io::Runtime& runtime, io::Disk& disk, Limits limits)
-      : runtime_(runtime), disk_(disk), limits_(limits) {
-    scope_.Spawn(SettleFolder());
-  }
+      : runtime_(runtime), disk_(disk), limits_(limits) {}
+
+  // Call it once the data folder may be changed.
+  void Start() { scope_.Spawn(SettleFolder()); }
 
   // It is written within moments, and so survives kill -9. A power loss may take the last few.
   void Add(RecordedRewrite row);

@@ -172,6 +172,12 @@ Task<Result<>> Volumes::Adopt(Replicas& replicas) {
     NEAP_CO_TRY(co_await of(context).folder.Adopt(std::move(records)));
   }
   if (!any_takes) replicas.context().takes_replicas = true;
+  // If a disk refuses, Keep tries again. The log that was opened already keeps old programs away.
+  for (Context& context : replicas.contexts()) {
+    if (context.failure) continue;
+    std::ignore =
+        co_await io::WithTimeout(runtime_, kLabelLimit, of(context).folder.RaiseIfOld(context.log));
+  }
   co_return {};
 }
 

@@ -150,7 +150,7 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
 
   for (std::size_t at = 0, size = size_; at < size; ++at) {
     Item item = item_here();
-    const auto [shared, kind, expiry, value_bytes, typed, by_family, suffix] =
+    const auto [shared, kind, expiry, value_bytes, typed, expiry_owner, suffix] =
         CodedKey::Take(decoder);
     if (Into != Form::kPacked && kind != EntryKind::kTombstone) {
       const Coding coding = Coding::Take(decoder);
@@ -192,7 +192,7 @@ Entry Block::entry(std::size_t at) const {
     Decoder decoder(coded);
     const CodedKey coded_key = CodedKey::Take(decoder);
     entry.expiry = coded_key.expiry;
-    entry.by_family = coded_key.by_family;
+    entry.expiry_owner = coded_key.expiry_owner;
   }
   return entry;
 }

@@ -18,6 +18,8 @@ struct CodedKey {
   static constexpr std::uint32_t kTyped = 2 * kMaxValueBytes;
   // Likewise, from format 3, if its expiry is its family's.
   static constexpr std::uint32_t kByFamily = 4 * kMaxValueBytes;
+  // Or, from format 4, if it is marked as the tenant's own.
+  static constexpr std::uint32_t kByTenant = 8 * kMaxValueBytes;
 
   // All but the key itself.
   [[nodiscard]] static CodedKey Of(const Entry& entry) {
@@ -26,7 +28,7 @@ struct CodedKey {
             .expiry = entry.expiry.value_or(Expiry{}),
             .value_bytes = static_cast<std::uint32_t>(entry.value.size()),
             .typed = entry.typed,
-            .by_family = entry.by_family};
+            .expiry_owner = entry.expiry_owner};
   }
 
   [[nodiscard, gnu::always_inline]] static CodedKey Take(Decoder& decoder) {
@@ -35,8 +37,9 @@ struct CodedKey {
     if (key.kind == EntryKind::kExpiringValue) decoder.Get(key.expiry);
     if (key.kind != EntryKind::kTombstone) decoder.Get(key.value_bytes);
     key.typed = (key.value_bytes & kTyped) != 0;
-    key.by_family = (key.value_bytes & kByFamily) != 0;
-    key.value_bytes &= ~(kTyped | kByFamily);
+    if ((key.value_bytes & kByFamily) != 0) key.expiry_owner = ExpiryOwner::kFamily;
+    if ((key.value_bytes & kByTenant) != 0) key.expiry_owner = ExpiryOwner::kTenant;
+    key.value_bytes &= ~(kTyped | kByFamily | kByTenant);
     decoder.Get(key.suffix);
     return key;
   }
@@ -45,7 +48,9 @@ struct CodedKey {
     encoder.Put((shared * kEntryKinds) + static_cast<std::size_t>(kind));
     if (kind == EntryKind::kExpiringValue) encoder.Put(expiry);
     if (kind != EntryKind::kTombstone) {
-      encoder.Put(value_bytes | (typed ? kTyped : 0) | (by_family ? kByFamily : 0));
+      encoder.Put(value_bytes | (typed ? kTyped : 0) |
+                  (expiry_owner == ExpiryOwner::kFamily ? kByFamily : 0) |
+                  (expiry_owner == ExpiryOwner::kTenant ? kByTenant : 0));
     }
     encoder.Put(suffix);
   }
@@ -55,7 +60,7 @@ struct CodedKey {
   Expiry expiry;
   std::uint32_t value_bytes = 0;
   bool typed = false;
-  bool by_family = false;
+  ExpiryOwner expiry_owner = ExpiryOwner::kUnsaid;
   std::string_view suffix;
 };
 

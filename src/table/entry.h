@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -17,14 +18,19 @@ inline constexpr std::size_t kMaxValueBytes = 16 * kMiB;
 // Unix milliseconds, with the whole range that Redis allows.
 using Expiry = std::chrono::sys_time<std::chrono::milliseconds>;
 
+// Who chose an expiry. Format 3 says so of each that is a family's, and so one that does not say is
+// the tenant's own, unless it is older than that. Format 4 marks the tenant's own where they lie
+// among such old ones: see engine::Retention.
+enum class ExpiryOwner : std::uint8_t { kUnsaid, kFamily, kTenant };
+
 // It points into whatever produced it. Keys, the empty one too, are ordered as unsigned bytes.
 struct Entry {
   std::string_view key;
   std::string_view value;        // Empty in a tombstone.
   std::optional<Expiry> expiry;  // Absent in a tombstone.
   bool tombstone = false;
-  bool typed = false;      // The value is no string, but a collection's head. Format 2.
-  bool by_family = false;  // The expiry is the family's, and not the tenant's own. Format 3.
+  bool typed = false;  // The value is no string, but a collection's head. Format 2.
+  ExpiryOwner expiry_owner = ExpiryOwner::kUnsaid;
 
   [[nodiscard]] static Entry Tombstone(std::string_view key) { return {key, {}, {}, true}; }
   // Whether a reader at `now` finds the key absent.

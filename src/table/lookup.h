@@ -37,7 +37,7 @@ struct Found {
   Bytes value;  // It may keep a whole block in memory.
   std::optional<Expiry> expiry;
   bool typed = false;
-  bool by_family = false;
+  ExpiryOwner expiry_owner = ExpiryOwner::kUnsaid;
 };
 
 }  // namespace neap::table

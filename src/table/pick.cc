@@ -50,7 +50,7 @@ Found FoundValue(const CodedKey& coded, Bytes value) {
   Found found{.kind = Found::Kind::kValue,
               .value = std::move(value),
               .typed = coded.typed,
-              .by_family = coded.by_family};
+              .expiry_owner = coded.expiry_owner};
   if (coded.kind == EntryKind::kExpiringValue) found.expiry = coded.expiry;
   return found;
 }

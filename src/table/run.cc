@@ -192,7 +192,7 @@ Found Run::Search(Ref<Block> block, std::string_view key) const {
   if (entry.key != key) return Missing(key);
   if (entry.tombstone) return {Found::Kind::kDeleted};
   return {Found::Kind::kValue, Bytes(std::move(block), entry.value), entry.expiry, entry.typed,
-          entry.by_family};
+          entry.expiry_owner};
 }
 
 Run::Ref<Index> Run::IndexCached(const Child& line, Cache::Slot& slot) {

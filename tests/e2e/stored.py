@@ -2,14 +2,16 @@
 
 When a format gets a new version, add a sample beside the old ones, which must never change:
 
-    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/3
+    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/4
 
-Version 0.1 wrote "1", a build on the way to 0.2 wrote "2", and 0.2 itself wrote "2-released".
+Version 0.1 wrote "1", 0.2 wrote "2-released", and 0.3 wrote "3-released". Builds on the way to
+those wrote "2" and "3".
 """
 
 import base64
 import http.client
 import json
+import re
 import shutil
 import ssl
 import sys
@@ -93,16 +95,25 @@ def etcd(cluster, call, **fields):
         return json.load(response)
 
 
+def readdress(value, address):
+    """A sample's ports may be anyone's by now. Each address follows its length."""
+    own = bytes([len(address)]) + address.encode()
+    return re.sub(rb"\x0e127\.0\.0\.1:\d{4}|\x0f127\.0\.0\.1:\d{5}", lambda _: own, value)
+
+
 def install(sample, cluster):
-    """Restarts an empty cluster of one host on the sample's folder and catalog."""
+    """Gives an empty cluster of one host the sample's folder and catalog. Only etcd then runs."""
     cluster.kill("host-0")
     shutil.rmtree(cluster.dir / "host-0")
     shutil.copytree(sample / "host", cluster.dir / "host-0")
     if (sample / "secret").exists():  # A labelled folder belongs to the cluster that has this.
         shutil.copyfile(sample / "secret", cluster.dir / "credentials" / "secret")
+    etcd(cluster, "deleterange", key=b"neap/", range_end=b"neap0")
     for key, value in json.loads((sample / "catalog.json").read_text()).items():
-        etcd(cluster, "put", key=key.encode(), value=bytes.fromhex(value))
-    cluster.up()
+        etcd(cluster, "put", key=key.encode(),
+             value=readdress(bytes.fromhex(value), cluster.node("host-0")["peer"]))
+    for file in (cluster.file, cluster.dir / "config" / "host-0.toml"):
+        file.write_text(re.sub(r"(first_format\W+)\d", rf"\g<1>{sample.name[0]}", file.read_text()))
 
 
 def write_stages(cluster, backup):
@@ -147,7 +158,7 @@ def make(sample):
         backups = Path(folder) / "backups"  # The catalog notes where they were made.
         write_stages(cluster, backups / "backup")
         shutil.copytree(backups, sample)
-        cluster.kill("host-0")
+        cluster.terminate("host-0")  # Or a copy of its folder would wait for the original.
         shutil.copytree(cluster.dir / "host-0", sample / "host",
                         ignore=shutil.ignore_patterns("ballast*"))
         shutil.copyfile(cluster.dir / "credentials" / "secret", sample / "secret")

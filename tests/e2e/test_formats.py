@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 import stored
+from harness import refusal
 from harness import PASSWORD
 
 SAMPLES = sorted(Path(__file__).with_name("stored").iterdir())
@@ -32,6 +33,10 @@ def check_text(cluster, database):
 def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     cluster = start_cluster(*stored.ONE_HOST, "--workers", 0)
     stored.install(sample, cluster)
+    if sample.name[0] in "12":
+        assert "neap upgrade --offline" in refusal("up", "--dir", cluster.dir, "--detach")
+        cluster.run("upgrade", "--offline")
+    cluster.up()
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
     names = {"1": ["acme"], "2": ["acme", "text"]}.get(sample.name, ["acme", "kinds", "text"])
@@ -49,6 +54,7 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     assert {(row["db"], row["cf"]) for row in rows} == {("acme", cf) for cf in stored.FAMILIES}
 
     cluster.up("--workers", 1)
+    cluster.run("upgrade", "--finish")
     cluster.run("db", "purge", "acme", "--wait")
     cluster.restart("host-0")
     check_values(cluster, "acme", len(stored.STAGES))

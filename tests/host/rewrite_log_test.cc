@@ -18,6 +18,7 @@ class RewriteLogTest : public testing::Test {
   void Start() {
     log_ = &machine_.Start<RewriteLog>(machine_.runtime(), machine_.disk(),
                                        RewriteLog::Limits{.file_bytes = 200, .files = 20});
+    log_->Start();
   }
 
   // Rows are numbered by their `slice`, and come a second apart.

@@ -1,5 +1,7 @@
 #include "cli/local/local_cluster.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -9,10 +11,12 @@
 #include "admin/storing.h"
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/old_format.h"
 #include "cli/local/local_layout.h"
 #include "cli/output.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/service.h"
+#include "host/label.h"
 #include "os/etcd.h"
 #include "os/files.h"
 #include "os/http_client.h"
@@ -113,6 +117,41 @@ Result<> CheckCanStart(const ClusterFile& cluster) {
   return {};
 }
 
+// The format of a cluster that has yet to be migrated, as far as its files show with etcd down. A
+// host's label shows an upgrade that version 0.3 has finished.
+std::optional<Format> FindOldFormat(const ClusterFile& cluster) {
+  if (cluster.first_format >= kOldestLiveFormat) return std::nullopt;
+  std::optional<Format> newest;
+  for (const Node& node : cluster.nodes) {
+    std::error_code absent;
+    if (node.role != kHost || fs::is_empty(node.dir, absent) || absent) continue;
+    newest = newest.value_or(cluster.first_format);
+    for (const char* name : {host::kLabelPath, host::kSpareLabelPath}) {
+      const auto label = os::ReadFile(fs::path(node.dir) / name).and_then(host::ParseLabel);
+      if (label) newest = std::max(*newest, label->format);
+      if (!label && label.error().kind == ErrorKind::kTooNew) return std::nullopt;
+    }
+  }
+  return newest < kOldestLiveFormat ? newest : std::nullopt;
+}
+
+Result<> CheckMigrated(const ClusterFile& cluster, const fs::path& dir) {
+  const std::optional<Format> format = FindOldFormat(cluster);
+  if (!format) return {};
+  return Fail(
+      ErrorKind::kInvalid,
+      "the cluster in {0} is at format {1}, and this version of Neap runs only at format "
+      "{2} or later. Run `neap down --dir {0}`, and then `neap upgrade --offline --dir {0}`",
+      dir.native(), NumberOf(*format), NumberOf(kOldestLiveFormat));
+}
+
+// One that was started by hand would hold its port or its folder.
+bool HasStopped(const Node& node) {
+  if (IsRunning(node) || !os::CheckCanListen(node.peer)) return false;
+  const Result<os::Descriptor> lock = os::LockFolder(node.dir);
+  return lock || lock.error().kind != ErrorKind::kUnavailable;
+}
+
 Result<> ApplySettings(const LocalClusterOptions& options, catalog::ClusterSettings& settings) {
   settings.worker_bytes_per_s = options.worker_bytes_per_s.value_or(settings.worker_bytes_per_s);
   settings.replicas = options.replicas.value_or(settings.replicas);
@@ -130,11 +169,19 @@ class Launch {
         options_(options),
         signals_(runtime_) {}
 
-  Task<Result<>> Run(bool change_settings) {
+  Task<Result<>> StartEtcd() {
     // A member that lost its folder needs the others to let it back in, so they go first.
     NEAP_CO_TRY(co_await StartAll(
         [](const Node& node) { return node.role == kEtcd && HasEtcdData(node.dir); }));
-    NEAP_CO_TRY(co_await StartAll([](const Node& node) { return node.role == kEtcd; }));
+    co_return co_await StartAll([](const Node& node) { return node.role == kEtcd; });
+  }
+
+  Task<Result<>> Run(bool change_settings) {
+    NEAP_CO_TRY(co_await StartEtcd());
+    // If etcd does not answer, the nodes will see to it.
+    const Result<> live = co_await io::WithTimeout(runtime_, kSilenceLimit,
+                                                   catalog::CheckNotOld(environment_.consensus()));
+    if (!live && live.error().kind == ErrorKind::kInvalid) co_return live;
     if (change_settings) {
       catalog::Catalog catalog(runtime_, environment_.consensus());
       NEAP_CO_TRY(co_await CheckSettingsNotLost(catalog));
@@ -271,6 +318,7 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
   }
   NEAP_LET(const os::Descriptor lock, TakeTurn(options.dir));
   NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
+  NEAP_TRY(CheckMigrated(cluster, options.dir));
   NEAP_TRY(CheckCanStart(cluster));
   NEAP_TRY(WriteLocalFiles(cluster, options));
   const auto has_data = [](const Node& node) { return HasEtcdData(node.dir); };
@@ -302,6 +350,41 @@ Result<std::size_t> StopLocalCluster(const fs::path& dir) {
   NEAP_LET(const os::Descriptor lock, TakeTurn(dir));
   NEAP_LET(const ClusterFile cluster, ReadClusterFile(ClusterFilePath(dir)));
   return Stop(cluster.nodes);
+}
+
+Result<> MigrateLocalCluster(
+    const fs::path& dir,
+    const std::function<Result<Format>(const std::vector<Node>& stopped)>& migrate) {
+  if (!fs::exists(ClusterFilePath(dir))) {
+    return Fail(ErrorKind::kNotFound, "there is no cluster in {}", dir.native());
+  }
+  const LocalClusterOptions options{.dir = fs::weakly_canonical(fs::absolute(dir))};
+  NEAP_LET(const os::Descriptor lock, TakeTurn(options.dir));
+  NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
+  std::vector<Node> stopped;
+  for (const Node& node : cluster.nodes) {
+    if (node.role == kEtcd) continue;
+    if (HasStopped(node)) {
+      stopped.push_back(node);
+    } else if (IsRunning(node) && FindOldFormat(cluster)) {
+      return Fail(ErrorKind::kInvalid, "{} is still running. Run `neap down --dir {}` first",
+                  node.name, options.dir.native());
+    }
+  }
+  NEAP_TRY(FindEtcd());
+  std::vector<Node> started;
+  const absl::Cleanup stop = [&started] { Stop(started); };
+  {
+    NEAP_LET(const auto environment, os::Environment::Open(cluster.access));
+    Launch launch(*environment, cluster, options);
+    const Result<> launched = environment->runtime().Run(launch.StartEtcd());
+    started = launch.started();
+    NEAP_TRY(launched);
+  }
+  NEAP_LET(const Format format, migrate(stopped));
+  if (!FindOldFormat(cluster) && format >= cluster.first_format) return {};
+  cluster.first_format = format;  // For FindOldFormat, and for nodes that are added.
+  return WriteClusterFile(ClusterFilePath(options.dir), cluster);
 }
 
 bool IsRunning(const Node& node) { return ProcessOf(node).Running(); }

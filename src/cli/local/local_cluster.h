@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "admin/settings.h"
@@ -43,6 +44,12 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options);
 
 // Returns how many nodes it stopped, once they are gone. Their data stays.
 Result<std::size_t> StopLocalCluster(const std::filesystem::path& dir);
+
+// Calls `migrate` while the cluster's etcd runs, and stops the members that it started for that.
+// It is given the hosts and workers that are known to have stopped, and returns the new format.
+Result<> MigrateLocalCluster(
+    const std::filesystem::path& dir,
+    const std::function<Result<Format>(const std::vector<ClusterFile::Node>& stopped)>& migrate);
 
 [[nodiscard]] bool IsRunning(const ClusterFile::Node& node);
 // The end of a node's log, which says why it exited.

@@ -8,6 +8,7 @@
 #include "admin/backup.h"
 #include "admin/creating.h"
 #include "cli/commands.h"
+#include "cli/operate/old_expiries.h"
 #include "cli/operate/operating.h"
 #include "os/disk.h"
 
@@ -43,6 +44,7 @@ struct FolderOptions : OperatingOptions {
   std::string folder;
   std::optional<std::string> password;
   bool yes = false;
+  OldExpiriesFlag old_expiries;
 };
 
 Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std::string& folder) {
@@ -99,7 +101,7 @@ Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& opti
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
   NEAP_CO_LET(admin::Restored restored,
               co_await admin::Restore(cluster, options.name, *folder, options.password,
-                                      PlaceOf(options.folder)));
+                                      PlaceOf(options.folder), AnswerWith(options.old_expiries)));
   const auto [password_from, sentence] = DescribePassword(restored);
   const std::string generated = restored.copy.generated_password;
   NEAP_CO_LET(Outcome outcome,
@@ -137,6 +139,7 @@ void AddDbCopyCommands(CLI::App& db) {
   restore.command.add_option(
       "--password", restore.options.password,
       "Otherwise the original's latest, or a generated one if this cluster does not know that");
+  AddOldExpiriesFlag(restore.command, restore.options.old_expiries);
   AddTimeoutFlag(restore.command, restore.options);
 }
 

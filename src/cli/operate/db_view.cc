@@ -75,11 +75,16 @@ std::string FamiliesText(const DatabaseView& view) {
   }
   std::string text = table.Text();
   for (const std::string& family : view.record.settings.families) {
-    const auto [default_ttl, max_ttl] = view.record.settings.RetentionOf(family);
+    const auto [default_ttl, max_ttl, old_expiries] = view.record.settings.RetentionOf(family);
     if (default_ttl > 0s)
       text += fmt::format("{} has a default TTL of {}.\n", family, FormatDuration(default_ttl));
     if (max_ttl > 0s)
       text += fmt::format("{} has a longest TTL of {}.\n", family, FormatDuration(max_ttl));
+    if (old_expiries != table::ExpiryOwner::kUnsaid) {
+      text += fmt::format(
+          "The old expiries in {} are {}.\n", family,
+          old_expiries == table::ExpiryOwner::kFamily ? "the family's" : "the tenant's own");
+    }
   }
   return text;
 }

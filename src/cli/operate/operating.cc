@@ -30,7 +30,10 @@ std::vector<catalog::Node> Seeds(const ClusterFile& file) {
 Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
   if (needs == Needs::kCatalog)
     NEAP_CO_TRY(co_await cluster.Connect(std::min(kEtcdGrace, cluster.patience())));
-  co_return co_await operation(cluster);
+  Result<Outcome> outcome = co_await operation(cluster);
+  // One that can do without the catalog only reads, and would report nonsense.
+  NEAP_CO_TRY(cluster.live());
+  co_return outcome;
 }
 
 }  // namespace

@@ -1,7 +1,13 @@
 // cli/operate/upgrade.cc: `neap upgrade`.
 #include "admin/upgrade.h"
+
+#include <unistd.h>
+
+#include "admin/migration.h"
 #include "base/version.h"
 #include "cli/commands.h"
+#include "cli/local/local_layout.h"
+#include "cli/operate/old_expiries.h"
 #include "cli/operate/operating.h"
 
 namespace neap::cli {
@@ -9,6 +15,10 @@ namespace {
 
 struct UpgradeOptions : OperatingOptions {
   bool finish = false;
+  bool offline = false;
+  bool all_stopped = false;
+  std::optional<std::string> dir;
+  OldExpiriesFlag old_expiries;
 };
 
 Outcome Describe(const admin::Upgrade& upgrade) {
@@ -39,21 +49,125 @@ Outcome Describe(const admin::Upgrade& upgrade) {
   return outcome;
 }
 
-Task<Result<Outcome>> Upgrade(admin::Cluster& cluster, const UpgradeOptions& options) {
-  if (options.finish) co_return (co_await admin::FinishUpgrade(cluster)).map(Describe);
-  co_return Describe(admin::UpgradeOf(co_await admin::SurveyNodes(cluster)));
+Outcome DescribeMigration(const admin::Migrated& migrated) {
+  const bool finished = migrated.to == kNewestFormat;
+  Outcome outcome{{{"format", NumberOf(migrated.to)},
+                   {"newest_format", NumberOf(kNewestFormat)},
+                   {"finished", finished},
+                   {"migrated", migrated.needed}}};
+  if (!migrated.needed) {
+    outcome.text = fmt::format("The cluster is at format {} already, so nothing was changed.\n",
+                               NumberOf(migrated.to));
+  } else {
+    outcome.text = fmt::format(
+        "The cluster is now at format {}. Start its nodes on version {}. Each host raises its data "
+        "folders as it starts.\n",
+        NumberOf(migrated.to), Version());
+    if (!finished) {
+      outcome.text +=
+          "The catalog may not know every database. Once the hosts run, run `neap catalog "
+          "rebuild`.\n";
+    }
+  }
+  if (!finished) {
+    outcome.text +=
+        fmt::format("Once every node runs version {}, run `neap upgrade --finish`.\n", Version());
+  }
+  return outcome;
+}
+
+// `stopped` are those that this machine shows to have stopped.
+Result<> CheckStopped(std::vector<catalog::Node> silent,
+                      const std::vector<ClusterFile::Node>& stopped, bool all_stopped) {
+  std::erase_if(silent, [&](const catalog::Node& node) {
+    return std::ranges::any_of(stopped, [&](const ClusterFile::Node& local) {
+      return local.name == node.name && local.peer == node.peer;
+    });
+  });
+  if (silent.empty() || all_stopped) return {};
+  const std::string names = admin::NameSome(silent);
+  if (isatty(STDIN_FILENO) == 0) {
+    return Fail(ErrorKind::kInvalid,
+                "these nodes do not answer, but may be paused, cut off or starting: {}. Make sure "
+                "that each has stopped, and say so with --all-stopped",
+                names);
+  }
+  return Confirm(fmt::format("take your word that these nodes have stopped, and are not just "
+                             "paused, cut off or starting: {}.\nNo earlier release can then run "
+                             "the cluster again",
+                             names),
+                 false);
+}
+
+Result<Format> Migrate(const UpgradeOptions& options,
+                       const std::vector<ClusterFile::Node>& stopped) {
+  Format format{};
+  const auto check = [&](const std::vector<catalog::Node>& silent) {
+    return CheckStopped(silent, stopped, options.all_stopped);
+  };
+  NEAP_TRY(Operate(options, Needs::kNothing, [&](admin::Cluster& cluster) -> Task<Result<Outcome>> {
+    NEAP_CO_LET(const admin::Migrated migrated,
+                co_await admin::Migrate(cluster, check, AnswerWith(options.old_expiries)));
+    format = migrated.to;
+    co_return DescribeMigration(migrated);
+  }));
+  return format;
+}
+
+Result<> UpgradeOffline(UpgradeOptions options) {
+  if (options.dir) {
+    options.cluster_file = ClusterFilePath(*options.dir);
+  } else if (const Result<ClusterFile> file = ReadClusterFile(options.cluster_file)) {
+    // One that `neap up` wrote, unless it is a copy somewhere else.
+    const std::filesystem::path dir = std::filesystem::absolute(options.cluster_file).parent_path();
+    const auto is_local = [&](const ClusterFile::Node& node) {
+      return !node.dir.empty() && std::filesystem::exists(dir / node.name);
+    };
+    if (std::ranges::any_of(file->nodes, is_local)) options.dir = dir;
+  }
+  if (options.dir) return MigrateLocalCluster(*options.dir, std::bind_front(Migrate, options));
+  NEAP_TRY(Migrate(options, {}));
+  return {};
+}
+
+Result<> Upgrade(const UpgradeOptions& options) {
+  if (options.offline) return UpgradeOffline(options);
+  return Operate(options, Needs::kCatalog, [&](admin::Cluster& cluster) -> Task<Result<Outcome>> {
+    if (!options.finish) co_return Describe(admin::UpgradeOf(co_await admin::SurveyNodes(cluster)));
+    co_return (co_await admin::FinishUpgrade(cluster, AnswerWith(options.old_expiries)))
+        .map(Describe);
+  });
 }
 
 }  // namespace
 
 void AddUpgradeCommand(CLI::App& neap) {
   auto [command, options] =
-      AddOperation(neap, "upgrade", "Show how far a rolling upgrade is, or finish it", Upgrade);
+      AddCommand(neap, "upgrade",
+                 "Show how far an upgrade is, finish it, or migrate a stopped cluster", Upgrade);
+  AddOperatingFlags(command, options);
   // Brings in the fixes that need the newest format; there is no figure. It is off since it ends
   // the way back to the earlier release. Turn it on once every node runs this one, and you mean to
   // keep it. See journal/formats.md.
-  command.add_flag("--finish", options.finish,
-                   "Move to the newest format. No node can go back afterwards");
+  CLI::Option* const finish = command.add_flag(
+      "--finish", options.finish, "Move to the newest format. No node can go back afterwards");
+  // Lets this version run a cluster of format 1 or 2; there is no figure. It is off since it needs
+  // an outage, and ends the way back. Turn it on when a node asks for it. See
+  // journal/offline-migration.md.
+  CLI::Option* const offline =
+      command
+          .add_flag("--offline", options.offline,
+                    "Migrate a stopped cluster from format 1 or 2, with no way back")
+          ->excludes(finish);
+  AddPath(command, "--dir", options.dir, "With --offline: the folder of a cluster from `neap up`")
+      ->needs(offline);
+  // Spares a script the question. It is off since a node that is only cut off would go on in the
+  // old format. Turn it on once you have seen each stop. See journal/offline-migration.md.
+  command
+      .add_flag("--all-stopped", options.all_stopped,
+                "With --offline: every host and worker that does not answer has stopped")
+      ->needs(offline);
+  AddOldExpiriesFlag(command, options.old_expiries);
   AddTimeoutFlag(command, options);
 }
 

@@ -3,6 +3,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
+#include "catalog/old_format.h"
 #include "catalog/registration.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
@@ -70,11 +71,11 @@ class WorkerService final : public Service {
   // It takes jobs at once, even with etcd down: hosts may know it from before.
   Task<Result<>> Run() override {
     scope_.Spawn(FollowRate());
-    registration_.emplace(runtime_, catalog_, directory_, self_);
-    return WhenEither(worker_.Run(), directory_.Outgrown());
+    return WhenEither(worker_.Run(), Join());
   }
 
   Task<> HandOver() override {
+    leaving_ = true;
     if (registration_) co_await registration_->Withdraw();
     co_await worker_.Drain(kDrainLimit);
   }
@@ -83,6 +84,12 @@ class WorkerService final : public Service {
   Task<std::string> ReportMetrics() override { co_return FormatMetrics(worker_.stats()); }
 
  private:
+  Task<Result<>> Join() {
+    NEAP_CO_TRY(co_await catalog::AwaitNotOld(runtime_, catalog_.consensus()));
+    if (!leaving_) registration_.emplace(runtime_, catalog_, directory_, self_);
+    co_return co_await directory_.Outgrown();
+  }
+
   Task<> FollowRate() {
     while (true) {
       worker_.SetRate(directory_.settings().worker_bytes_per_s);
@@ -96,6 +103,7 @@ class WorkerService final : public Service {
   catalog::Directory directory_;
   pool::Worker worker_;
   std::optional<catalog::Registration> registration_;
+  bool leaving_ = false;
   Scope scope_;
 };
 

@@ -1,0 +1,74 @@
+#include "catalog/old_format.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/layout.h"
+#include "catalog/records.h"
+#include "io/patience.h"
+
+namespace neap::catalog {
+namespace {
+
+Task<Result<std::optional<Format>>> ReadFormatKey(io::Consensus& consensus) {
+  NEAP_CO_LET(const auto value, co_await consensus.Get(layout::kFormat));
+  if (!value) co_return std::nullopt;
+  co_return layout::FromValue<Format>(layout::kFormat, *value);
+}
+
+bool IsListed(const io::Consensus::Item& item) {
+  const auto node = layout::FromValue<std::optional<Node>>(item.key, item.value.value_or(""));
+  return node && node->has_value() && !(*node)->removed;
+}
+
+}  // namespace
+
+Failure NeedsMigration(std::string_view what, Format format) {
+  return Fail(ErrorKind::kInvalid,
+              "{} is at format {}, and this version of Neap runs only at format {} or later. Stop "
+              "every host and worker, and run `neap upgrade --offline`",
+              what, NumberOf(format), NumberOf(kOldestLiveFormat));
+}
+
+// Format 1 has no key. At any other a node stores the format before it registers, so the key is
+// read again after the nodes.
+Task<Result<std::optional<Format>>> ReadFormat(io::Consensus& consensus) {
+  NEAP_CO_LET(std::optional<Format> format, co_await ReadFormatKey(consensus));
+  if (format) co_return format;
+  NEAP_CO_LET(const auto nodes, co_await consensus.List(layout::kNodes));
+  if (std::ranges::none_of(nodes.items, IsListed)) co_return std::nullopt;
+  NEAP_CO_LET(format, co_await ReadFormatKey(consensus));
+  co_return format.value_or(Format::kV1);
+}
+
+Task<Result<>> CheckNotOld(io::Consensus& consensus) {
+  NEAP_CO_LET(const std::optional<Format> format, co_await ReadFormat(consensus));
+  if (format && *format < kOldestLiveFormat) co_return NeedsMigration("the catalog", *format);
+  co_return {};
+}
+
+Task<Result<>> AwaitNotOld(io::Runtime& runtime, io::Consensus& consensus) {
+  bool warned = false;
+  for (io::Patience patience(runtime, 100ms, 2s);; co_await patience.Pause()) {
+    const Result<> checked = co_await CheckNotOld(consensus);
+    if (checked || checked.error().kind == ErrorKind::kInvalid) co_return checked;
+    if (!std::exchange(warned, true))
+      spdlog::warn("cannot register yet: {}", checked.error().message);
+  }
+}
+
+Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus) {
+  NEAP_CO_LET(const std::optional<Format> format, co_await ReadFormatKey(consensus));
+  if (!format || *format < kOldestLiveFormat) co_return std::nullopt;
+  NEAP_CO_TRY(CheckReadable(*format));
+  for (const char* mark : {layout::kUpgraded, io::kRebuiltKey}) {
+    NEAP_CO_LET(const auto value, co_await consensus.Get(mark));
+    if (value) co_return format;
+  }
+  NEAP_CO_LET(const auto names, co_await consensus.List(layout::kNames));
+  co_return names.items.empty() ? std::nullopt : format;
+}
+
+}  // namespace neap::catalog

@@ -1,0 +1,32 @@
+// catalog/old_format.h: keeps nodes and commands away from a cluster that is at a format before
+// kOldestLiveFormat, until `neap upgrade --offline` has migrated it. See admin/migration.h.
+//
+// None of these changes anything.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/format.h"
+#include "io/consensus.h"
+#include "io/runtime.h"
+
+namespace neap::catalog {
+
+// The refusal, of kind kInvalid. `what` reads like "the catalog".
+[[nodiscard]] Failure NeedsMigration(std::string_view what, Format format);
+
+// Absent if no node has yet registered in the catalog, which is then new or was lost.
+Task<Result<std::optional<Format>>> ReadFormat(io::Consensus& consensus);
+
+// Fails with NeedsMigration if the catalog is at such a format.
+Task<Result<>> CheckNotOld(io::Consensus& consensus);
+// The same, for a node that is starting. It waits for the catalog to answer.
+Task<Result<>> AwaitNotOld(io::Runtime& runtime, io::Consensus& consensus);
+
+// The cluster's format, if the catalog shows that it has left the old ones behind, so that an old
+// data folder may join it. A catalog that was lost shows nothing, even once a worker has given it
+// a format.
+Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus);
+
+}  // namespace neap::catalog
