@@ -26,8 +26,14 @@ once the file was repaired. If it was the earlier slice's, a rewrite could move 
 
 **Cost.** A byte for each slice. Until format 3, and for up to an interval after it, such a file stops the reads of one more slice, and any flush to the two. Writes are held back once that has filled the database's memory.
 
-## What is left
+## In a salvage
 
 A salvage must go on without the file. If it was the later slice's, and no part of it can be put together, the bound moves up, over any strays. No bound is stored, and a stray looks like any other key. So a database with an overlap
-and one without can have the very same files left, and only giving up all of the earlier slice would be right for both. That would lose sound data in every such salvage, to guard against an overlap that few databases have.
-`HiddenOverlap.ASalvageKeepsTheFirstButShouldBringNothingBack` is expected to fail.
+and one without can have the very same files left, and only giving up all of the earlier slice would be right for both. Version 0.3 kept that slice, and so could bring a deleted key back.
+
+**Fix.** Salvage gives up both slices in one edit, unless the earlier is noted as `apart`. Neither could be read before, and the operator is warned that more than the file may go.
+It takes one edit because the slice before them is unchecked too: in two, it would next be found beside the blind one, and so on to the start of the family. Its own strays can be seen, and are folded away.
+
+**Cost.** One more slice is lost, but only if 0.2 wrote it and nothing has since. That ends within an interval of the upgrade.
+
+**Test.** `HiddenOverlap.ASalvageGivesUpTheFirstRatherThanBringAKeyBack`, and the two after it for what must be kept.

@@ -161,7 +161,15 @@ Task<Result<Salvaged>> Salvager::SalvageBlind(std::vector<SliceRef> blind, const
   for (auto first = blind.begin(); first != blind.end();) {
     const auto last = std::adjacent_find(first, blind.end(), apart);
     const auto end = last == blind.end() ? last : last + 1;
-    if (std::any_of(first, end, [this](auto& slice) { return tree_.OwesTopAtStart(*slice); })) {
+    // Nor can the slice before be read, unless it is known to be apart. Its strays would look like
+    // any other key once the bound is lost, and may have been deleted.
+    const SliceRef before = tree_.Before(**first);
+    const bool unchecked = before && !before->apart && !IsBlind(*before);
+    if (unchecked) forsaken.push_back(before);
+    const auto in_doubt = [&](const SliceRef& slice) {
+      return tree_.OwesTopAtStart(*slice) || (slice != *(end - 1) && !slice->apart);
+    };
+    if (unchecked || std::any_of(first, end, in_doubt)) {
       forsaken.insert(forsaken.end(), first, end);
     }
     first = end;
@@ -180,7 +188,12 @@ Task<Result<Salvaged>> Salvager::SalvageBlind(std::vector<SliceRef> blind, const
 }
 
 Task<Result<>> Salvager::Forsake(std::vector<SliceRef> slices) {
-  if (!std::ranges::all_of(slices, [](auto& slice) { return !slice->gone && IsBlind(*slice); })) {
+  const auto unreadable = [this](const SliceRef& slice) {
+    if (slice->gone) return false;
+    const SliceRef next = tree_.After(*slice);
+    return IsBlind(*slice) || (!slice->apart && next && IsBlind(*next));
+  };
+  if (!std::ranges::all_of(slices, unreadable)) {
     co_return Fail(ErrorKind::kUnavailable, "a slice changed as it was being given up");
   }
   for (const SliceRef& slice : slices) slice->forsaken = true;

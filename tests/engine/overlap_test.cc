@@ -1,7 +1,6 @@
 // Version 0.2 could store a key in two neighbouring slices. Only the second is ever told of a
 // delete.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/engine/rig.h"
 
@@ -133,6 +132,10 @@ class HiddenOverlap : public Overlap {
     rig_.StartHost();
     return file;
   }
+  Salvaged Salvage(const FileInfo& file) {
+    std::ignore = rig_.world.Run(rig_.shared().store.Verify(db_.id, file));
+    return rig_.world.Run(rig_.engine(db_).Salvage({file.id})).value();
+  }
   bool CameBack() { return rig_.Get(db_, deleted_).value_or(std::nullopt).has_value(); }
 };
 
@@ -184,13 +187,40 @@ TEST_F(HiddenOverlap, OnceTheyHaveBeenSeenApartTheFirstIsServedBesideIt) {
 }
 
 // Nothing that is left tells the first slice's strays from its own keys.
-TEST_F(HiddenOverlap, ASalvageKeepsTheFirstButShouldBringNothingBack) {
+TEST_F(HiddenOverlap, ASalvageGivesUpTheFirstRatherThanBringAKeyBack) {
   const FileInfo file = DeleteAndSpoilTheTombstone();
-  std::ignore = rig_.world.Run(rig_.shared().store.Verify(db_.id, file));
-  ASSERT_EQ(rig_.world.Run(rig_.engine(db_).Salvage({file.id})).value().files, 1);
+  const std::uint64_t both_bytes = SizeBytes(slices()[0]) + SizeBytes(slices()[1]);
+  const Salvaged salvaged = Salvage(file);
+  EXPECT_EQ(salvaged.files, 1);
+  EXPECT_EQ(salvaged.lost_bytes, both_bytes);
+  EXPECT_EQ(rig_.Get(db_, deleted_).value(), std::nullopt);
+  EXPECT_EQ(rig_.Get(db_, Key(0)).value(), std::nullopt);
+  EXPECT_EQ(rig_.Get(db_, Key(kKeys - 1)).value(), model_[Key(kKeys - 1)]);
+}
+
+TEST_F(HiddenOverlap, ButNotTheSliceBeforeThatWhoseStraysItCanSee) {
+  rig_.StartHost();
+  Delete(deleted_, deleted_ + '\0');
+  rig_.Flush(db_);
+  rig_.StopHost();
+  const FileInfo file = slices()[2].runs.back().file;
+  FlipEnd(file);
+  for (Slice& slice : slices()) slice.apart = false;
+  rig_.StartHost();
+  EXPECT_EQ(Salvage(file).files, 1);
+  EXPECT_EQ(slices().size(), 1);
+  EXPECT_EQ(rig_.Get(db_, deleted_).value(), std::nullopt);
   EXPECT_EQ(rig_.Get(db_, Key(0)).value(), model_[Key(0)]);
-  const bool came_back = CameBack();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(came_back) << "bug 1.4", "bug 1.4");
+}
+
+TEST_F(HiddenOverlap, NorOneThatHasBeenRewrittenSince) {
+  rig_.StartHost();
+  Purge(rig_.world.WallTime());
+  rig_.StopHost();
+  const FileInfo file = DeleteAndSpoilTheTombstone();
+  EXPECT_EQ(Salvage(file).files, 1);
+  EXPECT_EQ(rig_.Get(db_, deleted_).value(), std::nullopt);
+  EXPECT_EQ(rig_.Get(db_, Key(0)).value(), model_[Key(0)]);
 }
 
 }  // namespace
