@@ -706,6 +706,26 @@ TEST_F(TheOnlyClockAtFormat3, RefusesALifeThatItCouldNotKeep) {
   EXPECT_EQ(rig.Do(0, {"TTL", "k"}), "600");
 }
 
+// Nor for a mark of the clock, so not even a start in the same boot can check it.
+TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknown) {
+  RestartInTheSameBoot(0);
+  ASSERT_TRUE(rig.Settle());
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig.machine(host).runtime().set_format(Format::kV3);
+  }
+  KeepOneReplica();
+  SetError(1min);
+  Rest();
+  DeleteASecret();
+  ASSERT_EQ(rig.replica(0).store().history().manifest().clock, clock::Record{});
+  rig.machine(0).Kill();
+  SetError(0s);
+  rig.world().RunFor(2min);
+  RestartInTheSameBoot(0);
+  rig.world().RunFor(10s);
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+}
+
 TEST_F(TheOnlyClock, HasATimeThatRunsOnSoThatAPurgeEndsTheDoubt) {
   const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_GE(purge.view.PurgedThrough(), deleted_);
