@@ -175,18 +175,15 @@ TEST_F(ALife, IsNotCutShortByAPausedPrimaryWhoseTimeSinceBootRunsFast) {
   EXPECT_LT(Early() / 1ms, 200);
 }
 
-// The answer to its last heartbeat has waited out the pause.
+// It wakes knowing its peer's clock only to within an eighth of the pause.
 TEST_F(ALife, IsNotDrawnOutByBeginningJustAfterAPause) {
   cluster_.machine(2).Kill();
   world_.RunFor(10s);
   world_.consensus().SetDown(true);
-  cluster_.machine(1).runtime().Pause();
-  world_.RunFor(400ms);
-  cluster_.machine(0).runtime().Pause();
-  cluster_.machine(1).runtime().Resume();
-  world_.RunFor(5s);
   cluster_.machine(1).network().conditions().latency = {20ms, 20ms};
-  cluster_.machine(0).runtime().Resume();
+  for (const std::size_t host : {0, 1}) cluster_.machine(host).runtime().Pause();
+  world_.RunFor(15s);
+  for (const std::size_t host : {0, 1}) cluster_.machine(host).runtime().Resume();
   Begin();
   EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 200ms) / 1ms);
 }
